@@ -1,0 +1,77 @@
+//! One type for each kind of number, because confusing two of them loses data.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($int:ty)) => {
+        $(#[$doc])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+        )]
+        pub struct $name(pub $int);
+
+        impl $name {
+            #[must_use]
+            pub const fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+number! {
+    /// The operator's name for a node, given with `--id`.
+    NodeId(u16)
+}
+number! {
+    /// One stay of one node in the cluster, from its admission to its eviction. Lives are numbered
+    /// from 1 in order of admission, and stay below 2^24 so that a transaction ID can name one.
+    LifeId(u32)
+}
+number! {
+    /// A member's place in bit sets of members. A later life may take a dead one's slot.
+    Slot(u8)
+}
+number! {
+    /// Counts changes of the view. Storage refuses a life for good once a view leaves it out.
+    ViewNumber(u32)
+}
+number! {
+    /// A group of blocks whose locks have one master.
+    BucketId(u16)
+}
+number! {
+    /// A block's address. The space is sparse: a block that was never written reads as zeros at
+    /// version 0, and takes no room.
+    BlockId(u64)
+}
+number! {
+    /// Counts the changes to one block. It never goes back, even when the block is reused.
+    Version(u64)
+}
+number! {
+    /// A byte position in one life's log.
+    Lsn(u64)
+}
+number! {
+    /// A reading of the storage service's clock, which orders commits and snapshots.
+    Timestamp(u64)
+}
+
+impl BlockId {
+    /// This many consecutive blocks share a bucket.
+    const RUN: u64 = 4;
+
+    /// The bucket of this block, among `buckets`. Every node must compute the same one, so the
+    /// hash is part of the peer protocol.
+    pub fn bucket(self, buckets: usize) -> BucketId {
+        let hash = (self.0 / Self::RUN).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+        BucketId(((hash * buckets as u64) >> 32) as u16)
+    }
+}
