@@ -1,0 +1,5 @@
+//! A node's redo log: the record format, and the writer with its group commit.
+
+mod record;
+
+pub use record::{BadRecord, Change, Edits, changes};
