@@ -1,0 +1,26 @@
+//! Why storage refuses an operation. An outage is not among the reasons: the client waits it out.
+
+use baton_model::{DamagedBlock, LifeId, Lsn};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// The view has left this life out, or its session was closed. A write or an append that was
+    /// under way may or may not have been applied.
+    #[error("storage has fenced this life")]
+    Fenced,
+    #[error(transparent)]
+    DamagedBlock(#[from] DamagedBlock),
+    #[error("the log of life {life} is damaged at position {at}")]
+    DamagedLog { life: LifeId, at: Lsn },
+    /// Some of the blocks may have been written. The same write succeeds once there is room.
+    #[error("the storage server's disk is full")]
+    DiskFull,
+    #[error("the log of life {0} has been retired")]
+    LogRetired(LifeId),
+    #[error("the storage server could not read its disk: {0}")]
+    ReadFailed(String),
+    /// The request breaks the protocol's rules, which is a bug in its sender.
+    #[error("storage refused the request: {0}")]
+    Invalid(String),
+}
