@@ -1,0 +1,105 @@
+//! What values need from the session: its time zone, its clocks, randomness and catalog names.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Oid, Result, Text, TimeZone, Type, sql_error};
+
+/// The session, as functions and codecs see it. Times are [`crate::Value::Timestamp`] numbers.
+pub trait Context {
+    fn time_zone(&self) -> TimeZone;
+    /// `now()`.
+    fn transaction_time(&self) -> i64;
+    fn statement_time(&self) -> i64;
+    /// `clock_timestamp()`.
+    fn clock_time(&self) -> i64;
+    fn random_u64(&self) -> u64;
+
+    fn enum_type(&self, _oid: Oid) -> Option<Arc<EnumType>> {
+        None
+    }
+
+    /// How an OID alias such as `regclass` prints, if its object exists. Built-in types are not
+    /// asked about.
+    fn object_name(&self, _alias: Type, _oid: Oid) -> Option<String> {
+        None
+    }
+
+    /// Reads an OID alias from a name, which may be quoted or qualified. Numbers and built-in
+    /// types are not asked about.
+    fn object_oid(&self, _alias: Type, name: &str) -> Result<Oid> {
+        Err(sql_error!(UNDEFINED_OBJECT, "object \"{name}\" does not exist"))
+    }
+}
+
+/// A context outside any session: UTC, no catalog, and clocks that stand at 2000-01-01.
+/// It suits whatever is immutable.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NoSession;
+
+impl Context for NoSession {
+    fn time_zone(&self) -> TimeZone {
+        TimeZone::default()
+    }
+
+    fn transaction_time(&self) -> i64 {
+        0
+    }
+
+    fn statement_time(&self) -> i64 {
+        0
+    }
+
+    fn clock_time(&self) -> i64 {
+        0
+    }
+
+    fn random_u64(&self) -> u64 {
+        0
+    }
+}
+
+/// An enum's labels. A value is its label's position, which never changes, so rows and keys
+/// need no catalog. Positions leave gaps for labels that are added in between.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EnumType {
+    pub name: String,
+    /// In rising order of position.
+    pub labels: Vec<(i64, Text)>,
+}
+
+impl EnumType {
+    const GAP: i64 = 1 << 40;
+
+    /// Adds `label` so that it becomes `labels[index]`.
+    pub fn insert(&mut self, index: usize, label: &str) -> Result<()> {
+        if self.position(label).is_some() {
+            return Err(sql_error!(DUPLICATE_OBJECT, "enum label \"{label}\" already exists"));
+        }
+        if label.len() > 63 {
+            return Err(sql_error!(INVALID_NAME, "invalid enum label \"{label}\""));
+        }
+        let before = index.checked_sub(1).map(|index| self.labels[index].0);
+        let position = match (before, self.labels.get(index).map(|label| label.0)) {
+            (None, None) => Some(0),
+            (Some(before), None) => before.checked_add(Self::GAP),
+            (None, Some(after)) => after.checked_sub(Self::GAP),
+            (Some(before), Some(after)) => (after - before > 1).then(|| before.midpoint(after)),
+        };
+        let position = position.ok_or_else(|| {
+            sql_error!(PROGRAM_LIMIT_EXCEEDED, "no room for enum label \"{label}\" at this place")
+        })?;
+        self.labels.insert(index, (position, label.into()));
+        Ok(())
+    }
+
+    pub fn position(&self, label: &str) -> Option<i64> {
+        self.labels.iter().find(|entry| entry.1 == label).map(|entry| entry.0)
+    }
+
+    pub fn label(&self, position: i64) -> Option<&Text> {
+        let index = self.labels.binary_search_by_key(&position, |entry| entry.0).ok()?;
+        Some(&self.labels[index].1)
+    }
+}
