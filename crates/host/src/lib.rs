@@ -1,0 +1,29 @@
+//! The seam between Baton and the machine.
+//!
+//! Shipped code gets time, randomness, tasks, sockets and disks from here and nowhere else, so
+//! the simulator can run that same code on one thread from one seed.
+//!
+//! A process is a few *workers*, each a single-threaded async loop. [`run`] starts them on the
+//! operating system. Clocks, randomness and [`disk`] also work outside [`run`].
+
+pub mod disk;
+mod marks;
+mod net;
+mod os;
+pub mod platform;
+mod random;
+mod task;
+mod time;
+
+pub use net::{TcpListener, TcpStream, UdpSocket, bind_udp, connect, listen, resolve};
+pub use os::{cores, run};
+pub use random::{fill_random, random_u64};
+pub use task::{
+    Task, blocking, spawn, spawn_on, spawn_task, spawn_thread, worker, workers, yield_now,
+};
+pub use time::{
+    Instant, Sleep, TimedOut, now, sleep, sleep_until, timeout, timeout_at, wall_clock,
+};
+
+#[doc(hidden)]
+pub use marks::{is_planted, reach};

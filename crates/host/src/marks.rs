@@ -1,0 +1,32 @@
+//! Marks that only the simulator sees. Without the `simulation` feature they compile to nothing.
+
+use crate::platform::with;
+
+/// Marks a branch that is hard to reach. The simulator lists the marks that no run reached.
+#[macro_export]
+macro_rules! rare {
+    ($name:literal) => {
+        $crate::reach($name)
+    };
+}
+
+/// True when the simulator has switched on the bug of this name, to show that a checker catches
+/// it. Constant false in the shipped program.
+#[macro_export]
+macro_rules! planted {
+    ($name:literal) => {
+        $crate::is_planted($name)
+    };
+}
+
+#[inline(always)]
+pub fn reach(name: &'static str) {
+    if cfg!(feature = "simulation") {
+        with(|platform| platform.reach(name));
+    }
+}
+
+#[inline(always)]
+pub fn is_planted(name: &'static str) -> bool {
+    cfg!(feature = "simulation") && with(|platform| platform.is_planted(name))
+}

@@ -1,0 +1,146 @@
+//! TCP and UDP.
+
+use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::platform::{Datagrams, Listener, Stream, with};
+
+/// Looks up `host:port`. The result is never empty.
+pub async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
+    match address.parse() {
+        Ok(address) => Ok(vec![address]),
+        Err(_) => with(|platform| platform.resolve(address)).await,
+    }
+}
+
+/// Listens on `address`. Port 0 picks a free port.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    with(|platform| platform.listen(address)).map(TcpListener)
+}
+
+/// Connects to `address`. This can take minutes when packets are lost: put a timeout on it.
+pub async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    with(|platform| platform.connect(address)).await.map(TcpStream)
+}
+
+pub fn bind_udp(address: SocketAddr) -> io::Result<UdpSocket> {
+    with(|platform| platform.bind_udp(address)).map(UdpSocket)
+}
+
+pub struct TcpListener(Box<dyn Listener>);
+
+impl TcpListener {
+    pub async fn accept(&self) -> io::Result<(TcpStream, SocketAddr)> {
+        let stream = TcpStream(poll_fn(|cx| self.0.poll_accept(cx)).await?);
+        let peer = stream.peer_addr();
+        Ok((stream, peer))
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.0.local_addr()
+    }
+}
+
+/// A connection, with Nagle's algorithm off.
+///
+/// Clones share the connection, which closes when the last is dropped. Any thread may use it, and
+/// it follows its reader from worker to worker. At most one task may wait to read, and one to
+/// write.
+#[derive(Clone)]
+pub struct TcpStream(Arc<dyn Stream>);
+
+impl TcpStream {
+    /// Writes what fits, from any thread. Fails with `WouldBlock` if nothing does.
+    pub fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.try_write(bytes)
+    }
+
+    /// Waits until [`Self::try_write`] is worth trying again. It may return early.
+    pub async fn writable(&self) -> io::Result<()> {
+        poll_fn(|cx| self.0.poll_writable(cx)).await
+    }
+
+    /// Ends both directions for all clones. What was already written is still sent.
+    pub fn close(&self) {
+        self.0.shutdown(std::net::Shutdown::Both);
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.0.local_addr()
+    }
+
+    pub fn peer_addr(&self) -> SocketAddr {
+        self.0.peer_addr()
+    }
+}
+
+impl std::fmt::Debug for TcpStream {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "TcpStream({} -> {})", self.local_addr(), self.peer_addr())
+    }
+}
+
+impl AsyncRead for TcpStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.0.poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for TcpStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            match self.0.try_write(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    ready!(self.0.poll_writable(cx))?;
+                }
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.0.shutdown(std::net::Shutdown::Write);
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// A UDP socket. Any thread may send. One task at a time may receive.
+pub struct UdpSocket(Box<dyn Datagrams>);
+
+impl UdpSocket {
+    /// Never waits. A datagram that cannot be sent is lost, as it might be on the way.
+    pub fn send_to(&self, bytes: &[u8], to: SocketAddr) {
+        self.0.send_to(bytes, to);
+    }
+
+    pub async fn recv_from(&self, buffer: &mut [u8]) -> io::Result<(usize, SocketAddr)> {
+        poll_fn(|cx| self.0.poll_recv_from(cx, buffer)).await
+    }
+
+    /// Takes a datagram that has already arrived, even if this loop has not yet noticed it.
+    pub fn try_recv_from(&self, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
+        self.0.try_recv_from(buffer)
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.0.local_addr()
+    }
+}

@@ -1,0 +1,113 @@
+//! Real files.
+
+use std::fs::{self, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use rustix::fs::{FallocateFlags, OFlags};
+use rustix::io::Errno;
+
+use crate::disk::{ALIGNMENT, Disk, File, FileOps, OpenOptions};
+
+pub struct OsDisk;
+
+impl Disk for OsDisk {
+    fn open(&self, path: &Path, options: OpenOptions) -> io::Result<File> {
+        let mut flags = OFlags::empty();
+        flags.set(OFlags::DIRECT, options.direct);
+        flags.set(OFlags::DSYNC, options.sync_writes);
+        let opened = fs::OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(options.create)
+            .custom_flags(flags.bits() as i32)
+            .open(path);
+        match opened {
+            Err(error) if options.direct && error.kind() == ErrorKind::InvalidInput => {
+                self.open(path, OpenOptions { direct: false, ..options })
+            }
+            opened => Ok(Arc::new(OsFile { file: opened?, direct: options.direct })),
+        }
+    }
+
+    fn create_dir_all(&self, path: &Path) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|directory| !directory.exists()).count();
+        fs::create_dir_all(&path)?;
+        path.ancestors().skip(1).take(missing).try_for_each(|parent| self.sync_dir(parent))
+    }
+
+    fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(directory)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn sync_dir(&self, directory: &Path) -> io::Result<()> {
+        fs::File::open(directory)?.sync_all()
+    }
+}
+
+struct OsFile {
+    file: fs::File,
+    direct: bool,
+}
+
+impl FileOps for OsFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let mut filled = 0;
+        // A direct read that stops between boundaries has reached the end, and cannot be resumed.
+        while filled < buffer.len() && (!self.direct || filled % ALIGNMENT == 0) {
+            match self.file.read_at(&mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size)
+    }
+
+    fn allocate(&self, offset: u64, length: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length) {
+            Err(Errno::OPNOTSUPP) => self.set_size(self.size()?.max(offset + length)),
+            result => Ok(result?),
+        }
+    }
+
+    fn try_lock(&self) -> io::Result<bool> {
+        match self.file.try_lock() {
+            Ok(()) => Ok(true),
+            Err(TryLockError::WouldBlock) => Ok(false),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+}

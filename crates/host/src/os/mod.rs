@@ -1,0 +1,92 @@
+//! The real platform: one tokio current-thread runtime for each worker.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod disk;
+mod net;
+mod threads;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, SystemTime};
+
+use futures::future::{BoxFuture, LocalBoxFuture};
+
+use crate::disk::Disk;
+use crate::platform::{Datagrams, Job, Listener, Platform, Stream};
+use crate::{Instant, Sleep};
+
+pub use threads::{cores, run};
+
+static STARTED: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+
+/// The clock's first reading. It is far from zero so that callers can subtract from it.
+const FIRST_READING: Instant = Instant::from_nanos(1 << 50);
+
+pub struct Os;
+
+impl Platform for Os {
+    #[inline]
+    fn now(&self) -> Instant {
+        FIRST_READING + STARTED.elapsed()
+    }
+
+    fn wall_clock(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> Sleep {
+        const FAR: Duration = Duration::from_secs(30 * 365 * 86_400);
+        let deadline = *STARTED + (deadline - FIRST_READING).min(FAR);
+        // The timer is made at the first poll, so it belongs to the thread that waits.
+        Box::pin(async move { tokio::time::sleep_until(deadline.into()).await })
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        getrandom::fill(bytes).expect("the operating system gives random bytes");
+    }
+
+    fn workers(&self) -> usize {
+        threads::workers()
+    }
+
+    fn worker(&self) -> usize {
+        threads::worker()
+    }
+
+    fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
+        threads::spawn(future);
+    }
+
+    fn spawn_on(&self, worker: usize, job: Job) {
+        threads::spawn_on(worker, job);
+    }
+
+    fn spawn_thread(&self, name: &str, job: Job) {
+        threads::spawn_thread(name, job);
+    }
+
+    fn blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(work);
+    }
+
+    fn resolve(&self, address: &str) -> BoxFuture<'static, io::Result<Vec<SocketAddr>>> {
+        Box::pin(net::resolve(address.to_owned()))
+    }
+
+    fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Listener>> {
+        net::listen(address)
+    }
+
+    fn connect(&self, address: SocketAddr) -> BoxFuture<'static, io::Result<Arc<dyn Stream>>> {
+        Box::pin(net::connect(address))
+    }
+
+    fn bind_udp(&self, address: SocketAddr) -> io::Result<Box<dyn Datagrams>> {
+        net::bind_udp(address)
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        Arc::new(disk::OsDisk)
+    }
+}

@@ -1,0 +1,207 @@
+//! Real sockets. Each is watched by the event loop of the thread that last waited on it.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{self, Shutdown, SocketAddr};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{Interest, ReadBuf};
+
+use crate::platform::{Datagrams, Listener, Stream};
+
+const BACKLOG: i32 = 8192;
+const LARGEST_READ: usize = 64 << 10;
+/// Frees the connections of a peer whose machine has vanished.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
+
+/// Tells threads apart, more cheaply than a `ThreadId`.
+fn this_thread() -> usize {
+    thread_local!(static MARK: u8 = const { 0 });
+    MARK.with(|mark| std::ptr::from_ref(mark).addr())
+}
+
+/// A socket's registration with an event loop, for one direction.
+struct Watch<F: AsRawFd>(Mutex<Option<(usize, AsyncFd<F>)>>);
+
+impl<F: AsRawFd> Watch<F> {
+    fn new() -> Self {
+        Self(Mutex::new(None))
+    }
+
+    fn with<T>(
+        &self,
+        interest: Interest,
+        descriptor: impl FnOnce() -> io::Result<F>,
+        call: impl FnOnce(&AsyncFd<F>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        let mut slot = self.0.lock();
+        let thread = this_thread();
+        slot.take_if(|(owner, _)| *owner != thread);
+        let (_, watched) = match &mut *slot {
+            Some(registration) => registration,
+            None => slot.insert((thread, AsyncFd::with_interest(descriptor()?, interest)?)),
+        };
+        call(watched)
+    }
+}
+
+/// A socket that is read without blocking.
+struct Readable<S: AsRawFd> {
+    socket: Arc<S>,
+    watch: Watch<Arc<S>>,
+}
+
+impl<S: AsRawFd> Readable<S> {
+    fn new(socket: S) -> Self {
+        Self { socket: Arc::new(socket), watch: Watch::new() }
+    }
+
+    /// `read` also says whether it emptied the socket, which saves a call that would find nothing.
+    fn poll<T>(
+        &self,
+        cx: &mut Context<'_>,
+        mut read: impl FnMut(&S) -> io::Result<(T, bool)>,
+    ) -> Poll<io::Result<T>> {
+        let poll = |watched: &AsyncFd<Arc<S>>| loop {
+            let mut guard = ready!(watched.poll_read_ready(cx))?;
+            if let Ok(result) = guard.try_io(|_| read(&self.socket)) {
+                let (output, emptied) = result?;
+                if emptied {
+                    guard.clear_ready();
+                }
+                return Poll::Ready(Ok(output));
+            }
+        };
+        self.watch.with(Interest::READABLE, || Ok(self.socket.clone()), poll)
+    }
+}
+
+pub async fn resolve(address: String) -> io::Result<Vec<SocketAddr>> {
+    let found: Vec<_> = tokio::net::lookup_host(&address).await?.collect();
+    if found.is_empty() {
+        return Err(io::Error::new(ErrorKind::NotFound, format!("{address} has no address")));
+    }
+    Ok(found)
+}
+
+struct OsListener {
+    readable: Readable<net::TcpListener>,
+    local: SocketAddr,
+}
+
+pub fn listen(address: SocketAddr) -> io::Result<Box<dyn Listener>> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    let socket = net::TcpListener::from(socket);
+    Ok(Box::new(OsListener { local: socket.local_addr()?, readable: Readable::new(socket) }))
+}
+
+impl Listener for OsListener {
+    fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<Arc<dyn Stream>>> {
+        let accepted = self.readable.poll(cx, |listener| Ok((listener.accept()?, false)));
+        let (socket, peer) = ready!(accepted)?;
+        Poll::Ready(stream(socket, peer))
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.local
+    }
+}
+
+struct OsStream {
+    readable: Readable<net::TcpStream>,
+    /// Watches a duplicate descriptor, which is made only once a write has had to wait.
+    writable: Watch<OwnedFd>,
+    local: SocketAddr,
+    peer: SocketAddr,
+}
+
+pub async fn connect(address: SocketAddr) -> io::Result<Arc<dyn Stream>> {
+    stream(tokio::net::TcpStream::connect(address).await?.into_std()?, address)
+}
+
+fn stream(socket: net::TcpStream, peer: SocketAddr) -> io::Result<Arc<dyn Stream>> {
+    socket.set_nonblocking(true)?;
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    let local = socket.local_addr()?;
+    Ok(Arc::new(OsStream { readable: Readable::new(socket), writable: Watch::new(), local, peer }))
+}
+
+impl Stream for OsStream {
+    fn poll_read(&self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        self.readable.poll(cx, |mut socket| {
+            // The room must be zeroed first, so a huge buffer is filled a part at a time.
+            let room = buffer.initialize_unfilled_to(buffer.remaining().min(LARGEST_READ));
+            let count = socket.read(room)?;
+            let emptied = 0 < count && count < room.len();
+            buffer.advance(count);
+            Ok(((), emptied))
+        })
+    }
+
+    fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {
+        (&*self.readable.socket).write(bytes)
+    }
+
+    fn poll_writable(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let duplicate = || self.readable.socket.as_fd().try_clone_to_owned();
+        self.writable.with(Interest::WRITABLE, duplicate, |watched| {
+            watched.poll_write_ready(cx).map_ok(|mut guard| guard.clear_ready())
+        })
+    }
+
+    fn shutdown(&self, how: Shutdown) {
+        // This fails only if the connection has ended already.
+        let _ = self.readable.socket.shutdown(how);
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.local
+    }
+
+    fn peer_addr(&self) -> SocketAddr {
+        self.peer
+    }
+}
+
+struct OsDatagrams {
+    readable: Readable<net::UdpSocket>,
+    local: SocketAddr,
+}
+
+pub fn bind_udp(address: SocketAddr) -> io::Result<Box<dyn Datagrams>> {
+    let socket = net::UdpSocket::bind(address)?;
+    socket.set_nonblocking(true)?;
+    Ok(Box::new(OsDatagrams { local: socket.local_addr()?, readable: Readable::new(socket) }))
+}
+
+impl Datagrams for OsDatagrams {
+    fn send_to(&self, bytes: &[u8], to: SocketAddr) {
+        let _ = self.readable.socket.send_to(bytes, to);
+    }
+
+    fn poll_recv_from(
+        &self,
+        cx: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<(usize, SocketAddr)>> {
+        self.readable.poll(cx, |socket| Ok((socket.recv_from(buffer)?, false)))
+    }
+
+    fn try_recv_from(&self, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
+        self.readable.socket.recv_from(buffer).ok()
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.local
+    }
+}

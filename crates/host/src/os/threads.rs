@@ -1,0 +1,140 @@
+//! The threads of a process, and the loop that each runs.
+
+use std::cell::{Cell, RefCell};
+use std::future::Future;
+use std::pin::pin;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use futures::future::{LocalBoxFuture, select};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::task::LocalSet;
+
+use crate::platform::Job;
+
+struct Process {
+    inboxes: Vec<mpsc::UnboundedSender<Job>>,
+    stopping: watch::Sender<bool>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+thread_local! {
+    static PROCESS: RefCell<Option<Arc<Process>>> = const { RefCell::new(None) };
+    static WORKER: Cell<usize> = const { Cell::new(0) };
+    static LOOP_ENDING: Cell<bool> = const { Cell::new(false) };
+}
+
+fn process() -> Arc<Process> {
+    PROCESS.with_borrow(Clone::clone).expect("this thread belongs to baton_host::run")
+}
+
+/// The number of cores that this process may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Starts `workers` workers and runs `main` on the first, which is the calling thread. When `main`
+/// ends, every other task is dropped.
+pub fn run<T>(workers: usize, main: impl Future<Output = T>) -> T {
+    assert!(workers > 0, "a process needs a worker");
+    let (inboxes, mut receivers): (Vec<_>, Vec<_>) =
+        (0..workers).map(|_| mpsc::unbounded_channel()).unzip();
+    let process = Arc::new(Process {
+        inboxes,
+        stopping: watch::Sender::new(false),
+        threads: Mutex::default(),
+    });
+    let _stop = StopOnDrop(process.clone());
+    let first = receivers.remove(0);
+    for (index, inbox) in (1..).zip(receivers) {
+        let job: Job = Box::new(move || Box::pin(serve(inbox)));
+        start_thread(&process, &format!("worker-{index}"), index, job);
+    }
+    run_loop(process, 0, async {
+        tokio::task::spawn_local(serve(first));
+        main.await
+    })
+}
+
+struct StopOnDrop(Arc<Process>);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.stopping.send_replace(true);
+        while let Some(thread) = { self.0.threads.lock().pop() } {
+            let _ = thread.join();
+        }
+        PROCESS.set(None);
+    }
+}
+
+async fn serve(mut inbox: mpsc::UnboundedReceiver<Job>) {
+    while let Some(job) = inbox.recv().await {
+        tokio::task::spawn_local(job());
+    }
+}
+
+fn start_thread(process: &Arc<Process>, name: &str, worker: usize, job: Job) {
+    let shared = process.clone();
+    let body = move || {
+        let mut stopping = shared.stopping.subscribe();
+        run_loop(shared, worker, async move {
+            let task = tokio::task::spawn_local(job());
+            select(task, pin!(stopping.wait_for(|&stopping| stopping))).await;
+        });
+    };
+    let builder = std::thread::Builder::new().name(name.to_owned()).stack_size(8 << 20);
+    let thread = builder.spawn(body).expect("the operating system starts a thread");
+    let mut threads = process.threads.lock();
+    threads.retain(|thread| !thread.is_finished());
+    threads.push(thread);
+}
+
+fn run_loop<T>(process: Arc<Process>, worker: usize, main: impl Future<Output = T>) -> T {
+    PROCESS.set(Some(process.clone()));
+    WORKER.set(worker);
+    LOOP_ENDING.set(false);
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .thread_name("blocking")
+        .on_thread_start(move || PROCESS.set(Some(process.clone())))
+        .build()
+        .expect("the operating system starts an event loop");
+    let _entered = runtime.enter();
+    let tasks = LocalSet::new();
+    let _ending = LoopEnding;
+    tasks.block_on(&runtime, main)
+}
+
+/// Dropped before a loop's tasks are, so that their destructors may still call `spawn`.
+struct LoopEnding;
+
+impl Drop for LoopEnding {
+    fn drop(&mut self) {
+        LOOP_ENDING.set(true);
+    }
+}
+
+pub fn spawn(future: LocalBoxFuture<'static, ()>) {
+    if !LOOP_ENDING.get() {
+        tokio::task::spawn_local(future);
+    }
+}
+
+pub fn workers() -> usize {
+    PROCESS.with_borrow(|process| process.as_ref().map_or(1, |process| process.inboxes.len()))
+}
+
+pub fn worker() -> usize {
+    WORKER.get()
+}
+
+pub fn spawn_on(worker: usize, job: Job) {
+    // This fails only when the process is ending.
+    let _ = process().inboxes[worker].send(job);
+}
+
+pub fn spawn_thread(name: &str, job: Job) {
+    start_thread(&process(), name, 0, job);
+}

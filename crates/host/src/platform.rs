@@ -1,0 +1,89 @@
+//! What a platform provides. Only the simulator has a reason to look here.
+
+use std::io;
+use std::net::{Shutdown, SocketAddr};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::SystemTime;
+
+use futures::future::{BoxFuture, LocalBoxFuture};
+use tokio::io::ReadBuf;
+
+use crate::disk::Disk;
+use crate::{Instant, Sleep};
+
+/// Makes a task's future, on the thread that will run it.
+pub type Job = Box<dyn FnOnce() -> LocalBoxFuture<'static, ()> + Send>;
+
+/// Each method backs the crate's function or macro of that name.
+pub trait Platform {
+    fn now(&self) -> Instant;
+    fn wall_clock(&self) -> SystemTime;
+    fn sleep_until(&self, deadline: Instant) -> Sleep;
+    fn fill_random(&self, bytes: &mut [u8]);
+
+    fn workers(&self) -> usize;
+    fn worker(&self) -> usize;
+    fn spawn(&self, future: LocalBoxFuture<'static, ()>);
+    fn spawn_on(&self, worker: usize, job: Job);
+    fn spawn_thread(&self, name: &str, job: Job);
+    fn blocking(&self, work: Box<dyn FnOnce() + Send>);
+
+    fn resolve(&self, address: &str) -> BoxFuture<'static, io::Result<Vec<SocketAddr>>>;
+    fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Listener>>;
+    fn connect(&self, address: SocketAddr) -> BoxFuture<'static, io::Result<Arc<dyn Stream>>>;
+    fn bind_udp(&self, address: SocketAddr) -> io::Result<Box<dyn Datagrams>>;
+
+    fn disk(&self) -> Arc<dyn Disk>;
+
+    fn reach(&self, _mark: &'static str) {}
+    fn is_planted(&self, _bug: &'static str) -> bool {
+        false
+    }
+}
+
+pub trait Listener: Send + Sync {
+    fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<Arc<dyn Stream>>>;
+    fn local_addr(&self) -> SocketAddr;
+}
+
+pub trait Stream: Send + Sync {
+    fn poll_read(&self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>>;
+    fn try_write(&self, bytes: &[u8]) -> io::Result<usize>;
+    fn poll_writable(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>>;
+    fn shutdown(&self, how: Shutdown);
+    fn local_addr(&self) -> SocketAddr;
+    fn peer_addr(&self) -> SocketAddr;
+}
+
+pub trait Datagrams: Send + Sync {
+    fn send_to(&self, bytes: &[u8], to: SocketAddr);
+    fn poll_recv_from(
+        &self,
+        cx: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<(usize, SocketAddr)>>;
+    fn try_recv_from(&self, buffer: &mut [u8]) -> Option<(usize, SocketAddr)>;
+    fn local_addr(&self) -> SocketAddr;
+}
+
+#[cfg(feature = "simulation")]
+thread_local! {
+    static REPLACEMENT: std::cell::Cell<Option<&'static dyn Platform>> =
+        const { std::cell::Cell::new(None) };
+}
+
+/// Makes this thread use `platform`, or the operating system again.
+#[cfg(feature = "simulation")]
+pub fn replace(platform: Option<&'static dyn Platform>) {
+    REPLACEMENT.set(platform);
+}
+
+#[inline(always)]
+pub(crate) fn with<T>(call: impl FnOnce(&dyn Platform) -> T) -> T {
+    #[cfg(feature = "simulation")]
+    if let Some(platform) = REPLACEMENT.get() {
+        return call(platform);
+    }
+    call(&crate::os::Os)
+}

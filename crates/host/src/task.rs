@@ -1,0 +1,107 @@
+//! Tasks. A task stays on the thread that it started on, so its future need not be `Send`.
+
+use std::future::{Future, pending, poll_fn};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use futures::future::{AbortHandle, abortable};
+use tokio::sync::oneshot;
+
+use crate::platform::{Job, with};
+
+/// Runs `future` on this thread, behind the tasks that are ready now, until it ends or the
+/// process does. Not for use inside [`blocking`].
+pub fn spawn(future: impl Future<Output = ()> + 'static) {
+    with(|platform| platform.spawn(Box::pin(future)));
+}
+
+/// Like [`spawn`], with a handle that gives the result, and cancels the task when dropped.
+pub fn spawn_task<T: 'static>(future: impl Future<Output = T> + 'static) -> Task<T> {
+    let (sender, result) = oneshot::channel();
+    let (future, abort) = abortable(future);
+    spawn(async move {
+        if let Ok(output) = future.await {
+            let _ = sender.send(output);
+        }
+    });
+    Task { result, abort }
+}
+
+#[must_use = "dropping a Task cancels it"]
+#[derive(Debug)]
+pub struct Task<T> {
+    result: oneshot::Receiver<T>,
+    abort: AbortHandle,
+}
+
+impl<T> Future for Task<T> {
+    type Output = T;
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<T> {
+        Pin::new(&mut self.result).poll(cx).map(|result| result.expect("the task panicked"))
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        self.abort.abort();
+    }
+}
+
+/// The number of workers in this process.
+pub fn workers() -> usize {
+    with(|platform| platform.workers())
+}
+
+/// Which worker this is, below [`workers`]. Threads that are not workers get 0.
+pub fn worker() -> usize {
+    with(|platform| platform.worker())
+}
+
+fn job<F: Future<Output = ()> + 'static>(make: impl FnOnce() -> F + Send + 'static) -> Job {
+    Box::new(move || Box::pin(make()))
+}
+
+/// Runs a task on the given worker. Any thread of the process may call this.
+pub fn spawn_on<F: Future<Output = ()> + 'static>(
+    worker: usize,
+    make: impl FnOnce() -> F + Send + 'static,
+) {
+    with(|platform| platform.spawn_on(worker, job(make)));
+}
+
+/// Runs a task on a loop of its own, which busy workers cannot delay. The loop and whatever was
+/// spawned on it end when that task does.
+pub fn spawn_thread<F: Future<Output = ()> + 'static>(
+    name: &str,
+    make: impl FnOnce() -> F + Send + 'static,
+) {
+    with(|platform| platform.spawn_thread(name, job(make)));
+}
+
+/// Runs `work` on a thread that may block. It starts now, and runs even if the future is dropped.
+pub fn blocking<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
+    work: W,
+) -> impl Future<Output = T> + Send + use<T, W> {
+    let (sender, result) = oneshot::channel();
+    with(|platform| platform.blocking(Box::new(move || drop(sender.send(work())))));
+    async move {
+        match result.await {
+            Ok(output) => output,
+            // The process is ending, or the work panicked and has said so.
+            Err(_) => pending().await,
+        }
+    }
+}
+
+/// Lets the other ready tasks of this thread run first.
+pub async fn yield_now() {
+    let mut yielded = false;
+    poll_fn(|cx| {
+        if std::mem::replace(&mut yielded, true) {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}

@@ -1,0 +1,76 @@
+//! The real platform.
+
+use std::time::Duration;
+
+use baton_host::disk::{self, ALIGNMENT, AlignedBuffer, OpenOptions};
+use baton_host::{self as host, TimedOut};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::oneshot;
+
+#[test]
+fn a_stream_moves_to_another_worker_and_survives_backpressure() {
+    host::run(2, async {
+        let listener = host::listen("127.0.0.1:0".parse().unwrap()).unwrap();
+        let mut client = host::connect(listener.local_addr()).await.unwrap();
+        let (mut server, _) = listener.accept().await.unwrap();
+        client.write_u8(7).await.unwrap();
+        assert_eq!(server.read_u8().await.unwrap(), 7);
+        let (done, received) = oneshot::channel();
+        host::spawn_on(1, || async move {
+            host::sleep(Duration::from_millis(20)).await;
+            let mut all = Vec::new();
+            server.read_to_end(&mut all).await.unwrap();
+            done.send((host::worker(), all)).unwrap();
+        });
+        let sent: Vec<u8> = (0..20_000_000u32).map(|n| (n % 251) as u8).collect();
+        client.write_all(&sent).await.unwrap();
+        drop(client);
+        assert!(received.await.unwrap() == (1, sent));
+    });
+}
+
+#[test]
+fn datagrams_reach_a_dedicated_thread() {
+    host::run(1, async {
+        let socket = host::bind_udp("127.0.0.1:0".parse().unwrap()).unwrap();
+        socket.send_to(b"beat", socket.local_addr());
+        let (done, received) = oneshot::channel();
+        host::spawn_thread("beats", || async move {
+            done.send(socket.recv_from(&mut [0; 16]).await.unwrap().0).unwrap();
+        });
+        assert_eq!(received.await, Ok(4));
+    });
+}
+
+#[test]
+fn a_timeout_cancels_its_task() {
+    host::run(1, async {
+        let (held, released) = oneshot::channel::<()>();
+        let task = host::spawn_task(async move {
+            host::sleep(Duration::MAX).await;
+            drop(held);
+        });
+        assert_eq!(host::timeout(Duration::from_millis(2), task).await, Err(TimedOut));
+        assert!(released.await.is_err());
+    });
+}
+
+#[test]
+fn files_are_written_locked_and_renamed() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("a/b");
+    let work = move || {
+        disk::create_dir_all(&root).unwrap();
+        let options = OpenOptions { create: true, direct: true, sync_writes: true };
+        let file = disk::open(&root.join("old"), options).unwrap();
+        let mut block = AlignedBuffer::zeroed(ALIGNMENT);
+        block.fill(9);
+        file.write_at(&block, 0).unwrap();
+        assert!(file.try_lock().unwrap());
+        assert!(!disk::open(&root.join("old"), options).unwrap().try_lock().unwrap());
+        disk::rename(&root.join("old"), &root.join("new")).unwrap();
+        (disk::list(&root).unwrap(), disk::read(&root.join("new")).unwrap())
+    };
+    let found = host::run(1, async { host::blocking(work).await });
+    assert_eq!(found, (vec!["new".to_owned()], vec![9; ALIGNMENT]));
+}
