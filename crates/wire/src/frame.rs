@@ -1,0 +1,134 @@
+//! A frame is the message's length (4 bytes, little-endian), the message, and a trailer that guards
+//! both: a CRC-32C, or an AES-256-GCM tag whose nonce is the frame's number in its direction.
+
+use baton_model::checksum;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use serde::{Deserialize, Serialize};
+
+use crate::WireError;
+
+/// The most bytes that one encoded message may have.
+pub const MAX_FRAME: usize = 64 << 20;
+pub(crate) const HEADER: usize = 4;
+
+/// Appends the encoding of `message`. That of a tuple is its parts' encodings, one after another.
+pub fn encode(message: &(impl Serialize + ?Sized), out: &mut Vec<u8>) {
+    postcard::to_io(message, out).expect("a message's type must suit postcard");
+}
+
+/// Reads one whole message. It may borrow from `bytes`.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, WireError> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((message, [])) => Ok(message),
+        Ok((_, rest)) => Err(WireError::Damaged(format!("{} bytes follow it", rest.len()))),
+        Err(error) => Err(WireError::Damaged(error.to_string())),
+    }
+}
+
+/// Guards the frames of one direction of one connection.
+pub(crate) enum Guard {
+    Checksum,
+    Cipher { key: Box<LessSafeKey>, frames: u64 },
+}
+
+impl Guard {
+    pub fn cipher(key: &[u8; 32]) -> Self {
+        let key = UnboundKey::new(&AES_256_GCM, key).expect("the key has 256 bits");
+        Self::Cipher { key: Box::new(LessSafeKey::new(key)), frames: 0 }
+    }
+
+    /// Appends a frame whose message is what `write` appends.
+    pub fn append(&mut self, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = out.len();
+        out.extend([0; HEADER]);
+        write(out);
+        let (header, message) = out[start..].split_at_mut(HEADER);
+        assert!(message.len() <= MAX_FRAME, "a message of {} bytes is too long", message.len());
+        header.copy_from_slice(&(message.len() as u32).to_le_bytes());
+        match self {
+            Self::Checksum => out.extend(checksum(&out[start..]).to_le_bytes()),
+            Self::Cipher { key, frames } => {
+                let tag = key.seal_in_place_separate_tag(nonce(frames), Aad::from(header), message);
+                out.extend_from_slice(tag.expect("a frame is within AES-GCM's limit").as_ref());
+            }
+        }
+    }
+
+    /// The size of the whole frame that begins with `header`.
+    pub fn frame_size(&self, header: [u8; HEADER]) -> Result<usize, WireError> {
+        match u32::from_le_bytes(header) as usize {
+            length @ ..=MAX_FRAME => Ok(HEADER + length + self.trailer()),
+            length => Err(WireError::Damaged(format!("it claims to have {length} bytes"))),
+        }
+    }
+
+    /// Verifies a whole frame, decrypts it where it lies, and returns its message.
+    pub fn open<'a>(&mut self, frame: &'a mut [u8]) -> Result<&'a [u8], WireError> {
+        let end = frame.len() - self.trailer();
+        let is_intact = match self {
+            Self::Checksum => frame[end..] == checksum(&frame[..end]).to_le_bytes(),
+            Self::Cipher { key, frames } => {
+                let (header, rest) = frame.split_at_mut(HEADER);
+                key.open_in_place(nonce(frames), Aad::from(header), rest).is_ok()
+            }
+        };
+        let damaged = || WireError::Damaged("its checksum is wrong".into());
+        is_intact.then_some(&frame[HEADER..end]).ok_or_else(damaged)
+    }
+
+    fn trailer(&self) -> usize {
+        match self {
+            Self::Checksum => size_of::<u32>(),
+            Self::Cipher { .. } => AES_256_GCM.tag_len(),
+        }
+    }
+}
+
+fn nonce(frames: &mut u64) -> Nonce {
+    *frames += 1;
+    let mut nonce = [0; 12];
+    nonce[..8].copy_from_slice(&frames.to_le_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GUARDS: [fn() -> Guard; 2] = [|| Guard::Checksum, || Guard::cipher(&[7; 32])];
+
+    fn frame(guard: &mut Guard) -> Vec<u8> {
+        let mut frame = Vec::new();
+        guard.append(&mut frame, |out| out.extend(b"pay 100"));
+        frame
+    }
+
+    #[test]
+    fn every_flipped_bit_is_noticed() {
+        for guard in GUARDS {
+            let frame = frame(&mut guard());
+            assert_eq!(guard().open(&mut frame.clone()).unwrap(), b"pay 100");
+            for bit in 0..frame.len() * 8 {
+                let mut flipped = frame.clone();
+                flipped[bit / 8] ^= 1 << (bit % 8);
+                assert!(guard().open(&mut flipped).is_err(), "bit {bit}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_encrypted_frame_is_unreadable_and_cannot_be_replayed() {
+        let frame = frame(&mut GUARDS[1]());
+        assert!(!frame.windows(3).any(|window| window == b"pay"));
+        let mut guard = GUARDS[1]();
+        assert!(guard.open(&mut frame.clone()).is_ok());
+        assert!(guard.open(&mut frame.clone()).is_err());
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_by_its_header() {
+        let header = |length: usize| (length as u32).to_le_bytes();
+        assert!(Guard::Checksum.frame_size(header(MAX_FRAME)).is_ok());
+        assert!(Guard::Checksum.frame_size(header(MAX_FRAME + 1)).is_err());
+    }
+}

@@ -1,0 +1,19 @@
+//! Connections between Baton's own processes.
+//!
+//! Both ends prove the cluster's [`Secret`] in a versioned handshake of fixed size. After it,
+//! postcard messages travel in frames, which are checksummed on loopback and encrypted elsewhere.
+//! A connection has a [`Sender`] that any worker may use without waiting, and one [`Receiver`].
+
+mod error;
+mod frame;
+mod handshake;
+mod receiver;
+mod secret;
+mod sender;
+
+pub use error::WireError;
+pub use frame::{MAX_FRAME, decode, encode};
+pub use handshake::{HANDSHAKE_TIME, Protocol, accept, connect};
+pub use receiver::Receiver;
+pub use secret::Secret;
+pub use sender::Sender;

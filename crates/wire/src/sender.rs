@@ -1,0 +1,166 @@
+//! The sending half of a connection.
+//!
+//! Sending only appends to a buffer. The sending worker writes the buffer out behind its other
+//! ready tasks, so one system call carries all of a turn's messages, and no other thread is woken.
+
+use std::io::ErrorKind;
+use std::pin::pin;
+use std::sync::Arc;
+
+use baton_host::TcpStream;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::Notify;
+
+use crate::frame::{Guard, encode};
+
+/// A buffer that has grown past this is freed once it is written.
+const KEPT_CAPACITY: usize = 4 << 20;
+
+/// Messages go out in the order of the calls. They are dropped once the connection has closed, which
+/// the [`crate::Receiver`] reports. Callers that can outrun the network wait on [`Self::drained`].
+#[derive(Clone)]
+pub struct Sender(Arc<Shared>);
+
+struct Shared {
+    stream: TcpStream,
+    outbox: Mutex<Outbox>,
+    written: Notify,
+}
+
+struct Outbox {
+    guard: Guard,
+    waiting: Vec<u8>,
+    /// The buffer that takes turns with `waiting`. Whoever has taken it is the one writer.
+    spare: Option<Vec<u8>>,
+    /// The bytes in `waiting` and in the writer's hands.
+    backlog: usize,
+    /// A bit for each worker that has a flush queued. Each queues its own, so that a busy worker
+    /// delays only its own messages.
+    flushes: u64,
+    closed: bool,
+}
+
+impl Sender {
+    pub(crate) fn new(stream: TcpStream, guard: Guard) -> Self {
+        let spare = Some(Vec::new());
+        let outbox =
+            Outbox { guard, waiting: Vec::new(), spare, backlog: 0, flushes: 0, closed: false };
+        Self(Arc::new(Shared { stream, outbox: Mutex::new(outbox), written: Notify::new() }))
+    }
+
+    /// Call it on an event loop, not inside `blocking`. It never waits, so a mutex may be held.
+    ///
+    /// # Panics
+    /// If the message is longer than [`crate::MAX_FRAME`].
+    pub fn send(&self, message: &(impl Serialize + ?Sized)) {
+        self.append(|out| encode(message, out));
+    }
+
+    /// Like [`Self::send`], for a message that [`crate::encode`] has encoded.
+    pub fn send_encoded(&self, message: &[u8]) {
+        self.append(|out| out.extend_from_slice(message));
+    }
+
+    /// The bytes that the operating system has not yet taken.
+    pub fn backlog(&self) -> usize {
+        self.0.outbox.lock().backlog
+    }
+
+    /// Waits until the backlog is at most `limit`, or the connection has closed.
+    pub async fn drained(&self, limit: usize) {
+        loop {
+            let written = pin!(self.0.written.notified());
+            if self.backlog() <= limit {
+                return;
+            }
+            written.await;
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.outbox.lock().closed
+    }
+
+    /// Closes both directions, after writing what can be written without waiting.
+    pub fn close(&self) {
+        let mut outbox = self.0.outbox.lock();
+        if std::mem::replace(&mut outbox.closed, true) {
+            return;
+        }
+        let waiting = std::mem::take(&mut outbox.waiting);
+        if outbox.spare.is_some() && !waiting.is_empty() {
+            // The other side learns of a failure from the connection's end.
+            let _ = self.0.stream.try_write(&waiting);
+        }
+        outbox.backlog = 0;
+        drop(outbox);
+        self.0.stream.close();
+        self.0.written.notify_waiters();
+    }
+
+    fn append(&self, write: impl FnOnce(&mut Vec<u8>)) {
+        let worker = 1 << (baton_host::worker() % u64::BITS as usize);
+        let mut locked = self.0.outbox.lock();
+        let outbox = &mut *locked;
+        if outbox.closed {
+            return;
+        }
+        let before = outbox.waiting.len();
+        outbox.guard.append(&mut outbox.waiting, write);
+        outbox.backlog += outbox.waiting.len() - before;
+        if outbox.spare.is_some() && outbox.flushes & worker == 0 {
+            outbox.flushes |= worker;
+            drop(locked);
+            baton_host::spawn(self.clone().flush(worker));
+        }
+    }
+
+    async fn flush(self, worker: u64) {
+        let spare = {
+            let mut outbox = self.0.outbox.lock();
+            outbox.flushes &= !worker;
+            outbox.spare.take()
+        };
+        let Some(mut batch) = spare else { return };
+        while self.exchange(&mut batch) {
+            if self.write(&batch).await.is_err() {
+                return self.close();
+            }
+        }
+    }
+
+    /// Trades the batch just written for what has gathered since. If nothing has, gives up being the
+    /// writer and returns false.
+    fn exchange(&self, batch: &mut Vec<u8>) -> bool {
+        let written = batch.len();
+        batch.clear();
+        batch.shrink_to(KEPT_CAPACITY);
+        let mut outbox = self.0.outbox.lock();
+        outbox.backlog = outbox.backlog.saturating_sub(written);
+        let has_more = !outbox.waiting.is_empty();
+        if has_more {
+            std::mem::swap(batch, &mut outbox.waiting);
+        } else {
+            outbox.spare = Some(std::mem::take(batch));
+        }
+        drop(outbox);
+        if written > 0 {
+            self.0.written.notify_waiters();
+        }
+        has_more
+    }
+
+    async fn write(&self, mut bytes: &[u8]) -> std::io::Result<()> {
+        while !bytes.is_empty() {
+            match self.0.stream.try_write(bytes) {
+                Ok(count) => bytes = &bytes[count..],
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.0.stream.writable().await?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}

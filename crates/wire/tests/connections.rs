@@ -1,0 +1,85 @@
+//! Connections over real sockets on loopback.
+
+use baton_wire::{Protocol, Receiver, Secret, Sender, WireError, accept, connect};
+
+const TEST: Protocol = Protocol { name: "test", version: 1 };
+
+type End = Result<(Sender, Receiver), WireError>;
+
+async fn pair(dialer: (Secret, Protocol), listener: Secret) -> (End, End) {
+    let socket = baton_host::listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = socket.local_addr().to_string();
+    let accepted = async { accept(socket.accept().await.unwrap().0, &listener, TEST).await };
+    futures::join!(connect(&address, &dialer.0, dialer.1), accepted)
+}
+
+fn secret() -> Secret {
+    Secret::new("secret")
+}
+
+#[test]
+fn messages_of_every_size_from_every_worker_arrive_in_order() {
+    const SIZES: [usize; 8] = [0, 1, 8192, 100, 300_000, 5, 6 << 20, 4090];
+    baton_host::run(3, async {
+        for dialer in [secret(), secret().encrypting_loopback()] {
+            let (near, far) = pair((dialer, TEST), secret()).await;
+            let ((sender, _open), (_, mut receiver)) = (near.unwrap(), far.unwrap());
+            for worker in 0..3 {
+                let sender = sender.clone();
+                baton_host::spawn_on(worker, move || async move {
+                    for size in SIZES {
+                        sender.send(&(worker, "x".repeat(size)));
+                        sender.drained(1 << 20).await;
+                    }
+                });
+            }
+            let mut sizes = [const { Vec::new() }; 3];
+            for _ in 0..3 * SIZES.len() {
+                let (worker, text): (usize, &str) = receiver.recv().await.unwrap();
+                sizes[worker].push(text.len());
+            }
+            assert_eq!(sizes, [SIZES; 3]);
+            sender.drained(0).await;
+        }
+    });
+}
+
+#[test]
+fn a_last_message_arrives_before_the_close() {
+    baton_host::run(1, async {
+        let (near, far) = pair((secret(), TEST), secret()).await;
+        let ((sender, open), (_, mut receiver)) = (near.unwrap(), far.unwrap());
+        sender.send(&7u8);
+        drop(open);
+        assert!(sender.is_closed());
+        assert_eq!(receiver.recv::<u8>().await.unwrap(), 7);
+        assert!(matches!(receiver.recv::<u8>().await, Err(WireError::Closed)));
+    });
+}
+
+#[test]
+fn both_sides_learn_what_does_not_match() {
+    baton_host::run(1, async {
+        let cases = [
+            (Secret::new("other"), TEST, "another secret"),
+            (secret(), Protocol { name: "other", ..TEST }, "check the address"),
+            (secret(), Protocol { version: 2, ..TEST }, "same release"),
+        ];
+        for (dialer, protocol, advice) in cases {
+            let (near, far) = pair((dialer, protocol), secret()).await;
+            for error in [near.err().unwrap(), far.err().unwrap()] {
+                assert!(error.is_permanent() && error.to_string().contains(advice), "{error}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_silent_stranger_is_dropped() {
+    baton_host::run(1, async {
+        let socket = baton_host::listen("127.0.0.1:0".parse().unwrap()).unwrap();
+        let _stranger = baton_host::connect(socket.local_addr()).await.unwrap();
+        let result = accept(socket.accept().await.unwrap().0, &secret(), TEST).await;
+        assert!(matches!(result, Err(WireError::Timeout)));
+    });
+}
