@@ -26,4 +26,4 @@ pub use time::{
 };
 
 #[doc(hidden)]
-pub use marks::{is_planted, reach};
+pub use marks::{SIMULATION, is_planted, observe, reach};

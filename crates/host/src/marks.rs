@@ -19,14 +19,31 @@ macro_rules! planted {
     };
 }
 
+/// Tells the simulator's checkers that something happened, as a name and some numbers. The shipped
+/// program does not evaluate them.
+#[macro_export]
+macro_rules! observe {
+    ($name:literal $(, $number:expr)* $(,)?) => {
+        if $crate::SIMULATION {
+            $crate::observe($name, &[$($number),*]);
+        }
+    };
+}
+
+pub const SIMULATION: bool = cfg!(feature = "simulation");
+
+pub fn observe(name: &'static str, numbers: &[u64]) {
+    with(|platform| platform.observe(name, numbers));
+}
+
 #[inline(always)]
 pub fn reach(name: &'static str) {
-    if cfg!(feature = "simulation") {
+    if SIMULATION {
         with(|platform| platform.reach(name));
     }
 }
 
 #[inline(always)]
 pub fn is_planted(name: &'static str) -> bool {
-    cfg!(feature = "simulation") && with(|platform| platform.is_planted(name))
+    SIMULATION && with(|platform| platform.is_planted(name))
 }

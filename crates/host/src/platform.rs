@@ -37,6 +37,7 @@ pub trait Platform {
     fn disk(&self) -> Arc<dyn Disk>;
 
     fn reach(&self, _mark: &'static str) {}
+    fn observe(&self, _name: &'static str, _numbers: &[u64]) {}
     fn is_planted(&self, _bug: &'static str) -> bool {
         false
     }

@@ -33,6 +33,7 @@ impl<F: AsRawFd> Watch<F> {
         Self(Mutex::new(None))
     }
 
+    #[expect(deprecated, reason = "sound here: each `F` owns its descriptor and never swaps it")]
     fn with<T>(
         &self,
         interest: Interest,

@@ -1,0 +1,132 @@
+//! The bytes of one file, with enough history to undo what was never synced.
+
+use std::ops::Range;
+
+use baton_model::HashMap;
+use fastrand::Rng;
+
+use crate::scheduler::ProcessId;
+
+const PAGE: usize = 4096;
+
+#[derive(Clone, Default)]
+pub struct Contents {
+    /// Pages that were never written are absent, and read as zeros.
+    pages: HashMap<u64, Box<[u8; PAGE]>>,
+    reserved: Vec<Range<u64>>,
+    size: u64,
+    synced_size: u64,
+    /// The offset of each write since the last sync, and the bytes that it replaced.
+    unsynced: Vec<(u64, Vec<u8>)>,
+    pub locked_by: Option<ProcessId>,
+}
+
+/// Splits a range at multiples of `unit`. Yields each piece's offset, and its place in the range.
+fn pieces(offset: u64, length: usize, unit: usize) -> impl Iterator<Item = (u64, Range<usize>)> {
+    let mut done = 0;
+    std::iter::from_fn(move || {
+        let (start, at) = (done, offset + done as u64);
+        done = length.min(done + unit - (at % unit as u64) as usize);
+        (start < done).then_some((at, start..done))
+    })
+}
+
+fn locate(offset: u64) -> (u64, usize) {
+    (offset / PAGE as u64, (offset % PAGE as u64) as usize)
+}
+
+impl Contents {
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn read(&self, buffer: &mut [u8], offset: u64) -> usize {
+        let length = self.size.saturating_sub(offset).min(buffer.len() as u64) as usize;
+        for (at, piece) in pieces(offset, length, PAGE) {
+            let ((page, start), piece) = (locate(at), &mut buffer[piece]);
+            match self.pages.get(&page) {
+                Some(page) => piece.copy_from_slice(&page[start..][..piece.len()]),
+                None => piece.fill(0),
+            }
+        }
+        length
+    }
+
+    /// Exchanges `bytes` with the file's.
+    fn swap(&mut self, bytes: &mut [u8], offset: u64) {
+        for (at, piece) in pieces(offset, bytes.len(), PAGE) {
+            let ((page, start), piece) = (locate(at), &mut bytes[piece]);
+            let page = self.pages.entry(page).or_insert_with(|| Box::new([0; PAGE]));
+            page[start..][..piece.len()].swap_with_slice(piece);
+        }
+    }
+
+    pub fn write(&mut self, bytes: &[u8], offset: u64) {
+        let mut replaced = bytes.to_vec();
+        self.swap(&mut replaced, offset);
+        self.unsynced.push((offset, replaced));
+        if !bytes.is_empty() {
+            self.size = self.size.max(offset + bytes.len() as u64);
+        }
+    }
+
+    /// How much of the range, from its start, can be written without more disk space.
+    pub fn space_held(&self, offset: u64, length: usize) -> usize {
+        let held = |at: u64| {
+            self.pages.contains_key(&locate(at).0)
+                || self.reserved.iter().any(|range| range.contains(&at))
+        };
+        pieces(offset, length, PAGE).find(|(at, _)| !held(*at)).map_or(length, |(_, gap)| gap.start)
+    }
+
+    pub fn reserve(&mut self, range: Range<u64>) {
+        self.size = self.size.max(range.end);
+        self.reserved.push(range);
+    }
+
+    pub fn resize(&mut self, size: u64) {
+        if size < self.size {
+            let mut cut: Vec<u64> = self.pages.keys().map(|page| page * PAGE as u64).collect();
+            cut.retain(|&start| start + PAGE as u64 > size);
+            cut.sort_unstable();
+            for start in cut {
+                self.write(&[0; PAGE][size.saturating_sub(start) as usize..], start.max(size));
+            }
+            self.reserved.iter_mut().for_each(|range| range.end = range.end.min(size));
+        }
+        self.size = size;
+    }
+
+    pub fn sync(&mut self) {
+        self.unsynced.clear();
+        self.synced_size = self.size;
+    }
+
+    pub fn flip_bit(&mut self, offset: u64, bit: u8) {
+        assert!(offset < self.size, "the bit is inside the file");
+        let mut byte = [0];
+        self.read(&mut byte, offset);
+        self.swap(&mut [byte[0] ^ (1 << bit)], offset);
+    }
+
+    /// Keeps none, some or all of the unsynced sectors, in any combination.
+    pub fn lose_power(&mut self, sector: usize, rng: &mut Rng) {
+        let kept_of_8 = [0, 1, 4, 7, 8][rng.u8(..5) as usize];
+        let mut writes = std::mem::take(&mut self.unsynced);
+        for (offset, bytes) in writes.iter_mut().rev() {
+            self.swap(bytes, *offset);
+        }
+        for (offset, mut bytes) in writes {
+            for (at, piece) in pieces(offset, bytes.len(), sector) {
+                if rng.u8(..8) < kept_of_8 {
+                    self.swap(&mut bytes[piece], at);
+                }
+            }
+        }
+        let (least, most) = (self.size.min(self.synced_size), self.size.max(self.synced_size));
+        let between = (rng.u64(least..=most) / sector as u64 * sector as u64).max(least);
+        self.size = most;
+        self.resize([least, between, most, most][rng.u8(..4) as usize]);
+        self.sync();
+    }
+}

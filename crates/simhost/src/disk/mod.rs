@@ -1,0 +1,143 @@
+//! A machine's disk, as unkind as `baton_host::disk` allows, and the faults that it can have.
+
+mod contents;
+mod files;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+
+use crate::machine::Machine;
+use crate::world;
+use contents::Contents;
+
+pub use files::Files;
+
+type Inode = Arc<Mutex<Contents>>;
+type Names = BTreeMap<PathBuf, Inode>;
+
+/// A creation, a removal or a rename. It survives a power loss whole or not at all.
+struct NameChange {
+    removed: Option<PathBuf>,
+    added: Option<(PathBuf, Inode)>,
+}
+
+impl NameChange {
+    fn apply(&self, names: &mut Names) {
+        if let Some(path) = &self.removed {
+            names.remove(path);
+        }
+        names.extend(self.added.clone());
+    }
+
+    fn is_in(&self, directory: &Path) -> bool {
+        let path = self.added.as_ref().map(|(path, _)| path).or(self.removed.as_ref());
+        path.and_then(|path| path.parent()) == Some(directory)
+    }
+}
+
+#[derive(Default)]
+pub struct DiskState {
+    directories: BTreeSet<PathBuf>,
+    names: Names,
+    synced_names: Names,
+    unsynced_names: Vec<NameChange>,
+    full: bool,
+    syncs_fail: bool,
+    /// The changes and syncs left before the power goes.
+    fuse: Option<u32>,
+}
+
+impl DiskState {
+    fn change_name(&mut self, change: NameChange) {
+        change.apply(&mut self.names);
+        self.unsynced_names.push(change);
+    }
+
+    pub fn lose_power(&mut self, sector: usize, rng: &mut Rng) {
+        for change in self.unsynced_names.drain(..).filter(|_| rng.bool()) {
+            change.apply(&mut self.synced_names);
+        }
+        self.names = self.synced_names.clone();
+        self.names.values().for_each(|inode| inode.lock().lose_power(sector, rng));
+        self.fuse = None;
+    }
+}
+
+/// A copy of a disk. The default is an empty one.
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    directories: BTreeSet<PathBuf>,
+    files: Vec<(PathBuf, Contents)>,
+}
+
+/// Injects faults into one machine's disk.
+#[derive(Clone, Copy)]
+pub struct DiskControl(pub(crate) Machine);
+
+impl DiskControl {
+    fn with<T>(self, call: impl FnOnce(&mut DiskState) -> T) -> T {
+        world::with(|world| call(&mut world.machines[self.0.0].disk))
+    }
+
+    /// While full, whatever needs new space fails with `StorageFull`.
+    pub fn set_full(self, full: bool) {
+        self.with(|disk| disk.full = full);
+    }
+
+    pub fn set_syncs_fail(self, fail: bool) {
+        self.with(|disk| disk.syncs_fail = fail);
+    }
+
+    /// Cuts the machine's power in the midst of its disk work: after `operations` more changes
+    /// and syncs, and just before the next.
+    pub fn cut_power_after(self, operations: u32) {
+        self.with(|disk| disk.fuse = Some(operations));
+    }
+
+    /// Every file, with its size.
+    pub fn files(self) -> Vec<(PathBuf, u64)> {
+        self.with(|disk| {
+            disk.names.iter().map(|(path, inode)| (path.clone(), inode.lock().size())).collect()
+        })
+    }
+
+    pub fn read(self, path: &Path) -> Vec<u8> {
+        self.with(|disk| {
+            let contents = disk.names[path].lock();
+            let mut bytes = vec![0; contents.size() as usize];
+            contents.read(&mut bytes, 0);
+            bytes
+        })
+    }
+
+    pub fn flip_bit(self, path: &Path, offset: u64, bit: u8) {
+        self.with(|disk| disk.names[path].lock().flip_bit(offset, bit));
+    }
+
+    pub fn image(self) -> DiskImage {
+        self.with(|disk| {
+            let copy = |(path, inode): (&PathBuf, &Inode)| (path.clone(), inode.lock().clone());
+            let files = disk.names.iter().map(copy).collect();
+            DiskImage { directories: disk.directories.clone(), files }
+        })
+    }
+
+    /// Replaces the disk, while no process runs.
+    pub fn restore(self, image: DiskImage) {
+        assert!(!self.0.is_running(), "a disk is replaced only under a stopped machine");
+        let files = image.files.into_iter().map(|(path, mut contents)| {
+            contents.sync();
+            contents.locked_by = None;
+            (path, Arc::new(Mutex::new(contents)))
+        });
+        let names: Names = files.collect();
+        let (directories, synced_names) = (image.directories, names.clone());
+        self.with(|disk| {
+            *disk = DiskState { directories, names, synced_names, ..Default::default() }
+        });
+    }
+}

@@ -1,0 +1,152 @@
+//! The network: one link each way between any two machines, and the faults that it can have.
+
+mod ports;
+mod tcp;
+mod udp;
+
+use std::time::Duration;
+
+use crate::config::Delay;
+use crate::machine::Machine;
+use crate::timeline::Event;
+use crate::world::{self, World};
+use ports::Ports;
+
+pub use tcp::{EndId, connect, listen};
+pub use udp::{Datagram, bind_udp};
+
+/// How long TCP takes to notice that a cut has healed.
+const RETRANSMISSION: Delay = Delay::micros(0, 20_000);
+
+#[derive(Default)]
+pub struct Network {
+    links: Vec<Vec<LinkState>>,
+    ends: Vec<tcp::End>,
+    listeners: Ports<EndId>,
+    udp_sockets: Ports<Datagram>,
+    held_datagrams: Vec<Datagram>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct LinkState {
+    flow: Flow,
+    delay: Option<Delay>,
+    /// One datagram in this many is lost. Zero for none.
+    loss_one_in: u32,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Flow {
+    #[default]
+    Open,
+    Cut,
+    Held,
+}
+
+impl Network {
+    pub fn add_machine(&mut self) {
+        let machines = self.links.len() + 1;
+        self.links.push(Vec::new());
+        self.links.iter_mut().for_each(|row| row.resize(machines, LinkState::default()));
+    }
+
+    fn link(&mut self, link: Link) -> &mut LinkState {
+        &mut self.links[link.from.0][link.to.0]
+    }
+}
+
+/// One direction between two machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    pub from: Machine,
+    pub to: Machine,
+}
+
+impl Link {
+    pub fn reverse(self) -> Self {
+        Self { from: self.to, to: self.from }
+    }
+
+    /// Loses every packet. Datagrams are gone, and TCP delivers its bytes once the link heals.
+    pub fn cut(self) {
+        self.change(|state| state.flow = Flow::Cut);
+    }
+
+    pub fn cut_both_ways(self) {
+        self.cut();
+        self.reverse().cut();
+    }
+
+    /// Keeps every packet, datagrams too, until the link heals.
+    pub fn hold(self) {
+        self.change(|state| state.flow = Flow::Held);
+    }
+
+    pub fn set_delay(self, delay: Delay) {
+        self.change(|state| state.delay = Some(delay));
+    }
+
+    pub fn lose_datagrams(self, one_in: u32) {
+        self.change(|state| state.loss_one_in = one_in);
+    }
+
+    /// Ends a cut, a hold, a delay and a loss.
+    pub fn heal(self) {
+        self.change(|state| *state = LinkState::default());
+        world::with(World::retry_blocked_traffic);
+    }
+
+    pub fn heal_both_ways(self) {
+        self.heal();
+        self.reverse().heal();
+    }
+
+    /// Resets every connection between the two machines, losing the bytes on their way.
+    pub fn reset_connections(self) {
+        world::with(|world| world.reset_connections(self, 1));
+    }
+
+    /// Like [`Self::reset_connections`], for a random half of them.
+    pub fn reset_some_connections(self) {
+        world::with(|world| world.reset_connections(self, 2));
+    }
+
+    fn change(self, change: impl FnOnce(&mut LinkState)) {
+        world::with(|world| change(world.network.link(self)));
+    }
+}
+
+/// Heals every link.
+pub fn heal_network() {
+    world::with(|world| {
+        world.network.links.iter_mut().for_each(|row| row.fill(LinkState::default()));
+        world.retry_blocked_traffic();
+    });
+}
+
+impl World {
+    fn carries(&mut self, link: Link) -> bool {
+        self.network.link(link).flow == Flow::Open && self.machines[link.to.0].powered
+    }
+
+    fn transit_time(&mut self, link: Link) -> Duration {
+        self.network.link(link).delay.unwrap_or(self.config.network_delay).draw(&mut self.rng)
+    }
+
+    pub fn retry_blocked_traffic(&mut self) {
+        for end in self.take_blocked_ends() {
+            let delay = RETRANSMISSION.draw(&mut self.rng);
+            self.after(delay, Event::Segments(end));
+        }
+        for datagram in std::mem::take(&mut self.network.held_datagrams) {
+            self.after(Duration::ZERO, Event::Datagram(datagram));
+        }
+    }
+
+    /// What the kernel does when a process ends.
+    pub fn close_sockets(&mut self, machine: Machine) {
+        self.network.listeners.unbind_all(machine);
+        self.network.udp_sockets.unbind_all(machine);
+        self.close_ends(machine);
+    }
+}
