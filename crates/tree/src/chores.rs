@@ -1,0 +1,173 @@
+//! Background work: refilling the reserve, repairing parents, merging, and felling dropped trees.
+//!
+//! No answer depends on a chore. One that is lost, to a crash, an error or a full queue, is asked
+//! for again by whoever next notices the need.
+
+use std::collections::VecDeque;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use baton_cache::CacheError;
+use baton_model::{BlockId, HashSet, View};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::layout::slots;
+use crate::node::Node;
+use crate::split::Link;
+use crate::{Forest, Result, Tree, TreeError};
+
+const MAX_WAITING: usize = 16_384;
+/// Several repairs run at once, so that a parent held by a dead node delays few others.
+const REPAIRERS: usize = 4;
+
+#[derive(Default)]
+pub struct Chores {
+    repairs: Queue<Link>,
+    merges: Queue<(Tree, Vec<u8>)>,
+    fellings: Queue<Tree>,
+    /// The newest view whose leftovers have yet to be looked for.
+    view: Mutex<Option<Arc<View>>>,
+    view_changed: Notify,
+}
+
+/// Chores of one kind, at most one waiting for each block.
+struct Queue<T> {
+    waiting: Mutex<Waiting<T>>,
+    added: Notify,
+}
+
+struct Waiting<T> {
+    chores: VecDeque<(BlockId, T)>,
+    blocks: HashSet<BlockId>,
+    running: usize,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        let waiting = Waiting { chores: VecDeque::new(), blocks: HashSet::default(), running: 0 };
+        Self { waiting: Mutex::new(waiting), added: Notify::new() }
+    }
+}
+
+impl<T> Queue<T> {
+    fn push(&self, block: BlockId, chore: T) {
+        let mut waiting = self.waiting.lock();
+        if waiting.chores.len() < MAX_WAITING && waiting.blocks.insert(block) {
+            waiting.chores.push_back((block, chore));
+            self.added.notify_one();
+        }
+    }
+
+    fn pop(&self) -> Option<T> {
+        let mut waiting = self.waiting.lock();
+        let (block, chore) = waiting.chores.pop_front()?;
+        waiting.blocks.remove(&block);
+        waiting.running += 1;
+        Some(chore)
+    }
+
+    fn unfinished(&self) -> usize {
+        let waiting = self.waiting.lock();
+        waiting.chores.len() + waiting.running
+    }
+
+    async fn serve(&self, run: impl AsyncFn(T) -> Result<()>) -> Result<()> {
+        loop {
+            while let Some(chore) = self.pop() {
+                let outcome = run(chore).await;
+                self.waiting.lock().running -= 1;
+                carry_on(outcome)?;
+                baton_host::yield_now().await;
+            }
+            self.added.notified().await;
+        }
+    }
+}
+
+/// Only the end of the life ends the chores.
+fn carry_on(outcome: Result<()>) -> Result<()> {
+    match outcome {
+        Ok(()) | Err(TreeError::Dropped(_)) => {}
+        Err(evicted @ TreeError::Cache(CacheError::Evicted(_))) => return Err(evicted),
+        Err(error) => tracing::warn!(%error, "tree maintenance failed"),
+    }
+    Ok(())
+}
+
+impl Forest {
+    /// Does the background work, until the life is evicted or the future is dropped.
+    pub async fn maintain(self) {
+        let chores = &self.0.chores;
+        let repairer = |_| chores.repairs.serve(async |link| self.repair(&link).await);
+        let _evicted = futures::try_join!(
+            self.keep_stocked(),
+            self.sweep_after_views(),
+            try_join_all((0..REPAIRERS).map(repairer)),
+            chores.merges.serve(async |(tree, key)| self.merge(tree, 0, &key).await.map(drop)),
+            chores.fellings.serve(async |tree| self.fell(tree).await),
+        );
+    }
+
+    /// To be called with each view. The oldest member then takes back the reserves of empty slots,
+    /// and finishes the drops that dead lives began.
+    pub fn view_changed(&self, view: &Arc<View>) {
+        if view.lives().next() == Some(self.0.life) {
+            *self.0.chores.view.lock() = Some(view.clone());
+            self.0.chores.view_changed.notify_one();
+        }
+    }
+
+    /// How many repairs, merges and drops are waiting or under way.
+    pub fn unfinished_chores(&self) -> usize {
+        let chores = &self.0.chores;
+        chores.repairs.unfinished() + chores.merges.unfinished() + chores.fellings.unfinished()
+    }
+
+    pub(crate) fn repair_later(&self, link: Link) {
+        self.0.chores.repairs.push(link.child, link);
+    }
+
+    pub(crate) fn merge_later(
+        &self,
+        tree: Tree,
+        id: BlockId,
+        leaf: &Node<impl Deref<Target = [u8]>>,
+    ) {
+        let is_alone = leaf.low().is_empty() && leaf.right().is_none();
+        if !is_alone {
+            self.0.chores.merges.push(id, (tree, leaf.low().to_vec()));
+        }
+    }
+
+    pub(crate) fn fell_later(&self, tree: Tree) {
+        self.0.chores.fellings.push(tree.root, tree);
+    }
+
+    async fn keep_stocked(&self) -> Result<()> {
+        loop {
+            carry_on(self.0.space.refill().await)?;
+            self.0.space.running_low().await;
+        }
+    }
+
+    async fn sweep_after_views(&self) -> Result<()> {
+        loop {
+            self.0.chores.view_changed.notified().await;
+            let view = self.0.chores.view.lock().take();
+            if let Some(view) = view {
+                carry_on(self.sweep(&view).await)?;
+            }
+        }
+    }
+
+    async fn sweep(&self, view: &View) -> Result<()> {
+        for slot in slots().filter(|&slot| view.members.iter().all(|member| member.slot != slot)) {
+            self.0.space.take_back(slot).await?;
+        }
+        let entries = self.entries().await?.into_iter();
+        entries.filter(|entry| entry.dropped).for_each(|entry| self.fell_later(entry.tree));
+        Ok(())
+    }
+}

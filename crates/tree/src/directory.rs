@@ -1,0 +1,201 @@
+//! Creating, listing and dropping trees.
+//!
+//! The directory maps a tree's ID to its root, a flag, and a note of the caller's. An entry appears
+//! in the record that takes the tree's first blocks, and goes in the one that frees its last.
+//!
+//! A dropped tree is *felled* in the background, one block per record, top down and left to right.
+//! Its root becomes a *stump* that holds the position, so any node can carry on, or two at once.
+
+use baton_cache::BlockMut;
+use baton_model::BlockId;
+
+use crate::forest::plant;
+use crate::layout::{Kind, get_link, get_u64, link_bytes};
+use crate::node::{Node, PRUNED, RIGHT};
+use crate::{Direction, Forest, Result, Tree, TreeError, TreeId};
+
+const DROPPED: usize = 8;
+const NOTE: usize = 9;
+
+/// In a stump: the next block to free, and the leftmost block of the level below that one.
+const NEXT: usize = RIGHT;
+const BELOW: usize = PRUNED;
+
+pub struct Entry {
+    pub tree: Tree,
+    pub dropped: bool,
+    pub note: Vec<u8>,
+}
+
+impl Entry {
+    fn decode(key: &[u8], value: &[u8]) -> Self {
+        let id = TreeId(u64::from_be_bytes(key.try_into().expect("a tree ID")));
+        let tree = Tree { id, root: BlockId(get_u64(value, 0)) };
+        Self { tree, dropped: value[DROPPED] != 0, note: value[NOTE..].to_vec() }
+    }
+}
+
+impl TreeId {
+    /// The ID of the tree that holds this one's overflow values.
+    pub(crate) fn side(self) -> Self {
+        Self(self.0 | 1)
+    }
+
+    fn key(self) -> [u8; 8] {
+        self.0.to_be_bytes()
+    }
+}
+
+impl Forest {
+    /// Makes an empty tree. `note` is kept with it, so that the caller can tell after a crash
+    /// whether anything came to refer to the tree.
+    pub async fn create_tree(&self, note: &[u8]) -> Result<Tree> {
+        self.register(TreeId(self.unique_number()), note, Tree::DIRECTORY).await
+    }
+
+    /// The trees that have been created and not dropped, with their notes.
+    pub async fn trees(&self) -> Result<Vec<(Tree, Vec<u8>)>> {
+        let entries = self.entries().await?.into_iter();
+        let listed =
+            entries.filter(|entry| !entry.dropped && entry.tree.id != entry.tree.id.side());
+        Ok(listed.map(|entry| (entry.tree, entry.note)).collect())
+    }
+
+    pub async fn set_note(&self, tree: Tree, note: &[u8]) -> Result<()> {
+        let key = tree.id.key();
+        loop {
+            let mut leaf = self.write(Tree::DIRECTORY, &key).await?;
+            let old = leaf.get(&key).filter(|value| value[DROPPED] == 0);
+            let value = [&old.ok_or(TreeError::Dropped(tree.id))?[..NOTE], note].concat();
+            if leaf.put(&key, &value).is_ok() {
+                return Ok(());
+            }
+            drop(leaf);
+            self.make_room(Tree::DIRECTORY, &key, value.len()).await?;
+        }
+    }
+
+    /// Drops a tree with its overflow values, unless that has been done. Its blocks are freed in
+    /// the background. Whoever still uses it finds it whole or gets [`TreeError::Dropped`].
+    pub async fn drop_tree(&self, tree: Tree) -> Result<()> {
+        let key = tree.id.key();
+        let mut leaf = self.write(Tree::DIRECTORY, &key).await?;
+        if let Ok(index) = leaf.search(&key) {
+            leaf.patch(index, DROPPED, &[1]);
+            self.fell_later(tree);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn entry(&self, id: TreeId) -> Result<Option<Entry>> {
+        let leaf = self.read(Tree::DIRECTORY, &id.key()).await?;
+        Ok(leaf.get(&id.key()).map(|value| Entry::decode(&id.key(), value)))
+    }
+
+    pub(crate) async fn entries(&self) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        let mut scan = self.scan(Tree::DIRECTORY, .., Direction::Forward);
+        while let Some((leaf, range)) = scan.next().await? {
+            entries.extend(range.map(|index| Entry::decode(leaf.key(index), leaf.value(index))));
+        }
+        Ok(entries)
+    }
+
+    /// Makes the tree `id` unless it exists, provided that the felling of `owner` has not begun.
+    pub(crate) async fn register(&self, id: TreeId, note: &[u8], owner: Tree) -> Result<Tree> {
+        let key = id.key();
+        loop {
+            self.make_room(Tree::DIRECTORY, &key, NOTE + note.len()).await?;
+            let leaf = self.write(Tree::DIRECTORY, &key).await?.block().id();
+            if leaf == owner.root {
+                return Err(TreeError::Dropped(owner.id));
+            }
+            let pinned = self.0.space.pin_with_fresh([leaf, owner.root]).await?;
+            let Some(([leaf, owner_root], mut fresh)) = pinned else { continue };
+            let owner_root = Node(owner_root);
+            if !owner_root.is_in(owner.id) {
+                return Err(TreeError::Dropped(owner.id));
+            }
+            let Some(mut leaf) = self.as_leaf(Tree::DIRECTORY, leaf, &key) else { continue };
+            if let Some(value) = leaf.get(&key) {
+                return Ok(Entry::decode(&key, value).tree);
+            }
+            if leaf.has_room(&key, NOTE + note.len()) {
+                let [root, first_leaf] = fresh.take();
+                plant(id, root, first_leaf);
+                let root = root.id();
+                leaf.put(&key, &[&root.0.to_le_bytes()[..], &[0], note].concat()).expect("room");
+                fresh.finish([leaf.into_block()]);
+                return Ok(Tree { id, root });
+            }
+        }
+    }
+
+    /// Frees every block of a dropped tree and of its side tree.
+    pub(crate) async fn fell(&self, tree: Tree) -> Result<()> {
+        self.cut_to_stump(tree).await?;
+        if let Some(side) = self.entry(tree.id.side()).await? {
+            self.cut_to_stump(side.tree).await?;
+            self.clear(side.tree).await?;
+        }
+        self.clear(tree).await
+    }
+
+    async fn cut_to_stump(&self, tree: Tree) -> Result<()> {
+        let mut root = Node(self.cache().write(tree.root).await?);
+        if root.is_in(tree.id) {
+            let leftmost = root.child(0);
+            Kind::Stump.mark(&mut root.0);
+            set_position(&mut root.0, Some(leftmost), None);
+        }
+        Ok(())
+    }
+
+    /// Frees what hangs from a stump, and then the stump. A level's parents have all gone before
+    /// it is begun, so no merge can take a block from under the position, and a late split only
+    /// lengthens the chain ahead of it.
+    async fn clear(&self, tree: Tree) -> Result<()> {
+        let key = tree.id.key();
+        let position = |stump: &[u8]| {
+            let is_ours = Kind::Stump.is(stump) && Node(stump).tree() == tree.id;
+            is_ours.then(|| get_link(stump, NEXT))
+        };
+        loop {
+            let Some(next) = position(&self.cache().write(tree.root).await?) else {
+                return Ok(());
+            };
+            let other = match next {
+                Some(next) => next,
+                None => self.write(Tree::DIRECTORY, &key).await?.block().id(),
+            };
+            if other == tree.root {
+                continue;
+            }
+            let ([mut stump, other], mut reserve) =
+                self.0.space.pin_to_free([tree.root, other]).await?;
+            if position(&stump) != Some(next) {
+                baton_host::rare!("tree-felled-by-two");
+            } else if next.is_some() {
+                let mut node = Node(other);
+                assert!(node.is_in(tree.id), "block {} left a dropped tree", node.0.id());
+                let below = get_link(&stump, BELOW).or((node.level() > 0).then(|| node.child(0)));
+                match node.right() {
+                    Some(right) => set_position(&mut stump, Some(right), below),
+                    None => set_position(&mut stump, below, None),
+                }
+                reserve.free(&mut node.0);
+                BlockMut::finish_together([stump, node.0, reserve.0]);
+                baton_host::yield_now().await;
+            } else if let Some(mut leaf) = self.as_leaf(Tree::DIRECTORY, other, &key) {
+                leaf.remove(leaf.search(&key).expect("a stump is in the directory"));
+                reserve.free(&mut stump);
+                BlockMut::finish_together([stump, leaf.into_block(), reserve.0]);
+            }
+        }
+    }
+}
+
+fn set_position(stump: &mut BlockMut, next: Option<BlockId>, below: Option<BlockId>) {
+    stump.put(NEXT, &link_bytes(next));
+    stump.put(BELOW, &link_bytes(below));
+}

@@ -1,0 +1,220 @@
+//! Changing one pinned node. Every byte written goes to the log, while a move costs a few bytes
+//! whatever its length, so data that the block already has is moved and never written again.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use baton_cache::BlockMut;
+use baton_model::{BlockId, Timestamp};
+
+use crate::TreeId;
+use crate::layout::{Kind, get_u16, link_bytes, u16_bytes};
+use crate::node::{
+    CELL_HEADER, COUNTS, FENCES, HIGH_SLOT, LEVEL, Node, PRUNED, RIGHT, SLOTS, TREE, slot_at,
+};
+
+/// A shorter run of bytes is cheaper to write again than to move.
+const WORTH_A_MOVE: usize = 16;
+
+/// The leaf has no room for the change, and is as it was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the leaf is full")]
+pub struct Full;
+
+/// Everything about a new node but its entries.
+pub struct Frame<'k> {
+    pub tree: TreeId,
+    pub level: u8,
+    pub low: &'k [u8],
+    /// The right sibling and its low fence.
+    pub right: Option<(BlockId, &'k [u8])>,
+    pub pruned: Timestamp,
+}
+
+impl Frame<'_> {
+    /// The frame of a node that is alone on its level.
+    pub fn only(tree: TreeId, level: u8) -> Self {
+        Self { tree, level, low: &[], right: None, pruned: Timestamp(0) }
+    }
+
+    /// Makes `block` a node with these entries, which must fit.
+    pub fn build<'e>(
+        &self,
+        block: &mut BlockMut,
+        entries: impl IntoIterator<Item = (&'e [u8], &'e [u8])>,
+    ) {
+        let mut image = vec![0; block.len()];
+        let (mut slots, mut heap) = (0, image.len());
+        let mut push = |key: &[u8], value: &[u8]| {
+            heap -= CELL_HEADER + key.len() + value.len();
+            assert!(slot_at(slots + 1) <= heap, "a new node overflows");
+            image[heap..][..CELL_HEADER].copy_from_slice(&cell_header(key.len(), value.len()));
+            image[heap + CELL_HEADER..][..key.len()].copy_from_slice(key);
+            image[heap + CELL_HEADER + key.len()..][..value.len()].copy_from_slice(value);
+            image[slot_at(slots)..][..2].copy_from_slice(&u16_bytes(heap));
+            slots += 1;
+        };
+        push(self.low, &[]);
+        push(self.right.map_or(&[], |(_, high)| high), &[]);
+        for (index, (key, value)) in entries.into_iter().enumerate() {
+            push(if index == 0 && self.level > 0 { &[] } else { key }, value);
+        }
+        image[0] = Kind::Node as u8;
+        image[LEVEL] = self.level;
+        image[COUNTS..TREE].copy_from_slice(&counts(slots, heap, 0));
+        image[TREE..RIGHT].copy_from_slice(&self.tree.0.to_le_bytes());
+        image[RIGHT..PRUNED].copy_from_slice(&link_bytes(self.right.map(|(right, _)| right)));
+        image[PRUNED..SLOTS].copy_from_slice(&self.pruned.0.to_le_bytes());
+        block.put(0, &image[..slot_at(slots)]);
+        block.put(heap, &image[heap..]);
+    }
+
+    /// Makes `block` an inner node with one child.
+    pub fn build_over(&self, block: &mut BlockMut, child: BlockId) {
+        self.build(block, [(&[][..], &child.0.to_le_bytes()[..])]);
+    }
+}
+
+impl Node<BlockMut> {
+    /// Adds an entry, which must fit.
+    pub(crate) fn add(&mut self, index: usize, key: &[u8], value: &[u8]) {
+        assert!(index <= self.len());
+        self.add_slot(FENCES + index, key, value);
+    }
+
+    pub(crate) fn cut(&mut self, entries: Range<usize>) {
+        assert!(entries.end <= self.len());
+        self.cut_slots(FENCES + entries.start..FENCES + entries.end);
+    }
+
+    /// Gives an entry a new value, which must fit.
+    pub(crate) fn set(&mut self, index: usize, value: &[u8]) {
+        let slot = FENCES + index;
+        let (key, old) = self.entry(index);
+        let (key_len, old_len) = (key.len(), old.len());
+        // A row's new value tends to be its old one with a version added at one end.
+        let head = common(old.iter(), value.iter());
+        let tail = common(old[head..].iter().rev(), value[head..].iter().rev());
+        let tail = if tail >= WORTH_A_MOVE { tail } else { 0 };
+        let len = CELL_HEADER + key_len + value.len();
+        let kept = CELL_HEADER + key_len + head;
+        let growth = value.len().saturating_sub(old_len);
+
+        let mut from = self.cell(slot);
+        let at_top = from.start == self.heap() && growth <= self.gap();
+        let (to, heap) = if growth == 0 {
+            (from.start, self.heap())
+        } else if !at_top && len <= self.gap() {
+            (self.heap() - len, self.heap() - len)
+        } else if at_top {
+            (from.start - growth, from.start - growth)
+        } else {
+            self.compact(Some((slot, growth)));
+            from = self.cell(slot);
+            (from.start - growth, self.heap())
+        };
+        let garbage = self.garbage() + (self.heap() - heap) + old_len - value.len();
+        self.relocate(from.start..from.start + kept, to);
+        self.relocate(from.end - tail..from.end, to + len - tail);
+        self.0.put(to, &cell_header(key_len, value.len()));
+        self.0.put(to + kept, &value[head..value.len() - tail]);
+        self.0.put(slot_at(slot), &u16_bytes(to));
+        self.0.put(COUNTS, &counts(self.slots(), heap, garbage));
+    }
+
+    /// Changes the right sibling and the high fence, which must fit.
+    pub(crate) fn set_right(&mut self, right: Option<(BlockId, &[u8])>) {
+        self.cut_slots(HIGH_SLOT..HIGH_SLOT + 1);
+        self.add_slot(HIGH_SLOT, right.map_or(&[], |(_, high)| high), &[]);
+        self.0.put(RIGHT, &link_bytes(right.map(|(right, _)| right)));
+    }
+
+    pub(crate) fn raise_mark(&mut self, pruned: Timestamp) {
+        if pruned > self.pruned() {
+            self.0.put(PRUNED, &pruned.0.to_le_bytes());
+        }
+    }
+
+    fn add_slot(&mut self, slot: usize, key: &[u8], value: &[u8]) {
+        let len = CELL_HEADER + key.len() + value.len();
+        if len + 2 > self.gap() {
+            self.compact(None);
+            assert!(len + 2 <= self.gap(), "node {} overflows", self.0.id());
+        }
+        let (slots, at) = (self.slots(), self.heap() - len);
+        self.relocate(slot_at(slot)..slot_at(slots), slot_at(slot + 1));
+        self.0.put(slot_at(slot), &u16_bytes(at));
+        self.0.put(COUNTS, &counts(slots + 1, at, self.garbage()));
+        let mut start = [0; 64];
+        if let Some(short) = start.get_mut(..CELL_HEADER + key.len()) {
+            short[..CELL_HEADER].copy_from_slice(&cell_header(key.len(), value.len()));
+            short[CELL_HEADER..].copy_from_slice(key);
+            self.0.put(at, short);
+        } else {
+            self.0.put(at, &cell_header(key.len(), value.len()));
+            self.0.put(at + CELL_HEADER, key);
+        }
+        self.0.put(at + CELL_HEADER + key.len(), value);
+    }
+
+    fn cut_slots(&mut self, cut: Range<usize>) {
+        let freed: usize = cut.clone().map(|slot| self.cell(slot).len()).sum();
+        let slots = self.slots();
+        self.relocate(slot_at(cut.end)..slot_at(slots), slot_at(cut.start));
+        self.0.put(COUNTS, &counts(slots - cut.len(), self.heap(), self.garbage() + freed));
+    }
+
+    /// Squeezes out the garbage, keeping the cells in their order of arrival. `hole` leaves that
+    /// many bytes, counted as garbage, just below one slot's cell.
+    fn compact(&mut self, hole: Option<(usize, usize)>) {
+        let slots = self.slots();
+        let mut array = self.0[SLOTS..slot_at(slots)].to_vec();
+        let mut order: Vec<usize> = (0..slots).collect();
+        order.sort_unstable_by_key(|&slot| Reverse(get_u16(&array, 2 * slot)));
+
+        let mut heap = self.0.len();
+        let mut moves: Vec<(Range<usize>, usize)> = Vec::new();
+        for slot in order {
+            let cell = self.cell(slot);
+            heap -= cell.len();
+            array[2 * slot..][..2].copy_from_slice(&u16_bytes(heap));
+            match moves.last_mut() {
+                Some((run, to)) if run.start == cell.end && *to == heap + cell.len() => {
+                    (run.start, *to) = (cell.start, heap);
+                }
+                _ => moves.push((cell, heap)),
+            }
+            heap -= hole.filter(|&(below, _)| below == slot).map_or(0, |(_, len)| len);
+        }
+        assert!(slot_at(slots) <= heap, "node {} overflows", self.0.id());
+        // No run may land on one that has yet to move: those going down go lowest first, and then
+        // those going up go highest first.
+        let down = moves.iter().rev().filter(|(run, to)| *to < run.start);
+        for (run, to) in down.chain(moves.iter().filter(|(run, to)| *to > run.start)) {
+            self.0.copy_within(run.clone(), *to);
+        }
+        self.0.put(SLOTS, &array);
+        self.0.put(COUNTS, &counts(slots, heap, hole.map_or(0, |(_, len)| len)));
+    }
+
+    fn relocate(&mut self, from: Range<usize>, to: usize) {
+        if !from.is_empty() && from.start != to {
+            self.0.copy_within(from, to);
+        }
+    }
+}
+
+/// The length of the longest common prefix.
+pub fn common<'b>(a: impl Iterator<Item = &'b u8>, b: impl Iterator<Item = &'b u8>) -> usize {
+    a.zip(b).take_while(|(a, b)| a == b).count()
+}
+
+fn cell_header(key_len: usize, value_len: usize) -> [u8; CELL_HEADER] {
+    let ([a, b], [c, d]) = (u16_bytes(key_len), u16_bytes(value_len));
+    [a, b, c, d]
+}
+
+fn counts(slots: usize, heap: usize, garbage: usize) -> [u8; 6] {
+    let ([a, b], [c, d], [e, f]) = (u16_bytes(slots), u16_bytes(heap), u16_bytes(garbage));
+    [a, b, c, d, e, f]
+}

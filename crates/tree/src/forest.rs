@@ -1,0 +1,150 @@
+//! One life's handle on all the trees of a database, and the way to a key's leaf.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use baton_cache::{BlockMut, Cache, Mode};
+use baton_model::{BlockId, HashMap, LifeId, Slot};
+use parking_lot::Mutex;
+
+use crate::chores::Chores;
+use crate::descent::Guess;
+use crate::edit::Frame;
+use crate::layout::{FORMAT, Kind, Limits, POOL};
+use crate::node::{Node, Place, Target};
+use crate::space::{Pool, Space};
+use crate::{Leaf, LeafMut, Result, Tree, TreeError, TreeId};
+
+/// The trees of one database, as one life uses them. Clones share it.
+#[derive(Clone)]
+pub struct Forest(pub(crate) Arc<Shared>);
+
+pub struct Shared {
+    pub cache: Cache,
+    pub life: LifeId,
+    pub space: Space,
+    pub chores: Chores,
+    /// The side trees that have been looked up, by their own IDs.
+    pub side_trees: Mutex<HashMap<TreeId, Tree>>,
+    limits: Limits,
+    serial: AtomicU64,
+}
+
+impl Forest {
+    /// Opens the database's trees, and formats a new database. The caller then runs
+    /// [`Self::maintain`] for as long as the life lasts.
+    pub async fn open(cache: Cache, life: LifeId, slot: Slot) -> Result<Self> {
+        let forest = Self(Arc::new(Shared {
+            life,
+            space: Space::new(cache.clone(), slot),
+            chores: Chores::default(),
+            side_trees: Mutex::default(),
+            limits: Limits::of(cache.body_size()),
+            serial: AtomicU64::new(0),
+            cache,
+        }));
+        if !Kind::Pool.is(&forest.cache().read(POOL).await?) {
+            forest.format().await?;
+        }
+        match Pool(forest.cache().read(POOL).await?).format() {
+            FORMAT => Ok(forest),
+            found => Err(TreeError::Format { found, known: FORMAT }),
+        }
+    }
+
+    async fn format(&self) -> Result<()> {
+        let pairs = Tree::all_fixed().flat_map(|tree| [tree.root, tree.root.next()]);
+        let ids: Vec<_> = std::iter::once(POOL).chain(pairs).collect();
+        let mut blocks = self.cache().write_all(&ids).await?;
+        let (pool, pairs) = blocks.split_first_mut().expect("the pool");
+        if !Kind::Pool.is(pool) {
+            Pool::create(pool);
+            for (tree, [root, leaf]) in Tree::all_fixed().zip(pairs.as_chunks_mut().0) {
+                plant(tree.id, root, leaf);
+            }
+        }
+        BlockMut::finish_together(blocks);
+        Ok(())
+    }
+
+    pub fn cache(&self) -> &Cache {
+        &self.0.cache
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.0.limits
+    }
+
+    /// A copy of the leaf that covers `key`, current at some moment after the call.
+    pub async fn read(&self, tree: Tree, key: &[u8]) -> Result<Leaf> {
+        self.find(tree, 0, Target::At(key), async |id| self.cache().read(id).await).await
+    }
+
+    /// Pins the leaf that covers `key`.
+    pub async fn write(&self, tree: Tree, key: &[u8]) -> Result<LeafMut<'_>> {
+        Ok(LeafMut { forest: self, tree, node: self.pin(tree, 0, key).await? })
+    }
+
+    /// Pins a remembered leaf, if that takes no wait and it still covers `key`.
+    pub fn try_write(&self, tree: Tree, leaf: BlockId, key: &[u8]) -> Option<LeafMut<'_>> {
+        self.as_leaf(tree, self.cache().try_write(leaf)?, key)
+    }
+
+    /// Takes a block that was pinned some other way, such as through a `Linger`, as the leaf that
+    /// covers `key`, if it is that.
+    pub fn as_leaf(&self, tree: Tree, block: BlockMut, key: &[u8]) -> Option<LeafMut<'_>> {
+        let node = Node(block);
+        let covers = node.place(tree.id, 0, Target::At(key)) == Place::Here;
+        covers.then_some(LeafMut { forest: self, tree, node })
+    }
+
+    /// Starts to fetch the leaf that covers `key`, or the first block missing on the way to it.
+    pub fn prefetch(&self, tree: Tree, key: &[u8], mode: Mode) {
+        match self.guess(tree, 0, Target::At(key)) {
+            Guess::Try(leaf) => self.cache().prefetch(leaf, mode),
+            Guess::Missing(inner) => self.cache().prefetch(inner, Mode::Shared),
+            Guess::Stale => {}
+        }
+    }
+
+    /// Splits until the leaf that covers `key` has room to give it a value of this length. Another
+    /// writer may take the room first, so call it in a loop with [`Self::write`].
+    pub async fn make_room(&self, tree: Tree, key: &[u8], value_len: usize) -> Result<()> {
+        self.limits().check(key, value_len)?;
+        Box::pin(self.split_for(tree, 0, key, value_len)).await
+    }
+
+    /// Inserts or replaces one entry, splitting if need be.
+    pub async fn put(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<()> {
+        while self.write(tree, key).await?.put(key, value).is_err() {
+            self.make_room(tree, key, value.len()).await?;
+        }
+        Ok(())
+    }
+
+    /// Removes one entry, and says whether it was there.
+    pub async fn remove(&self, tree: Tree, key: &[u8]) -> Result<bool> {
+        let mut leaf = self.write(tree, key).await?;
+        Ok(leaf.search(key).map(|index| leaf.remove(index)).is_ok())
+    }
+
+    /// A number that no life has had or will have, even and above those of the fixed trees.
+    pub(crate) fn unique_number(&self) -> u64 {
+        let serial = self.0.serial.fetch_add(2, Ordering::Relaxed);
+        assert!(serial < 1 << 40 && self.0.life.0 > 0, "life {} is out of numbers", self.0.life);
+        u64::from(self.0.life.0) << 40 | serial
+    }
+}
+
+/// Makes two blocks an empty tree. A root is never a leaf, so a small table's writers exchange its
+/// one leaf while all of them keep the root.
+pub fn plant(tree: TreeId, root: &mut BlockMut, leaf: &mut BlockMut) {
+    Frame::only(tree, 0).build(leaf, []);
+    Frame::only(tree, 1).build_over(root, leaf.id());
+}
+
+/// [`Cache::write_all`] for a fixed number of blocks.
+pub async fn pin_all<const N: usize>(cache: &Cache, ids: [BlockId; N]) -> Result<[BlockMut; N]> {
+    let mut blocks = cache.write_all(&ids).await?.into_iter();
+    Ok(std::array::from_fn(|_| blocks.next().expect("a block for each ID")))
+}

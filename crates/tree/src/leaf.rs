@@ -1,0 +1,99 @@
+//! Leaves as the layers above see them: a snapshot to read, or a pinned block to change.
+
+use std::ops::Deref;
+
+use baton_cache::{Block, BlockMut};
+use baton_model::{Lsn, Timestamp};
+
+use crate::node::{FENCES, Node};
+use crate::{Forest, Full, Tree};
+
+/// An unchanging copy of a leaf. It pins nothing, but a writer copies the page while it lives.
+pub type Leaf = Node<Block>;
+
+/// A pinned leaf: never wait for anything while holding one (rule 10). Its changes become one log
+/// record when it is dropped or finished. It is read like a [`Leaf`].
+pub struct LeafMut<'f> {
+    pub(crate) forest: &'f Forest,
+    pub(crate) tree: Tree,
+    pub(crate) node: Node<BlockMut>,
+}
+
+impl LeafMut<'_> {
+    /// Adds an entry at the index that [`Node::search`] gave. The leaf must cover the key.
+    ///
+    /// On [`Full`], free some room and try again, or unpin and call [`Forest::make_room`]. That
+    /// call also reports an entry past the [`Limits`](crate::Limits), for which no leaf has room.
+    pub fn insert(&mut self, index: usize, key: &[u8], value: &[u8]) -> Result<(), Full> {
+        let after_left = if index == 0 { self.low() <= key } else { self.key(index - 1) < key };
+        let next = if index == self.len() { self.high() } else { Some(self.key(index)) };
+        assert!(after_left && next.is_none_or(|next| key < next), "insert out of order");
+        self.forest.limits().check(key, value.len()).map_err(|_| Full)?;
+        if !self.takes_new(key.len() + value.len()) {
+            return Err(Full);
+        }
+        self.node.add(index, key, value);
+        Ok(())
+    }
+
+    /// Gives an entry a new value, and fails like [`Self::insert`], but never for a shorter one.
+    /// A prefix and a suffix that the two values share cost next to no log.
+    pub fn replace(&mut self, index: usize, value: &[u8]) -> Result<(), Full> {
+        let (key, old) = self.entry(index);
+        self.forest.limits().check(key, value.len()).map_err(|_| Full)?;
+        if value.len() > old.len() + self.free() {
+            return Err(Full);
+        }
+        self.node.set(index, value);
+        Ok(())
+    }
+
+    /// Inserts or replaces.
+    pub fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), Full> {
+        match self.search(key) {
+            Ok(index) => self.replace(index, value),
+            Err(index) => self.insert(index, key, value),
+        }
+    }
+
+    /// Overwrites part of a value.
+    pub fn patch(&mut self, index: usize, offset: usize, bytes: &[u8]) {
+        let len = self.value(index).len();
+        assert!(offset + bytes.len() <= len, "a patch past the end of its value");
+        let start = self.cell(FENCES + index).end - len;
+        self.node.0.put(start + offset, bytes);
+    }
+
+    /// Removes an entry, so that those after it move down by one. A leaf that ends up empty or
+    /// nearly so is merged with a neighbour in the background.
+    pub fn remove(&mut self, index: usize) {
+        let was_sparse = self.is_sparse();
+        self.node.cut(index..index + 1);
+        if self.is_empty() || self.is_sparse() && !was_sparse {
+            self.forest.merge_later(self.tree, self.block().id(), &self.node);
+        }
+    }
+
+    /// Raises [`Node::pruned`] to at least `timestamp`.
+    pub fn raise_pruned(&mut self, timestamp: Timestamp) {
+        self.node.raise_mark(timestamp);
+    }
+
+    /// Logs the changes and unpins the leaf. Returns its new log position.
+    pub fn finish(self) -> Lsn {
+        self.into_block().finish()
+    }
+
+    /// For [`BlockMut::finish_together`].
+    pub fn into_block(self) -> BlockMut {
+        self.node.0
+    }
+}
+
+impl Deref for LeafMut<'_> {
+    type Target = Node<BlockMut>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.node
+    }
+}

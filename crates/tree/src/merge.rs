@@ -1,0 +1,121 @@
+//! Merging a sparse node with a neighbour under the same parent.
+//!
+//! A merge is one record over the parent, both children and the reserve. The right child goes, so
+//! no node's low fence ever changes, and the leftmost node of a level stays for the tree's life.
+
+use std::ops::Deref;
+
+use baton_cache::BlockMut;
+use baton_model::BlockId;
+
+use crate::node::{Node, Place, Target};
+use crate::split::Link;
+use crate::{Forest, Result, Tree};
+
+enum Attempt {
+    Merged,
+    /// The two don't go into one node, or no longer need to.
+    Declined,
+    /// The parent has changed.
+    Overtaken,
+}
+
+impl<B: Deref<Target = [u8]>> Node<B> {
+    pub(crate) fn is_sparse(&self) -> bool {
+        let room = self.limits().room;
+        self.is_bare() || room - self.free() < room / 8
+    }
+
+    fn is_bare(&self) -> bool {
+        self.len() <= usize::from(self.level() > 0)
+    }
+}
+
+impl Forest {
+    /// Merges the node at `level` that covers `key` for as long as it is sparse, and then its
+    /// parent likewise. Says whether anything was merged.
+    pub(crate) async fn merge(&self, tree: Tree, level: u8, key: &[u8]) -> Result<bool> {
+        let target = Target::At(key);
+        let read = async |id| self.cache().read(id).await;
+        let mut merged = false;
+        'again: loop {
+            let node = self.find(tree, level, target, &read).await?;
+            let id = node.0.id();
+            if id == tree.root || !node.is_sparse() {
+                return Ok(merged);
+            }
+            drop(node);
+            let parent = self.find(tree, level + 1, target, &read).await?;
+            let index = parent.entry_for(target);
+            let rights = [index, index + 1].into_iter();
+            for right in rights.filter(|right| (1..parent.len()).contains(right)) {
+                let ids = [parent.0.id(), parent.child(right - 1), parent.child(right)];
+                match self.merge_pair(tree, level, parent.key(right), ids).await? {
+                    Attempt::Merged => {
+                        merged = true;
+                        Box::pin(self.merge(tree, level + 1, key)).await?;
+                        continue 'again;
+                    }
+                    Attempt::Overtaken => continue 'again,
+                    Attempt::Declined => {}
+                }
+            }
+            // An only child gets neighbours if its parent is merged.
+            if parent.len() > 1 || !Box::pin(self.merge(tree, level + 1, key)).await? {
+                return Ok(merged);
+            }
+        }
+    }
+
+    /// Moves the entries of the child that begins at `fence` to the child before it.
+    async fn merge_pair(
+        &self,
+        tree: Tree,
+        level: u8,
+        fence: &[u8],
+        ids: [BlockId; 3],
+    ) -> Result<Attempt> {
+        let (blocks, mut reserve) = self.0.space.pin_to_free(ids).await?;
+        let [mut parent, mut left, mut right] = blocks.map(Node);
+        let covers = parent.place(tree.id, level + 1, Target::At(fence)) == Place::Here;
+        let index = covers.then(|| parent.search(fence).ok()).flatten();
+        let is_pair = |&index: &usize| [parent.child(index - 1), parent.child(index)] == ids[1..];
+        let Some(index) = index.filter(is_pair) else {
+            baton_host::rare!("tree-merge-overtaken");
+            return Ok(Attempt::Overtaken);
+        };
+        assert!(right.begins(tree.id, level, fence), "block {} has a wrong child", ids[0]);
+        if left.right() != Some(ids[2]) {
+            self.repair_later(Link::after(tree, &left));
+            return Ok(Attempt::Declined);
+        }
+        if !is_worth_merging(&left, &right) {
+            return Ok(Attempt::Declined);
+        }
+        left.set_right(right.right().zip(right.high()));
+        for moved in 0..right.len() {
+            left.add(left.len(), right.full_key(moved), right.value(moved));
+        }
+        if !baton_host::planted!("rule-21-merge-forgets-pruned-mark") {
+            left.raise_mark(right.pruned());
+        }
+        parent.cut(index..index + 1);
+        reserve.free(&mut right.0);
+        BlockMut::finish_together([parent.0, left.0, right.0, reserve.0]);
+        Ok(Attempt::Merged)
+    }
+}
+
+/// A bare node goes if it can. Otherwise the result must have room to spare, or the next insert
+/// would undo the merge.
+fn is_worth_merging(left: &Node<BlockMut>, right: &Node<BlockMut>) -> bool {
+    let room = left.limits().room;
+    // The fence between them is stored twice. It stays only as an inner entry's key.
+    let saved = right.low().len() * if left.level() == 0 { 2 } else { 1 };
+    let size = (room - left.free()) + (room - right.free()) - saved;
+    if left.is_bare() || right.is_bare() {
+        size <= room
+    } else {
+        (left.is_sparse() || right.is_sparse()) && size <= room * 3 / 4
+    }
+}

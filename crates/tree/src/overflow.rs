@@ -1,0 +1,110 @@
+//! Values too big for a leaf, kept in pieces in a *side tree* that is dropped with its owner.
+//!
+//! A piece's key is its value's number and then its own. A value's number starts with the life
+//! that wrote it, so each node appends to leaves of its own. No number is used twice, so a reader
+//! who follows a reference too late finds nothing, never another value (rule 21).
+
+use std::ops::Range;
+
+use crate::node::CELL_OVERHEAD;
+use crate::{Direction, Forest, Result, Tree, TreeError};
+
+const KEY: usize = 12;
+const PIECES_PER_LEAF: usize = 4;
+const MAX_REMEMBERED: usize = 4096;
+
+/// A reference to an overflow value, to be kept in a cell of the tree that owns it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct OverflowId {
+    number: u64,
+    len: u32,
+}
+
+impl OverflowId {
+    pub const ENCODED_LEN: usize = 12;
+
+    pub fn value_len(self) -> usize {
+        self.len as usize
+    }
+
+    pub fn to_bytes(self) -> [u8; Self::ENCODED_LEN] {
+        self.key(self.len)
+    }
+
+    pub fn from_bytes(bytes: [u8; Self::ENCODED_LEN]) -> Self {
+        let (number, len) = bytes.split_at(8);
+        Self {
+            number: u64::from_be_bytes(number.try_into().expect("eight bytes")),
+            len: u32::from_be_bytes(len.try_into().expect("four bytes")),
+        }
+    }
+
+    fn key(self, piece: u32) -> [u8; KEY] {
+        let mut key = [0; KEY];
+        key[..8].copy_from_slice(&self.number.to_be_bytes());
+        key[8..].copy_from_slice(&piece.to_be_bytes());
+        key
+    }
+}
+
+impl Forest {
+    /// Stores a value outside `tree`'s leaves. It lasts until it is freed or the tree is dropped.
+    pub async fn put_overflow(&self, tree: Tree, value: &[u8]) -> Result<OverflowId> {
+        let too_long = TreeError::CellTooLong { len: value.len(), max: u32::MAX as usize };
+        let len = u32::try_from(value.len()).map_err(|_| too_long)?;
+        let id = OverflowId { number: self.unique_number(), len };
+        let side = match self.side_tree(tree).await? {
+            Some(side) => side,
+            None => self.register(tree.id.side(), &[], tree).await?,
+        };
+        for (piece, bytes) in (0..).zip(value.chunks(self.piece_len())) {
+            self.put(side, &id.key(piece), bytes).await?;
+        }
+        Ok(id)
+    }
+
+    /// The value, or `None` if it has been freed.
+    pub async fn read_overflow(&self, tree: Tree, id: OverflowId) -> Result<Option<Vec<u8>>> {
+        let Some(side) = self.side_tree(tree).await? else { return Ok(None) };
+        let mut value = Vec::with_capacity(id.value_len());
+        let (first, last) = (id.key(0), id.key(self.pieces(id).end.saturating_sub(1)));
+        let mut scan = self.scan(side, &first[..]..=&last[..], Direction::Forward);
+        while let Some((leaf, pieces)) = scan.next().await? {
+            pieces.for_each(|index| value.extend_from_slice(leaf.value(index)));
+        }
+        Ok((value.len() == id.value_len()).then_some(value))
+    }
+
+    /// Frees a value, unless that has been done.
+    pub async fn free_overflow(&self, tree: Tree, id: OverflowId) -> Result<()> {
+        if let Some(side) = self.side_tree(tree).await? {
+            for piece in self.pieces(id) {
+                self.remove(side, &id.key(piece)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn piece_len(&self) -> usize {
+        let limits = self.limits();
+        (limits.room - limits.slack - 2 * KEY) / PIECES_PER_LEAF - CELL_OVERHEAD - KEY
+    }
+
+    fn pieces(&self, id: OverflowId) -> Range<u32> {
+        0..id.len.div_ceil(self.piece_len() as u32)
+    }
+
+    async fn side_tree(&self, owner: Tree) -> Result<Option<Tree>> {
+        let id = owner.id.side();
+        if let Some(&side) = self.0.side_trees.lock().get(&id) {
+            return Ok(Some(side));
+        }
+        let Some(entry) = self.entry(id).await? else { return Ok(None) };
+        let mut known = self.0.side_trees.lock();
+        if known.len() == MAX_REMEMBERED {
+            known.clear();
+        }
+        known.insert(id, entry.tree);
+        Ok(Some(entry.tree))
+    }
+}

@@ -1,0 +1,356 @@
+//! Free blocks: one *reserve* per member slot, and one *pool* behind them.
+//!
+//! A block is taken from or given to a reserve in the record that links or unlinks it, so a crash
+//! can leak none. The lists in the blocks are the only truth, and any node may change any of them
+//! under its lock. A node merely prefers its own slot's reserve, which it refills in batches and
+//! whose blocks it locks ahead of need, so that a split waits for no other node (rule 23).
+//!
+//! The pool is a high-water mark and a chain of *trunks*. Every move between lists changes the
+//! pool block, which is how the checker knows that it has seen the lists at one moment.
+
+use std::collections::VecDeque;
+use std::ops::Deref;
+
+use baton_cache::{BlockMut, Cache, Mode};
+use baton_model::{BlockId, HashSet, Slot};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::Result;
+use crate::forest::pin_all;
+use crate::layout::{
+    FIRST_ALLOCATED, FORMAT, Kind, POOL, get_link, get_u16, get_u64, link_bytes, reserve_of,
+    u16_bytes,
+};
+
+/// The pool block.
+pub struct Pool<B>(pub B);
+
+const FIRST_TRUNK: usize = 8;
+const HIGH_WATER: usize = 16;
+const POOL_FORMAT: usize = 24;
+
+impl<B: Deref<Target = [u8]>> Pool<B> {
+    pub fn first_trunk(&self) -> Option<BlockId> {
+        get_link(&self.0, FIRST_TRUNK)
+    }
+
+    /// The first block that has never been handed out.
+    pub fn high_water(&self) -> u64 {
+        get_u64(&self.0, HIGH_WATER)
+    }
+
+    pub fn format(&self) -> u64 {
+        get_u64(&self.0, POOL_FORMAT)
+    }
+}
+
+impl Pool<BlockMut> {
+    pub fn create(block: &mut BlockMut) {
+        Kind::Pool.mark(block);
+        block.put(HIGH_WATER, &FIRST_ALLOCATED.to_le_bytes());
+        block.put(POOL_FORMAT, &FORMAT.to_le_bytes());
+    }
+}
+
+/// A reserve or a trunk: a list of free blocks. A blank block is an empty reserve.
+pub struct List<B>(pub B);
+
+const LEN: usize = 2;
+const NEXT_TRUNK: usize = 8;
+const IDS: usize = 16;
+
+pub fn list_capacity(body_size: usize) -> usize {
+    (body_size - IDS) / 8
+}
+
+impl<B: Deref<Target = [u8]>> List<B> {
+    pub fn len(&self) -> usize {
+        get_u16(&self.0, LEN)
+    }
+
+    pub fn next_trunk(&self) -> Option<BlockId> {
+        get_link(&self.0, NEXT_TRUNK)
+    }
+
+    pub fn ids(&self) -> impl DoubleEndedIterator<Item = BlockId> + ExactSizeIterator {
+        (0..self.len()).map(|index| BlockId(get_u64(&self.0, IDS + 8 * index)))
+    }
+
+    fn room(&self) -> usize {
+        list_capacity(self.0.len()) - self.len()
+    }
+}
+
+impl List<BlockMut> {
+    /// Marks `block` dead and lists it. Both must be finished in the record that unlinks it.
+    pub fn free(&mut self, block: &mut BlockMut) {
+        Kind::Free.mark(block);
+        self.extend([block.id()]);
+    }
+
+    fn extend(&mut self, ids: impl IntoIterator<Item = BlockId>) {
+        let bytes: Vec<u8> = ids.into_iter().flat_map(|id| id.0.to_le_bytes()).collect();
+        self.0.put(IDS + 8 * self.len(), &bytes);
+        self.set_len(self.len() + bytes.len() / 8);
+    }
+
+    fn remove(&mut self, id: BlockId) {
+        let index = self.ids().rposition(|listed| listed == id).expect("a listed block");
+        let last = self.len() - 1;
+        self.0.copy_within(IDS + 8 * last..IDS + 8 * self.len(), IDS + 8 * index);
+        self.set_len(last);
+    }
+
+    /// Moves all but the first `keep` blocks to `other`.
+    fn give(&mut self, keep: usize, other: &mut Self) {
+        other.extend(self.ids().skip(keep));
+        self.set_len(keep);
+    }
+
+    fn set_len(&mut self, len: usize) {
+        self.0.put(LEN, &u16_bytes(len));
+    }
+}
+
+/// One life's use of the free lists.
+pub struct Space {
+    cache: Cache,
+    reserve: BlockId,
+    stock: Mutex<Stock>,
+    refilling: tokio::sync::Mutex<()>,
+    running_low: Notify,
+}
+
+/// Which blocks of the reserve to try next. It keeps this node's threads from choosing the same
+/// one, and decides nothing: each choice is checked against the pinned reserve.
+struct Stock {
+    /// Blocks whose locks have been asked for.
+    ready: VecDeque<BlockId>,
+    claimed: HashSet<BlockId>,
+    /// How many to keep ready. It doubles whenever they run out.
+    target: usize,
+}
+
+/// A block of the stock that one task means to use. Unless it is spent, it goes back.
+struct Claim<'s> {
+    space: &'s Space,
+    id: BlockId,
+    spent: bool,
+}
+
+impl Drop for Claim<'_> {
+    fn drop(&mut self) {
+        let mut stock = self.space.stock.lock();
+        stock.claimed.remove(&self.id);
+        if !self.spent {
+            stock.ready.push_front(self.id);
+        }
+    }
+}
+
+/// `N` free blocks, pinned together with the reserve that lists them.
+pub struct Fresh<'s, const N: usize> {
+    reserve: List<BlockMut>,
+    blocks: [BlockMut; N],
+    claims: Vec<Claim<'s>>,
+}
+
+impl<const N: usize> Fresh<'_, N> {
+    /// Takes the blocks off the list. The caller must fill them, link them and [`Self::finish`].
+    pub fn take(&mut self) -> [&mut BlockMut; N] {
+        self.claims.iter_mut().for_each(|claim| claim.spent = true);
+        self.blocks.each_mut().map(|block| {
+            assert!(Kind::Free.is(block), "block {} is on a free list and in use", block.id());
+            self.reserve.remove(block.id());
+            block
+        })
+    }
+
+    /// Logs one record over the new blocks, the reserve, and the blocks that now link to them.
+    pub fn finish(self, others: impl IntoIterator<Item = BlockMut>) {
+        let blocks = others.into_iter().chain(self.blocks).chain([self.reserve.0]);
+        BlockMut::finish_together(blocks);
+    }
+}
+
+impl Space {
+    pub fn new(cache: Cache, slot: Slot) -> Self {
+        let target = list_capacity(cache.body_size()).div_ceil(64).max(2);
+        let stock = Stock { ready: VecDeque::new(), claimed: HashSet::default(), target };
+        let (refilling, running_low) = Default::default();
+        Self { cache, reserve: reserve_of(slot), stock: Mutex::new(stock), refilling, running_low }
+    }
+
+    /// Pins `ids` together with `N` free blocks. `None` means that the caller should start over.
+    pub async fn pin_with_fresh<const M: usize, const N: usize>(
+        &self,
+        ids: [BlockId; M],
+    ) -> Result<Option<([BlockMut; M], Fresh<'_, N>)>> {
+        let mut claims = Vec::with_capacity(N);
+        for _ in 0..N {
+            claims.push(self.claim().await?);
+        }
+        if claims.iter().any(|claim| ids.contains(&claim.id)) {
+            // Only a stale choice, on either side, names one block twice.
+            claims.iter_mut().for_each(|claim| claim.spent = true);
+            return Ok(None);
+        }
+        let free = claims.iter().map(|claim| claim.id);
+        let all: Vec<_> = ids.into_iter().chain(free).chain([self.reserve]).collect();
+        let mut pinned = self.cache.write_all(&all).await?.into_iter();
+        let mut next = |_| pinned.next().expect("a block for each ID");
+        let (others, blocks) = (std::array::from_fn(&mut next), std::array::from_fn(&mut next));
+        let reserve = List(next(0));
+        for claim in &mut claims {
+            claim.spent = !reserve.ids().rev().any(|listed| listed == claim.id);
+        }
+        if claims.iter().any(|claim| claim.spent) {
+            baton_host::rare!("tree-claimed-block-left-the-reserve");
+            return Ok(None);
+        }
+        Ok(Some((others, Fresh { reserve, blocks, claims })))
+    }
+
+    /// Pins `ids` together with the reserve, which has room for one more block.
+    pub async fn pin_to_free<const M: usize>(
+        &self,
+        ids: [BlockId; M],
+    ) -> Result<([BlockMut; M], List<BlockMut>)> {
+        let all = [&ids[..], &[self.reserve]].concat();
+        loop {
+            let mut pinned = self.cache.write_all(&all).await?.into_iter();
+            let mut next = |_| pinned.next().expect("a block for each ID");
+            let (blocks, reserve) = (std::array::from_fn(&mut next), List(next(0)));
+            if reserve.room() > 0 {
+                return Ok((blocks, reserve));
+            }
+            let keep = reserve.len() / 4;
+            drop((blocks, reserve));
+            self.spill(self.reserve, keep).await?;
+        }
+    }
+
+    /// Returns the reserve of a slot that has no member to the pool.
+    pub async fn take_back(&self, slot: Slot) -> Result<()> {
+        self.spill(reserve_of(slot), 0).await
+    }
+
+    /// Waits until the stock is down to half.
+    pub async fn running_low(&self) {
+        self.running_low.notified().await;
+    }
+
+    /// Brings the stock up to its target.
+    pub async fn refill(&self) -> Result<()> {
+        let _one_at_a_time = self.refilling.lock().await;
+        while !self.restock(&List(self.cache.write(self.reserve).await?)) {
+            self.draw().await?;
+        }
+        Ok(())
+    }
+
+    async fn claim(&self) -> Result<Claim<'_>> {
+        loop {
+            {
+                let mut stock = self.stock.lock();
+                if let Some(id) = stock.ready.pop_front() {
+                    stock.claimed.insert(id);
+                    if stock.ready.len() <= stock.target / 2 {
+                        self.running_low.notify_one();
+                    }
+                    return Ok(Claim { space: self, id, spent: false });
+                }
+                stock.target = (stock.target * 2).min(list_capacity(self.cache.body_size()) / 4);
+            }
+            self.refill().await?;
+            if self.stock.lock().ready.is_empty() {
+                baton_host::rare!("tree-whole-reserve-claimed");
+                baton_host::yield_now().await;
+            }
+        }
+    }
+
+    /// Readies more of the reserve's blocks, and says whether that is all there is to do.
+    fn restock(&self, reserve: &List<BlockMut>) -> bool {
+        let mut stock = self.stock.lock();
+        let ready: HashSet<_> = stock.ready.iter().copied().collect();
+        let idle = reserve.ids().rev().filter(|id| !ready.contains(id));
+        let idle = idle.filter(|id| !stock.claimed.contains(id));
+        let mut added: Vec<_> = idle.take(stock.target.saturating_sub(ready.len())).collect();
+        // In order, so that a load lays its leaves out in order.
+        added.sort_unstable();
+        stock.ready.extend(&added);
+        let done = stock.ready.len() >= stock.target || reserve.room() == 0;
+        drop(stock);
+        added.into_iter().for_each(|id| self.cache.prefetch(id, Mode::Exclusive));
+        done
+    }
+
+    /// Moves a batch of blocks from the pool to the reserve, unless it is overtaken.
+    async fn draw(&self) -> Result<()> {
+        let first = Pool(self.cache.write(POOL).await?).first_trunk();
+        let ids: Vec<_> = [POOL, self.reserve].into_iter().chain(first).collect();
+        let mut blocks = self.cache.write_all(&ids).await?;
+        let mut trunk = first.and_then(|_| blocks.pop()).map(List);
+        let mut reserve = List(blocks.pop().expect("the reserve"));
+        let mut pool = Pool(blocks.pop().expect("the pool"));
+        let count = (2 * self.stock.lock().target).min(reserve.room());
+        if pool.first_trunk() != first || count == 0 {
+            return Ok(());
+        }
+        match &mut trunk {
+            Some(trunk) if trunk.len() > 0 => {
+                trunk.give(trunk.len().saturating_sub(count), &mut reserve);
+            }
+            Some(empty) => {
+                pool.0.put(FIRST_TRUNK, &link_bytes(empty.next_trunk()));
+                reserve.free(&mut empty.0);
+            }
+            None => {
+                let unused = pool.high_water()..pool.high_water() + count as u64;
+                pool.0.put(HIGH_WATER, &unused.end.to_le_bytes());
+                reserve.extend(unused.rev().map(BlockId));
+            }
+        }
+        // Even where only the trunk gave, the pool block must show that something moved.
+        touch(&mut pool.0);
+        BlockMut::finish_together([pool.0, reserve.0].into_iter().chain(trunk.map(|list| list.0)));
+        Ok(())
+    }
+
+    /// Moves all but `keep` blocks of a reserve to the pool, with the last of them as their trunk.
+    async fn spill(&self, reserve: BlockId, keep: usize) -> Result<()> {
+        loop {
+            let Some(last) = List(self.cache.read(reserve).await?).ids().skip(keep).next_back()
+            else {
+                return Ok(());
+            };
+            let [pool, list, trunk] = pin_all(&self.cache, [POOL, reserve, last]).await?;
+            let (mut pool, mut list, mut trunk) = (Pool(pool), List(list), List(trunk));
+            if list.ids().skip(keep).next_back() != Some(last) {
+                continue;
+            }
+            assert!(Kind::Free.is(&trunk.0), "block {last} is on a free list and in use");
+            list.remove(last);
+            Kind::Trunk.mark(&mut trunk.0);
+            trunk.set_len(0);
+            trunk.0.put(NEXT_TRUNK, &link_bytes(pool.first_trunk()));
+            list.give(keep, &mut trunk);
+            pool.0.put(FIRST_TRUNK, &link_bytes(Some(last)));
+            if reserve == self.reserve {
+                let kept: HashSet<_> = list.ids().collect();
+                self.stock.lock().ready.retain(|id| kept.contains(id));
+                self.running_low.notify_one();
+            }
+            BlockMut::finish_together([pool.0, list.0, trunk.0]);
+            return Ok(());
+        }
+    }
+}
+
+/// Gives the pool block a new version, by counting in a spare byte.
+fn touch(pool: &mut BlockMut) {
+    let count = pool[1].wrapping_add(1);
+    pool.put(1, &[count]);
+}

@@ -1,0 +1,194 @@
+//! Splitting a node, and telling its parent.
+//!
+//! A split is one record over the old node, a block from this node's reserve, and the reserve. The
+//! parent is told by a later record. Until then, or for good if the splitter dies, the new node is
+//! reached from its left sibling, and whoever comes that way tells the parent.
+
+use std::ops::Deref;
+
+use baton_cache::BlockMut;
+use baton_model::{BlockId, Timestamp};
+use futures::FutureExt;
+
+use crate::edit::{Frame, common};
+use crate::forest::pin_all;
+use crate::node::{FENCES, Node, Place, Target};
+use crate::{Forest, Result, Tree};
+
+/// An entry that some parent should have.
+#[derive(Clone, Debug)]
+pub struct Link {
+    pub tree: Tree,
+    /// The child's level.
+    pub level: u8,
+    pub low: Vec<u8>,
+    pub child: BlockId,
+}
+
+impl Link {
+    /// The link to the right sibling of `node`.
+    pub fn after(tree: Tree, node: &Node<impl Deref<Target = [u8]>>) -> Self {
+        let (child, low) = node.right().zip(node.high()).expect("a right sibling");
+        Self { tree, level: node.level(), low: low.to_vec(), child }
+    }
+
+    fn is_in(&self, parent: &Node<impl Deref<Target = [u8]>>) -> bool {
+        parent.full_key(parent.entry_for(Target::At(&self.low))) == self.low
+    }
+}
+
+impl Forest {
+    /// Splits the node at `level` that covers `key` until it has room for the entry.
+    pub(crate) async fn split_for(
+        &self,
+        tree: Tree,
+        level: u8,
+        key: &[u8],
+        value_len: usize,
+    ) -> Result<()> {
+        loop {
+            let node = self.pin(tree, level, key).await?;
+            if node.has_room(key, value_len) {
+                return Ok(());
+            }
+            let id = node.0.id();
+            drop(node);
+
+            let Some(([old], mut fresh)) = self.0.space.pin_with_fresh::<1, 1>([id]).await? else {
+                continue;
+            };
+            let mut old = Node(old);
+            let covers = old.place(tree.id, level, Target::At(key)) == Place::Here;
+            if !covers || old.has_room(key, value_len) {
+                baton_host::rare!("tree-split-by-another");
+                continue;
+            }
+            let [new] = fresh.take();
+            if id == tree.root {
+                push_down(&mut old, new);
+                fresh.finish([old.0]);
+                continue;
+            }
+            divide(&mut old, new, key);
+            let link = Link::after(tree, &old);
+            fresh.finish([old.0]);
+            // The writer doesn't wait for a parent that is on another node (rule 23).
+            if !matches!(Box::pin(self.post(&link)).now_or_never(), Some(Ok(()))) {
+                self.repair_later(link);
+            }
+        }
+    }
+
+    /// Reads the current parent, which refreshes this node's copy, and adds the link if need be.
+    pub(crate) async fn repair(&self, link: &Link) -> Result<()> {
+        let read = async |id| self.cache().read_shared(id).await;
+        if link.is_in(&self.find(link.tree, link.level + 1, Target::At(&link.low), read).await?) {
+            return Ok(());
+        }
+        self.post(link).await
+    }
+
+    async fn post(&self, link: &Link) -> Result<()> {
+        let &Link { tree, level, ref low, child } = link;
+        let value = child.0.to_le_bytes();
+        loop {
+            let parent = self.pin(tree, level + 1, low).await?.0.id();
+            if parent == child {
+                return Ok(());
+            }
+            // The child is pinned too: since the link was made, another may have posted it, and
+            // then merged the child away.
+            let [mut parent, child] = pin_all(self.cache(), [parent, child]).await?.map(Node);
+            if !child.begins(tree.id, level, low) {
+                baton_host::rare!("tree-link-outlived-its-child");
+                return Ok(());
+            }
+            drop(child);
+            if parent.place(tree.id, level + 1, Target::At(low)) != Place::Here {
+                continue;
+            }
+            if link.is_in(&parent) {
+                return Ok(());
+            }
+            if parent.takes_new(low.len() + value.len()) {
+                parent.add(parent.position(low), low, &value);
+                return Ok(());
+            }
+            drop(parent);
+            self.split_for(tree, level + 1, low, value.len()).await?;
+        }
+    }
+}
+
+/// Grows a tree by moving the root's entries to a new only child, which can then split like any
+/// other node. So the root stays where it is.
+fn push_down(root: &mut Node<BlockMut>, child: &mut BlockMut) {
+    let (tree, level) = (root.tree(), root.level());
+    Frame::only(tree, level).build(child, (0..root.len()).map(|index| root.entry(index)));
+    Frame::only(tree, level + 1).build_over(&mut root.0, child.id());
+}
+
+/// Moves the upper entries of `old` to `new`, to make room for `key` in one of them.
+fn divide(old: &mut Node<BlockMut>, new: &mut BlockMut, key: &[u8]) {
+    let (first_moved, fence) = cut_for_run(old, key).unwrap_or_else(|| cut_in_half(old, key));
+    let fence = fence.to_vec();
+    let forget = baton_host::planted!("rule-21-split-forgets-pruned-mark");
+    let frame = Frame {
+        tree: old.tree(),
+        level: old.level(),
+        low: &fence,
+        right: old.right().zip(old.high()),
+        pruned: if forget { Timestamp(0) } else { old.pruned() },
+    };
+    frame.build(new, (first_moved..old.len()).map(|index| old.entry(index)));
+    old.cut(first_moved..old.len());
+    old.set_right(Some((new.id(), &fence)));
+}
+
+/// If `key` continues a run of ascending inserts, cuts just where it goes, so that the run leaves
+/// full nodes behind it. The run may end in the middle of the node, below another node's keys.
+/// Those are cut off whole, with a fence as high as possible, since the run will come up to it.
+fn cut_for_run<'k>(node: &'k Node<BlockMut>, key: &'k [u8]) -> Option<(usize, &'k [u8])> {
+    let (len, at) = (node.len(), node.search(key).err().filter(|&at| at > 0)?);
+    // The heap grows downwards, so the newest cells are the lowest.
+    let offset = |index| node.cell(FENCES + index).start;
+    let newer = (0..len).filter(|&index| offset(index) < offset(at - 1)).count();
+    let at_right_edge = at == len && node.right().is_none();
+    if newer > len / 16 && !at_right_edge {
+        return None;
+    }
+    let (cut, fence) = match (at < len, node.level()) {
+        (true, _) => (at, node.key(at)),
+        (false, 0) => (at, shortest_fence(node.key(at - 1), key)),
+        (false, _) => (at - 1, node.key(at - 1)),
+    };
+    let room = node.limits().room;
+    let left = node.low().len() + node.size_of(0..cut) + fence.len();
+    let right = fence.len() + node.size_of(cut..len) + node.high().map_or(0, <[u8]>::len);
+    (cut > 0 && left.max(right) <= room).then_some((cut, fence))
+}
+
+/// Both halves fit, because the new fence is no longer than a cell that each of them lacks.
+fn cut_in_half<'k>(node: &'k Node<BlockMut>, key: &'k [u8]) -> (usize, &'k [u8]) {
+    let len = node.len();
+    if len == 1 {
+        let only = node.key(0);
+        return (usize::from(only < key), shortest_fence(only.min(key), only.max(key)));
+    }
+    let half = node.size_of(0..len) / 2;
+    let mut size = 0;
+    let reaches_half = |&cut: &usize| {
+        size += node.size_of(cut - 1..cut);
+        size >= half
+    };
+    let cut = (1..len).find(reaches_half).unwrap_or(len - 1);
+    match node.level() {
+        0 => (cut, shortest_fence(node.key(cut - 1), node.key(cut))),
+        _ => (cut, node.key(cut)),
+    }
+}
+
+/// The shortest prefix of `right` that is above `left`.
+fn shortest_fence<'k>(left: &[u8], right: &'k [u8]) -> &'k [u8] {
+    &right[..=common(left.iter(), right.iter())]
+}
