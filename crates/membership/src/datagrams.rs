@@ -1,0 +1,82 @@
+//! Heartbeats on the wire: one signed UDP datagram each, which begins with the protocol's version.
+
+use std::cell::Cell;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_host::{Instant, UdpSocket};
+use baton_model::HashMap;
+use baton_wire::Secret;
+
+use crate::port::PROTOCOL;
+use crate::protocol::Heartbeat;
+
+/// Ample for the heartbeat of the largest cluster.
+const LONGEST: usize = 8 << 10;
+/// A host name is looked up again this often, in case it has moved.
+const LOOK_UP_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) struct Datagrams {
+    socket: UdpSocket,
+    secret: Secret,
+    buffer: Vec<u8>,
+    names: HashMap<String, Rc<Name>>,
+}
+
+#[derive(Default)]
+struct Name {
+    address: Cell<Option<SocketAddr>>,
+    look_up_at: Cell<Instant>,
+}
+
+impl Datagrams {
+    pub fn new(socket: UdpSocket, secret: Secret) -> Self {
+        Self { socket, secret, buffer: vec![0; LONGEST], names: HashMap::default() }
+    }
+
+    pub fn send(&mut self, heartbeat: &Heartbeat, to: impl IntoIterator<Item = String>) {
+        let datagram = self.secret.sign(&(PROTOCOL.version, heartbeat));
+        for peer in to {
+            if let Some(address) = peer.parse().ok().or_else(|| self.look_up(peer)) {
+                self.socket.send_to(&datagram, address);
+            }
+        }
+    }
+
+    pub async fn recv(&mut self) -> Heartbeat {
+        loop {
+            let received = self.socket.recv_from(&mut self.buffer).await;
+            match received.ok().and_then(|(length, _)| self.verify(length)) {
+                Some(heartbeat) => return heartbeat,
+                // A stranger's flood must not keep this node's own heartbeats from going out.
+                None => baton_host::yield_now().await,
+            }
+        }
+    }
+
+    pub fn try_recv(&mut self) -> Option<Heartbeat> {
+        let (length, _) = self.socket.try_recv_from(&mut self.buffer)?;
+        self.verify(length)
+    }
+
+    fn verify(&self, length: usize) -> Option<Heartbeat> {
+        let (version, heartbeat): (u32, _) = self.secret.verify(&self.buffer[..length])?;
+        (version == PROTOCOL.version).then_some(heartbeat)
+    }
+
+    /// The last known address of a host name. A slow name server never delays a heartbeat.
+    fn look_up(&mut self, peer: String) -> Option<SocketAddr> {
+        let name = self.names.entry_ref(&peer).or_default().clone();
+        let (known, now) = (name.address.get(), baton_host::now());
+        if now >= name.look_up_at.get() {
+            name.look_up_at.set(now + LOOK_UP_AFTER);
+            baton_host::spawn(async move {
+                if let Ok(addresses) = baton_host::resolve(&peer).await {
+                    name.address.set(Some(addresses[0]));
+                }
+            });
+        }
+        known
+    }
+}

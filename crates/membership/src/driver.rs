@@ -1,0 +1,119 @@
+//! The shell around the protocol machine: turns datagrams, storage's answers and the time into
+//! events, and carries out the effects. It has a thread to itself, so that load can't starve it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use baton_host::{UdpSocket, spawn};
+use baton_model::View;
+use baton_storage::{Joiner, Storage};
+use futures::future::{Either, select};
+use tokio::sync::mpsc;
+
+use crate::datagrams::Datagrams;
+use crate::membership::Shared;
+use crate::protocol::{Effect, Event, Machine};
+use crate::{Life, port};
+
+struct Driver {
+    shared: Arc<Shared>,
+    storage: Storage,
+    datagrams: Datagrams,
+}
+
+pub(crate) async fn run(
+    shared: Arc<Shared>,
+    storage: Storage,
+    socket: UdpSocket,
+    mut inbox: mpsc::UnboundedReceiver<Event>,
+) {
+    let config = &shared.config;
+    let (sql, peer) = (config.sql.clone(), config.peer.clone());
+    let me = Joiner { node: config.node, token: baton_host::random_u64(), sql, peer };
+    let mut machine = Machine::new(me, config.timing, config.buckets, storage.roster());
+    let started = baton_host::now();
+    spawn(follow_roster(shared.clone(), storage.clone()));
+
+    let datagrams = Datagrams::new(socket, config.secret.clone());
+    let mut driver = Driver { shared, storage, datagrams };
+    let mut effects = Vec::new();
+    loop {
+        let next = async {
+            match select(pin!(inbox.recv()), pin!(driver.datagrams.recv())).await {
+                Either::Left((event, _)) => event.expect("`shared` holds a sender"),
+                Either::Right((heartbeat, _)) => Event::Heartbeat(heartbeat),
+            }
+        };
+        let event = baton_host::timeout_at(started + machine.wake_at(), next).await;
+        // Nobody is called silent while their heartbeat waits in the socket.
+        let waiting = std::iter::from_fn(|| driver.datagrams.try_recv()).map(Event::Heartbeat);
+        let waiting = waiting.take(baton_model::MAX_MEMBERS * 4);
+        for event in waiting.chain([event.unwrap_or(Event::Timer)]) {
+            machine.handle(started.elapsed(), event, &mut effects);
+        }
+        driver.shared.healthy.store(machine.is_healthy(), Ordering::Relaxed);
+        effects.drain(..).for_each(|effect| driver.carry_out(effect));
+    }
+}
+
+async fn follow_roster(shared: Arc<Shared>, storage: Storage) {
+    let mut roster = storage.roster();
+    loop {
+        shared.view.send_if_modified(|view| {
+            let is_new = roster.view.number > view.number;
+            if is_new {
+                log_view(&roster.view);
+                *view = roster.view.clone();
+            }
+            is_new
+        });
+        shared.tell(Event::Roster(roster.clone()));
+        roster = storage.watch(&roster).await;
+    }
+}
+
+fn log_view(view: &View) {
+    let nodes: Vec<_> = view.members.iter().map(|member| member.node.0).collect();
+    let unretired: Vec<_> = view.unretired.iter().map(|life| life.0).collect();
+    tracing::info!(view = %view.number, ?nodes, ?unretired, "new view");
+}
+
+impl Driver {
+    fn carry_out(&mut self, effect: Effect) {
+        let (shared, storage) = (self.shared.clone(), self.storage.clone());
+        match effect {
+            Effect::Send { heartbeat, to } => self.datagrams.send(&heartbeat, to),
+            Effect::AskContacts => {
+                spawn(async move { shared.tell(Event::Contacts(storage.contacts().await)) });
+            }
+            Effect::AskToJoin(joiner) => storage.ask_to_join(joiner),
+            Effect::Probe { token, peer } => spawn(async move {
+                let reached = port::probe(&peer, &shared.config).await;
+                shared.tell(Event::Probed { token, reached });
+            }),
+            Effect::Swap { next, joiners } => spawn(async move {
+                // Whichever offer wins, the roster brings the news.
+                if let Err(error) = storage.swap_view(next, &joiners).await {
+                    tracing::warn!(%error, "storage refused the next view");
+                }
+                shared.tell(Event::SwapFinished);
+            }),
+            Effect::Admitted(id, view) => {
+                tracing::info!(life = %id, view = %view.number, "joined the cluster");
+                let life = Life::new(id, view, storage.session(id), shared.clone());
+                shared.life.send_replace(Some(life));
+            }
+            Effect::Ended(reason) => {
+                let life = shared.life.send_replace(None).expect("only a life can end");
+                tracing::warn!(life = %life.id(), %reason, "this life has ended");
+                life.end_for(reason);
+            }
+            Effect::IdTaken { peer } => tracing::error!(
+                "node {} is already running at {peer}, so this process waits: stop one of them, \
+                 or give this one another --id",
+                shared.config.node
+            ),
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! The channel between two members (rule 6). Messages arrive once and in order, across a
+//! reconnection too, and none is delivered before the receiver has adopted the sender's view.
+//!
+//! The younger member dials. Each side counts the messages that it has delivered, and tells the
+//! other on connecting, and now and then after. A message is its channel (1 byte), its sender's view
+//! number (4, little-endian) and its body. An acknowledgement is the byte 255 and the count (8).
+
+use std::cell::Cell;
+use std::pin::pin;
+use std::sync::Arc;
+
+use baton_host::{planted, rare};
+use baton_model::{Member, ViewNumber};
+use baton_wire::{HANDSHAKE_TIME, Receiver, Sender, WireError};
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::sync::Notify;
+
+use crate::life::MessageHandlers;
+use crate::port::{Purpose, call};
+use crate::protocol::{Event, LinkState};
+use crate::unacked::Unacked;
+use crate::{Channel, Life};
+
+const ACKNOWLEDGEMENT: u8 = u8::MAX;
+/// A receiver acknowledges after this many bytes, without waiting for its timer.
+const ACKNOWLEDGE_AFTER: usize = 128 << 10;
+/// [`Link::drained`] waits until no more than this is unacknowledged.
+const WINDOW: usize = 4 << 20;
+/// A life that has this much unacknowledged on one link gives itself up.
+const BACKLOG_LIMIT: usize = 1 << 30;
+
+pub(crate) struct Connection {
+    pub sender: Sender,
+    pub receiver: Receiver,
+    /// How many messages the other side has delivered so far.
+    pub received: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Link {
+    outgoing: Mutex<Outgoing>,
+    acknowledged: Notify,
+    /// A connection that the other member has dialed.
+    offered: Mutex<Option<Connection>>,
+    was_offered: Notify,
+    /// Whether the link is cut. Held during each delivery, so that none outlasts the cut.
+    is_cut: Mutex<bool>,
+    was_cut: Notify,
+}
+
+#[derive(Default)]
+struct Outgoing {
+    unacked: Unacked,
+    sender: Option<Sender>,
+}
+
+pub(crate) struct Overflow;
+
+impl Link {
+    pub fn send(
+        &self,
+        channel: Channel,
+        view: ViewNumber,
+        message: &impl Serialize,
+    ) -> Result<(), Overflow> {
+        let Outgoing { unacked, sender } = &mut *self.outgoing.lock();
+        let encoded = unacked.push(|out| {
+            out.push(channel as u8);
+            out.extend(view.0.to_le_bytes());
+            baton_wire::encode(message, out);
+        });
+        if let Some(sender) = sender {
+            sender.send_encoded(encoded);
+        }
+        if unacked.bytes() > BACKLOG_LIMIT { Err(Overflow) } else { Ok(()) }
+    }
+
+    pub async fn drained(&self) {
+        loop {
+            let acknowledged = pin!(self.acknowledged.notified());
+            if self.outgoing.lock().unacked.bytes() <= WINDOW || *self.is_cut.lock() {
+                return;
+            }
+            acknowledged.await;
+        }
+    }
+
+    pub fn offer(&self, connection: Connection) {
+        *self.offered.lock() = Some(connection);
+        self.was_offered.notify_one();
+    }
+
+    /// Ends the link for good. Once this returns, no handler is running or will run for it.
+    pub fn cut(&self) {
+        *self.is_cut.lock() = true;
+        self.was_cut.notify_one();
+        self.acknowledged.notify_waiters();
+    }
+
+    async fn next_offer(&self) -> Connection {
+        loop {
+            if let Some(connection) = self.offered.lock().take() {
+                return connection;
+            }
+            self.was_offered.notified().await;
+        }
+    }
+
+    /// Makes `sender` the way out, and sends what the other side lacks. Returns false for a
+    /// connection whose count is out of date, which its dialer has given up already.
+    fn resume(&self, sender: &Sender, received: u64) -> bool {
+        let mut outgoing = self.outgoing.lock();
+        if !outgoing.unacked.acknowledge(received) {
+            return false;
+        }
+        if !planted!("rule-6-no-resend") || outgoing.sender.is_none() {
+            outgoing.unacked.iter().for_each(|message| sender.send_encoded(message));
+        }
+        outgoing.sender = Some(sender.clone());
+        self.acknowledged.notify_waiters();
+        true
+    }
+}
+
+/// The one task that keeps a link connected and delivers what comes over it.
+pub(crate) struct Keeper {
+    life: Arc<Life>,
+    link: Arc<Link>,
+    peer: Member,
+    handlers: Arc<MessageHandlers>,
+    delivered: Cell<u64>,
+    /// Timer periods since the last frame, or `None` while the wait is this side's own.
+    mute_periods: Cell<Option<u32>>,
+}
+
+impl Keeper {
+    pub async fn run(life: Arc<Life>, link: Arc<Link>, peer: Member, on: Arc<MessageHandlers>) {
+        let (delivered, mute_periods) = Default::default();
+        let keeper = Self { life, link, peer, handlers: on, delivered, mute_periods };
+        let cut = pin!(keeper.link.was_cut.notified());
+        if keeper.life.id() > keeper.peer.life {
+            select(pin!(keeper.keep_dialing()), cut).await;
+        } else {
+            select(pin!(keeper.keep_answering()), cut).await;
+        }
+    }
+
+    async fn keep_dialing(&self) {
+        loop {
+            let result = baton_host::timeout(HANDSHAKE_TIME, self.dial()).await;
+            if let Ok(Ok(connection)) = result {
+                self.converse(connection).await;
+            } else {
+                self.report(LinkState::Closed);
+                baton_host::sleep(self.life.shared().config.timing.turn()).await;
+            }
+        }
+    }
+
+    async fn dial(&self) -> Result<Connection, WireError> {
+        let (from, token, received) = (self.life.id(), self.peer.token, self.delivered.get());
+        let purpose = Purpose::Link { from, token, received };
+        let secret = &self.life.shared().config.secret;
+        let (sender, mut receiver) = call(&self.peer.peer, secret, purpose).await?;
+        Ok(Connection { received: receiver.recv().await?, sender, receiver })
+    }
+
+    async fn keep_answering(&self) {
+        let mut connection = self.link.next_offer().await;
+        loop {
+            connection.sender.send(&self.delivered.get());
+            let (conversation, next) = (self.converse(connection), self.link.next_offer());
+            connection = match select(pin!(conversation), pin!(next)).await {
+                Either::Left(((), next)) => next.await,
+                Either::Right((next, _)) => next,
+            };
+        }
+    }
+
+    /// Runs until the connection fails.
+    async fn converse(&self, Connection { sender, mut receiver, received }: Connection) {
+        if self.link.resume(&sender, received) {
+            if received > 0 {
+                rare!("membership-link-resumed");
+            }
+            self.report(LinkState::Open);
+            let (receiving, timer) = (self.receive(&mut receiver, &sender), self.tick(&sender));
+            let (error, _) = select(pin!(receiving), pin!(timer)).await.factor_first();
+            tracing::debug!(node = %self.peer.node, %error, "lost the connection to a member");
+        }
+        self.report(LinkState::Closed);
+    }
+
+    async fn receive(&self, receiver: &mut Receiver, sender: &Sender) -> WireError {
+        let (mut adopted, mut unacknowledged) = (ViewNumber(0), 0);
+        loop {
+            self.mute_periods.set(Some(0));
+            let frame = match receiver.recv_encoded().await {
+                Ok(frame) => frame,
+                Err(error) => return error,
+            };
+            if let [ACKNOWLEDGEMENT, count @ ..] = frame
+                && let Ok(count) = count.try_into()
+            {
+                self.link.outgoing.lock().unacked.acknowledge(u64::from_le_bytes(count));
+                self.link.acknowledged.notify_waiters();
+                continue;
+            }
+            let Some((&[channel, a, b, c, d], body)) = frame.split_first_chunk() else {
+                return WireError::Damaged("it is shorter than its header".into());
+            };
+            let view = ViewNumber(u32::from_le_bytes([a, b, c, d]));
+            if view > adopted && !planted!("rule-6-no-catch-up") {
+                self.mute_periods.set(None);
+                adopted = self.life.adopted(view).await;
+            }
+            self.deliver(channel, body);
+            unacknowledged += frame.len();
+            if unacknowledged >= ACKNOWLEDGE_AFTER {
+                unacknowledged = 0;
+                self.acknowledge(sender);
+            }
+        }
+    }
+
+    fn deliver(&self, channel: u8, body: &[u8]) {
+        let handler = self.handlers.get(usize::from(channel)).and_then(Option::as_ref);
+        let handler = handler.expect("every member handles the same channels");
+        let is_cut = self.link.is_cut.lock();
+        if !*is_cut && !self.life.is_ended() {
+            handler(self.peer.life, body);
+        }
+        self.delivered.set(self.delivered.get() + 1);
+    }
+
+    /// Acknowledges on a timer, which also shows the other side that the connection works. Periods
+    /// are counted, not timed, so a pause of this process is not held against the other.
+    async fn tick(&self, sender: &Sender) -> WireError {
+        let timing = self.life.shared().config.timing;
+        loop {
+            baton_host::sleep(timing.silence).await;
+            self.acknowledge(sender);
+            self.mute_periods.update(|periods| periods.map(|periods| periods + 1));
+            if self.mute_periods.get().is_some_and(|n| timing.silence * n > timing.mute_link()) {
+                return WireError::Timeout;
+            }
+        }
+    }
+
+    fn acknowledge(&self, sender: &Sender) {
+        sender.send(&(ACKNOWLEDGEMENT, self.delivered.get().to_le_bytes()));
+    }
+
+    fn report(&self, state: LinkState) {
+        self.life.shared().tell(Event::Link { own: self.life.id(), to: self.peer.life, state });
+    }
+}

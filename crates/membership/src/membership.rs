@@ -1,0 +1,177 @@
+//! A process's handle on the cluster, which outlasts its lives.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use baton_host::{TcpListener, UdpSocket};
+use baton_model::{NodeId, View};
+use baton_storage::{ConnectError, Storage};
+use baton_wire::{Receiver, Secret, Sender};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
+
+use crate::protocol::Event;
+use crate::{Life, Timing, driver, port};
+
+/// Operators' connections that may wait to be served. More are closed.
+const WAITING_OPERATORS: usize = 16;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub node: NodeId,
+    /// The address of storage.
+    pub storage: String,
+    /// Where other nodes reach this one, over TCP and UDP. Port 0 picks a free port.
+    pub peer: String,
+    /// Where clients reach this node. Membership only publishes it.
+    pub sql: String,
+    pub secret: Secret,
+    pub timing: Timing,
+    /// How many buckets the database gets, if this process writes its first view.
+    pub buckets: usize,
+}
+
+impl Config {
+    pub fn new(node: NodeId, storage: &str, peer: &str, secret: Secret) -> Self {
+        let (storage, peer) = (storage.into(), peer.into());
+        let timing = Timing::default();
+        Self { node, storage, peer, sql: String::new(), secret, timing, buckets: 4096 }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot listen on {address}: {cause}; choose another --peer address")]
+    Listen { address: String, cause: io::Error },
+    #[error("other nodes cannot reach {0}; give --peer an address of this machine")]
+    Unspecified(String),
+    #[error(transparent)]
+    Storage(#[from] ConnectError),
+}
+
+/// What the heartbeat thread, the lives and the [`Membership`] share.
+pub(crate) struct Shared {
+    pub config: Config,
+    pub events: mpsc::UnboundedSender<Event>,
+    /// The newest view that storage has shown.
+    pub view: watch::Sender<Arc<View>>,
+    pub life: watch::Sender<Option<Arc<Life>>>,
+    pub healthy: AtomicBool,
+    pub operators: mpsc::Sender<(Sender, Receiver)>,
+}
+
+impl Shared {
+    pub fn tell(&self, event: Event) {
+        // The heartbeat thread ends only with the process.
+        let _ = self.events.send(event);
+    }
+}
+
+/// Its heartbeat thread runs until the process ends.
+pub struct Membership {
+    shared: Arc<Shared>,
+    storage: Storage,
+    operators: Mutex<mpsc::Receiver<(Sender, Receiver)>>,
+}
+
+impl Membership {
+    /// Takes the peer port, and waits for as long as storage is down.
+    pub async fn start(mut config: Config) -> Result<Self, StartError> {
+        let (listener, socket) = bind(&mut config.peer).await?;
+        let (events, inbox) = mpsc::unbounded_channel();
+        let (operators, waiting) = mpsc::channel(WAITING_OPERATORS);
+        let (view, life, healthy) = Default::default();
+        let shared = Arc::new(Shared { config, events, view, life, healthy, operators });
+
+        let (report, connected) = oneshot::channel();
+        let for_thread = shared.clone();
+        baton_host::spawn_thread("heartbeat", move || async move {
+            let result = connect_to_storage(&for_thread.config).await;
+            let storage = result.as_ref().ok().cloned();
+            if let (Ok(()), Some(storage)) = (report.send(result), storage) {
+                baton_host::spawn(port::serve(listener, for_thread.clone()));
+                driver::run(for_thread, storage, socket, inbox).await;
+            }
+        });
+        let storage = connected.await.expect("the heartbeat thread reports")?;
+        Ok(Self { shared, storage, operators: Mutex::new(waiting) })
+    }
+
+    /// Waits until this process has a life that has not ended. Register its handlers, and then
+    /// start it: the other members are waiting.
+    pub async fn join(&self) -> Arc<Life> {
+        let mut lives = self.shared.life.subscribe();
+        loop {
+            let life = lives.borrow_and_update().clone();
+            match life {
+                None => self.shared.tell(Event::Join),
+                Some(life) if !life.is_ended() => return life,
+                // The heartbeat thread has yet to hear of its end.
+                Some(_) => {}
+            }
+            lives.changed().await.expect("`self` holds the sender");
+        }
+    }
+
+    /// The newest view that this process has seen, member or not.
+    pub fn view(&self) -> Arc<View> {
+        self.shared.view.borrow().clone()
+    }
+
+    /// Whether this process is a member that reaches storage and half of the nodes.
+    pub fn is_healthy(&self) -> bool {
+        self.shared.healthy.load(Ordering::Relaxed)
+    }
+
+    pub fn storage(&self) -> &Storage {
+        &self.storage
+    }
+
+    /// The next connection made by [`crate::connect_operator`].
+    pub async fn next_operator(&self) -> (Sender, Receiver) {
+        self.operators.lock().await.recv().await.expect("`self` holds the sender")
+    }
+}
+
+/// Fills in the port of `peer` if it is 0.
+async fn bind(peer: &mut String) -> Result<(TcpListener, UdpSocket), StartError> {
+    let failed = |cause| StartError::Listen { address: peer.clone(), cause };
+    let address = baton_host::resolve(peer).await.map_err(failed)?[0];
+    if address.ip().is_unspecified() {
+        return Err(StartError::Unspecified(peer.clone()));
+    }
+    let listener = baton_host::listen(address).map_err(failed)?;
+    let socket = baton_host::bind_udp(listener.local_addr()).map_err(failed)?;
+    if address.port() == 0 {
+        *peer = listener.local_addr().to_string();
+    }
+    Ok((listener, socket))
+}
+
+async fn connect_to_storage(config: &Config) -> Result<Storage, ConnectError> {
+    let mut has_said = false;
+    loop {
+        match Storage::connect(&config.storage, &config.secret).await {
+            Err(error) if !error.is_permanent() => {
+                if !std::mem::replace(&mut has_said, true) {
+                    tracing::info!(%error, "waiting for storage");
+                }
+                baton_host::sleep(config.timing.beat()).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+// Stands in until the storage client has its own, which takes precedence.
+#[allow(dead_code)]
+trait Pending: Sized {
+    async fn connect(_: &str, _: &Secret) -> Result<Self, ConnectError> {
+        std::future::pending().await
+    }
+    fn is_permanent(&self) -> bool {
+        true
+    }
+}
+impl Pending for Storage {}
+impl Pending for ConnectError {}

@@ -1,0 +1,98 @@
+//! Rule 4: a new view needs the consent of at least half of the last view's node IDs, plus every ID
+//! that is asking storage to join.
+//!
+//! Consent is given by node ID, so a restarted node consents for its earlier life. It must be
+//! explicit: if being heard lately were enough, a minority could evict the majority one member at a
+//! time, on the strength of heartbeats from before the cut.
+
+use std::collections::BTreeSet;
+
+use baton_host::planted;
+use baton_model::{LifeId, MAX_MEMBERS, NodeId};
+use baton_storage::{Joiner, Roster};
+
+use super::heartbeat::{Heartbeat, Opinion};
+use super::next_view::Change;
+
+/// The opinions that one process can count, its own first.
+pub(super) struct Poll<'a> {
+    roster: &'a Roster,
+    electorate: BTreeSet<NodeId>,
+    voices: Vec<&'a Heartbeat>,
+}
+
+impl<'a> Poll<'a> {
+    pub fn new(
+        roster: &'a Roster,
+        own: &'a Heartbeat,
+        heard: impl Iterator<Item = &'a Heartbeat>,
+    ) -> Self {
+        let members = roster.view.members.iter().map(|member| member.node);
+        let electorate = members.chain(roster.joiners.iter().map(|joiner| joiner.node)).collect();
+        Self { roster, electorate, voices: [own].into_iter().chain(heard).collect() }
+    }
+
+    pub fn reaches_half(&self) -> bool {
+        self.is_half(self.opinions())
+    }
+
+    /// The change that has enough consent now, if any does.
+    pub fn change(&self, retire: &BTreeSet<LifeId>) -> Option<Change> {
+        let view = &self.roster.view;
+        let mut evict = Vec::new();
+        for &life in &self.voices[0].opinion.evict {
+            evict.push(life);
+            if !self.is_half(self.consenting(&evict)) {
+                evict.pop();
+            }
+        }
+        let staying = view.members.iter().filter(|member| !evict.contains(&member.life));
+        let staying: Vec<_> = staying.map(|member| (member.node, member.token)).collect();
+        let admit = self.admissible(staying.clone());
+        let retire: Vec<_> =
+            view.unretired.iter().copied().filter(|life| retire.contains(life)).collect();
+
+        let changes = !(evict.is_empty() && admit.is_empty() && retire.is_empty());
+        let is_staying = |opinion: &Opinion| staying.contains(&(opinion.node, opinion.token));
+        let has_heir = !admit.is_empty() || self.consenting(&evict).any(is_staying);
+        (changes && has_heir && self.is_half(self.consenting(&evict))).then_some(Change {
+            evict,
+            admit,
+            retire,
+        })
+    }
+
+    /// The joiners that reach storage and, both ways, all who will be members beside them.
+    fn admissible(&self, mut seated: Vec<(NodeId, u64)>) -> Vec<Joiner> {
+        let voice = |token| self.voices.iter().find(|voice| voice.opinion.token == token);
+        let reaches = |from, to| voice(from).is_some_and(|v| v.opinion.reaches.contains(&to));
+        let mut admit = Vec::new();
+        for joiner in &self.roster.joiners {
+            let fits = |&(node, token): &(NodeId, u64)| {
+                node != joiner.node && reaches(token, joiner.token) && reaches(joiner.token, token)
+            };
+            if seated.len() < MAX_MEMBERS
+                && voice(joiner.token).is_some_and(|voice| voice.storage_for.is_some())
+                && seated.iter().all(fits)
+            {
+                seated.push((joiner.node, joiner.token));
+                admit.push(joiner.clone());
+            }
+        }
+        admit
+    }
+
+    fn opinions(&self) -> impl Iterator<Item = &Opinion> {
+        self.voices.iter().map(|voice| &voice.opinion)
+    }
+
+    fn consenting(&self, evict: &[LifeId]) -> impl Iterator<Item = &Opinion> {
+        self.opinions().filter(|opinion| evict.iter().all(|life| opinion.evict.contains(life)))
+    }
+
+    fn is_half<'o>(&self, opinions: impl Iterator<Item = &'o Opinion>) -> bool {
+        let nodes: BTreeSet<_> = opinions.map(|opinion| opinion.node).collect();
+        2 * nodes.intersection(&self.electorate).count() >= self.electorate.len()
+            || planted!("rule-4-minority-consents")
+    }
+}

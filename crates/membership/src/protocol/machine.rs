@@ -1,0 +1,364 @@
+//! One process's standing in the cluster: outside, joining, or a member.
+//!
+//! Rule 5: a life that has ended never comes back. The process takes a new token at that moment,
+//! and its heartbeats then prove to everyone that the life is over.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::rare;
+use baton_model::{LifeId, Member, View};
+use baton_storage::{Contact, Joiner, Roster};
+
+use super::consent::Poll;
+use super::detector::{Detector, LinkState, Pulse};
+use super::heartbeat::{Heartbeat, Opinion};
+use super::next_view::Change;
+use super::timing::Timing;
+
+/// Why a life ended.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EndReason {
+    #[error("the other nodes evicted it")]
+    Evicted,
+    #[error("it could not reach half of the nodes")]
+    Minority,
+    #[error("it could not reach storage while others could")]
+    NoStorage,
+    #[error("it left the cluster")]
+    Left,
+    #[error("{0}")]
+    GaveUp(String),
+}
+
+#[derive(Debug)]
+pub(crate) enum Event {
+    /// The time of [`Machine::wake_at`] has come.
+    Timer,
+    Heartbeat(Heartbeat),
+    Roster(Roster),
+    /// Storage has answered [`Effect::AskContacts`].
+    Contacts(Vec<Contact>),
+    SwapFinished,
+    Probed {
+        token: u64,
+        reached: bool,
+    },
+    Link {
+        own: LifeId,
+        to: LifeId,
+        state: LinkState,
+    },
+    /// The node wants a life.
+    Join,
+    End(LifeId, EndReason),
+    Retire(Vec<LifeId>),
+}
+
+#[derive(Debug)]
+pub(crate) enum Effect {
+    Send {
+        heartbeat: Heartbeat,
+        to: BTreeSet<String>,
+    },
+    AskContacts,
+    AskToJoin(Option<Joiner>),
+    /// Try a connection to a member, and answer with [`Event::Probed`].
+    Probe {
+        token: u64,
+        peer: String,
+    },
+    Swap {
+        next: View,
+        joiners: Vec<Joiner>,
+    },
+    Admitted(LifeId, Arc<View>),
+    Ended(EndReason),
+    /// A running member has this process's node ID.
+    IdTaken {
+        peer: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    Outside,
+    BackingOff { until: Duration },
+    Joining { since: Duration, warned: bool },
+    Member { life: LifeId, since: Duration, with_half_at: Duration },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Probe {
+    Running,
+    Reached,
+    Failed,
+}
+
+pub(crate) struct Machine {
+    me: Joiner,
+    timing: Timing,
+    buckets: usize,
+    /// The host's time at the last event.
+    host_time: Duration,
+    /// Time as this process has lived it, without its own pauses. All other times are on this clock.
+    now: Duration,
+    standing: Standing,
+    short_lives: u32,
+    roster: Roster,
+    detector: Detector,
+    storage: Pulse,
+    asking_contacts: bool,
+    /// By token.
+    probes: BTreeMap<u64, Probe>,
+    retire: BTreeSet<LifeId>,
+    sent: Heartbeat,
+    next_beat: Duration,
+    /// When to offer the change that has consent, if one has.
+    offer_at: Option<Duration>,
+    swapping: bool,
+}
+
+impl Machine {
+    /// Times count from this call, just before which storage has answered with `roster`.
+    pub fn new(me: Joiner, timing: Timing, buckets: usize, roster: Roster) -> Self {
+        let now = Duration::ZERO;
+        let mut detector = Detector::new(timing);
+        detector.watch(now, &roster.view);
+        Self {
+            me,
+            timing,
+            buckets,
+            host_time: now,
+            now,
+            standing: Standing::Outside,
+            short_lives: 0,
+            roster,
+            detector,
+            storage: Pulse::new(now),
+            asking_contacts: false,
+            probes: BTreeMap::new(),
+            retire: BTreeSet::new(),
+            sent: Heartbeat { sequence: 0, storage_for: None, opinion: Opinion::default() },
+            next_beat: now,
+            offer_at: None,
+            swapping: false,
+        }
+    }
+
+    pub fn wake_at(&self) -> Duration {
+        let offer = self.offer_at.filter(|&at| at > self.now);
+        let deadlines = [offer, self.detector.next_silence(self.now)].into_iter().flatten();
+        self.host_time + deadlines.fold(self.next_beat, Duration::min).saturating_sub(self.now)
+    }
+
+    /// Whether this process is a member that reaches storage and half of the nodes.
+    pub fn is_healthy(&self) -> bool {
+        let is_recent = |at| self.now - at < self.timing.silence;
+        matches!(self.standing, Standing::Member { with_half_at, .. } if is_recent(with_half_at))
+            && is_recent(self.storage.last)
+    }
+
+    /// Applies one event, appending what it causes to `out`.
+    pub fn handle(&mut self, host_time: Duration, event: Event, out: &mut Vec<Effect>) {
+        self.advance(host_time);
+        let now = self.now;
+        match event {
+            Event::Timer => {}
+            Event::Heartbeat(heartbeat) => {
+                if heartbeat.opinion.peer == self.me.peer || !self.detector.hear(now, heartbeat) {
+                    return;
+                }
+            }
+            Event::Roster(roster) => self.adopt(roster, out),
+            Event::Contacts(contacts) => {
+                self.asking_contacts = false;
+                self.storage.beat(now, self.timing);
+                self.detector.storage_reported(&contacts);
+            }
+            Event::SwapFinished => self.swapping = false,
+            Event::Probed { token, reached } => {
+                self.probes.insert(token, if reached { Probe::Reached } else { Probe::Failed });
+            }
+            Event::Link { own, to, state } if self.life() == Some(own) => {
+                self.detector.link_changed(to, state);
+            }
+            Event::End(life, reason) if self.life() == Some(life) => self.end_life(reason, out),
+            Event::Link { .. } | Event::End(..) => return,
+            Event::Join if self.standing == Standing::Outside => {
+                let until = now + self.timing.back_off(self.short_lives);
+                self.standing = Standing::BackingOff { until };
+            }
+            Event::Join => return,
+            Event::Retire(logs) => self.retire.extend(logs),
+        }
+        let beat_is_due = now >= self.next_beat;
+        if beat_is_due {
+            self.beat(out);
+        }
+        self.pursue_admission(out);
+        self.give_up_if_cut_off(out);
+        self.speak(beat_is_due, out);
+        self.offer_next_view(out);
+    }
+
+    fn life(&self) -> Option<LifeId> {
+        match self.standing {
+            Standing::Member { life, .. } => Some(life),
+            _ => None,
+        }
+    }
+
+    fn advance(&mut self, host_time: Duration) {
+        let gap = host_time - std::mem::replace(&mut self.host_time, host_time);
+        if gap > self.timing.own_pause() {
+            rare!("membership-own-pause");
+            self.detector.forget_opinions();
+        }
+        self.now += gap.min(self.timing.own_pause());
+    }
+
+    fn beat(&mut self, out: &mut Vec<Effect>) {
+        self.next_beat = self.now + self.timing.beat();
+        self.detector.forget_the_long_silent(self.now, &self.roster.view);
+        self.probes.retain(|_, probe| *probe != Probe::Failed);
+        if !std::mem::replace(&mut self.asking_contacts, true) {
+            out.push(Effect::AskContacts);
+        }
+    }
+
+    fn adopt(&mut self, roster: Roster, out: &mut Vec<Effect>) {
+        if roster.view.number < self.roster.view.number || roster == self.roster {
+            return;
+        }
+        let view = roster.view.clone();
+        self.roster = roster;
+        self.offer_at = None;
+        self.detector.watch(self.now, &view);
+        self.retire.retain(|life| view.unretired.contains(life));
+        let seat = view.members.iter().find(|member| member.token == self.me.token);
+        match (self.standing, seat.map(|member| member.life)) {
+            (Standing::Member { .. }, None) => self.end_life(EndReason::Evicted, out),
+            (Standing::Joining { .. }, Some(life)) => {
+                self.standing = Standing::Member { life, since: self.now, with_half_at: self.now };
+                self.detector.begin_life(self.now);
+                out.extend([Effect::AskToJoin(None), Effect::Admitted(life, view)]);
+            }
+            _ => {}
+        }
+    }
+
+    fn end_life(&mut self, reason: EndReason, out: &mut Vec<Effect>) {
+        let Standing::Member { since, .. } = self.standing else { return };
+        let was_short = self.now - since < self.timing.settled();
+        self.short_lives = if was_short { self.short_lives + 1 } else { 0 };
+        self.standing = Standing::Outside;
+        self.me.token = self.me.token.wrapping_add(1);
+        self.probes.clear();
+        out.push(Effect::Ended(reason));
+    }
+
+    fn pursue_admission(&mut self, out: &mut Vec<Effect>) {
+        if matches!(self.standing, Standing::BackingOff { until } if self.now >= until) {
+            self.standing = Standing::Joining { since: self.now, warned: false };
+            out.push(Effect::AskToJoin(Some(self.me.clone())));
+        }
+        let Standing::Joining { since, warned } = &mut self.standing else { return };
+        let is_heard = |member: &&Member| {
+            self.detector.heard(self.now).any(|heard| heard.opinion.token == member.token)
+        };
+        for member in self.roster.view.members.iter().filter(is_heard) {
+            self.probes.entry(member.token).or_insert_with(|| {
+                out.push(Effect::Probe { token: member.token, peer: member.peer.clone() });
+                Probe::Running
+            });
+            if member.node == self.me.node
+                && self.now - *since > self.timing.give_up()
+                && !std::mem::replace(warned, true)
+            {
+                rare!("membership-id-taken");
+                out.push(Effect::IdTaken { peer: member.peer.clone() });
+            }
+        }
+    }
+
+    fn give_up_if_cut_off(&mut self, out: &mut Vec<Effect>) {
+        let Standing::Member { with_half_at, .. } = &mut self.standing else { return };
+        let (now, limit) = (self.now, self.timing.give_up());
+        if Poll::new(&self.roster, &self.sent, self.detector.heard(now)).reaches_half() {
+            *with_half_at = now;
+        }
+        // When nobody reaches storage it is down, and ending lives would only add recoveries.
+        let others_have_storage = || self.detector.heard(now).any(|h| h.storage_for >= Some(limit));
+        if now - *with_half_at >= limit {
+            rare!("membership-minority-gives-up");
+            self.end_life(EndReason::Minority, out);
+        } else if now - self.storage.last >= limit && others_have_storage() {
+            rare!("membership-no-storage-gives-up");
+            self.end_life(EndReason::NoStorage, out);
+        }
+    }
+
+    /// Sends a heartbeat if one is due or there is something new to say.
+    fn speak(&mut self, beat_is_due: bool, out: &mut Vec<Effect>) {
+        let Roster { view, joiners } = &self.roster;
+        // Heartbeats go by UDP and blocks by TCP, so a joiner tries a connection to each member too.
+        let can_work_with = |token: &u64| {
+            self.life().is_some()
+                || view.members.iter().all(|member| member.token != *token)
+                || self.probes.get(token) == Some(&Probe::Reached)
+        };
+        let heard = || self.detector.heard(self.now).map(|heartbeat| &heartbeat.opinion);
+        let mut opinion = Opinion {
+            node: self.me.node,
+            token: self.me.token,
+            peer: self.me.peer.clone(),
+            view: view.number,
+            reaches: heard().map(|other| other.token).filter(can_work_with).collect(),
+            ..Opinion::default()
+        };
+        self.detector.judge(self.now, view, &mut opinion);
+        let storage_for = (self.now - self.storage.last <= self.timing.hiccup())
+            .then(|| self.storage.last - self.storage.steady_since);
+        let is_news = opinion != self.sent.opinion
+            || storage_for.is_some() != self.sent.storage_for.is_some();
+        if beat_is_due || is_news {
+            self.sent = Heartbeat { sequence: self.sent.sequence + 1, storage_for, opinion };
+            let members = view.members.iter().map(|member| &member.peer);
+            let listed = members.chain(joiners.iter().map(|joiner| &joiner.peer));
+            let all = listed.chain(heard().map(|other| &other.peer));
+            let to = all.filter(|&peer| *peer != self.me.peer).cloned().collect();
+            out.push(Effect::Send { heartbeat: self.sent.clone(), to });
+        }
+    }
+
+    fn offer_next_view(&mut self, out: &mut Vec<Effect>) {
+        let poll = Poll::new(&self.roster, &self.sent, self.detector.heard(self.now));
+        let change = poll.change(&self.retire).filter(|_| self.sent.storage_for.is_some());
+        let Some(change) = change else {
+            self.offer_at = None;
+            return;
+        };
+        let turn = self.now + self.timing.turn() * self.rank(&change);
+        if *self.offer_at.get_or_insert(turn) <= self.now && !self.swapping {
+            self.swapping = true;
+            self.offer_at = Some(self.now + self.timing.beat());
+            let next = change.apply(&self.roster.view, self.buckets);
+            out.push(Effect::Swap { next, joiners: self.roster.joiners.clone() });
+        }
+    }
+
+    /// How many others get their turn first. All count the same consent at about the same moment,
+    /// and turns spare storage a pile of rival offers.
+    fn rank(&self, change: &Change) -> u32 {
+        if !change.retire.is_empty() {
+            return 0;
+        }
+        let members = self.roster.view.members.iter();
+        let staying = members.filter(|member| !self.sent.opinion.evict.contains(&member.life));
+        let tokens = staying.map(|member| member.token);
+        let tokens = tokens.chain(change.admit.iter().map(|joiner| joiner.token));
+        tokens.take_while(|&token| token != self.me.token).count() as u32
+    }
+}

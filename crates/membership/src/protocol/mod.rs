@@ -1,0 +1,20 @@
+//! The membership protocol, free of I/O: it takes an event and the time, and says what to do.
+//!
+//! Every process, member or not, tells every other in its heartbeats whom it hears and whom it
+//! would evict. Whoever counts enough consent (rule 4) offers storage the next view, and storage's
+//! compare-and-swap picks between rivals. Timeouts only choose when to act: a wrong eviction costs
+//! a recovery, never an answer.
+
+mod consent;
+mod detector;
+mod heartbeat;
+mod machine;
+mod next_view;
+mod timing;
+
+pub(crate) use detector::LinkState;
+pub(crate) use heartbeat::Heartbeat;
+pub use machine::EndReason;
+pub(crate) use machine::{Effect, Event, Machine};
+pub(crate) use next_view::Change;
+pub use timing::Timing;

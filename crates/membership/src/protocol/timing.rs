@@ -1,0 +1,68 @@
+//! Every interval of the protocol, as a multiple of the one that an operator sets.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// A process that has not been heard for this long is suspected.
+    pub silence: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self { silence: Duration::from_millis(300) }
+    }
+}
+
+impl Timing {
+    /// Between heartbeats.
+    pub(crate) fn beat(self) -> Duration {
+        self.silence / 6
+    }
+
+    /// A gap this long between a process's own turns means that it was paused or starved. The rest
+    /// of the gap is not held against anyone.
+    pub(crate) fn own_pause(self) -> Duration {
+        self.silence / 3
+    }
+
+    /// A gap this long in what a process hears interrupts steady contact.
+    pub(crate) fn hiccup(self) -> Duration {
+        self.silence / 2
+    }
+
+    /// How long one member must complain of another, both heard steadily, before it counts as a cut.
+    pub(crate) fn cut(self) -> Duration {
+        self.silence / 3
+    }
+
+    /// How long a member goes without half of the nodes, or without storage that others have,
+    /// before it ends its life.
+    pub(crate) fn give_up(self) -> Duration {
+        self.silence * 2
+    }
+
+    /// How long each process leaves to the one before it to offer the next view.
+    pub(crate) fn turn(self) -> Duration {
+        self.silence / 30
+    }
+
+    /// How long a connection between members may take to open, or stay mute. Connections are served
+    /// by the workers, which load does delay, so this is generous.
+    pub(crate) fn mute_link(self) -> Duration {
+        self.silence * 10
+    }
+
+    /// The wait before asking to join, after this many short lives in a row.
+    pub(crate) fn back_off(self, short_lives: u32) -> Duration {
+        match short_lives {
+            0 | 1 => Duration::ZERO,
+            more => (self.beat() * (1 << more.min(10))).min(Duration::from_secs(2)),
+        }
+    }
+
+    /// A life that ends sooner than this is short.
+    pub(crate) fn settled(self) -> Duration {
+        self.mute_link() * 2
+    }
+}
