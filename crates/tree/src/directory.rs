@@ -161,6 +161,7 @@ impl Forest {
             is_ours.then(|| get_link(stump, NEXT))
         };
         loop {
+            baton_host::yield_now().await;
             let Some(next) = position(&self.cache().write(tree.root).await?) else {
                 return Ok(());
             };
@@ -185,7 +186,6 @@ impl Forest {
                 }
                 reserve.free(&mut node.0);
                 BlockMut::finish_together([stump, node.0, reserve.0]);
-                baton_host::yield_now().await;
             } else if let Some(mut leaf) = self.as_leaf(Tree::DIRECTORY, other, &key) {
                 leaf.remove(leaf.search(&key).expect("a stump is in the directory"));
                 reserve.free(&mut stump);

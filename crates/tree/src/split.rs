@@ -157,6 +157,10 @@ fn cut_for_run<'k>(node: &'k Node<BlockMut>, key: &'k [u8]) -> Option<(usize, &'
     if newer > len / 16 && !at_right_edge {
         return None;
     }
+    // Concurrent sessions make a run that is a little out of order. Its stragglers need room.
+    let tail = len - len / 16;
+    let straggles = at >= tail && !(tail..len).map(offset).is_sorted_by(|a, b| a > b);
+    let at = if straggles { tail } else { at };
     let (cut, fence) = match (at < len, node.level()) {
         (true, _) => (at, node.key(at)),
         (false, 0) => (at, shortest_fence(node.key(at - 1), key)),

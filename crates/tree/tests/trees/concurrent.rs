@@ -1,0 +1,111 @@
+//! Writers, scanners, drops and the checker all at once, interleaved at random.
+//!
+//! The writers' keys alternate, so they share every leaf, but each knows what its own keys must
+//! hold. Waves of inserts and removals keep the tree splitting and merging.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use baton_cache::Cache;
+use baton_tree::{Direction, Forest, Tree};
+use tokio::sync::oneshot;
+
+use crate::{Dice, Entries, open, scan, sound};
+
+const WRITERS: usize = 6;
+
+/// Changes the keys that end in `me`, verifying them as it goes.
+async fn write(forest: Forest, tree: Tree, me: u8, mut dice: Dice, steps: usize) {
+    let mut mine = BTreeMap::new();
+    for step in 0..steps {
+        let number = dice.below(150);
+        let key = [&vec![number as u8; 1 + number % 5 * 15][..], &[me]].concat();
+        let shrinking = step / 400 % 2 == 1;
+        if dice.below(20) < if shrinking { 19 } else { 1 } {
+            assert_eq!(forest.remove(tree, &key).await.unwrap(), mine.remove(&key).is_some());
+        } else {
+            let value = vec![step as u8; dice.below(100)];
+            forest.put(tree, &key, &value).await.unwrap();
+            mine.insert(key.clone(), value);
+        }
+        let leaf = forest.read(tree, &key).await.unwrap();
+        assert_eq!(leaf.get(&key), mine.get(&key).map(Vec::as_slice));
+        match dice.below(200) {
+            0 => verify(&forest, tree, me, &mine, Direction::Forward).await,
+            1 => verify(&forest, tree, me, &mine, Direction::Backward).await,
+            2 => {
+                let brief = forest.create_tree(&[me; 60]).await.unwrap();
+                forest.put_overflow(brief, &vec![me; dice.below(5000)]).await.unwrap();
+                forest.drop_tree(brief).await.unwrap();
+            }
+            3..60 => baton_host::yield_now().await,
+            _ => {}
+        }
+    }
+}
+
+async fn verify(
+    forest: &Forest,
+    tree: Tree,
+    me: u8,
+    mine: &BTreeMap<Vec<u8>, Vec<u8>>,
+    direction: Direction,
+) {
+    let mut found = scan(forest, tree, .., direction).await;
+    if direction == Direction::Backward {
+        found.reverse();
+    }
+    assert!(found.is_sorted_by(|a, b| a.0 < b.0));
+    found.retain(|(key, _)| key.last() == Some(&me));
+    assert_eq!(found, mine.clone().into_iter().collect::<Entries>());
+}
+
+/// Two forests over one cache share its blocks as two nodes would, with a reserve each.
+async fn churn(seed: u64, steps: usize) {
+    let cache = Cache::solo(512).await;
+    let forests = [open(&cache, 0).await, open(&cache, 1).await];
+    let tree = forests[0].create_tree(b"").await.unwrap();
+    let writers: Vec<_> = (0..WRITERS)
+        .map(|me| {
+            let (forest, (done, finished)) = (forests[me % 2].clone(), oneshot::channel());
+            let dice = Dice(seed << 8 | me as u64);
+            baton_host::spawn_on(me % baton_host::workers(), move || async move {
+                write(forest, tree, me as u8, dice, steps).await;
+                done.send(()).unwrap();
+            });
+            finished
+        })
+        .collect();
+
+    let stop = Arc::new(AtomicBool::new(false));
+    let checker = baton_host::spawn_task({
+        let (forest, stop) = (forests[1].clone(), stop.clone());
+        async move {
+            while !stop.load(Ordering::Relaxed) {
+                assert_eq!(forest.check().await.unwrap().problems, []);
+            }
+        }
+    });
+    for writer in writers {
+        writer.await.expect("a writer failed");
+    }
+    stop.store(true, Ordering::Relaxed);
+    checker.await;
+    sound(&forests[0]).await;
+    sound(&forests[1]).await;
+}
+
+#[test]
+fn on_real_threads() {
+    let seed = baton_host::random_u64();
+    println!("seed {seed}");
+    baton_host::run(4, churn(seed, 20_000));
+}
+
+#[test]
+fn on_simulated_threads() {
+    for seed in 0..10 {
+        baton_simhost::run(seed, churn(seed, 2000));
+    }
+}
