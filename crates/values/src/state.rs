@@ -117,6 +117,10 @@ impl SqlState {
     pub const INTERNAL_ERROR: Self = Self("XX000");
     pub const DATA_CORRUPTED: Self = Self("XX001");
 
+    pub const fn from_code(code: &'static str) -> Self {
+        Self(code)
+    }
+
     /// The five characters.
     pub const fn code(self) -> &'static str {
         self.0

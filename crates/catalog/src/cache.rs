@@ -1,0 +1,56 @@
+//! One life's cache of committed definitions.
+//!
+//! Nothing here is ever invalidated from outside. Each entry remembers the schema version of its
+//! table lock, and whoever takes that lock compares. So DDL sends no broadcast, and a statement
+//! depends on no node and no block but those of the tables that it names (rule 23).
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use baton_model::HashMap;
+use baton_transactions::SchemaVersion;
+use baton_values::Oid;
+use parking_lot::RwLock;
+
+use crate::{Directory, Relation, VirtualTable};
+
+/// Entries of dropped relations are never asked for again, so a full cache starts afresh.
+const MAX_ENTRIES: usize = 100_000;
+
+pub struct Catalog {
+    pub(crate) committed: RwLock<Definitions>,
+    virtual_tables: Vec<Arc<VirtualTable>>,
+    generations: AtomicU64,
+}
+
+#[derive(Default)]
+pub(crate) struct Definitions {
+    pub directory: Option<(SchemaVersion, Arc<Directory>)>,
+    pub relations: HashMap<Oid, (SchemaVersion, Relation)>,
+    /// Only hints: the relation itself says what its name is now.
+    pub names: HashMap<Vec<u8>, Oid>,
+}
+
+impl Definitions {
+    pub fn make_room(&mut self) {
+        if self.relations.len().max(self.names.len()) >= MAX_ENTRIES {
+            *self = Self::default();
+        }
+    }
+}
+
+impl Catalog {
+    pub fn new(virtual_tables: Vec<Arc<VirtualTable>>) -> Arc<Self> {
+        let (committed, generations) = Default::default();
+        Arc::new(Self { committed, virtual_tables, generations })
+    }
+
+    pub fn virtual_tables(&self) -> &[Arc<VirtualTable>] {
+        &self.virtual_tables
+    }
+
+    /// A number that names one state of one transaction's uncommitted definitions.
+    pub(crate) fn next_generation(&self) -> u64 {
+        self.generations.fetch_add(1, Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,140 @@
+//! Changes definitions within the session's transaction.
+//!
+//! The caller holds a lock on the relation that keeps out other DDL (`ShareUpdateExclusive` or a
+//! stronger one that conflicts with itself), and starts from the definition that it got under it.
+
+use baton_transactions::{Sequence, TableLock, Wait};
+use baton_values::{FIRST_USER_OID, Oid, Result, sql_error};
+
+use crate::access::DIRECTORY_LOCK;
+use crate::store::{self, Store};
+use crate::{Access, Directory, OrSqlError, Relation};
+
+/// Each OID comes with the next, for an enum's array or an index's constraint. They are in order
+/// of creation across the cluster, since tools list objects that way.
+const OIDS: Sequence = Sequence {
+    id: 0,
+    start: FIRST_USER_OID as i64,
+    increment: 2,
+    min: FIRST_USER_OID as i64,
+    max: i32::MAX as i64 - 1,
+    cycle: false,
+    ordered: true,
+};
+
+impl Access {
+    /// An even number that no object has had.
+    pub async fn new_oid(&self) -> Result<Oid> {
+        Ok(self.transaction().connection().next_value(&OIDS).await.or_sql()? as Oid)
+    }
+
+    /// Whether a relation or an index has this name. Takes no lock.
+    pub async fn name_is_taken(&self, schema: Oid, name: &str) -> Result<bool> {
+        Ok(self.store().get::<Oid>(&store::name_key(schema, name)).await?.is_some())
+    }
+
+    /// Stores a new relation, locked, or fails with `42P07`.
+    pub async fn create(&self, relation: impl Into<Relation>) -> Result<()> {
+        let relation = relation.into();
+        self.lock(relation.oid, TableLock::AccessExclusive, Wait::Block).await?;
+        self.save(relation).await
+    }
+
+    /// Stores a relation's changed definition, and gives it and its indexes their names.
+    pub async fn save(&self, relation: impl Into<Relation>) -> Result<()> {
+        let relation = relation.into();
+        let store = self.begin_change(relation.oid).await?;
+        let key = store::relation_key(relation.oid);
+        let old = store.get::<Relation>(&key).await?;
+        let mut old_names = old.iter().flat_map(names).collect::<Vec<_>>();
+        let mut new_names = Vec::new();
+        for name in names(&relation) {
+            match old_names.iter().position(|old| *old == name) {
+                Some(kept) => drop(old_names.remove(kept)),
+                None => new_names.push(name),
+            }
+        }
+        for (schema, name) in old_names {
+            store.delete(&store::name_key(schema, name)).await?;
+        }
+        for (schema, name) in new_names {
+            if !store.insert(&store::name_key(schema, name), &relation.oid).await? {
+                return Err(sql_error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"));
+            }
+        }
+        store.put(&key, &relation).await
+    }
+
+    /// Removes a relation with its rows, indexes or counter. Others' references to it are the
+    /// caller's business.
+    pub async fn remove(&self, relation: &Relation) -> Result<()> {
+        let store = self.begin_change(relation.oid).await?;
+        for (schema, name) in names(relation) {
+            store.delete(&store::name_key(schema, name)).await?;
+        }
+        store.delete(&store::relation_key(relation.oid)).await?;
+        let transaction = self.transaction();
+        match relation {
+            Relation::Table(table) => {
+                for tree in table.trees() {
+                    transaction.drop_tree(tree).await.or_sql()?;
+                }
+            }
+            Relation::Sequence(sequence) => {
+                transaction.drop_sequence(sequence.counter).await.or_sql()?;
+            }
+            Relation::View(_) | Relation::Virtual(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Waits for other changes of the directory to end, then makes this one. Readers don't wait.
+    pub async fn change_directory<T>(
+        &self,
+        change: impl FnOnce(&mut Directory) -> Result<T>,
+    ) -> Result<T> {
+        self.lock_directory().await?;
+        let mut directory = Directory::clone(&self.directory());
+        let outcome = change(&mut directory)?;
+        self.begin_change(DIRECTORY_LOCK).await?.put(store::DIRECTORY_KEY, &directory).await?;
+        self.refresh().await?;
+        Ok(outcome)
+    }
+
+    /// Keeps others from changing the directory until the transaction ends.
+    pub async fn lock_directory(&self) -> Result<()> {
+        self.lock(DIRECTORY_LOCK, TableLock::ShareUpdateExclusive, Wait::Block).await?;
+        self.refresh().await
+    }
+
+    /// Keeps a schema, an enum or a role from being dropped before this transaction's new
+    /// reference to it is committed. Whoever drops it takes [`Access::seize`] first.
+    pub async fn pin(&self, object: Oid) -> Result<()> {
+        if object == crate::SUPERUSER {
+            return Ok(());
+        }
+        self.lock(object, TableLock::AccessShare, Wait::Block).await?;
+        self.refresh().await?;
+        if self.directory().has(object) {
+            return Ok(());
+        }
+        Err(sql_error!(UNDEFINED_OBJECT, "object {object} was dropped concurrently"))
+    }
+
+    /// Waits for every transaction that has pinned `object`, and keeps new ones out.
+    pub async fn seize(&self, object: Oid) -> Result<()> {
+        self.lock(object, TableLock::AccessExclusive, Wait::Block).await?;
+        self.refresh().await
+    }
+
+    async fn begin_change(&self, oid: Oid) -> Result<Store> {
+        self.changed();
+        self.transaction().change_schema(oid.into()).await.or_sql()?;
+        Ok(self.store())
+    }
+}
+
+fn names(relation: &Relation) -> impl Iterator<Item = (Oid, &str)> {
+    let indexes = relation.indexes().iter().map(|index| index.name.as_str());
+    std::iter::once(relation.name.as_str()).chain(indexes).map(|name| (relation.schema, name))
+}

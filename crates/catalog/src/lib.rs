@@ -1,0 +1,23 @@
+//! Schema objects, their cache on each node, and typed access to tables.
+//!
+//! Definitions live in the database's root tree and change through ordinary transactions, so DDL
+//! commits, rolls back and recovers as rows do. A [`Catalog`] is one life's cache of them, and an
+//! [`Access`] is one session's way in. [`Rows`] and [`Scan`] read and write a table's rows and keep
+//! its indexes in step.
+
+mod access;
+mod cache;
+mod change;
+mod error;
+mod schema;
+mod store;
+mod table;
+
+pub use access::{Access, Dependencies, Named, Viewpoint};
+pub use cache::Catalog;
+pub use error::{OrSqlError, to_sql_error};
+pub use schema::*;
+pub use table::{
+    Conflict, Edit, IndexExpressions, KeyRange, LockedRow, Modified, RowKey, Rows, Scan,
+    TreeBuilder, Wanted,
+};

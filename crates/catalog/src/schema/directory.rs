@@ -1,0 +1,176 @@
+//! Schemas, enums and roles: the few objects that any statement may need without naming them.
+
+use std::sync::Arc;
+
+use baton_values::{EnumType, Oid};
+use serde::{Deserialize, Serialize};
+
+use super::{Acl, Header, PUBLIC_ROLE, Privileges};
+
+pub const SUPERUSER: Oid = 10;
+pub const PG_CATALOG: Oid = 11;
+pub const PUBLIC_SCHEMA: Oid = 2200;
+pub const INFORMATION_SCHEMA: Oid = 13000;
+
+/// Stored as one record, and cached whole on each node.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Directory {
+    pub schemas: Vec<Schema>,
+    pub enums: Vec<Enum>,
+    pub roles: Vec<Role>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schema {
+    pub oid: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enum {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub owner: Oid,
+    pub definition: Arc<EnumType>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Role {
+    pub oid: Oid,
+    pub name: String,
+    pub superuser: bool,
+    pub login: bool,
+    pub inherit: bool,
+    pub password: Option<ScramVerifier>,
+    /// The roles that were granted to this one.
+    pub member_of: Vec<Oid>,
+}
+
+/// What SCRAM-SHA-256 keeps in place of a password.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScramVerifier {
+    pub iterations: u32,
+    pub salt: Vec<u8>,
+    pub stored_key: [u8; 32],
+    pub server_key: [u8; 32],
+}
+
+impl std::fmt::Debug for ScramVerifier {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("ScramVerifier")
+    }
+}
+
+impl Directory {
+    /// That of a new database, whose one role is a superuser.
+    pub fn initial(superuser: &str, password: Option<ScramVerifier>) -> Self {
+        let schema = |(oid, name): (Oid, &str)| {
+            let mut acl = Acl::default();
+            acl.grant(PUBLIC_ROLE, Privileges::USAGE);
+            let comment = (oid == PUBLIC_SCHEMA).then(|| "standard public schema".to_owned());
+            Schema { oid, name: name.to_owned(), owner: SUPERUSER, acl, comment }
+        };
+        let schemas = [
+            (PG_CATALOG, "pg_catalog"),
+            (PUBLIC_SCHEMA, "public"),
+            (INFORMATION_SCHEMA, "information_schema"),
+        ];
+        let role =
+            Role { superuser: true, login: true, password, ..Role::new(SUPERUSER, superuser) };
+        Self { schemas: schemas.map(schema).into(), enums: Vec::new(), roles: vec![role] }
+    }
+
+    pub fn has(&self, oid: Oid) -> bool {
+        self.schema(oid).is_some() || self.enum_type(oid).is_some() || self.role(oid).is_some()
+    }
+
+    pub fn schema(&self, oid: Oid) -> Option<&Schema> {
+        self.schemas.iter().find(|schema| schema.oid == oid)
+    }
+
+    pub fn schema_named(&self, name: &str) -> Option<&Schema> {
+        self.schemas.iter().find(|schema| schema.name == name)
+    }
+
+    /// Empty if the schema has been dropped.
+    pub fn schema_name(&self, oid: Oid) -> &str {
+        self.schema(oid).map_or("", |schema| &schema.name)
+    }
+
+    pub fn enum_type(&self, oid: Oid) -> Option<&Enum> {
+        self.enums.iter().find(|item| item.oid == oid)
+    }
+
+    pub fn enum_named(&self, schema: Oid, name: &str) -> Option<&Enum> {
+        self.enums.iter().find(|item| item.schema == schema && item.definition.name == name)
+    }
+
+    pub fn role(&self, oid: Oid) -> Option<&Role> {
+        self.roles.iter().find(|role| role.oid == oid)
+    }
+
+    pub fn role_named(&self, name: &str) -> Option<&Role> {
+        self.roles.iter().find(|role| role.name == name)
+    }
+
+    pub fn is_superuser(&self, role: Oid) -> bool {
+        self.role(role).is_some_and(|role| role.superuser)
+    }
+
+    /// Whether `role` is `group` or was granted it, directly or not.
+    pub fn is_member(&self, role: Oid, group: Oid) -> bool {
+        self.reaches(role, &|found| found == group, false)
+    }
+
+    /// Whether `role` may do all that `owner` may.
+    pub fn acts_as(&self, role: Oid, owner: Oid) -> bool {
+        self.is_superuser(role) || self.reaches(role, &|found| found == owner, true)
+    }
+
+    /// Whether `role` has every one of `wanted` on an object with this owner and list.
+    pub fn allows(&self, role: Oid, wanted: Privileges, owner: Oid, acl: &Acl) -> bool {
+        self.acts_as(role, owner)
+            || wanted.iter().all(|one| {
+                acl.of(PUBLIC_ROLE).contains(one)
+                    || self.reaches(role, &|found| acl.of(found).contains(one), true)
+            })
+    }
+
+    pub fn allows_on(&self, role: Oid, wanted: Privileges, relation: &Header) -> bool {
+        self.allows(role, wanted, relation.owner, &relation.acl)
+    }
+
+    /// Memberships form no cycle: `GRANT` refuses to close one.
+    fn reaches(&self, from: Oid, goal: &dyn Fn(Oid) -> bool, by_inheritance: bool) -> bool {
+        goal(from)
+            || self.role(from).is_some_and(|role| {
+                (role.inherit || !by_inheritance)
+                    && role.member_of.iter().any(|&next| self.reaches(next, goal, by_inheritance))
+            })
+    }
+}
+
+impl Schema {
+    /// Whether the schema holds virtual tables, and nothing else.
+    pub fn is_system(oid: Oid) -> bool {
+        matches!(oid, PG_CATALOG | INFORMATION_SCHEMA)
+    }
+}
+
+impl Role {
+    pub fn new(oid: Oid, name: &str) -> Self {
+        Self {
+            oid,
+            name: name.to_owned(),
+            superuser: false,
+            login: false,
+            inherit: true,
+            password: None,
+            member_of: Vec::new(),
+        }
+    }
+}

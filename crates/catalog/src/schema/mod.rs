@@ -1,0 +1,165 @@
+//! The definitions of schema objects, as they are stored.
+//!
+//! Expressions and queries are kept as SQL text, which the query crate binds. Changing a type in
+//! this module changes the stored format, whose version is in `store`.
+
+mod directory;
+mod privileges;
+mod table;
+
+use std::sync::Arc;
+
+use baton_values::{Oid, Type};
+use serde::{Deserialize, Serialize};
+
+pub use directory::{
+    Directory, Enum, INFORMATION_SCHEMA, PG_CATALOG, PUBLIC_SCHEMA, Role, SUPERUSER, Schema,
+    ScramVerifier,
+};
+pub use privileges::{Acl, PUBLIC_ROLE, Privileges};
+pub use table::{
+    Check, Column, ColumnDefault, Deferral, ForeignKey, Identity, Index, IndexKind, IndexPart,
+    IndexState, Key, ReferentialAction, Table,
+};
+
+/// What tables, views and sequences have in common. Each of them derefs to it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    pub oid: Oid,
+    pub schema: Oid,
+    pub name: String,
+    pub owner: Oid,
+    pub acl: Acl,
+    pub comment: Option<String>,
+    /// The views whose queries name this relation, and the tables whose defaults do.
+    pub dependents: Vec<Oid>,
+}
+
+impl Header {
+    pub fn new(oid: Oid, schema: Oid, name: &str, owner: Oid) -> Self {
+        let (acl, comment, dependents) = Default::default();
+        Self { oid, schema, name: name.to_owned(), owner, acl, comment, dependents }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Relation {
+    Table(Arc<Table>),
+    View(Arc<View>),
+    Sequence(Arc<Sequence>),
+    /// A table of `pg_catalog` or `information_schema`, whose rows the session computes.
+    Virtual(Arc<VirtualTable>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub header: Header,
+    /// Every relation in it is qualified by its schema, and `*` is spelled out.
+    pub query: String,
+    /// The names override the query's own.
+    pub columns: Vec<Column>,
+    /// The relations that the query names.
+    pub sources: Vec<Oid>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VirtualTable {
+    pub header: Header,
+    pub columns: Vec<Column>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sequence {
+    pub header: Header,
+    /// Names the counter, which is outside transactions. `RESTART` takes a new one.
+    pub counter: u64,
+    pub ty: Type,
+    pub start: i64,
+    /// The counter's first value: `start`, unless the sequence was restarted.
+    pub first: i64,
+    pub increment: i64,
+    pub min: i64,
+    pub max: i64,
+    pub cycle: bool,
+    /// How many values a node draws at a time, if the definition says.
+    pub cache: Option<i64>,
+    /// The table and column that the sequence is dropped with.
+    pub owned_by: Option<(Oid, usize)>,
+}
+
+impl Sequence {
+    /// What to give `Connection::next_value`.
+    pub fn counter(&self) -> baton_transactions::Sequence {
+        let Self { counter: id, first: start, increment, min, max, cycle, .. } = *self;
+        let ordered = self.cache == Some(1);
+        baton_transactions::Sequence { id, start, increment, min, max, cycle, ordered }
+    }
+
+    /// What `SELECT * FROM` a sequence returns.
+    pub fn columns() -> Vec<Column> {
+        [("last_value", Type::Int8), ("log_cnt", Type::Int8), ("is_called", Type::Bool)]
+            .map(|(name, ty)| Column { not_null: true, ..Column::new(name, ty) })
+            .into()
+    }
+}
+
+impl Relation {
+    /// As error messages say it.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Relation::Table(_) | Relation::Virtual(_) => "table",
+            Relation::View(_) => "view",
+            Relation::Sequence(_) => "sequence",
+        }
+    }
+
+    pub fn header_mut(&mut self) -> &mut Header {
+        match self {
+            Relation::Table(table) => &mut Arc::make_mut(table).header,
+            Relation::View(view) => &mut Arc::make_mut(view).header,
+            Relation::Sequence(sequence) => &mut Arc::make_mut(sequence).header,
+            Relation::Virtual(table) => &mut Arc::make_mut(table).header,
+        }
+    }
+
+    /// A table's indexes, its primary key's among them.
+    pub fn indexes(&self) -> &[Index] {
+        match self {
+            Relation::Table(table) => &table.indexes,
+            _ => &[],
+        }
+    }
+}
+
+impl std::ops::Deref for Relation {
+    type Target = Header;
+
+    fn deref(&self) -> &Header {
+        match self {
+            Relation::Table(table) => table,
+            Relation::View(view) => view,
+            Relation::Sequence(sequence) => sequence,
+            Relation::Virtual(table) => table,
+        }
+    }
+}
+
+macro_rules! relation_kinds {
+    ($($variant:ident($kind:ty)),+) => {$(
+        impl std::ops::Deref for $kind {
+            type Target = Header;
+
+            fn deref(&self) -> &Header {
+                &self.header
+            }
+        }
+
+        impl From<$kind> for Relation {
+            fn from(relation: $kind) -> Self {
+                Relation::$variant(Arc::new(relation))
+            }
+        }
+    )+};
+}
+
+relation_kinds!(Table(Table), View(View), Sequence(Sequence), Virtual(VirtualTable));

@@ -1,0 +1,65 @@
+//! Who has been granted what on one object. Its owner always has everything.
+
+use baton_values::Oid;
+use serde::{Deserialize, Serialize};
+
+/// The grantee that stands for every role.
+pub const PUBLIC_ROLE: Oid = 0;
+
+bitflags::bitflags! {
+    /// In the order of their letters in an `aclitem`.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+    pub struct Privileges: u16 {
+        const INSERT = 1;
+        const SELECT = 1 << 1;
+        const UPDATE = 1 << 2;
+        const DELETE = 1 << 3;
+        const TRUNCATE = 1 << 4;
+        const REFERENCES = 1 << 5;
+        const TRIGGER = 1 << 6;
+        const USAGE = 1 << 7;
+        const CREATE = 1 << 8;
+    }
+}
+
+impl Privileges {
+    pub const ALL_ON_TABLE: Self = Self::from_bits_retain(Self::USAGE.bits() - 1);
+    pub const ALL_ON_SEQUENCE: Self = Self::SELECT.union(Self::UPDATE).union(Self::USAGE);
+    pub const ALL_ON_SCHEMA: Self = Self::USAGE.union(Self::CREATE);
+
+    /// As in an `aclitem`, such as `arw`.
+    pub fn letters(self) -> String {
+        let letters = Self::all().iter().zip("arwdDxtUC".chars());
+        letters.filter(|(one, _)| self.contains(*one)).map(|(_, letter)| letter).collect()
+    }
+}
+
+/// Each grantee with its privileges, in order of first grant.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acl(Vec<(Oid, Privileges)>);
+
+impl Acl {
+    pub fn grants(&self) -> &[(Oid, Privileges)] {
+        &self.0
+    }
+
+    pub fn of(&self, grantee: Oid) -> Privileges {
+        self.0.iter().find(|grant| grant.0 == grantee).map(|grant| grant.1).unwrap_or_default()
+    }
+
+    pub fn grant(&mut self, grantee: Oid, privileges: Privileges) {
+        match self.0.iter_mut().find(|grant| grant.0 == grantee) {
+            Some(grant) => grant.1 |= privileges,
+            None => self.0.push((grantee, privileges)),
+        }
+    }
+
+    pub fn revoke(&mut self, grantee: Oid, privileges: Privileges) {
+        self.0.retain_mut(|grant| {
+            if grant.0 == grantee {
+                grant.1 -= privileges;
+            }
+            !grant.1.is_empty()
+        });
+    }
+}

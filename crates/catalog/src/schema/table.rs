@@ -1,0 +1,242 @@
+//! Tables, with their columns, indexes and constraints.
+//!
+//! A column is named by its position, which never changes: a dropped column keeps its place. A row
+//! is therefore always as wide as `Table::columns`, with NULL for the dropped ones.
+
+use baton_model::Timestamp;
+use baton_transactions::TreeId;
+use baton_values::{NO_TYPMOD, Oid, SortOrder, Type, Typmod, Value};
+use serde::{Deserialize, Serialize};
+
+use super::Header;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub header: Header,
+    pub columns: Vec<Column>,
+    /// Holds the rows, under the key of the clustered index, or else under hidden row IDs.
+    pub tree: TreeId,
+    /// In order of creation.
+    pub indexes: Vec<Index>,
+    pub checks: Vec<Check>,
+    pub foreign_keys: Vec<ForeignKey>,
+    /// The tables with a foreign key to this one, itself included if it has one.
+    pub referenced_by: Vec<Oid>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+    pub typmod: Typmod,
+    pub not_null: bool,
+    pub default: Option<ColumnDefault>,
+    /// The value in rows that were written before the column was added.
+    pub missing: Value,
+    pub dropped: bool,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ColumnDefault {
+    Expression(String),
+    /// The next value of a sequence: a `serial`, a plain `DEFAULT nextval(..)`, or an identity.
+    Sequence {
+        sequence: Oid,
+        identity: Option<Identity>,
+    },
+    /// `GENERATED ALWAYS AS (..) STORED`: computed from the row at each insert and update.
+    Generated(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Identity {
+    Always,
+    ByDefault,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    pub oid: Oid,
+    pub name: String,
+    /// The table's own tree, if the index is clustered.
+    pub tree: TreeId,
+    pub kind: IndexKind,
+    pub parts: Vec<IndexPart>,
+    pub include: Vec<usize>,
+    pub predicate: Option<String>,
+    pub nulls_distinct: bool,
+    pub state: IndexState,
+    /// If it was built beside writers: snapshots older than this would miss entries.
+    pub complete_since: Option<Timestamp>,
+    /// Every column that the parts, `include` and the predicate read, in rising order.
+    pub columns_used: Vec<usize>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexKind {
+    Plain,
+    Unique,
+    /// The index of a `UNIQUE` constraint, which has the index's name and the next OID.
+    UniqueConstraint,
+    /// The same for `PRIMARY KEY`.
+    PrimaryKey,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexState {
+    /// Writers keep it up, but it may lack older rows, so no query may read it.
+    Building,
+    Ready,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndexPart {
+    pub key: Key,
+    pub order: SortOrder,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Key {
+    Column(usize),
+    Expression { sql: String, ty: Type },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Check {
+    pub oid: Oid,
+    pub name: String,
+    pub expression: String,
+    pub columns_used: Vec<usize>,
+    /// False after `NOT VALID`: new rows are checked, but old ones may fail.
+    pub validated: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForeignKey {
+    pub oid: Oid,
+    pub name: String,
+    pub columns: Vec<usize>,
+    pub parent: Oid,
+    /// Pairs up with `columns`.
+    pub parent_columns: Vec<usize>,
+    /// The parent's unique index on exactly `parent_columns`, perhaps in another order.
+    pub parent_index: Oid,
+    pub match_full: bool,
+    pub on_update: ReferentialAction,
+    pub on_delete: ReferentialAction,
+    pub deferral: Deferral,
+    pub validated: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReferentialAction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deferral {
+    NotDeferrable,
+    InitiallyImmediate,
+    InitiallyDeferred,
+}
+
+impl Table {
+    /// The position of the column of this name.
+    pub fn column(&self, name: &str) -> Option<usize> {
+        self.live_columns().find(|(_, column)| column.name == name).map(|(at, _)| at)
+    }
+
+    /// The columns that are not dropped, with their positions.
+    pub fn live_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| !column.dropped)
+    }
+
+    pub fn primary_key(&self) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.kind == IndexKind::PrimaryKey)
+    }
+
+    /// The index in whose order the rows are stored. A scan of it reads no other tree.
+    pub fn clustered(&self) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.tree == self.tree)
+    }
+
+    /// Whether a foreign key could refer to this column, so that changing it needs the strongest
+    /// row lock.
+    pub fn is_key_column(&self, column: usize) -> bool {
+        let mut keys = self.indexes.iter().filter(|index| index.can_be_referenced());
+        keys.any(|index| index.parts.iter().any(|part| part.column() == Some(column)))
+    }
+
+    pub fn trees(&self) -> impl Iterator<Item = TreeId> {
+        std::iter::once(self.tree).chain(self.secondary_indexes().map(|(_, index)| index.tree))
+    }
+
+    /// The indexes that have trees of their own, with their positions in `indexes`.
+    pub fn secondary_indexes(&self) -> impl Iterator<Item = (usize, &Index)> {
+        self.indexes.iter().enumerate().filter(|(_, index)| index.tree != self.tree)
+    }
+}
+
+impl Column {
+    pub fn new(name: &str, ty: Type) -> Self {
+        Self {
+            name: name.to_owned(),
+            ty,
+            typmod: NO_TYPMOD,
+            not_null: false,
+            default: None,
+            missing: Value::Null,
+            dropped: false,
+            comment: None,
+        }
+    }
+
+    pub fn identity(&self) -> Option<Identity> {
+        match self.default {
+            Some(ColumnDefault::Sequence { identity, .. }) => identity,
+            _ => None,
+        }
+    }
+
+    pub fn is_generated(&self) -> bool {
+        matches!(self.default, Some(ColumnDefault::Generated(_)))
+    }
+}
+
+impl Index {
+    pub fn is_unique(&self) -> bool {
+        self.kind != IndexKind::Plain
+    }
+
+    pub fn is_constraint(&self) -> bool {
+        matches!(self.kind, IndexKind::UniqueConstraint | IndexKind::PrimaryKey)
+    }
+
+    pub fn can_be_referenced(&self) -> bool {
+        self.is_unique() && self.predicate.is_none() && !self.has_expression()
+    }
+
+    pub fn has_expression(&self) -> bool {
+        self.parts.iter().any(|part| part.column().is_none())
+    }
+
+    /// The key's columns, unless a part is an expression.
+    pub fn key_columns(&self) -> Option<Vec<usize>> {
+        self.parts.iter().map(IndexPart::column).collect()
+    }
+}
+
+impl IndexPart {
+    pub fn column(&self) -> Option<usize> {
+        match self.key {
+            Key::Column(column) => Some(column),
+            Key::Expression { .. } => None,
+        }
+    }
+}

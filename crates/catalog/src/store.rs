@@ -1,0 +1,90 @@
+//! How definitions are laid out in the root tree.
+//!
+//! | Key | Value |
+//! | --- | --- |
+//! | `d` | the [`crate::Directory`] |
+//! | `r`, OID | a [`crate::Relation`] |
+//! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
+//!
+//! OIDs in keys are big-endian. A value is the format's version in one byte, then postcard.
+
+use std::ops::Bound;
+
+use baton_transactions::{Direction, Inserted, Sight, Statement, Transaction, TreeId};
+use baton_values::{Oid, Result, sql_error};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::OrSqlError;
+
+const FORMAT: u8 = 1;
+
+pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
+pub(crate) const RELATION_PREFIX: u8 = b'r';
+
+pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {
+    [&[RELATION_PREFIX], &oid.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn name_key(schema: Oid, name: &str) -> Vec<u8> {
+    [b"n", &schema.to_be_bytes()[..], name.as_bytes()].concat()
+}
+
+/// The root tree as one transaction sees it: the latest commits, and its own changes.
+pub(crate) struct Store {
+    statement: Statement,
+    tree: TreeId,
+}
+
+impl Store {
+    pub fn of(transaction: &Transaction) -> Self {
+        let tree = transaction.connection().database().root_tree();
+        Self { statement: transaction.statement(), tree }
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+        let row = self.statement.get(self.tree, key, Sight::Latest).await.or_sql()?;
+        row.map(|row| decode(&row.value)).transpose()
+    }
+
+    /// Every record whose key starts with `prefix`, in key order.
+    pub async fn list<T: DeserializeOwned>(&self, prefix: u8, sight: Sight) -> Result<Vec<T>> {
+        let (from, to) = (Bound::Included(vec![prefix]), Bound::Excluded(vec![prefix + 1]));
+        let mut scan = self.statement.scan(self.tree, from, to, Direction::Forward, sight);
+        let mut records = Vec::new();
+        while let Some(entry) = scan.next().await.or_sql()? {
+            records.push(decode(entry.value)?);
+        }
+        Ok(records)
+    }
+
+    /// False if the key is taken. Waits for a rival that is taking it.
+    pub async fn insert(&self, key: &[u8], record: &impl Serialize) -> Result<bool> {
+        let inserted = self.statement.insert(self.tree, key, &encode(record)).await.or_sql()?;
+        Ok(inserted == Inserted::Done)
+    }
+
+    pub async fn put(&self, key: &[u8], record: &impl Serialize) -> Result<()> {
+        self.statement.put(self.tree, key, &encode(record)).await.or_sql()
+    }
+
+    pub async fn delete(&self, key: &[u8]) -> Result<()> {
+        self.statement.delete(self.tree, key).await.or_sql().map(drop)
+    }
+}
+
+fn encode(record: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(record, vec![FORMAT]).expect("a definition always encodes")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    match bytes.split_first() {
+        Some((&FORMAT, record)) => postcard::from_bytes(record)
+            .map_err(|cause| sql_error!(DATA_CORRUPTED, "a catalog record is malformed: {cause}")),
+        Some((format, _)) => Err(sql_error!(
+            FEATURE_NOT_SUPPORTED,
+            "the catalog has format {format}, and this program reads only format {FORMAT}"
+        )),
+        None => Err(sql_error!(DATA_CORRUPTED, "a catalog record is empty")),
+    }
+}

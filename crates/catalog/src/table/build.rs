@@ -1,0 +1,227 @@
+//! Fills a new table or index from rows in any order, in bounded memory.
+//!
+//! A tree loads fastest in key order. Rows that arrive in order go straight in. The rest are
+//! sorted in runs, which wait in a scratch tree (a node has no disk) and are then merged.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+use baton_transactions::{Loader, Sight, TreeId};
+use baton_values::{Result, SqlError, Value, sql_error};
+
+use super::{IndexExpressions, Rows, Wanted, layout};
+use crate::OrSqlError;
+
+/// How much is sorted in memory at a time.
+const RUN_BYTES: usize = 16 << 20;
+/// A run is stored in pieces of about this size, and the merge holds one piece of each.
+const PIECE_BYTES: usize = 32 << 10;
+
+/// Fills one empty tree that the transaction has created and nobody else can see.
+pub struct TreeBuilder<'a> {
+    rows: Rows<'a>,
+    /// A secondary index, or else the table itself.
+    index: Option<usize>,
+    expressions: &'a dyn IndexExpressions,
+    loader: Loader,
+    run_bytes: usize,
+    /// Records, each a key and a value after their lengths.
+    buffer: Vec<u8>,
+    records: Vec<Record>,
+    /// The greatest key that has gone straight into the tree.
+    loaded_up_to: Vec<u8>,
+    scratch: Option<(TreeId, Loader)>,
+    /// The numbers of each run's pieces.
+    runs: Vec<Range<u64>>,
+}
+
+/// Most comparisons are decided by `head`, the key's first bytes, without visiting the buffer.
+#[derive(Clone, Copy)]
+struct Record {
+    head: u128,
+    at: usize,
+}
+
+/// A run's place in the merge. It orders by its current key, which must stay the first field.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct RunCursor {
+    key: Vec<u8>,
+    run: usize,
+    piece: Vec<u8>,
+    at: usize,
+}
+
+impl<'a> TreeBuilder<'a> {
+    /// Builds `indexes[index]`, or with `None` the table's own tree.
+    pub async fn new(
+        rows: Rows<'a>,
+        index: Option<usize>,
+        expressions: &'a dyn IndexExpressions,
+    ) -> Result<Self> {
+        let tree = index.map_or(rows.table.tree, |at| rows.table.indexes[at].tree);
+        let loader = rows.statement.transaction().load(tree).await.or_sql()?;
+        let (buffer, records, loaded_up_to, scratch, runs) = Default::default();
+        let run_bytes = RUN_BYTES;
+        Ok(Self {
+            rows,
+            index,
+            expressions,
+            loader,
+            run_bytes,
+            buffer,
+            records,
+            loaded_up_to,
+            scratch,
+            runs,
+        })
+    }
+
+    /// Sorts at most this much in memory at a time.
+    #[must_use]
+    pub fn with_memory(self, run_bytes: usize) -> Self {
+        Self { run_bytes, ..self }
+    }
+
+    /// Adds the row that has `key` in the table. A table's own tree chooses keys itself.
+    pub async fn push(&mut self, key: &[u8], row: &[Value]) -> Result<()> {
+        let table = self.rows.table;
+        let (key, value) = match self.index {
+            None => (self.rows.new_key(row), layout::encode(table, row)),
+            Some(at) => match layout::entry(table, at, key, row, self.expressions)? {
+                Some(entry) => (entry.key, entry.value),
+                None => return Ok(()),
+            },
+        };
+        let mut head = [0; 16];
+        head[..key.len().min(16)].copy_from_slice(&key[..key.len().min(16)]);
+        self.records.push(Record { head: u128::from_be_bytes(head), at: self.buffer.len() });
+        write_record(&mut self.buffer, &key, &value);
+        if self.buffer.len() + self.records.len() * size_of::<Record>() >= self.run_bytes {
+            self.end_run(false).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails with `23505` if a unique key repeats.
+    pub async fn finish(mut self) -> Result<()> {
+        self.end_run(true).await?;
+        let Some((scratch, _)) = self.scratch.take() else { return Ok(()) };
+        let mut heap = BinaryHeap::new();
+        for run in 0..self.runs.len() {
+            let mut cursor = RunCursor { key: Vec::new(), run, piece: Vec::new(), at: 0 };
+            if self.advance(scratch, &mut cursor).await? {
+                heap.push(Reverse(cursor));
+            }
+        }
+        while let Some(mut least) = heap.peek_mut() {
+            let cursor = &mut least.0;
+            let (key, value, next) = read_record(&cursor.piece, cursor.at);
+            self.load(key, value).await?;
+            cursor.at = next;
+            if !self.advance(scratch, cursor).await? {
+                std::collections::binary_heap::PeekMut::pop(least);
+            }
+        }
+        self.rows.statement.transaction().drop_tree(scratch).await.or_sql()
+    }
+
+    /// Makes the cursor's key that of its current record. False at the end of its run.
+    async fn advance(&mut self, scratch: TreeId, cursor: &mut RunCursor) -> Result<bool> {
+        if cursor.at == cursor.piece.len() {
+            let Some(number) = self.runs[cursor.run].next() else { return Ok(false) };
+            let key = number.to_be_bytes();
+            let piece = self.rows.statement.get(scratch, &key, Sight::Latest).await.or_sql()?;
+            let piece =
+                piece.ok_or_else(|| sql_error!(DATA_CORRUPTED, "a sorted run is missing"))?;
+            (cursor.piece, cursor.at) = (piece.value, 0);
+        }
+        cursor.key.clear();
+        cursor.key.extend_from_slice(read_record(&cursor.piece, cursor.at).0);
+        Ok(true)
+    }
+
+    async fn end_run(&mut self, last: bool) -> Result<()> {
+        let (mut buffer, mut records) =
+            (std::mem::take(&mut self.buffer), std::mem::take(&mut self.records));
+        let key = |record: &Record| read_record(&buffer, record.at).0;
+        let order = |a: &Record, b: &Record| a.head.cmp(&b.head).then_with(|| key(a).cmp(key(b)));
+        let came_in_order = records.is_sorted_by(|a, b| order(a, b).is_le());
+        records.sort_unstable_by(order);
+        let (Some(least), Some(greatest)) = (records.first(), records.last()) else {
+            return Ok(());
+        };
+        if self.runs.is_empty() && (last || came_in_order && key(least) >= &self.loaded_up_to[..]) {
+            self.loaded_up_to = key(greatest).to_vec();
+            for record in &records {
+                let (key, value, _) = read_record(&buffer, record.at);
+                self.load(key, value).await?;
+            }
+        } else {
+            self.spill(&buffer, &records).await?;
+        }
+        buffer.clear();
+        records.clear();
+        (self.buffer, self.records) = (buffer, records);
+        Ok(())
+    }
+
+    async fn spill(&mut self, buffer: &[u8], records: &[Record]) -> Result<()> {
+        let transaction = self.rows.statement.transaction();
+        let (_, scratch) = match &mut self.scratch {
+            Some(scratch) => scratch,
+            unmade => {
+                let tree = transaction.create_tree().await.or_sql()?;
+                unmade.insert((tree, transaction.load(tree).await.or_sql()?))
+            }
+        };
+        let first = self.runs.last().map_or(0, |run| run.end);
+        let (mut run, mut piece) = (first..first, Vec::new());
+        for (number, record) in records.iter().enumerate() {
+            piece.extend_from_slice(&buffer[record.at..read_record(buffer, record.at).2]);
+            if piece.len() >= PIECE_BYTES || number + 1 == records.len() {
+                scratch.push(&run.end.to_be_bytes(), &piece).await.or_sql()?;
+                run.end += 1;
+                piece.clear();
+            }
+        }
+        self.runs.push(run);
+        Ok(())
+    }
+
+    async fn load(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        self.rows.statement.transaction().connection().check().or_sql()?;
+        match self.loader.push(key, value).await.or_sql()? {
+            true => Ok(()),
+            false => Err(Box::pin(self.repeated(key, value)).await?),
+        }
+    }
+
+    async fn repeated(&self, key: &[u8], value: &[u8]) -> Result<SqlError> {
+        let rows = self.rows;
+        let (at, row) = match self.index {
+            None => (rows.clustered_at(), layout::decode(rows.table, value, Wanted::ALL)?),
+            Some(at) => {
+                let (row_key, _) = layout::read_entry(key, value)?;
+                let row = rows.get(&row_key, Sight::Latest, Wanted::ALL).await?;
+                (at, row.expect("a table doesn't change while its index is built"))
+            }
+        };
+        Ok(rows.not_unique(at, &row, self.expressions))
+    }
+}
+
+fn write_record(buffer: &mut Vec<u8>, key: &[u8], value: &[u8]) {
+    buffer.extend((key.len() as u32).to_le_bytes());
+    buffer.extend((value.len() as u32).to_le_bytes());
+    buffer.extend_from_slice(key);
+    buffer.extend_from_slice(value);
+}
+
+/// The key and value of the record at `at`, and where the next one starts.
+fn read_record(buffer: &[u8], at: usize) -> (&[u8], &[u8], usize) {
+    let length = |at: usize| u32::from_le_bytes(buffer[at..at + 4].try_into().unwrap()) as usize;
+    let (key, value) = (at + 8, at + 8 + length(at));
+    let end = value + length(at + 4);
+    (&buffer[key..value], &buffer[value..end], end)
+}

@@ -1,0 +1,158 @@
+//! The bytes of rows and index entries.
+//!
+//! An entry's key is the index's parts. Where those may repeat (a plain index, or a NULL in a
+//! unique one) the row's key follows, and otherwise it goes in the value. So a unique violation is
+//! a duplicate key in a tree, and the tree's row lock makes rivals wait.
+//!
+//! An entry's value is the row key's length in two bytes, little-endian, whose top bit says that
+//! the row key comes next. In an index with `INCLUDE`, the covered columns follow as a row.
+
+use baton_values::{
+    Result, SqlError, Value, decode_row, encode_key, encode_row, quote_ident, sql_error, to_text,
+};
+
+use super::{IndexExpressions, RowKey, Wanted};
+use crate::{Index, Key, Table};
+
+const ROW_KEY_FOLLOWS: u16 = 1 << 15;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Entry {
+    pub key: Vec<u8>,
+    pub value: Vec<u8>,
+}
+
+pub(super) fn key_prefix<'v>(
+    index: &Index,
+    values: impl IntoIterator<Item = &'v Value>,
+) -> Vec<u8> {
+    let mut key = Vec::with_capacity(32);
+    for (part, value) in index.parts.iter().zip(values) {
+        encode_key(value, part.order, &mut key);
+    }
+    key
+}
+
+/// The row's key, unless the table has hidden row IDs.
+pub(super) fn row_key(table: &Table, row: &[Value]) -> Option<Vec<u8>> {
+    let index = table.clustered()?;
+    Some(key_prefix(index, index.parts.iter().filter_map(|part| Some(&row[part.column()?]))))
+}
+
+pub(super) fn encode(table: &Table, row: &[Value]) -> Vec<u8> {
+    assert_eq!(row.len(), table.columns.len(), "a row is as wide as its table");
+    let mut bytes = Vec::with_capacity(128);
+    encode_row(row, &mut bytes);
+    bytes
+}
+
+pub(super) fn decode(table: &Table, bytes: &[u8], wanted: Wanted) -> Result<Vec<Value>> {
+    let mut row = vec![Value::Null; table.columns.len()];
+    decode_into(table, bytes, wanted, &mut row)?;
+    Ok(row)
+}
+
+/// Sets the wanted columns of `row`, and leaves the others alone.
+pub(super) fn decode_into(
+    table: &Table,
+    bytes: &[u8],
+    wanted: Wanted,
+    row: &mut [Value],
+) -> Result<()> {
+    if wanted == Wanted::NONE {
+        return Ok(());
+    }
+    let stored = decode_row(bytes, |at| wanted.has(at) && !table.columns[at].dropped, row)?;
+    for (value, column) in row.iter_mut().zip(&table.columns).skip(stored) {
+        value.clone_from(&column.missing);
+    }
+    Ok(())
+}
+
+/// The entry of a row in `table.indexes[at]`, unless the index is partial and leaves it out.
+pub(super) fn entry(
+    table: &Table,
+    at: usize,
+    row_key: &[u8],
+    row: &[Value],
+    expressions: &dyn IndexExpressions,
+) -> Result<Option<Entry>> {
+    let index = &table.indexes[at];
+    if index.predicate.is_some() && !expressions.predicate(at, row)? {
+        return Ok(None);
+    }
+    let mut key = Vec::with_capacity(48);
+    let mut may_repeat = !index.is_unique();
+    for (number, part) in index.parts.iter().enumerate() {
+        let computed;
+        let value = match part.key {
+            Key::Column(column) => &row[column],
+            Key::Expression { .. } => {
+                computed = expressions.part(at, number, row)?;
+                &computed
+            }
+        };
+        may_repeat |= value.is_null() && index.nulls_distinct;
+        encode_key(value, part.order, &mut key);
+    }
+    let length = u16::try_from(row_key.len()).ok().filter(|length| *length < ROW_KEY_FOLLOWS);
+    let length = length.ok_or_else(|| sql_error!(PROGRAM_LIMIT_EXCEEDED, "key is too long"))?;
+    let mut value = Vec::with_capacity(32);
+    if may_repeat {
+        key.extend_from_slice(row_key);
+        value.extend(length.to_le_bytes());
+    } else {
+        value.extend((length | ROW_KEY_FOLLOWS).to_le_bytes());
+        value.extend_from_slice(row_key);
+    }
+    if !index.include.is_empty() {
+        encode_row(covered_columns(table, index).map(|column| &row[column]), &mut value);
+    }
+    Ok(Some(Entry { key, value }))
+}
+
+/// The columns that the entries of an index with `INCLUDE` hold, in their order there.
+pub(super) fn covered_columns(table: &Table, index: &Index) -> impl Iterator<Item = usize> {
+    let key = table.clustered().into_iter().flat_map(|key| &key.parts);
+    index.columns_used.iter().copied().chain(key.filter_map(|part| part.column()))
+}
+
+/// Splits an entry into its row's key and its covered columns.
+pub(super) fn read_entry<'e>(key: &'e [u8], value: &'e [u8]) -> Result<(RowKey, &'e [u8])> {
+    let split = || {
+        let (length, rest) = value.split_first_chunk()?;
+        let length = u16::from_le_bytes(*length);
+        if length & ROW_KEY_FOLLOWS != 0 {
+            return rest.split_at_checked(usize::from(length & !ROW_KEY_FOLLOWS));
+        }
+        Some((&key[key.len().checked_sub(length.into())?..], rest))
+    };
+    let (row_key, covered) =
+        split().ok_or_else(|| sql_error!(DATA_CORRUPTED, "an index entry is malformed"))?;
+    Ok((RowKey::from_slice(row_key), covered))
+}
+
+/// Spells a row's key in `table.indexes[at]` as error details do: `Key (a, b)=(1, 2)`.
+pub(super) fn describe_key(
+    table: &Table,
+    at: usize,
+    row: &[Value],
+    expressions: &dyn IndexExpressions,
+) -> Result<String, SqlError> {
+    let (mut names, mut values) = (Vec::new(), Vec::new());
+    for (number, part) in table.indexes[at].parts.iter().enumerate() {
+        let (name, ty, value) = match &part.key {
+            &Key::Column(column) => {
+                let definition = &table.columns[column];
+                (quote_ident(&definition.name), definition.ty, row[column].clone())
+            }
+            Key::Expression { sql, ty } => (sql.clone(), *ty, expressions.part(at, number, row)?),
+        };
+        names.push(name);
+        values.push(match value {
+            Value::Null => "null".to_owned(),
+            value => to_text(expressions.context(), ty, &value),
+        });
+    }
+    Ok(format!("Key ({})=({})", names.join(", "), values.join(", ")))
+}

@@ -1,0 +1,122 @@
+//! Typed rows over a transaction's trees.
+//!
+//! A table is a tree on its primary key, or on hidden row IDs if it has none. Each other index is
+//! a versioned tree of its own, so a snapshot sees entries and rows that agree, and an update
+//! that leaves an index's columns alone never touches it. An entry is changed only by the holder
+//! of its row's lock.
+
+mod build;
+mod layout;
+mod scan;
+mod verify;
+mod write;
+
+use baton_transactions::{Approach, Found, Sight, Statement};
+use baton_values::{Context, Result, Value};
+use smallvec::SmallVec;
+
+pub use build::TreeBuilder;
+pub use scan::{KeyRange, Scan};
+pub use write::{Conflict, Edit, Modified};
+
+use crate::{OrSqlError, Table};
+
+/// Where a row is in its table's tree.
+pub type RowKey = SmallVec<[u8; 24]>;
+
+/// Computes what the catalog holds only as SQL text. `index` is a position in `Table::indexes`.
+pub trait IndexExpressions {
+    /// For spelling values in error messages.
+    fn context(&self) -> &dyn Context;
+    /// Asked only about parts that are expressions.
+    fn part(&self, index: usize, part: usize, row: &[Value]) -> Result<Value>;
+    /// Whether the row belongs in a partial index.
+    fn predicate(&self, index: usize, row: &[Value]) -> Result<bool>;
+}
+
+/// The columns to decode. The others may read as NULL.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Wanted(u128);
+
+impl Wanted {
+    pub const NONE: Self = Self(0);
+    pub const ALL: Self = Self(u128::MAX);
+
+    /// The last bit stands for all the columns from there on.
+    fn bit(column: usize) -> u128 {
+        1 << column.min(127)
+    }
+
+    pub fn add(&mut self, column: usize) {
+        self.0 |= Self::bit(column);
+    }
+
+    pub fn has(self, column: usize) -> bool {
+        self.0 & Self::bit(column) != 0
+    }
+}
+
+impl FromIterator<usize> for Wanted {
+    fn from_iter<I: IntoIterator<Item = usize>>(columns: I) -> Self {
+        Self(columns.into_iter().fold(0, |bits, column| bits | Self::bit(column)))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct LockedRow {
+    pub key: RowKey,
+    pub row: Vec<Value>,
+    /// It is not the version that the snapshot shows, so check the statement's condition again.
+    pub changed: bool,
+}
+
+/// One table's rows as one statement reads and writes them. Making one costs nothing.
+#[derive(Clone, Copy)]
+pub struct Rows<'a> {
+    table: &'a Table,
+    statement: &'a Statement,
+}
+
+impl<'a> Rows<'a> {
+    pub fn new(table: &'a Table, statement: &'a Statement) -> Self {
+        Self { table, statement }
+    }
+
+    /// The key of the row with these values for the parts of the clustered index.
+    pub fn key<'v>(&self, values: impl IntoIterator<Item = &'v Value>) -> RowKey {
+        let index = self.table.clustered().expect("only a table with a primary key has keys");
+        layout::key_prefix(index, values).into()
+    }
+
+    pub async fn get(
+        &self,
+        key: &[u8],
+        sight: Sight,
+        wanted: Wanted,
+    ) -> Result<Option<Vec<Value>>> {
+        let found = self.statement.get(self.table.tree, key, sight).await.or_sql()?;
+        found.map(|found| layout::decode(self.table, &found.value, wanted)).transpose()
+    }
+
+    /// Brings here the leaf of `indexes[index]` where keys with these leading values start.
+    pub async fn prefetch(&self, index: usize, prefix: &[Value], for_write: bool) {
+        let index = &self.table.indexes[index];
+        self.statement.prefetch(index.tree, &layout::key_prefix(index, prefix), for_write).await;
+    }
+
+    /// Locks a row's newest version, following it if its key has changed. `None` if it is gone,
+    /// skipped, or already written by this statement.
+    pub async fn lock(&self, key: &[u8], mut approach: Approach) -> Result<Option<LockedRow>> {
+        let (mut key, mut moved) = (RowKey::from_slice(key), false);
+        loop {
+            match self.statement.lock(self.table.tree, &key, approach).await.or_sql()? {
+                Found::Row(locked) => {
+                    let row = layout::decode(self.table, &locked.value, Wanted::ALL)?;
+                    return Ok(Some(LockedRow { key, row, changed: locked.changed || moved }));
+                }
+                Found::Moved(to) => (key, moved, approach.sight) = (to.into(), true, Sight::Latest),
+                Found::Absent | Found::AlreadyWritten | Found::Skipped => return Ok(None),
+            }
+        }
+    }
+}

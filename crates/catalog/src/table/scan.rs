@@ -1,0 +1,199 @@
+//! Reads a range of a table or of one of its indexes.
+
+use std::collections::VecDeque;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use baton_transactions::{self as transactions, Direction, Error, Sight, Statement};
+use baton_values::{Result, Value, decode_whole_row, encode_key, sql_error};
+
+use super::{RowKey, Wanted, layout};
+use crate::{Index, OrSqlError, Table, to_sql_error};
+
+/// The most rows that are fetched at once through an index. Their blocks travel together.
+const MAX_BATCH: usize = 64;
+
+/// Keys whose leading parts equal `prefix`, where NULL equals NULL, and whose next part is within
+/// the bounds. The bounds are in the order of values, whatever the index's, and either of them
+/// rules out NULL.
+#[derive(Clone, Copy, Debug)]
+pub struct KeyRange<'a> {
+    /// A position in `Table::indexes`.
+    pub index: usize,
+    pub prefix: &'a [Value],
+    pub low: Bound<&'a Value>,
+    pub high: Bound<&'a Value>,
+}
+
+impl<'a> KeyRange<'a> {
+    pub fn with_prefix(index: usize, prefix: &'a [Value]) -> Self {
+        Self { index, prefix, low: Bound::Unbounded, high: Bound::Unbounded }
+    }
+
+    /// The first key in the range, and the first beyond it. This leans on the first byte of an
+    /// encoded value, which is 0x00 or 0xFE for NULL, and between them for the rest.
+    fn keys(&self, index: &Index) -> (Vec<u8>, Vec<u8>) {
+        let prefix = layout::key_prefix(index, self.prefix);
+        let with = |suffix: &[u8]| [&prefix, suffix].concat();
+        if let (Bound::Unbounded, Bound::Unbounded) = (self.low, self.high) {
+            return (with(&[]), with(&[0xFF]));
+        }
+        let order = index.parts[self.prefix.len()].order;
+        let at = |value: &Value, after: bool| {
+            let mut key = prefix.clone();
+            encode_key(value, order, &mut key);
+            key.extend(after.then_some(0xFF));
+            key
+        };
+        let (first, last) =
+            if order.descending { (self.high, self.low) } else { (self.low, self.high) };
+        let from = match first {
+            Bound::Unbounded => with(&[0x01]),
+            Bound::Included(value) => at(value, false),
+            Bound::Excluded(value) => at(value, true),
+        };
+        let to = match last {
+            Bound::Unbounded => with(&[0xFE]),
+            Bound::Included(value) => at(value, true),
+            Bound::Excluded(value) => at(value, false),
+        };
+        if from > to { (to.clone(), to) } else { (from, to) }
+    }
+}
+
+/// Owns its place and its statement, so it may be kept across writes and later statements.
+pub struct Scan {
+    table: Arc<Table>,
+    entries: transactions::Scan,
+    wanted: Wanted,
+    key: RowKey,
+    /// Set when the scan is of a secondary index.
+    lookups: Option<Box<Lookups>>,
+}
+
+struct Lookups {
+    statement: Statement,
+    sight: Sight,
+    index: usize,
+    /// Whether the entries hold every wanted column.
+    covering: bool,
+    batch: usize,
+    exhausted: bool,
+    fetched: VecDeque<(RowKey, Vec<u8>)>,
+}
+
+impl Scan {
+    /// Scans `range`, or else the whole table in the order of its keys.
+    pub fn new(
+        table: &Arc<Table>,
+        statement: &Statement,
+        range: Option<KeyRange<'_>>,
+        direction: Direction,
+        sight: Sight,
+        wanted: Wanted,
+    ) -> Self {
+        let (mut tree, mut from, mut to) = (table.tree, Bound::Unbounded, Bound::Unbounded);
+        let mut lookups = None;
+        if let Some(range) = range {
+            let index = &table.indexes[range.index];
+            let keys = range.keys(index);
+            (tree, from, to) = (index.tree, Bound::Included(keys.0), Bound::Excluded(keys.1));
+            lookups = (tree != table.tree).then(|| {
+                let covers = |at| layout::covered_columns(table, index).any(|held| held == at);
+                let mut needed = table.live_columns().filter(|(at, _)| wanted.has(*at));
+                Box::new(Lookups {
+                    statement: statement.clone(),
+                    sight,
+                    index: range.index,
+                    covering: wanted == Wanted::NONE
+                        || !index.include.is_empty() && needed.all(|(at, _)| covers(at)),
+                    batch: 4,
+                    exhausted: false,
+                    fetched: VecDeque::new(),
+                })
+            });
+        }
+        let entries = statement.scan(tree, from, to, direction, sight);
+        Self { table: table.clone(), entries, wanted, key: RowKey::new(), lookups }
+    }
+
+    /// Says how many rows the caller will probably take, as from a `LIMIT`.
+    pub fn expect_rows(&mut self, rows: usize) {
+        if let Some(lookups) = &mut self.lookups {
+            lookups.batch = rows.clamp(1, MAX_BATCH);
+        }
+    }
+
+    /// The key of the row that was read last.
+    pub fn key(&self) -> &RowKey {
+        &self.key
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Vec<Value>>> {
+        let mut row = vec![Value::Null; self.table.columns.len()];
+        Ok(self.next_into(&mut row).await?.then_some(row))
+    }
+
+    /// Sets the wanted columns in `row`, which is as wide as the table. False at the end.
+    pub async fn next_into(&mut self, row: &mut [Value]) -> Result<bool> {
+        let Some(lookups) = &mut self.lookups else {
+            let Some(entry) = self.entries.next().await.or_sql()? else { return Ok(false) };
+            self.key.clear();
+            self.key.extend_from_slice(entry.key);
+            layout::decode_into(&self.table, entry.value, self.wanted, row)?;
+            return Ok(true);
+        };
+        while lookups.fetched.is_empty() && !lookups.exhausted {
+            Box::pin(lookups.fetch(&self.table, &mut self.entries)).await?;
+        }
+        let Some((key, bytes)) = lookups.fetched.pop_front() else { return Ok(false) };
+        self.key = key;
+        if !lookups.covering {
+            layout::decode_into(&self.table, &bytes, self.wanted, row)?;
+        } else if self.wanted != Wanted::NONE {
+            let columns = layout::covered_columns(&self.table, &self.table.indexes[lookups.index]);
+            for (column, value) in columns.zip(decode_whole_row(&bytes)?) {
+                row[column] = value;
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Lookups {
+    async fn fetch(&mut self, table: &Table, entries: &mut transactions::Scan) -> Result<()> {
+        let index = &table.indexes[self.index];
+        if let Some(since) = index.complete_since
+            && self.sight != Sight::Latest
+            && self.statement.snapshot().await.or_sql()? < since
+        {
+            return Err(to_sql_error(Error::SnapshotTooOld));
+        }
+        let mut keys = Vec::new();
+        for _ in 0..self.batch {
+            let Some(entry) = entries.next().await.or_sql()? else {
+                self.exhausted = true;
+                break;
+            };
+            match layout::read_entry(entry.key, entry.value)? {
+                (key, covered) if self.covering => self.fetched.push_back((key, covered.to_vec())),
+                (key, _) => keys.push(key),
+            }
+        }
+        self.batch = (self.batch * 2).min(MAX_BATCH);
+        let rows = keys.iter().map(|key| self.statement.get(table.tree, key, self.sight));
+        let rows = futures::future::join_all(rows).await;
+        for (key, row) in keys.into_iter().zip(rows) {
+            match row.or_sql()? {
+                Some(row) => self.fetched.push_back((key, row.value)),
+                // Without a snapshot, a delete may commit between the two reads.
+                None if self.sight != Sight::Snapshot => {}
+                None => {
+                    let name = &index.name;
+                    return Err(sql_error!(DATA_CORRUPTED, "index \"{name}\" names a missing row"));
+                }
+            }
+        }
+        Ok(())
+    }
+}

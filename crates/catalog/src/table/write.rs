@@ -1,0 +1,321 @@
+//! Inserts, updates and deletes rows, with their index entries and unique checks.
+//!
+//! Defaults, NOT NULL, CHECK and foreign keys are the caller's business. After an error, part of
+//! a row may have been written, so the statement must be rolled back.
+
+use baton_transactions::{Approach, Change, Duplicate, Found, Inserted, Sight};
+use baton_values::{Result, SqlError, Value, sql_error};
+
+use super::layout::{self, Entry};
+use super::{IndexExpressions, RowKey, Rows, Wanted};
+use crate::OrSqlError;
+use crate::error::Failure;
+
+/// The row that an `INSERT ... ON CONFLICT` ran into. It is not locked.
+#[derive(Clone, Debug)]
+pub struct Conflict {
+    /// Reach it with [`Sight::ByKey`]. If it is gone by then, try the insert again.
+    pub key: RowKey,
+    /// This very statement wrote it.
+    pub already_written: bool,
+    /// Above read committed, it is newer than the snapshot, and the statement must fail.
+    pub after_snapshot: bool,
+}
+
+/// What to do with a row.
+#[derive(Clone, Debug)]
+pub enum Edit {
+    /// Neither change nor lock it.
+    Leave,
+    Lock,
+    Update(Vec<Value>),
+    Delete,
+}
+
+#[derive(Clone, Debug)]
+pub enum Modified {
+    Updated {
+        old: Vec<Value>,
+        new: Vec<Value>,
+    },
+    Deleted {
+        old: Vec<Value>,
+    },
+    /// The caller chose [`Edit::Leave`] or [`Edit::Lock`].
+    Kept,
+    /// The row is gone, or was skipped.
+    Absent,
+    /// This statement has written the row already.
+    AlreadyWritten,
+}
+
+impl Rows<'_> {
+    /// Fails with `23505` if a unique index has the row's key.
+    pub async fn insert(&self, row: &[Value], expressions: &dyn IndexExpressions) -> Result<()> {
+        let key = self.new_key(row);
+        self.insert_row(&key, row, expressions).await?;
+        for (at, _) in self.table.secondary_indexes() {
+            if let Some(entry) = layout::entry(self.table, at, &key, row, expressions)? {
+                self.insert_entry(at, &entry, row, expressions).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Rows::insert`], but a duplicate in one of `arbiters`, which are positions in
+    /// `Table::indexes`, is reported, and nothing is inserted.
+    pub async fn try_insert(
+        &self,
+        row: &[Value],
+        arbiters: &[usize],
+        expressions: &dyn IndexExpressions,
+    ) -> Result<Option<Conflict>> {
+        let (table, key) = (self.table, self.new_key(row));
+        let mut claimed = Vec::<(_, Entry)>::new();
+        for &at in arbiters {
+            let tree = table.indexes[at].tree;
+            let entry = match tree == table.tree {
+                true => Some(Entry { key: key.clone(), value: layout::encode(table, row) }),
+                false => layout::entry(table, at, &key, row, expressions)?,
+            };
+            let Some(entry) = entry else { continue };
+            let inserted = self.statement.insert(tree, &entry.key, &entry.value).await.or_sql()?;
+            let Inserted::Duplicate(Duplicate { value, already_written, after_snapshot }) =
+                inserted
+            else {
+                claimed.push((tree, entry));
+                continue;
+            };
+            for (tree, entry) in claimed {
+                self.statement.delete(tree, &entry.key).await.or_sql()?;
+            }
+            let key = match tree == table.tree {
+                true => key.into(),
+                false => layout::read_entry(&entry.key, &value)?.0,
+            };
+            return Ok(Some(Conflict { key, already_written, after_snapshot }));
+        }
+        if !claimed.iter().any(|(tree, _)| *tree == table.tree) {
+            self.insert_row(&key, row, expressions).await?;
+        }
+        for (at, _) in table.secondary_indexes().filter(|(at, _)| !arbiters.contains(at)) {
+            if let Some(entry) = layout::entry(table, at, &key, row, expressions)? {
+                self.insert_entry(at, &entry, row, expressions).await?;
+            }
+        }
+        Ok(None)
+    }
+
+    /// Waits for a row's lock and does what `decide` says, in one visit to its leaf. `decide` gets
+    /// the newest version, and whether that differs from the one in the snapshot. It may be
+    /// called more than once, and its last answer counts. An update of a column for which
+    /// `Table::is_key_column` holds needs `RowLock::Update`.
+    pub async fn modify(
+        &self,
+        key: &[u8],
+        mut approach: Approach,
+        expressions: &dyn IndexExpressions,
+        mut decide: impl FnMut(&[Value], bool) -> Result<Edit>,
+    ) -> Result<Modified> {
+        let table = self.table;
+        let (mut key, mut moved) = (RowKey::from_slice(key), false);
+        let (mut outcome, mut new_key) = (Modified::Kept, None);
+        loop {
+            let found = self.statement.change(table.tree, &key, approach, |current| {
+                let old = layout::decode(table, current.value, Wanted::ALL)?;
+                let change;
+                new_key = None;
+                (change, outcome) = match decide(&old, current.changed || moved)? {
+                    Edit::Leave => (Change::Leave, Modified::Kept),
+                    Edit::Lock => (Change::Lock, Modified::Kept),
+                    Edit::Delete => (Change::Delete, Modified::Deleted { old }),
+                    Edit::Update(new) => {
+                        new_key = self.changed_key(&old, &new);
+                        let put = || Change::Put(layout::encode(table, &new));
+                        (
+                            new_key.clone().map_or_else(put, Change::Move),
+                            Modified::Updated { old, new },
+                        )
+                    }
+                };
+                Ok::<_, Failure>(change)
+            });
+            match found.await.map_err(|failure| failure.0)? {
+                Found::Row(()) => break,
+                Found::Moved(to) => (key, moved, approach.sight) = (to.into(), true, Sight::Latest),
+                Found::AlreadyWritten => return Ok(Modified::AlreadyWritten),
+                Found::Absent | Found::Skipped => return Ok(Modified::Absent),
+            }
+        }
+        if new_key.is_some() || table.secondary_indexes().next().is_some() {
+            Box::pin(self.follow(&key, new_key.as_deref(), &outcome, expressions)).await?;
+        }
+        Ok(outcome)
+    }
+
+    /// Finishes a change of the row at `key`: puts it under its new key, and moves its entries.
+    async fn follow(
+        &self,
+        key: &[u8],
+        new_key: Option<&[u8]>,
+        outcome: &Modified,
+        expressions: &dyn IndexExpressions,
+    ) -> Result<()> {
+        let (old, new) = match outcome {
+            Modified::Updated { old, new } => (old, Some(new)),
+            Modified::Deleted { old } => (old, None),
+            _ => return Ok(()),
+        };
+        if let (Some(new_key), Some(new)) = (new_key, new) {
+            self.insert_row(new_key, new, expressions).await?;
+        }
+        for (at, index) in self.table.secondary_indexes() {
+            // Equal values, such as 1.0 and 1.00, give equal keys, but not always equal rows or
+            // equal results of an expression.
+            if let (Some(new), None) = (new, new_key)
+                && index.include.is_empty()
+                && index.predicate.is_none()
+                && !index.has_expression()
+                && index.columns_used.iter().all(|&column| old[column] == new[column])
+            {
+                continue;
+            }
+            let before = layout::entry(self.table, at, key, old, expressions)?;
+            let after = match new {
+                Some(new) => {
+                    layout::entry(self.table, at, new_key.unwrap_or(key), new, expressions)?
+                }
+                None => None,
+            };
+            if before == after {
+                continue;
+            }
+            if let Some(before) = before {
+                self.delete_entry(at, &before).await?;
+            }
+            if let (Some(after), Some(new)) = (after, new) {
+                self.insert_entry(at, &after, new, expressions).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a row its entry in an index that is being built beside writers, unless one of them
+    /// has. The caller holds a lock that keeps the row as it is.
+    pub async fn backfill(
+        &self,
+        at: usize,
+        key: &[u8],
+        row: &[Value],
+        expressions: &dyn IndexExpressions,
+    ) -> Result<()> {
+        let Some(entry) = layout::entry(self.table, at, key, row, expressions)? else {
+            return Ok(());
+        };
+        let tree = self.table.indexes[at].tree;
+        match self.statement.insert(tree, &entry.key, &entry.value).await.or_sql()? {
+            Inserted::Duplicate(other) if other.value != entry.value => {
+                Err(self.not_unique(at, row, expressions))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn new_key(&self, row: &[Value]) -> Vec<u8> {
+        layout::row_key(self.table, row).unwrap_or_else(|| {
+            let database = self.statement.transaction().connection().database();
+            database.next_row_id().to_be_bytes().into()
+        })
+    }
+
+    fn changed_key(&self, old: &[Value], new: &[Value]) -> Option<Vec<u8>> {
+        let mut columns = self.table.clustered()?.parts.iter().filter_map(|part| part.column());
+        columns.any(|column| old[column] != new[column]).then(|| self.new_key(new))
+    }
+
+    async fn insert_row(
+        &self,
+        key: &[u8],
+        row: &[Value],
+        expressions: &dyn IndexExpressions,
+    ) -> Result<()> {
+        let value = layout::encode(self.table, row);
+        match self.statement.insert(self.table.tree, key, &value).await.or_sql()? {
+            Inserted::Done => Ok(()),
+            Inserted::Duplicate(_) => Err(self.duplicate(self.clustered_at(), row, expressions)),
+        }
+    }
+
+    async fn insert_entry(
+        &self,
+        at: usize,
+        entry: &Entry,
+        row: &[Value],
+        expressions: &dyn IndexExpressions,
+    ) -> Result<()> {
+        let tree = self.table.indexes[at].tree;
+        match self.statement.insert(tree, &entry.key, &entry.value).await.or_sql()? {
+            Inserted::Done => Ok(()),
+            Inserted::Duplicate(_) => Err(self.duplicate(at, row, expressions)),
+        }
+    }
+
+    async fn delete_entry(&self, at: usize, entry: &Entry) -> Result<()> {
+        let index = &self.table.indexes[at];
+        // In a unique index that is still being built, the key may be another row's.
+        if index.state == crate::IndexState::Building {
+            let held = self.statement.get(index.tree, &entry.key, Sight::Latest).await.or_sql()?;
+            if held.is_none_or(|held| held.value != entry.value) {
+                return Ok(());
+            }
+        }
+        self.statement.delete(index.tree, &entry.key).await.or_sql().map(drop)
+    }
+
+    pub(super) fn clustered_at(&self) -> usize {
+        let at = self.table.indexes.iter().position(|index| index.tree == self.table.tree);
+        at.expect("no hidden row ID is issued twice")
+    }
+
+    pub(super) fn duplicate(
+        &self,
+        at: usize,
+        row: &[Value],
+        expressions: &dyn IndexExpressions,
+    ) -> SqlError {
+        let name = &self.table.indexes[at].name;
+        let error = sql_error!(
+            UNIQUE_VIOLATION,
+            "duplicate key value violates unique constraint \"{name}\""
+        );
+        self.with_key(error, at, row, expressions, "already exists")
+    }
+
+    pub(super) fn not_unique(
+        &self,
+        at: usize,
+        row: &[Value],
+        expressions: &dyn IndexExpressions,
+    ) -> SqlError {
+        let name = &self.table.indexes[at].name;
+        let error = sql_error!(UNIQUE_VIOLATION, "could not create unique index \"{name}\"");
+        self.with_key(error, at, row, expressions, "is duplicated")
+    }
+
+    fn with_key(
+        &self,
+        error: SqlError,
+        at: usize,
+        row: &[Value],
+        expressions: &dyn IndexExpressions,
+        fault: &str,
+    ) -> SqlError {
+        match layout::describe_key(self.table, at, row, expressions) {
+            Ok(key) => error
+                .with_detail(format!("{key} {fault}."))
+                .with_table(&self.table.name)
+                .with_constraint(&self.table.indexes[at].name),
+            Err(error) => error,
+        }
+    }
+}
