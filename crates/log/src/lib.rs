@@ -1,5 +1,7 @@
 //! A node's redo log: the record format, and the writer with its group commit.
 
 mod record;
+mod writer;
 
 pub use record::{BadRecord, Change, Edits, changes};
+pub use writer::Log;

@@ -1,0 +1,205 @@
+//! The holder's side of a transfer: asking for a block, receiving it, and giving it up.
+
+use baton_host::{planted, rare};
+use baton_model::{BlockId, Lsn, Page};
+
+use super::Holder;
+use super::frame::{Content, Frame, Traffic};
+use super::waiters::Want;
+use crate::effect::{Context, Effect};
+use crate::message::{Cargo, Grant, Mode, Need, Order, ToHolder, ToMaster};
+
+/// An order from the master that has not been carried out yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Pending {
+    order: Order,
+    stage: Stage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    /// Local users who were here first are finishing.
+    Waiting { limited: bool },
+    /// No more changes. The block goes once the log is durable up to this point (rule 8).
+    Leaving(Lsn),
+    /// This copy goes once the log is durable up to this point. Writers carry on meanwhile.
+    Lending(Page, Lsn),
+}
+
+impl Pending {
+    pub(super) fn admits(&self, want: Want) -> bool {
+        match self.stage {
+            Stage::Waiting { .. } => want == Want::Resume,
+            Stage::Leaving(_) => false,
+            Stage::Lending(..) => true,
+        }
+    }
+}
+
+impl Holder {
+    pub(crate) fn receive(&mut self, cx: &mut Context, block: BlockId, message: ToHolder) {
+        let frame = self.frame(block);
+        match message {
+            ToHolder::Grant(grant) => frame.accept(grant),
+            ToHolder::Handoff(grant) => {
+                let image = grant.cargo.as_ref().filter(|_| grant.mode == Mode::Exclusive);
+                let image = image.and_then(Cargo::dirty_version);
+                cx.tell_master(block, ToMaster::Done { mode: Some(grant.mode), image });
+                frame.accept(grant);
+            }
+            ToHolder::Lend(page) => {
+                cx.tell_master(block, ToMaster::Done { mode: None, image: None });
+                frame.answered().lend(cx, &page);
+            }
+            ToHolder::Refuse(cause) => frame.answered().fail(cx, &cause),
+            ToHolder::Order(order) => {
+                let pending = Pending { order, stage: Stage::Waiting { limited: false } };
+                let earlier = frame.traffic().order.replace(pending);
+                assert_eq!(earlier, None, "block {block} has two orders");
+            }
+            ToHolder::Write(version) => {
+                let write = &mut frame.traffic().write;
+                *write = Some(version).max(*write);
+            }
+            ToHolder::Stored(version) => frame.note_stored(version),
+            ToHolder::Survey(view) => {
+                frame.traffic().order = None;
+                let (mode, image) = (frame.mode, frame.image());
+                cx.tell_master(block, ToMaster::Surveyed { view, mode, image });
+            }
+            ToHolder::FetchImage(view) => {
+                assert_eq!(frame.mode, None, "block {block} is replayed over a current copy");
+                let page = frame.image().and(frame.page().cloned());
+                if page.is_none() {
+                    rare!("a past image is stored before it is fetched");
+                }
+                cx.tell_master(block, ToMaster::Image { view, page });
+            }
+        }
+        self.advance(cx, block);
+    }
+
+    /// The log is durable up to `durable`.
+    pub(crate) fn durable(&mut self, cx: &mut Context, block: BlockId, durable: Lsn) {
+        let Some(frame) = self.frames.get_mut(&block) else { return };
+        let ready = |pending: &mut Pending| match pending.stage {
+            Stage::Leaving(lsn) | Stage::Lending(_, lsn) => lsn <= durable,
+            Stage::Waiting { .. } => false,
+        };
+        if let Some(pending) = frame.traffic.as_mut().and_then(|t| t.order.take_if(ready)) {
+            frame.obey(cx, block, pending);
+            self.advance(cx, block);
+        }
+    }
+}
+
+impl Frame {
+    fn answered(&mut self) -> &mut Traffic {
+        let traffic = self.traffic();
+        assert!(std::mem::take(&mut traffic.requested), "an answer to no request");
+        traffic
+    }
+
+    fn accept(&mut self, Grant { mode, cargo }: Grant) {
+        self.answered().unused = true;
+        match cargo {
+            Some(Cargo { page, .. }) if planted!("rule-9-arrives-clean") => {
+                self.install(page.version, page);
+            }
+            Some(Cargo { page, stored }) => self.install(stored, page),
+            None if self.mode.is_some() => {}
+            None => {
+                self.content = Content::Absent;
+                self.note_stored(self.version);
+            }
+        }
+        self.mode = self.mode.max(Some(mode));
+    }
+
+    /// Does all that can be done now: serves waiters, obeys the master, and asks for what is missing.
+    pub(super) fn advance(&mut self, cx: &mut Context, block: BlockId) {
+        if self.traffic.is_none() || self.content == Content::Pinned {
+            return;
+        }
+        self.serve(cx);
+        if let Some(version) = self.traffic().write.take() {
+            self.write_for_master(cx, block, version);
+        }
+        self.load(cx, block);
+        self.seal(cx, block);
+        self.request(cx, block);
+        self.traffic.take_if(|traffic| **traffic == Traffic::default());
+    }
+
+    /// Reads the block from storage, if someone can use it under the lock that is here.
+    fn load(&mut self, cx: &mut Context, block: BlockId) {
+        let (mode, hint, absent) = (self.mode, self.hint, self.content == Content::Absent);
+        let traffic = self.traffic();
+        if absent && !traffic.loading {
+            let usable = traffic.needs(hint).any(|need| Some(need.mode()) <= mode);
+            traffic.loading = usable && (traffic.unused || traffic.order.is_none());
+            traffic.unused &= traffic.loading;
+            if traffic.loading {
+                cx.emit(Effect::Load(block));
+            }
+        }
+    }
+
+    /// Closes the block to local writers, once those who are owed a turn have had it.
+    fn seal(&mut self, cx: &mut Context, block: BlockId) {
+        let being_written = self.mode == Some(Mode::Exclusive) && self.is_dirty();
+        let lend = self.page().filter(|_| being_written && self.last_lent != self.version).cloned();
+        let Some(traffic) = &mut self.traffic else { return };
+        let owed = traffic.loading || traffic.has_turns();
+        let Some(Pending { order, stage }) = &mut traffic.order else { return };
+        let Stage::Waiting { limited } = stage else { return };
+        if self.lingerers > 0 && !std::mem::replace(limited, true) {
+            cx.emit(Effect::LimitStay(block, self.stay));
+        }
+        if owed || self.lingerers > 0 {
+            return;
+        }
+        let lsn = if planted!("rule-8-ship-before-flush") { Lsn(0) } else { self.lsn };
+        *stage = match (order, lend) {
+            // A block that has not changed since its last loan is shared instead.
+            (Order::Ship { need: Need::Look, .. }, Some(page)) => Stage::Lending(page, lsn),
+            _ => Stage::Leaving(lsn),
+        };
+        cx.emit(Effect::AwaitDurable(block, lsn));
+        self.serve(cx);
+    }
+
+    fn obey(&mut self, cx: &mut Context, block: BlockId, Pending { order, stage }: Pending) {
+        match (order, stage) {
+            (Order::Drop, _) => {
+                self.mode = None;
+                cx.tell_master(block, ToMaster::Dropped { image: self.image() });
+            }
+            (Order::Ship { to, .. }, Stage::Lending(page, _)) => {
+                self.last_lent = page.version;
+                cx.tell(to, block, ToHolder::Lend(page));
+            }
+            (Order::Ship { to, need }, _) => {
+                if self.mode.is_none() {
+                    rare!("an order crosses a release");
+                }
+                let page = self.mode.and(self.page().cloned());
+                let cargo = page.map(|page| Cargo { page, stored: self.stored });
+                cx.tell(to, block, ToHolder::Handoff(Grant { mode: need.mode(), cargo }));
+                self.mode = self.mode.and((need.mode() == Mode::Shared).then_some(Mode::Shared));
+            }
+        }
+    }
+
+    fn request(&mut self, cx: &mut Context, block: BlockId) {
+        let (mode, hint) = (self.mode, self.hint);
+        let traffic = self.traffic();
+        if !traffic.requested
+            && let Some(need) = traffic.needs(hint).max().filter(|need| Some(need.mode()) > mode)
+        {
+            traffic.requested = true;
+            traffic.cover_waiters();
+            cx.tell_master(block, ToMaster::Request(need));
+        }
+    }
+}

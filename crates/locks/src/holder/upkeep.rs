@@ -1,0 +1,131 @@
+//! Keeping a holder within its bounds: checkpoints, eviction and the release of cold locks.
+
+use baton_host::{planted, rare};
+use baton_model::{BlockId, Lsn, Version};
+
+use super::Holder;
+use super::frame::{Content, Frame, Mark, Usage};
+use crate::Census;
+use crate::effect::{Context, Effect};
+use crate::message::ToMaster;
+
+/// Which dirty blocks a checkpoint sweep has stored.
+#[derive(Clone, Copy, Debug)]
+pub struct CheckpointPolicy {
+    /// The end of this node's log, read while the bucket is latched.
+    pub log_end: Lsn,
+    /// Those that this many earlier sweeps have found dirty.
+    pub age: u32,
+    /// Those that need the log before this point.
+    pub log_before: Lsn,
+}
+
+impl Frame {
+    /// Gets this copy, or a later one, on its way to storage.
+    fn flush(&mut self, cx: &mut Context, block: BlockId) {
+        if self.mode.is_some() {
+            self.write(cx);
+        } else if self.asked != (cx.view(), self.version) {
+            // The current holder writes instead, which frees everyone's past images at once.
+            self.asked = (cx.view(), self.version);
+            cx.tell_master(block, ToMaster::Store(self.version));
+        }
+    }
+
+    fn write(&mut self, cx: &mut Context) {
+        if let Content::Present(page) = &self.content
+            && self.writing < self.version
+        {
+            self.writing = self.version;
+            let lsn = if planted!("rule-8-store-before-flush") { Lsn(0) } else { self.lsn };
+            cx.emit(Effect::Write(page.clone(), lsn));
+        }
+    }
+
+    pub(super) fn write_for_master(&mut self, cx: &mut Context, block: BlockId, wanted: Version) {
+        if !self.is_dirty() || self.stored >= wanted {
+            cx.tell_master(block, ToMaster::Stored(wanted.max(self.stored)));
+        } else if self.writing < wanted {
+            assert!(self.version >= wanted, "the current copy of block {block} lacks v{wanted}");
+            self.write(cx);
+        }
+    }
+}
+
+impl Holder {
+    /// Starts to store the blocks that are due. Returns where the log that is still needed starts.
+    pub(crate) fn checkpoint(&mut self, cx: &mut Context, policy: CheckpointPolicy) -> Lsn {
+        let mut needed = policy.log_end;
+        for (&block, frame) in self.frames.iter_mut() {
+            if frame.mode.is_some() || !planted!("rule-9-trim-under-past-image") {
+                needed = frame.log_from.map_or(needed, |from| from.min(needed));
+            }
+            if !frame.is_dirty() || frame.content == Content::Pinned {
+                continue;
+            }
+            let fresh = Mark { version: frame.version, log_end: policy.log_end, age: 0 };
+            let mark = frame.mark.get_or_insert(fresh);
+            let old = frame.log_from.is_some_and(|from| from < policy.log_before);
+            mark.age = mark.age.saturating_add(1);
+            if mark.age > policy.age || old {
+                // A write takes the newest version, so the mark moves up with it. It does so just
+                // once, or a slow disk would never catch up with the mark of a hot block.
+                if frame.writing < mark.version && frame.asked.1 < mark.version {
+                    *mark = Mark { age: mark.age, ..fresh };
+                }
+                frame.flush(cx, block);
+            }
+        }
+        needed
+    }
+
+    /// Moves the clock's hand over the bucket: drops what has been idle since the last pass.
+    pub(crate) fn evict(&mut self, cx: &mut Context) {
+        let mut victims = Vec::new();
+        for (&block, frame) in self.frames.iter_mut() {
+            if frame.traffic.is_some() || frame.content == Content::Pinned {
+                continue;
+            }
+            match frame.usage {
+                Usage::Recent => frame.usage = Usage::Idle,
+                _ if !frame.is_dirty() => victims.push(block),
+                usage => {
+                    self.doomed += usize::from(usage == Usage::Idle);
+                    frame.usage = Usage::Doomed;
+                    frame.flush(cx, block);
+                }
+            }
+        }
+        victims.into_iter().for_each(|block| self.drop_frame(block));
+    }
+
+    /// Repeats the requests for writes that eviction waits for, since a new view may have lost them.
+    pub(crate) fn flush_doomed(&mut self, cx: &mut Context) {
+        if self.doomed > 0 {
+            for (&block, frame) in self.frames.iter_mut() {
+                if frame.usage == Usage::Doomed && frame.is_dirty() {
+                    frame.flush(cx, block);
+                }
+            }
+        }
+    }
+
+    /// Releases locks whose blocks have left the cache, until at most `limit` of those remain.
+    pub(crate) fn release_beyond(&mut self, cx: &mut Context, limit: usize) {
+        let excess = (self.bare_shared.len() + self.bare_exclusive.len()).saturating_sub(limit);
+        let shared = self.bare_shared.extract_if(|_, ()| true);
+        for (block, ()) in shared.chain(self.bare_exclusive.extract_if(|_, ()| true)).take(excess) {
+            rare!("a cold lock is released");
+            cx.tell_master(block, ToMaster::Release);
+        }
+    }
+
+    pub(crate) fn count(&self, census: &mut Census) {
+        census.locks_held += self.bare_shared.len() + self.bare_exclusive.len();
+        for frame in self.frames.values() {
+            census.locks_held += usize::from(frame.mode.is_some());
+            census.dirty_blocks += usize::from(frame.is_dirty());
+            census.past_images += usize::from(frame.image().is_some());
+        }
+    }
+}

@@ -1,0 +1,316 @@
+//! The master of a bucket: it knows who holds each lock, and runs one job per block at a time.
+//!
+//! A block with no entry is current in storage. A block whose entry has no living holder is an
+//! *orphan*: its current version must be rebuilt from past images and dead logs (see `orphans`).
+
+mod directory;
+mod orphans;
+
+use std::collections::VecDeque;
+
+use baton_host::{planted, rare};
+use baton_model::{BlockId, BlockMap, LifeId, Version, ViewNumber};
+
+use self::directory::Directory;
+use self::orphans::DeadLogs;
+use crate::effect::{Context, Effect, Event};
+use crate::message::{Grant, Mode, Need, Order, Report, ToHolder, ToMaster};
+use crate::roster::Members;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Master {
+    stage: Stage,
+    directory: Directory,
+    work: BlockMap<Work>,
+    dead: DeadLogs,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    /// These members have yet to report, and no job runs (rule 11).
+    Rebuilding(Members),
+    /// Blocks with a living holder are served. Any other may be in a dead log (rule 14).
+    Unscanned,
+    Complete,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Work {
+    /// The job in front is the one that `step` belongs to.
+    jobs: VecDeque<Job>,
+    step: Step,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Job {
+    Serve(LifeId, Need),
+    /// Get this version, or a later one, into storage.
+    Store(Version),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+enum Step {
+    #[default]
+    Idle,
+    /// These sharers have been told to drop their locks. That ends before anything is shipped, so
+    /// a transfer has only two parties, and the death of one leaves just one to ask.
+    Dropping(Vec<LifeId>),
+    Shipping { from: LifeId, to: LifeId },
+    Surveying { party: LifeId, view: ViewNumber },
+    FetchingImage,
+    Replaying,
+}
+
+impl Master {
+    pub(crate) fn new(cx: &Context) -> Self {
+        Self {
+            stage: Stage::Rebuilding(cx.roster.survivors_since(cx.assignment.epoch)),
+            directory: Directory::default(),
+            work: BlockMap::default(),
+            dead: DeadLogs::new(&cx.roster.view),
+        }
+    }
+
+    pub(crate) fn locks(&self) -> usize {
+        self.directory.len()
+    }
+
+    pub(crate) fn is_rebuilding(&self) -> bool {
+        matches!(self.stage, Stage::Rebuilding(_))
+    }
+
+    pub(crate) fn report(&mut self, cx: &mut Context, from: LifeId, report: Report) {
+        let Stage::Rebuilding(awaited) = &mut self.stage else { return };
+        *awaited &= !cx.roster.bit(from);
+        if planted!("rule-11-serve-before-all-report") {
+            *awaited = 0;
+        }
+        self.directory.learn(&cx.roster, from, report);
+        self.resume(cx);
+    }
+
+    /// Adopts a view that leaves this bucket here. Only blocks with a job are visited (rule 13).
+    pub(crate) fn adopt(&mut self, cx: &mut Context) {
+        self.dead.adopt(&cx.roster.view);
+        let (roster, view) = (cx.roster.clone(), cx.view());
+        if let Stage::Rebuilding(awaited) = &mut self.stage {
+            *awaited &= roster.survivors_since(cx.assignment.epoch);
+        }
+        for (&block, work) in self.work.iter_mut() {
+            match &mut work.step {
+                Step::Idle => {}
+                Step::Dropping(sharers) => {
+                    sharers.retain(|&sharer| roster.has(sharer));
+                    if sharers.is_empty() {
+                        rare!("the last sharer dies before it drops its lock");
+                        work.step = Step::Idle;
+                    }
+                }
+                &mut Step::Shipping { from, to } => match (roster.has(from), roster.has(to)) {
+                    (true, true) => {}
+                    (false, false) => work.step = Step::Idle,
+                    _ if planted!("rule-12-no-survey") => work.step = Step::Idle,
+                    (from_lives, _) => {
+                        rare!("a party dies during a transfer");
+                        let party = if from_lives { from } else { to };
+                        cx.tell(party, block, ToHolder::Survey(view));
+                        cx.emit(Effect::Event(Event::LockRepaired));
+                        work.step = Step::Surveying { party, view };
+                    }
+                },
+                Step::Surveying { party, .. } if roster.has(*party) => {}
+                Step::Surveying { .. } | Step::FetchingImage | Step::Replaying => {
+                    rare!("a new view restarts the recovery of a block");
+                    work.step = Step::Idle;
+                }
+            }
+        }
+        self.resume(cx);
+    }
+
+    /// Moves to the next stage if it can, and starts every job that is now able to run.
+    fn resume(&mut self, cx: &mut Context) {
+        if self.stage == Stage::Rebuilding(0) {
+            self.stage = Stage::Unscanned;
+            cx.emit(Effect::Event(Event::Rebuilt { locks: self.locks() }));
+        }
+        if self.stage == Stage::Unscanned {
+            self.complete_directory();
+        }
+        for block in self.work.sorted_blocks() {
+            self.advance(cx, block);
+        }
+    }
+
+    pub(crate) fn receive(&mut self, cx: &mut Context, from: LifeId, block: BlockId, m: ToMaster) {
+        let step = self.work.get(&block).map(|work| &work.step);
+        match m {
+            ToMaster::Request(need) => self.enqueue(block, Job::Serve(from, need)),
+            ToMaster::Store(version) => {
+                self.directory.note_image(block, from, Some(version));
+                self.enqueue(block, Job::Store(version));
+            }
+            ToMaster::Stored(version) => self.stored(cx, block, version, Some(from)),
+            ToMaster::Release => self.release(cx, from, block),
+            ToMaster::Dropped { image } => {
+                self.directory.remove_holder(&cx.roster, block, from);
+                self.directory.note_image(block, from, image);
+                let step = self.step(block);
+                let Step::Dropping(sharers) = step else { panic!("block {block}: unasked drop") };
+                sharers.retain(|&sharer| sharer != from);
+                if sharers.is_empty() {
+                    *step = Step::Idle;
+                }
+            }
+            ToMaster::Done { mode, image } => {
+                match step {
+                    Some(&Step::Shipping { from: source, to }) if to == from => {
+                        self.directory.note_image(block, source, image);
+                    }
+                    Some(&Step::Surveying { party, .. }) if party == from => {
+                        rare!("a handoff arrives before its sender dies");
+                    }
+                    _ => panic!("block {block}: life {from} confirms a handoff during {step:?}"),
+                }
+                if let Some(mode) = mode {
+                    self.directory.grant(&cx.roster, block, from, mode);
+                }
+                self.finish_job(block);
+            }
+            ToMaster::Surveyed { view, mode, image } => {
+                if step == Some(&Step::Surveying { party: from, view }) {
+                    if mode.is_none() {
+                        self.directory.remove_holder(&cx.roster, block, from);
+                    }
+                    self.directory.note_image(block, from, image);
+                    *self.step(block) = Step::Idle;
+                }
+            }
+            ToMaster::Image { view, page } => {
+                if view == cx.view() {
+                    self.replay(cx, block, page);
+                }
+            }
+        }
+        self.advance(cx, block);
+    }
+
+    fn release(&mut self, cx: &mut Context, from: LifeId, block: BlockId) {
+        let idle = self.work.get(&block).is_none_or(|work| work.step == Step::Idle);
+        let holders = self.directory.holders(&cx.roster, block);
+        if idle && holders == Some(cx.roster.bit(from)) {
+            self.stored_in_full(cx, block);
+            self.directory.remove(block);
+        } else {
+            self.directory.remove_holder(&cx.roster, block, from);
+        }
+    }
+
+    fn enqueue(&mut self, block: BlockId, job: Job) {
+        self.work.entry(block).or_default().jobs.push_back(job);
+    }
+
+    fn step(&mut self, block: BlockId) -> &mut Step {
+        &mut self.work.get_mut(&block).expect("the block has a job").step
+    }
+
+    fn finish_job(&mut self, block: BlockId) -> Job {
+        let work = self.work.get_mut(&block).expect("the block has a job");
+        work.step = Step::Idle;
+        work.jobs.pop_front().expect("the block has a job")
+    }
+
+    /// Runs the block's jobs until one has to wait.
+    fn advance(&mut self, cx: &mut Context, block: BlockId) {
+        while !self.is_rebuilding()
+            && let Some(Work { jobs, step: Step::Idle }) = self.work.get(&block)
+        {
+            let Some(&job) = jobs.front() else {
+                self.work.remove(&block);
+                return;
+            };
+            if matches!(job, Job::Serve(requester, _) if !cx.roster.has(requester)) {
+                self.finish_job(block);
+                continue;
+            }
+            match self.directory.holders(&cx.roster, block) {
+                None if self.stage == Stage::Complete => self.serve_from_storage(cx, block),
+                None if planted!("rule-14-trust-storage-before-pass-one") => {
+                    self.serve_from_storage(cx, block);
+                }
+                None | Some(0) => {
+                    if !self.recover(cx, block) {
+                        return;
+                    }
+                }
+                Some(holders) => self.serve_from_holders(cx, block, job, holders),
+            }
+        }
+    }
+
+    fn serve_from_storage(&mut self, cx: &mut Context, block: BlockId) {
+        match self.finish_job(block) {
+            Job::Store(_) => self.stored_in_full(cx, block),
+            Job::Serve(to, need) => self.grant(cx, block, to, Grant { mode: need.mode(), cargo: None }),
+        }
+    }
+
+    fn grant(&mut self, cx: &mut Context, block: BlockId, to: LifeId, grant: Grant) {
+        self.directory.grant(&cx.roster, block, to, grant.mode);
+        cx.tell(to, block, ToHolder::Grant(grant));
+    }
+
+    fn serve_from_holders(&mut self, cx: &mut Context, block: BlockId, job: Job, holders: Members) {
+        let roster = cx.roster.clone();
+        let holds = |life| holders & roster.bit(life) != 0;
+        let any = roster.lives(holders).next().expect("a living holder");
+        let source = if holds(roster.me) { roster.me } else { any };
+        let (to, need) = match job {
+            Job::Serve(to, need) => (to, need),
+            Job::Store(version) => {
+                self.finish_job(block);
+                return cx.tell(source, block, ToHolder::Write(version));
+            }
+        };
+        let source = if holds(to) { to } else { source };
+        let others = holders & !roster.bit(source);
+        if need.mode() == Mode::Exclusive && others != 0 {
+            let sharers: Vec<_> = roster.lives(others).collect();
+            for &sharer in &sharers {
+                cx.tell(sharer, block, ToHolder::Order(Order::Drop));
+            }
+            *self.step(block) = Step::Dropping(sharers);
+        } else if source == to {
+            self.finish_job(block);
+            self.grant(cx, block, to, Grant { mode: need.mode(), cargo: None });
+        } else {
+            cx.tell(source, block, ToHolder::Order(Order::Ship { to, need }));
+            *self.step(block) = Step::Shipping { from: source, to };
+        }
+    }
+
+    /// Storage holds `version` or a later one. Tells those with a dirty copy, but not `origin`.
+    pub(crate) fn stored(
+        &mut self,
+        cx: &mut Context,
+        block: BlockId,
+        version: Version,
+        origin: Option<LifeId>,
+    ) {
+        let roster = cx.roster.clone();
+        let mut listeners = self.directory.holders(&roster, block).unwrap_or(0);
+        listeners |= self.directory.free_images(&roster, block, version);
+        listeners &= !origin.map_or(0, |life| roster.bit(life));
+        for life in roster.lives(listeners) {
+            cx.tell(life, block, ToHolder::Stored(version));
+        }
+        self.dead.stored(cx, block, version);
+    }
+
+    /// Storage holds the current version, whichever that is.
+    fn stored_in_full(&mut self, cx: &mut Context, block: BlockId) {
+        let image = self.directory.newest_image(&cx.roster, block).map(|(_, version)| version);
+        let logged = self.dead.history(block).map(|history| history.last_version());
+        self.stored(cx, block, image.max(logged).unwrap_or_default(), None);
+    }
+}

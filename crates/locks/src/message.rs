@@ -1,0 +1,127 @@
+//! What masters and holders say to each other.
+
+use baton_model::{BlockId, BucketId, Page, Version, ViewNumber};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Mode {
+    Shared,
+    Exclusive,
+}
+
+/// What a requester asks for, from the least to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Need {
+    /// One look at the current version. The holder may lend a copy and keep its lock.
+    Look,
+    Lock(Mode),
+}
+
+impl Need {
+    pub(crate) fn mode(self) -> Mode {
+        match self {
+            Self::Look => Mode::Shared,
+            Self::Lock(mode) => mode,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Envelope {
+    pub bucket: BucketId,
+    /// The view that gave the bucket its master, as the sender knew it (rule 11).
+    pub(crate) epoch: ViewNumber,
+    pub(crate) message: Message,
+}
+
+impl Envelope {
+    pub fn carries_block(&self) -> bool {
+        matches!(
+            self.message,
+            Message::Holder(
+                _,
+                ToHolder::Grant(Grant { cargo: Some(_), .. })
+                    | ToHolder::Handoff(Grant { cargo: Some(_), .. })
+                    | ToHolder::Lend(_)
+            ) | Message::Master(_, ToMaster::Image { page: Some(_), .. })
+        )
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Master(BlockId, ToMaster),
+    Holder(BlockId, ToHolder),
+    /// Sent unasked to a bucket's new master, by every member, as it adopts the view.
+    Report(Report),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub shared: Vec<BlockId>,
+    pub exclusive: Vec<BlockId>,
+    pub images: Vec<(BlockId, Version)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum ToMaster {
+    Request(Need),
+    /// The handoff arrived, with this lock or as a loan. `image` is the past image that it left.
+    Done { mode: Option<Mode>, image: Option<Version> },
+    /// Answers [`Order::Drop`].
+    Dropped { image: Option<Version> },
+    /// The sender has given up a lock whose block is current in storage.
+    Release,
+    /// Asks to have the block stored, so that the sender can free its past image at this version.
+    Store(Version),
+    Stored(Version),
+    Surveyed { view: ViewNumber, mode: Option<Mode>, image: Option<Version> },
+    Image { view: ViewNumber, page: Option<Page> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum ToHolder {
+    /// From the master, which needs no `Done`: its next order can't overtake this.
+    Grant(Grant),
+    /// From the last holder.
+    Handoff(Grant),
+    /// A copy without a lock, good only for readers that were waiting when the request was sent.
+    Lend(Page),
+    /// The block can't be rebuilt, for this reason.
+    Refuse(String),
+    Order(Order),
+    /// See that storage holds this version or a later one, and answer `Stored`.
+    Write(Version),
+    Stored(Version),
+    /// The other party of a transfer has died. Forget the order and say what you hold (rule 12).
+    Survey(ViewNumber),
+    FetchImage(ViewNumber),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Order {
+    Ship { to: baton_model::LifeId, need: Need },
+    /// Give up a shared lock.
+    Drop,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub mode: Mode,
+    /// Without one, the copy that the receiver has under a lock is current, or else storage is.
+    pub cargo: Option<Cargo>,
+}
+
+/// A block on its way. Dirtiness travels with it (rule 9).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Cargo {
+    pub page: Page,
+    /// Storage holds this version or a later one.
+    pub stored: Version,
+}
+
+impl Cargo {
+    pub(crate) fn dirty_version(&self) -> Option<Version> {
+        (self.page.version > self.stored).then_some(self.page.version)
+    }
+}

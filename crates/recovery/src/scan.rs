@@ -1,0 +1,88 @@
+//! Pass one: the survivors split the dead logs among themselves, and sort what they read.
+
+use std::ops::Range;
+
+use baton_log::{BadRecord, changes};
+use baton_model::{BucketId, LifeId, Lsn, View};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// What members tell each other about the recovery of one view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Encoded changes, for buckets that the receiver masters.
+    Found(Vec<(BucketId, Bytes)>),
+    /// The sender has sent all of its share, or could not read it.
+    Scanned(Result<(), String>),
+    /// To the oldest member: storage holds every dead change in the sender's buckets.
+    Settled,
+}
+
+/// The parts of a log that reader number `reader` of `readers` must read. Stripes are counted from
+/// position zero, so the readers need not agree on how far the log was trimmed.
+pub fn stripes(
+    extent: Range<Lsn>,
+    width: u64,
+    reader: usize,
+    readers: usize,
+) -> impl Iterator<Item = Range<Lsn>> {
+    (extent.start.0 / width..extent.end.0.div_ceil(width))
+        .filter(move |stripe| stripe % readers as u64 == reader as u64)
+        .map(move |at| Lsn(at * width).max(extent.start)..Lsn((at + 1) * width).min(extent.end))
+}
+
+/// Sorts changes by the bucket of their block.
+pub struct Sorter<'a> {
+    view: &'a View,
+    buckets: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+impl<'a> Sorter<'a> {
+    pub fn new(view: &'a View) -> Self {
+        Self { view, buckets: vec![Vec::new(); view.buckets.len()], bytes: 0 }
+    }
+
+    pub fn add(&mut self, append: &[u8]) -> Result<(), BadRecord> {
+        for change in changes(append)? {
+            let bucket = change.block.bucket(self.buckets.len());
+            change.encode(&mut self.buckets[usize::from(bucket.0)]);
+        }
+        self.bytes += append.len();
+        Ok(())
+    }
+
+    /// How much has been added since the last [`Self::drain`].
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Takes what has been sorted, as one message for each master.
+    pub fn drain(&mut self) -> impl Iterator<Item = (LifeId, Message)> + use<> {
+        let mut by_master = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for (bucket, changes) in self.buckets.iter_mut().enumerate() {
+            if !changes.is_empty() {
+                let bucket = BucketId(bucket as u16);
+                let found = by_master.entry(self.view.assignment(bucket).master).or_default();
+                found.push((bucket, std::mem::take(changes).into()));
+            }
+        }
+        self.bytes = 0;
+        by_master.into_iter().map(|(master, found)| (master, Message::Found(found)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_readers_cover_a_log_exactly_once() {
+        for readers in 1..6 {
+            let all = (0..readers).flat_map(|reader| stripes(Lsn(13)..Lsn(95), 10, reader, readers));
+            let mut positions: Vec<_> = all.flat_map(|stripe| stripe.start.0..stripe.end.0).collect();
+            positions.sort_unstable();
+            assert_eq!(positions, Vec::from_iter(13..95));
+        }
+    }
+}
