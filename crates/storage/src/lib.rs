@@ -1,12 +1,33 @@
 //! The storage service and its client: blocks, one log per life, the view and the clock.
+//!
+//! The service knows nothing of rows or transactions. It upholds three rules:
+//!
+//! 1. A view fences every life that it leaves out, for good, before anyone is shown that view.
+//! 2. A block is never replaced by a lower version.
+//! 3. Whatever storage reports is durable.
+//!
+//! `docs/storage.md` describes the files, the limits and what is assumed of the disk.
 
 mod client;
 mod error;
+mod history;
+mod protocol;
 mod roster;
+mod server;
 
 pub use client::{ConnectError, Session, Storage};
 pub use error::Error;
+pub use protocol::{MAX_APPEND, MAX_TICKS, Verification};
 pub use roster::{Contact, Joiner, Roster, Swap};
+pub use server::{Server, ServerConfig, ServerError};
 
-/// The most bytes that one append may hold.
-pub const MAX_APPEND: usize = 16 << 20;
+/// Waits until `ready` gives a value, asking again after each `notify_waiters` on `changed`.
+async fn until<T>(changed: &tokio::sync::Notify, mut ready: impl FnMut() -> Option<T>) -> T {
+    loop {
+        let notified = changed.notified();
+        if let Some(value) = ready() {
+            return value;
+        }
+        notified.await;
+    }
+}

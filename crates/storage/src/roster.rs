@@ -7,13 +7,19 @@ use baton_model::{LifeId, NodeId, View};
 use serde::{Deserialize, Serialize};
 
 /// A process that asks to be admitted.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Joiner {
     pub node: NodeId,
     /// Becomes the member's token. Storage forgets the request once a view holds this token.
     pub token: u64,
     pub sql: String,
     pub peer: String,
+}
+
+impl Joiner {
+    pub(crate) fn is_admitted_by(&self, view: &View) -> bool {
+        view.members.iter().any(|member| (member.node, member.token) == (self.node, self.token))
+    }
 }
 
 /// Everything that a decision on the next view rests on.
@@ -25,7 +31,7 @@ pub struct Roster {
 }
 
 /// The answer to a compare-and-swap of the view.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Swap {
     /// The proposed view is durable, and the lives that it leaves out are fenced.
     Installed,

@@ -1,0 +1,134 @@
+//! How a client notices that storage has come back with an empty, foreign or older folder.
+//!
+//! Every reply says how far the folder has got. A client remembers the furthest point that it has
+//! seen, and in which run of the server. The folder remembers where each run began, so the server
+//! can tell whether that point is part of its past, even after it has moved on by itself.
+
+use serde::{Deserialize, Serialize};
+
+/// Counts the durable writes to each part of the folder. No count ever goes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub control: u64,
+    pub journal: u64,
+    pub blocks: u64,
+}
+
+impl Progress {
+    #[must_use]
+    pub fn furthest(self, other: Self) -> Self {
+        Self {
+            control: self.control.max(other.control),
+            journal: self.journal.max(other.journal),
+            blocks: self.blocks.max(other.blocks),
+        }
+    }
+}
+
+/// One run of the server, from a start to a stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// Random, so that two copies of a folder never have the same next run.
+    pub id: u32,
+    pub began_at: Progress,
+}
+
+/// What one client has seen of the database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub database: u64,
+    pub run: Run,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum WrongFolder {
+    #[error(
+        "storage holds another database than before: it was started on an empty folder or the wrong one"
+    )]
+    OtherDatabase,
+    #[error(
+        "storage has lost writes that it confirmed: it was started on an older copy of its folder"
+    )]
+    Older,
+}
+
+/// A database's identity, and its latest runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct History {
+    database: u64,
+    runs: Vec<Run>,
+}
+
+impl History {
+    const RUNS_KEPT: usize = 256;
+
+    pub fn new(database: u64) -> Self {
+        Self { database, runs: Vec::new() }
+    }
+
+    pub fn begin(&mut self, run: Run) {
+        if self.runs.len() == Self::RUNS_KEPT {
+            self.runs.remove(0);
+        }
+        self.runs.push(run);
+    }
+
+    /// What a client sees that connects now.
+    pub fn witness(&self, progress: Progress) -> Witness {
+        let run = *self.runs.last().expect("a run has begun");
+        Witness { database: self.database, run, progress }
+    }
+
+    /// Whether all that `witness` saw is part of this folder, which has reached `now`.
+    pub fn check(&self, witness: &Witness, now: Progress) -> Result<(), WrongFolder> {
+        if witness.database != self.database {
+            return Err(WrongFolder::OtherDatabase);
+        }
+        let forgotten = witness.run.began_at.control < self.runs[0].began_at.control;
+        let ended_at = match self.runs.iter().position(|run| *run == witness.run) {
+            Some(index) => self.runs.get(index + 1).map_or(now, |next| next.began_at),
+            None if forgotten => self.runs[0].began_at,
+            None => return Err(WrongFolder::Older),
+        };
+        if ended_at.furthest(witness.progress) == ended_at {
+            Ok(())
+        } else {
+            Err(WrongFolder::Older)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(count: u64) -> Progress {
+        Progress { control: count, journal: count, blocks: count }
+    }
+
+    #[test]
+    fn an_older_copy_is_refused_even_after_it_has_overtaken_the_original() {
+        let mut original = History::new(1);
+        original.begin(Run { id: 1, began_at: at(0) });
+        let mut copy = original.clone();
+        let witness = original.witness(at(9));
+
+        original.begin(Run { id: 2, began_at: at(9) });
+        copy.begin(Run { id: 3, began_at: at(5) });
+        assert_eq!(original.check(&witness, at(10)), Ok(()));
+        assert_eq!(copy.check(&witness, at(99)), Err(WrongFolder::Older));
+        assert_eq!(copy.check(&original.witness(at(10)), at(99)), Err(WrongFolder::Older));
+    }
+
+    #[test]
+    fn a_client_from_a_forgotten_run_is_accepted() {
+        let mut history = History::new(1);
+        history.begin(Run { id: 0, began_at: at(0) });
+        let witness = history.witness(at(1));
+        for id in 1..1000 {
+            history.begin(Run { id, began_at: at(id.into()) });
+        }
+        assert_eq!(history.check(&witness, at(1000)), Ok(()));
+    }
+}

@@ -1,0 +1,114 @@
+//! The control record: the view, the clock's ceiling, and where each log starts.
+//!
+//! It is kept in two files, written one after the other, and counts as saved only when both are
+//! synced. So a crash can tear at most one, and damage to one never brings back an older record.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use baton_host::disk::{ALIGNMENT, AlignedBuffer};
+use baton_model::{LifeId, Lsn, Timestamp, View};
+use serde::{Deserialize, Serialize};
+
+use super::file::{File, sync_folder};
+use super::frame::{self, Flaw, Stamp};
+use super::health::Health;
+use super::{ServerConfig, ServerError};
+use crate::history::{History, Progress};
+
+/// The format of the whole folder.
+const FORMAT: u32 = 1;
+/// Written ahead of need, so that a full disk cannot stop a change of view.
+const RESERVED: u64 = 64 << 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub history: History,
+    /// The folder had got at least this far. `control` numbers this record.
+    pub progress: Progress,
+    pub block_size: usize,
+    pub segment_size: u64,
+    pub block_files: usize,
+    pub view: Arc<View>,
+    /// No timestamp from this one up has been issued.
+    pub ceiling: Timestamp,
+    pub log_starts: LogStarts,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogStarts {
+    /// No append that is still wanted lies before this position in the journal.
+    pub journal: u64,
+    pub lives: BTreeMap<LifeId, Lsn>,
+}
+
+impl Record {
+    pub fn new(config: &ServerConfig) -> Self {
+        Self {
+            history: History::new(baton_host::random_u64()),
+            progress: Progress::default(),
+            block_size: config.block_size,
+            segment_size: config.segment_size,
+            block_files: 0,
+            view: Arc::default(),
+            ceiling: Timestamp(1),
+            log_starts: LogStarts::default(),
+        }
+    }
+
+    pub fn seal(&self, run: u32) -> AlignedBuffer {
+        let payload = postcard::to_stdvec(&(FORMAT, self)).expect("a record can be encoded");
+        frame::seal(Stamp { run, place: self.progress.control }, &payload)
+    }
+}
+
+/// The two copies, in the order in which to overwrite them.
+pub struct ControlFiles([File; 2]);
+
+impl ControlFiles {
+    /// Returns the newest record, or none if no record was ever saved. Blocks.
+    pub fn open(folder: &Path) -> Result<(Self, Option<Record>), ServerError> {
+        let open = |name| {
+            let file = File::open(folder.join(name), ALIGNMENT)?;
+            file.fill_to(RESERVED)?;
+            let copy = frame::unseal(&file.read_all()?);
+            if copy == Err(Flaw::Damaged) {
+                tracing::warn!("{} is damaged", file.path().display());
+            }
+            Ok::<_, ServerError>((file, copy))
+        };
+        let mut copies = [open("control.0")?, open("control.1")?];
+        sync_folder(folder)?;
+        // The best copy goes last, so that it stays whole until the other has been replaced.
+        copies.sort_by_key(|(_, copy)| copy.as_ref().ok().map(|(stamp, _)| stamp.place));
+        let [(spare, worst), (file, best)] = copies;
+        let record = match (best, worst) {
+            (Ok((_, payload)), _) => Some(decode(file.path(), &payload)?),
+            (Err(Flaw::Torn), Err(Flaw::Torn)) => None,
+            _ => return Err(ServerError::damaged(folder, "neither control file can be read")),
+        };
+        Ok((Self([spare, file]), record))
+    }
+
+    /// Replaces one copy and then the other. Each is tried again until it is whole, because a
+    /// failed write may have torn it.
+    pub async fn save(&self, frame: AlignedBuffer, health: &Health) {
+        let frame = Arc::new(frame);
+        for file in &self.0 {
+            let write = || {
+                let (file, frame) = (file.clone(), frame.clone());
+                baton_host::blocking(move || file.write(&frame, 0).and_then(|()| file.sync()))
+            };
+            health.persist(write, || ()).await;
+        }
+    }
+}
+
+fn decode(path: &Path, payload: &[u8]) -> Result<Record, ServerError> {
+    let damaged = |error| ServerError::damaged(path, error);
+    match postcard::take_from_bytes(payload).map_err(damaged)? {
+        (FORMAT, record) => postcard::from_bytes(record).map_err(damaged),
+        (found, _) => Err(ServerError::Format { found, known: FORMAT }),
+    }
+}

@@ -1,0 +1,85 @@
+//! A file that is read and written without the page cache, and whose errors name it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use baton_host::disk::{self, ALIGNMENT, AlignedBuffer, OpenOptions};
+
+use super::ServerError;
+
+/// Filling a file in small pieces lets log syncs in between them.
+const FILL_STEP: usize = 256 << 10;
+
+/// Every call blocks.
+#[derive(Clone)]
+pub struct File {
+    path: Arc<PathBuf>,
+    file: disk::File,
+}
+
+impl File {
+    /// Opens or creates a file whose reads and writes are all multiples of `unit`.
+    pub fn open(path: PathBuf, unit: usize) -> Result<Self, ServerError> {
+        let direct = unit.is_multiple_of(ALIGNMENT);
+        let options = OpenOptions { create: true, direct, sync_writes: false };
+        let file = disk::open(&path, options).map_err(ServerError::io(&path))?;
+        Ok(Self { path: Arc::new(path), file })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn size(&self) -> Result<u64, ServerError> {
+        self.file.size().map_err(ServerError::io(&self.path))
+    }
+
+    /// Leaves alone the part of `buffer` that lies past the end of the file.
+    pub fn read(&self, buffer: &mut [u8], offset: u64) -> Result<(), ServerError> {
+        self.file.read_at(buffer, offset).map(drop).map_err(ServerError::io(&self.path))
+    }
+
+    pub fn read_all(&self) -> Result<AlignedBuffer, ServerError> {
+        let mut bytes = AlignedBuffer::zeroed((self.size()? as usize).next_multiple_of(ALIGNMENT));
+        self.read(&mut bytes, 0)?;
+        Ok(bytes)
+    }
+
+    pub fn write(&self, bytes: &[u8], offset: u64) -> Result<(), ServerError> {
+        self.file.write_at(bytes, offset).map_err(ServerError::io(&self.path))
+    }
+
+    pub fn sync(&self) -> Result<(), ServerError> {
+        self.file.sync().map_err(ServerError::sync(&self.path))
+    }
+
+    /// Grows the file to `size` with written zeros, and syncs it. A later write to that space needs
+    /// no room, and its sync has no metadata to flush.
+    pub fn fill_to(&self, size: u64) -> Result<(), ServerError> {
+        let start = self.size()?.next_multiple_of(ALIGNMENT as u64);
+        let zeros = AlignedBuffer::zeroed(FILL_STEP.min(size.saturating_sub(start) as usize));
+        for offset in (start..size).step_by(FILL_STEP) {
+            self.write(&zeros[..zeros.len().min((size - offset) as usize)], offset)?;
+        }
+        self.sync()
+    }
+}
+
+pub fn sync_folder(folder: &Path) -> Result<(), ServerError> {
+    disk::sync_dir(folder).map_err(ServerError::sync(folder))
+}
+
+/// The path of a file that is named by a number.
+pub fn numbered(folder: &Path, number: u64) -> PathBuf {
+    folder.join(format!("{number:016x}"))
+}
+
+/// The numbers of the files in a folder, in order. Creates the folder if it is missing.
+pub fn list_numbered(folder: &Path) -> Result<Vec<u64>, ServerError> {
+    disk::create_dir_all(folder).map_err(ServerError::io(folder))?;
+    // A server that was killed may have left changes to the folder that are not durable yet.
+    sync_folder(folder)?;
+    let names = disk::list(folder).map_err(ServerError::io(folder))?;
+    let number = |name: &String| u64::from_str_radix(name, 16).ok().filter(|_| name.len() == 16);
+    Ok(names.iter().filter_map(number).collect())
+}

@@ -1,0 +1,119 @@
+//! The state of the server's disk: how far it has got, whether it is full, whether it has failed.
+//!
+//! A write that finds no room is tried again until there is some. Any other failure stops the
+//! server, and so does any failed sync, because the kernel may have dropped the data (rule 3).
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::history::Progress;
+use crate::until;
+
+const RETRY_WHEN_FULL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    #[error("another storage server is using {}: stop it, or choose another folder", .0.display())]
+    InUse(PathBuf),
+    #[error("cannot listen on {0}: {1}")]
+    Listen(String, io::Error),
+    #[error("cannot use {}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("cannot sync {}, so its contents are in doubt: {cause}", path.display())]
+    Sync { path: PathBuf, cause: io::Error },
+    #[error("{} is damaged: {cause}", path.display())]
+    Damaged { path: PathBuf, cause: String },
+    #[error(
+        "the folder has format {found}, and this release reads format {known}: use the release that wrote it"
+    )]
+    Format { found: u32, known: u32 },
+    #[error("a block size of {0} is not a power of two from 64 to 65536")]
+    BlockSize(usize),
+}
+
+impl ServerError {
+    pub(super) fn io(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::Io { path: path.to_owned(), cause }
+    }
+
+    pub(super) fn sync(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self::Sync { path: path.to_owned(), cause }
+    }
+
+    pub(super) fn damaged(path: &Path, cause: impl ToString) -> Self {
+        Self::Damaged { path: path.to_owned(), cause: cause.to_string() }
+    }
+
+    fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
+#[derive(Default)]
+pub struct Health {
+    /// The parts of [`Progress`]. Each is raised before what it counts is shown to anyone.
+    pub control: AtomicU64,
+    pub journal: AtomicU64,
+    pub blocks: AtomicU64,
+    writers_without_room: AtomicUsize,
+    failure: Mutex<Option<ServerError>>,
+    failed: Notify,
+}
+
+impl Health {
+    pub fn progress(&self) -> Progress {
+        Progress {
+            control: self.control.load(SeqCst),
+            journal: self.journal.load(SeqCst),
+            blocks: self.blocks.load(SeqCst),
+        }
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.writers_without_room.load(SeqCst) > 0
+    }
+
+    /// Runs `write` until it succeeds, calling `on_full` each time that it finds no room. If it
+    /// fails in another way, this never returns, so nothing that depends on it is ever reported.
+    pub async fn persist<T>(
+        &self,
+        mut write: impl AsyncFnMut() -> Result<T, ServerError>,
+        mut on_full: impl FnMut(),
+    ) -> T {
+        let mut waited = false;
+        loop {
+            match write().await {
+                Ok(done) => {
+                    if waited && self.writers_without_room.fetch_sub(1, SeqCst) == 1 {
+                        tracing::info!("the disk has room again");
+                    }
+                    return done;
+                }
+                Err(error) if error.is_disk_full() => {
+                    baton_host::rare!("storage-disk-full");
+                    if !waited && self.writers_without_room.fetch_add(1, SeqCst) == 0 {
+                        tracing::error!("refusing writes until the disk has room: {error}");
+                    }
+                    waited = true;
+                    on_full();
+                    baton_host::sleep(RETRY_WHEN_FULL).await;
+                }
+                Err(error) => {
+                    self.failure.lock().get_or_insert(error);
+                    self.failed.notify_waiters();
+                    return std::future::pending().await;
+                }
+            }
+        }
+    }
+
+    pub async fn failure(&self) -> ServerError {
+        until(&self.failed, || self.failure.lock().take()).await
+    }
+}

@@ -1,0 +1,130 @@
+//! Where each durable append lies in the journal, and the bytes of the newest ones.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use baton_model::{LifeId, Lsn};
+use bytes::Bytes;
+
+use super::journal::Append;
+use crate::Error;
+
+struct Entry {
+    at: Lsn,
+    /// The position of its group.
+    group: u64,
+}
+
+/// The durable part of one life's log.
+pub struct Log {
+    entries: VecDeque<Entry>,
+    /// The bytes of the last few entries.
+    recent: VecDeque<Bytes>,
+    recent_bytes: usize,
+    end: Lsn,
+}
+
+impl Log {
+    fn starting_at(start: Lsn) -> Self {
+        Self { entries: VecDeque::new(), recent: VecDeque::new(), recent_bytes: 0, end: start }
+    }
+
+    pub fn extent(&self) -> Range<Lsn> {
+        self.entries.front().map_or(self.end, |first| first.at)..self.end
+    }
+
+    /// The start of the first append that ends after `lsn`, and its group, or else the log's end.
+    pub fn first_after(&self, lsn: Lsn) -> (Lsn, Option<u64>) {
+        let index = self.entries.partition_point(|entry| entry.at <= lsn).saturating_sub(1);
+        match self.entries.get(index) {
+            Some(entry) if lsn < self.end => (entry.at, Some(entry.group)),
+            _ => (self.end, None),
+        }
+    }
+
+    fn forget_oldest_bytes(&mut self) {
+        self.recent_bytes -= self.recent.pop_front().map_or(0, |bytes| bytes.len());
+    }
+
+    fn trim(&mut self, start: Lsn) {
+        self.entries.drain(..self.entries.partition_point(|entry| entry.at < start));
+        while self.recent.len() > self.entries.len() {
+            self.forget_oldest_bytes();
+        }
+    }
+
+    pub fn find(&self, range: &Range<Lsn>) -> Found {
+        let index = |lsn| self.entries.partition_point(|entry| entry.at < lsn);
+        let (first, end) = (index(range.start), index(range.end.max(range.start)));
+        let first_recent = self.entries.len() - self.recent.len();
+        let split = first_recent.clamp(first, end);
+        let on_disk = (first < split).then(|| {
+            let (first_entry, last_entry) = (&self.entries[first], &self.entries[split - 1]);
+            OnDisk {
+                groups: first_entry.group..last_entry.group + 1,
+                starts: first_entry.at..last_entry.at.next(),
+                count: split - first,
+            }
+        });
+        let in_memory = (split..end).map(|index| self.recent[index - first_recent].clone());
+        Found { on_disk, in_memory: in_memory.collect() }
+    }
+}
+
+/// A run of appends. The older ones may have to be read from the journal.
+pub struct Found {
+    pub on_disk: Option<OnDisk>,
+    pub in_memory: Vec<Bytes>,
+}
+
+pub struct OnDisk {
+    pub groups: Range<u64>,
+    pub starts: Range<Lsn>,
+    pub count: usize,
+}
+
+pub struct Index {
+    logs: BTreeMap<LifeId, Log>,
+    memory: usize,
+}
+
+impl Index {
+    /// Keeps at most `memory` bytes of appends.
+    pub fn new(memory: usize) -> Self {
+        Self { logs: BTreeMap::new(), memory }
+    }
+
+    pub fn log(&self, life: LifeId) -> Result<&Log, Error> {
+        self.logs.get(&life).ok_or(Error::LogRetired(life))
+    }
+
+    /// Keeps exactly these logs, each from the given position. Returns the deleted ones, which can
+    /// take a while to free.
+    pub fn keep(&mut self, starts: &BTreeMap<LifeId, Lsn>) -> Vec<(LifeId, Log)> {
+        for (&life, &start) in starts {
+            self.logs.entry(life).or_insert_with(|| Log::starting_at(start)).trim(start);
+        }
+        self.logs.extract_if(.., |life, _| !starts.contains_key(life)).collect()
+    }
+
+    /// Adds the appends of the group at `position`, except those that are retired or trimmed.
+    /// Fails with the first one that would leave a gap.
+    pub fn add(&mut self, position: u64, appends: Vec<Append>) -> Result<(), Append> {
+        for append in appends {
+            let Some(log) = self.logs.get_mut(&append.life) else { continue };
+            if append.at == log.end {
+                log.entries.push_back(Entry { at: append.at, group: position });
+                log.end = append.end();
+                log.recent_bytes += append.bytes.len();
+                log.recent.push_back(append.bytes);
+            } else if append.end() > log.extent().start {
+                return Err(append);
+            }
+        }
+        while self.logs.values().map(|log| log.recent_bytes).sum::<usize>() > self.memory {
+            let largest = self.logs.values_mut().max_by_key(|log| log.recent_bytes);
+            largest.expect("some log holds the bytes").forget_oldest_bytes();
+        }
+        Ok(())
+    }
+}

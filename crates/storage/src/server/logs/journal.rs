@@ -1,0 +1,202 @@
+//! The journal: one long run of bytes that holds every life's appends, so that one sync commits
+//! them all.
+//!
+//! It is a series of *groups*, each a frame stamped with its own position. A group is synced
+//! before the next is written, so only the last can be torn. The bytes live in numbered segment
+//! files, written in full ahead of need and renamed for reuse, so a sync has no metadata to flush.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use baton_host::disk::{self, ALIGNMENT, AlignedBuffer};
+use baton_model::{LifeId, Lsn};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::server::ServerError;
+use crate::server::file::{File, list_numbered, numbered, sync_folder};
+use crate::server::frame::{self, Flaw};
+
+/// How much a scan reads at a time.
+const READ_AHEAD: u64 = 1 << 20;
+/// How many used segments are kept for reuse. The rest are deleted.
+const KEPT_FOR_REUSE: usize = 16;
+
+/// A group's payload is a list of these.
+#[derive(Serialize, Deserialize)]
+pub struct Append {
+    pub life: LifeId,
+    pub at: Lsn,
+    pub bytes: Bytes,
+}
+
+impl Append {
+    /// An upper bound on what an append adds to a payload, besides its bytes.
+    pub const OVERHEAD: usize = 32;
+
+    pub fn end(&self) -> Lsn {
+        Lsn(self.at.0 + self.bytes.len() as u64)
+    }
+}
+
+/// Calls that touch the disk block.
+pub struct Journal {
+    folder: PathBuf,
+    pub segment_size: u64,
+    segments: Mutex<BTreeMap<u64, File>>,
+}
+
+impl Journal {
+    /// Opens a journal that is wanted from position `start`.
+    pub fn open(folder: PathBuf, segment_size: u64, start: u64) -> Result<Self, ServerError> {
+        let mut segments = BTreeMap::new();
+        let mut expected = start / segment_size;
+        for number in list_numbered(&folder)? {
+            let file = File::open(numbered(&folder, number), ALIGNMENT)?;
+            if number > expected {
+                return Err(ServerError::damaged(&numbered(&folder, expected), "it is missing"));
+            }
+            if file.size()? != segment_size {
+                return Err(ServerError::damaged(file.path(), "it has the wrong size"));
+            }
+            expected = expected.max(number + 1);
+            segments.insert(number, file);
+        }
+        Ok(Self { folder, segment_size, segments: Mutex::new(segments) })
+    }
+
+    /// Where the last segment ends.
+    pub fn limit(&self) -> u64 {
+        self.segments.lock().last_key_value().map_or(0, |(last, _)| (last + 1) * self.segment_size)
+    }
+
+    /// The parts of `len` bytes at `position`: each one's file, offset there, and share of the bytes.
+    fn parts(&self, position: u64, len: usize) -> Vec<(File, u64, Range<usize>)> {
+        let (size, end) = (self.segment_size, position + len as u64);
+        let part = |(number, file): (&u64, &File)| {
+            let (from, to) = (position.max(number * size), end.min((number + 1) * size));
+            (file.clone(), from % size, (from - position) as usize..(to - position) as usize)
+        };
+        self.segments.lock().range(position / size..end.div_ceil(size)).map(part).collect()
+    }
+
+    pub fn write(&self, position: u64, group: &[u8]) -> Result<(), ServerError> {
+        assert!(position + group.len() as u64 <= self.limit(), "a group outruns the segments");
+        let parts = self.parts(position, group.len());
+        parts.into_iter().try_for_each(|(file, offset, share)| file.write(&group[share], offset))
+    }
+
+    pub fn sync(&self, position: u64, len: usize) -> Result<(), ServerError> {
+        self.parts(position, len).iter().try_for_each(|(file, ..)| file.sync())
+    }
+
+    /// Whatever lies outside the segments reads as zeros.
+    fn read(&self, position: u64, len: usize) -> Result<AlignedBuffer, ServerError> {
+        let mut bytes = AlignedBuffer::zeroed(len);
+        for (file, offset, share) in self.parts(position, len) {
+            file.read(&mut bytes[share], offset)?;
+        }
+        Ok(bytes)
+    }
+
+    /// Adds a segment at the end, reusing one that lies wholly before `start` if there is one.
+    pub fn extend(&self, start: u64) -> Result<(), ServerError> {
+        let number = self.limit() / self.segment_size;
+        let used = self.used(start).first().copied();
+        let source = match used {
+            Some(used) => numbered(&self.folder, used),
+            None => {
+                let path = self.folder.join("new");
+                File::open(path.clone(), ALIGNMENT)?.fill_to(self.segment_size)?;
+                path
+            }
+        };
+        let path = numbered(&self.folder, number);
+        disk::rename(&source, &path).map_err(ServerError::io(&path))?;
+        sync_folder(&self.folder)?;
+        let file = File::open(path, ALIGNMENT)?;
+        let mut segments = self.segments.lock();
+        segments.insert(number, file);
+        if let Some(used) = used {
+            baton_host::rare!("storage-segment-reused");
+            segments.remove(&used);
+        }
+        Ok(())
+    }
+
+    pub fn has_surplus(&self, start: u64) -> bool {
+        self.used(start).len() > KEPT_FOR_REUSE
+    }
+
+    /// Deletes the oldest segment, which the caller has found to be surplus.
+    pub fn delete_oldest(&self) -> Result<(), ServerError> {
+        let (_, file) = self.segments.lock().pop_first().expect("there is a surplus");
+        disk::remove(file.path()).map_err(ServerError::io(file.path()))
+    }
+
+    fn used(&self, start: u64) -> Vec<u64> {
+        let segments = self.segments.lock();
+        let used = segments.range(..start / self.segment_size).map(|(&number, _)| number);
+        used.take(KEPT_FOR_REUSE + 1).collect()
+    }
+
+    /// Calls `visit` with the position and appends of each group that starts in `range`. Returns
+    /// where it stopped, which is early if it finds no whole group there. Damage is an error.
+    pub fn scan(
+        &self,
+        range: Range<u64>,
+        mut visit: impl FnMut(u64, Vec<Append>) -> Result<(), ServerError>,
+    ) -> Result<u64, ServerError> {
+        let mut position = range.start;
+        let mut wanted = ALIGNMENT;
+        while position < range.end {
+            let ahead = READ_AHEAD.min(self.segment_size).min(range.end - position);
+            let chunk = self.read(position, wanted.max(ahead as usize))?;
+            let mut rest = &chunk[..];
+            wanted = ALIGNMENT;
+            while rest.len() >= wanted && position < range.end {
+                let group = match frame::peek(rest) {
+                    Ok((stamp, _)) if stamp.place != position => Err(Flaw::Torn),
+                    Ok((_, len)) if frame::size(len) > rest.len() => {
+                        wanted = frame::size(len);
+                        break;
+                    }
+                    _ => frame::unseal(rest),
+                };
+                let payload = match group {
+                    Ok((_, payload)) => payload,
+                    Err(Flaw::Torn) => return Ok(position),
+                    Err(Flaw::Damaged) => return Err(self.damaged(position, "fails its checksum")),
+                };
+                let appends = postcard::from_bytes(&payload);
+                visit(position, appends.map_err(|_| self.damaged(position, "is malformed"))?)?;
+                position += frame::size(payload.len()) as u64;
+                rest = &rest[frame::size(payload.len())..];
+            }
+        }
+        Ok(position)
+    }
+
+    /// Checks that no group was written after the one that is missing at `end`. If one was, the
+    /// missing group had been synced, and the disk has lost it.
+    pub fn check_tail(&self, end: u64) -> Result<(), ServerError> {
+        let bytes = self.read(end, 2 * self.segment_size as usize)?;
+        match frame::highest_place(&bytes) {
+            Some(place) if place > end => Err(self.damaged(end, "is lost, but later ones exist")),
+            Some(place) if place == end => {
+                baton_host::rare!("storage-torn-log-tail");
+                tracing::info!("dropped a torn write at the end of the journal");
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn damaged(&self, position: u64, how: &str) -> ServerError {
+        let path = numbered(&self.folder, position / self.segment_size);
+        let offset = position % self.segment_size;
+        ServerError::damaged(&path, format!("the group of appends at byte {offset} {how}"))
+    }
+}

@@ -1,0 +1,118 @@
+//! The two tasks that write the journal: one commits groups, and one prepares room for them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use super::journal::Append;
+use super::{Logs, State};
+use crate::protocol::Answer;
+use crate::server::clients::Replier;
+use crate::server::frame::{self, Stamp};
+
+/// A group takes no further append once it holds this many bytes.
+const FULL_GROUP: usize = 4 << 20;
+/// How many segments are kept ready past the end. When the disk fills, commits that are under way
+/// finish in this room, while new ones are refused.
+const SEGMENTS_AHEAD: u64 = 2;
+
+impl Logs {
+    pub fn start(self: &Arc<Self>) {
+        let (writer, preparer) = (self.clone(), self.clone());
+        baton_host::spawn_thread("journal", move || async move { writer.commit_groups().await });
+        baton_host::spawn(async move { preparer.prepare_segments().await });
+    }
+
+    /// Blocks on the disk, on a thread of its own: a hop to another would delay every commit.
+    async fn commit_groups(&self) {
+        let mut payload = Vec::new();
+        loop {
+            let Some((position, appends)) = self.take_group() else {
+                self.work.notified().await;
+                continue;
+            };
+            payload.clear();
+            payload = postcard::to_extend(&appends, payload).expect("appends can be encoded");
+            let group = frame::seal(Stamp { run: self.run, place: position }, &payload);
+            let commit = async || {
+                self.journal.write(position, &group)?;
+                self.journal.sync(position, group.len())
+            };
+            self.health.persist(commit, || ()).await;
+            for replier in self.publish(position, group.len(), appends) {
+                replier.reply(Ok(Answer::Done));
+            }
+            // The replies leave when this loop's turn ends.
+            baton_host::yield_now().await;
+        }
+    }
+
+    /// Takes as many queued appends as fit in one group and in the prepared segments.
+    fn take_group(&self) -> Option<(u64, Vec<Append>)> {
+        let limit = self.journal.limit();
+        let mut state = self.state.lock();
+        let position = state.extent.end;
+        let (mut appends, mut payload_len) = (Vec::new(), 0);
+        while let Some(len) = state.queue.front().map(|append| append.bytes.len())
+            && payload_len < FULL_GROUP
+        {
+            payload_len += len + Append::OVERHEAD;
+            state.needed = position + frame::size(payload_len) as u64;
+            if state.needed > limit {
+                break;
+            }
+            state.queued_bytes -= len;
+            appends.extend(state.queue.pop_front());
+        }
+        state.writing = !appends.is_empty();
+        if self.lacks_room(&state, limit) {
+            self.room_wanted.notify_one();
+        }
+        state.writing.then_some((position, appends))
+    }
+
+    /// Shows a durable group to readers, and returns those who wait to hear of it.
+    fn publish(&self, position: u64, len: usize, appends: Vec<Append>) -> Vec<Replier> {
+        let mut state = self.state.lock();
+        let State { index, open, extent, writing, .. } = &mut *state;
+        (extent.end, *writing) = (position + len as u64, false);
+        self.health.journal.store(extent.end, SeqCst);
+        assert!(index.add(position, appends).is_ok(), "a gap in a log");
+        let mut done = Vec::new();
+        for (&life, log) in open {
+            if let Ok(durable) = index.log(life).map(|log| log.extent().end) {
+                let waiters = log.waiters.extract_if(.., |(end, _)| *end <= durable);
+                done.extend(waiters.map(|(_, replier)| replier));
+            }
+        }
+        drop(state);
+        self.committed.notify_waiters();
+        done
+    }
+
+    fn lacks_room(&self, state: &State, limit: u64) -> bool {
+        limit < state.needed.max(state.extent.end + SEGMENTS_AHEAD * self.journal.segment_size)
+    }
+
+    async fn prepare_segments(self: Arc<Self>) {
+        loop {
+            let limit = self.journal.limit();
+            let lacks_room = self.lacks_room(&self.state.lock(), limit);
+            if !lacks_room && !self.journal.has_surplus(self.state.lock().extent.start) {
+                self.room_wanted.notified().await;
+                continue;
+            }
+            let step = || {
+                let (logs, start) = (self.clone(), self.state.lock().extent.start);
+                baton_host::blocking(move || {
+                    if lacks_room {
+                        logs.journal.extend(start)
+                    } else {
+                        logs.journal.delete_oldest()
+                    }
+                })
+            };
+            self.health.persist(step, || ()).await;
+            self.work.notify_one();
+        }
+    }
+}

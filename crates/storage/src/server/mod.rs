@@ -1,0 +1,153 @@
+//! The server.
+//!
+//! Workers read requests, and answer ticks and cached reads on the spot. One thread writes the
+//! journal that holds every life's log, and another writes blocks, so neither waits for the other.
+
+mod blocks;
+mod clients;
+mod clock;
+mod connection;
+mod control;
+mod file;
+mod frame;
+mod health;
+mod logs;
+mod service;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::disk::ALIGNMENT;
+use baton_host::{Task, TcpListener};
+use baton_model::{LifeId, View};
+use baton_wire::Secret;
+use futures::future::{Either, select};
+
+use crate::protocol::BEAT;
+use service::Service;
+
+pub use health::ServerError;
+
+#[derive(Clone)]
+pub struct ServerConfig {
+    pub dir: PathBuf,
+    /// `HOST:PORT`. Port 0 picks a free port.
+    pub listen: String,
+    pub secret: Secret,
+    /// For a new database. An existing one keeps its own.
+    pub block_size: usize,
+    /// The size of each of the journal's files, for a new database. A multiple of 4096.
+    pub segment_size: u64,
+    /// Memory for recently used blocks.
+    pub cache_bytes: usize,
+    /// Memory for the newest appends, so that recovery need not read them from disk.
+    pub log_memory: usize,
+    /// How many timestamps each save of the clock allows.
+    pub clock_reserve: u64,
+}
+
+impl ServerConfig {
+    pub fn new(dir: impl Into<PathBuf>, listen: impl ToString, secret: Secret) -> Self {
+        Self {
+            dir: dir.into(),
+            listen: listen.to_string(),
+            secret,
+            block_size: 8192,
+            segment_size: 16 << 20,
+            cache_bytes: 4 << 30,
+            log_memory: 2 << 30,
+            clock_reserve: 1 << 24,
+        }
+    }
+
+    /// With limits so small that a short simulated run meets them all.
+    pub fn tiny(
+        dir: impl Into<PathBuf>,
+        listen: impl ToString,
+        secret: Secret,
+        block_size: usize,
+    ) -> Self {
+        Self {
+            block_size,
+            segment_size: 32 * ALIGNMENT as u64,
+            cache_bytes: 16 * block_size,
+            log_memory: 8 << 10,
+            clock_reserve: 512,
+            ..Self::new(dir, listen, secret)
+        }
+    }
+}
+
+/// A running server. Dropping it stops new connections; the rest runs until the process ends.
+pub struct Server {
+    service: Arc<Service>,
+    address: SocketAddr,
+    listening: Task<()>,
+}
+
+impl Server {
+    /// Takes the folder, repairs what a crash tore, and starts to serve. An empty folder becomes a
+    /// new database.
+    pub async fn start(config: ServerConfig) -> Result<Self, ServerError> {
+        if !config.block_size.is_power_of_two() || !(64..=65536).contains(&config.block_size) {
+            return Err(ServerError::BlockSize(config.block_size));
+        }
+        assert!(config.segment_size > 0 && config.segment_size.is_multiple_of(ALIGNMENT as u64));
+        let cannot_listen = |cause| ServerError::Listen(config.listen.clone(), cause);
+        let address = baton_host::resolve(&config.listen).await.map_err(cannot_listen)?[0];
+        let listener = baton_host::listen(address).map_err(cannot_listen)?;
+
+        let secret = config.secret.clone();
+        let service = Arc::new(baton_host::blocking(move || Service::open(&config)).await?);
+        if let Either::Right((error, _)) =
+            select(pin!(service.begin_run()), pin!(service.health.failure())).await
+        {
+            return Err(error);
+        }
+        let address = listener.local_addr();
+        baton_host::spawn(beat(service.clone()));
+        let listening = baton_host::spawn_task(listen(listener, service.clone(), secret));
+        Ok(Self { service, address, listening })
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until the disk fails, then drops every client. The process should then exit.
+    pub async fn run(self) -> ServerError {
+        let error = self.service.health.failure().await;
+        drop(self.listening);
+        self.service.clients.lock().close_all();
+        error
+    }
+}
+
+async fn listen(listener: TcpListener, service: Arc<Service>, secret: Secret) {
+    for id in 0.. {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                baton_host::spawn(connection::accept(service.clone(), secret.clone(), stream, id));
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                baton_host::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn beat(service: Arc<Service>) {
+    loop {
+        baton_host::sleep(BEAT).await;
+        service.clients.lock().beat(service.health.is_disk_full());
+    }
+}
+
+/// Rule 1: only a member may tick, read or write.
+fn is_fenced(view: &View, life: LifeId) -> bool {
+    !view.has(life) && !baton_host::planted!("rule-1-no-fence")
+}
