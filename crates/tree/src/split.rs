@@ -159,7 +159,7 @@ fn cut_for_run<'k>(node: &'k Node<BlockMut>, key: &'k [u8]) -> Option<(usize, &'
     }
     // Concurrent sessions make a run that is a little out of order. Its stragglers need room.
     let tail = len - len / 16;
-    let straggles = at >= tail && !(tail..len).map(offset).is_sorted_by(|a, b| a > b);
+    let straggles = at >= tail && !(len - len / 4..len).map(offset).is_sorted_by(|a, b| a > b);
     let at = if straggles { tail } else { at };
     let (cut, fence) = match (at < len, node.level()) {
         (true, _) => (at, node.key(at)),
