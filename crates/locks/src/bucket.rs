@@ -85,7 +85,9 @@ impl Bucket {
         let (cx, master) = (&mut self.cx, self.master.as_mut());
         match message {
             Message::Holder(block, message) => self.holder.receive(cx, block, message),
-            Message::Master(block, m) => master.expect("this is the master").receive(cx, from, block, m),
+            Message::Master(block, m) => {
+                master.expect("this is the master").receive(cx, from, block, m)
+            }
             Message::Report(report) => master.expect("this is the master").report(cx, from, report),
         }
     }

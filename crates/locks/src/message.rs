@@ -67,16 +67,28 @@ pub(crate) struct Report {
 pub(crate) enum ToMaster {
     Request(Need),
     /// The handoff arrived, with this lock or as a loan. `image` is the past image that it left.
-    Done { mode: Option<Mode>, image: Option<Version> },
+    Done {
+        mode: Option<Mode>,
+        image: Option<Version>,
+    },
     /// Answers [`Order::Drop`].
-    Dropped { image: Option<Version> },
+    Dropped {
+        image: Option<Version>,
+    },
     /// The sender has given up a lock whose block is current in storage.
     Release,
     /// Asks to have the block stored, so that the sender can free its past image at this version.
     Store(Version),
     Stored(Version),
-    Surveyed { view: ViewNumber, mode: Option<Mode>, image: Option<Version> },
-    Image { view: ViewNumber, page: Option<Page> },
+    Surveyed {
+        view: ViewNumber,
+        mode: Option<Mode>,
+        image: Option<Version>,
+    },
+    Image {
+        view: ViewNumber,
+        page: Option<Page>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,7 +112,10 @@ pub(crate) enum ToHolder {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Order {
-    Ship { to: baton_model::LifeId, need: Need },
+    Ship {
+        to: baton_model::LifeId,
+        need: Need,
+    },
     /// Give up a shared lock.
     Drop,
 }

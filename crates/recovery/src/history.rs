@@ -47,7 +47,11 @@ pub enum ReplayError {
 
 /// Rebuilds a block from the newer of its stored copy and its newest past image. `stored` must
 /// have been read after the other two were obtained.
-pub fn replay(stored: Page, image: Option<Page>, history: &History) -> Result<Replayed, ReplayError> {
+pub fn replay(
+    stored: Page,
+    image: Option<Page>,
+    history: &History,
+) -> Result<Replayed, ReplayError> {
     let stored_version = stored.version;
     let image = image.filter(|image| image.version > stored.version);
     let from_past_image = image.is_some();
@@ -109,7 +113,10 @@ mod tests {
     #[test]
     fn a_newer_stored_block_beats_the_past_image() {
         let replayed = replay(page(5), Some(page(2)), &history(&[3, 4])).unwrap();
-        assert_eq!(replayed, Replayed { page: page(5), stored: Version(5), from_past_image: false });
+        assert_eq!(
+            replayed,
+            Replayed { page: page(5), stored: Version(5), from_past_image: false }
+        );
     }
 
     #[test]

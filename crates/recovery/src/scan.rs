@@ -79,8 +79,10 @@ mod tests {
     #[test]
     fn the_readers_cover_a_log_exactly_once() {
         for readers in 1..6 {
-            let all = (0..readers).flat_map(|reader| stripes(Lsn(13)..Lsn(95), 10, reader, readers));
-            let mut positions: Vec<_> = all.flat_map(|stripe| stripe.start.0..stripe.end.0).collect();
+            let all =
+                (0..readers).flat_map(|reader| stripes(Lsn(13)..Lsn(95), 10, reader, readers));
+            let mut positions: Vec<_> =
+                all.flat_map(|stripe| stripe.start.0..stripe.end.0).collect();
             positions.sort_unstable();
             assert_eq!(positions, Vec::from_iter(13..95));
         }

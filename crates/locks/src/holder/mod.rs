@@ -7,8 +7,8 @@ mod waiters;
 
 use baton_model::{BlockId, BlockMap, Lsn, Page, Version};
 
-pub use self::frame::{Copy, Miss, Stay};
 use self::frame::{Content, Frame, Usage};
+pub use self::frame::{Copy, Miss, Stay};
 pub use self::upkeep::CheckpointPolicy;
 pub use self::waiters::{Ticket, Want};
 use crate::effect::Context;
@@ -67,7 +67,12 @@ impl Holder {
         self.touch(block).ok_or(Miss::Absent)?.read(want)
     }
 
-    pub(crate) fn try_pin(&mut self, block: BlockId, want: Want, log_end: Lsn) -> Result<Copy, Miss> {
+    pub(crate) fn try_pin(
+        &mut self,
+        block: BlockId,
+        want: Want,
+        log_end: Lsn,
+    ) -> Result<Copy, Miss> {
         let frame = self.touch(block).ok_or(Miss::Absent)?;
         if frame.admits(want) { frame.pin(log_end) } else { Err(Miss::Absent) }
     }
@@ -93,7 +98,13 @@ impl Holder {
     }
 
     /// Takes up to `count` lingerers off a stay.
-    pub(crate) fn stop_lingering(&mut self, cx: &mut Context, block: BlockId, stay: Stay, count: u32) {
+    pub(crate) fn stop_lingering(
+        &mut self,
+        cx: &mut Context,
+        block: BlockId,
+        stay: Stay,
+        count: u32,
+    ) {
         if let Some(frame) = self.frames.get_mut(&block).filter(|frame| frame.stay == stay) {
             frame.lingerers = frame.lingerers.saturating_sub(count);
             if frame.traffic.is_some() {
@@ -102,7 +113,12 @@ impl Holder {
         }
     }
 
-    pub(crate) fn loaded(&mut self, cx: &mut Context, block: BlockId, result: Result<Page, String>) {
+    pub(crate) fn loaded(
+        &mut self,
+        cx: &mut Context,
+        block: BlockId,
+        result: Result<Page, String>,
+    ) {
         let frame = self.frame(block);
         assert!(frame.mode.is_some(), "block {block} lost its lock while it was read");
         frame.traffic().loading = false;

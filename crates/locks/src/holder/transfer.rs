@@ -1,6 +1,6 @@
 //! The holder's side of a transfer: asking for a block, receiving it, and giving it up.
 
-use baton_host::{planted, rare};
+use baton_host::{observe, planted, rare};
 use baton_model::{BlockId, Lsn, Page};
 
 use super::Holder;
@@ -40,12 +40,13 @@ impl Holder {
     pub(crate) fn receive(&mut self, cx: &mut Context, block: BlockId, message: ToHolder) {
         let frame = self.frame(block);
         match message {
-            ToHolder::Grant(grant) => frame.accept(grant),
+            ToHolder::Grant(grant) => frame.accept(cx, block, grant),
             ToHolder::Handoff(grant) => {
+                rare!("transfer: the requester receives the block");
                 let image = grant.cargo.as_ref().filter(|_| grant.mode == Mode::Exclusive);
                 let image = image.and_then(Cargo::dirty_version);
                 cx.tell_master(block, ToMaster::Done { mode: Some(grant.mode), image });
-                frame.accept(grant);
+                frame.accept(cx, block, grant);
             }
             ToHolder::Lend(page) => {
                 cx.tell_master(block, ToMaster::Done { mode: None, image: None });
@@ -53,6 +54,7 @@ impl Holder {
             }
             ToHolder::Refuse(cause) => frame.answered().fail(cx, &cause),
             ToHolder::Order(order) => {
+                rare!("transfer: the holder receives the order");
                 let pending = Pending { order, stage: Stage::Waiting { limited: false } };
                 let earlier = frame.traffic().order.replace(pending);
                 assert_eq!(earlier, None, "block {block} has two orders");
@@ -68,6 +70,7 @@ impl Holder {
                 cx.tell_master(block, ToMaster::Surveyed { view, mode, image });
             }
             ToHolder::FetchImage(view) => {
+                rare!("recovery: a past image is fetched");
                 assert_eq!(frame.mode, None, "block {block} is replayed over a current copy");
                 let page = frame.image().and(frame.page().cloned());
                 if page.is_none() {
@@ -100,7 +103,12 @@ impl Frame {
         traffic
     }
 
-    fn accept(&mut self, Grant { mode, cargo }: Grant) {
+    fn set_mode(&mut self, cx: &Context, block: BlockId, mode: Option<Mode>) {
+        self.mode = mode;
+        observe!("lock", cx.roster.me.0.into(), block.0, mode.map_or(0, |mode| mode as u64 + 1));
+    }
+
+    fn accept(&mut self, cx: &Context, block: BlockId, Grant { mode, cargo }: Grant) {
         self.answered().unused = true;
         match cargo {
             Some(Cargo { page, .. }) if planted!("rule-9-arrives-clean") => {
@@ -113,7 +121,7 @@ impl Frame {
                 self.note_stored(self.version);
             }
         }
-        self.mode = self.mode.max(Some(mode));
+        self.set_mode(cx, block, self.mode.max(Some(mode)));
     }
 
     /// Does all that can be done now: serves waiters, obeys the master, and asks for what is missing.
@@ -170,9 +178,12 @@ impl Frame {
     }
 
     fn obey(&mut self, cx: &mut Context, block: BlockId, Pending { order, stage }: Pending) {
+        let leaving =
+            if let Stage::Lending(page, _) = &stage { page.version } else { self.version };
+        observe!("block-leaves", cx.roster.me.0.into(), block.0, leaving.0);
         match (order, stage) {
             (Order::Drop, _) => {
-                self.mode = None;
+                self.set_mode(cx, block, None);
                 cx.tell_master(block, ToMaster::Dropped { image: self.image() });
             }
             (Order::Ship { to, .. }, Stage::Lending(page, _)) => {
@@ -183,10 +194,12 @@ impl Frame {
                 if self.mode.is_none() {
                     rare!("an order crosses a release");
                 }
+                rare!("transfer: the holder sends the block");
                 let page = self.mode.and(self.page().cloned());
                 let cargo = page.map(|page| Cargo { page, stored: self.stored });
                 cx.tell(to, block, ToHolder::Handoff(Grant { mode: need.mode(), cargo }));
-                self.mode = self.mode.and((need.mode() == Mode::Shared).then_some(Mode::Shared));
+                let kept = Some(Mode::Shared).filter(|&shared| need.mode() == shared);
+                self.set_mode(cx, block, self.mode.and(kept));
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Keeping a holder within its bounds: checkpoints, eviction and the release of cold locks.
 
-use baton_host::{planted, rare};
+use baton_host::{observe, planted, rare};
 use baton_model::{BlockId, Lsn, Version};
 
 use super::Holder;
@@ -116,6 +116,7 @@ impl Holder {
         let shared = self.bare_shared.extract_if(|_, ()| true);
         for (block, ()) in shared.chain(self.bare_exclusive.extract_if(|_, ()| true)).take(excess) {
             rare!("a cold lock is released");
+            observe!("lock", cx.roster.me.0.into(), block.0, 0);
             cx.tell_master(block, ToMaster::Release);
         }
     }

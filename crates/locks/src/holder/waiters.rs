@@ -44,7 +44,9 @@ enum State {
         /// The outstanding request was sent after this waiter came, so a lent copy will do.
         covered: bool,
     },
-    Turn { woken: bool },
+    Turn {
+        woken: bool,
+    },
     Ended(Result<Option<Copy>, String>),
 }
 
@@ -87,7 +89,9 @@ impl Traffic {
     pub(super) fn lend(&mut self, cx: &mut Context, page: &Page) {
         for waiter in &mut self.waiters {
             let late = waiter.is_waiting() && planted!("rule-20-lend-to-late-readers");
-            if waiter.want == Want::Look && (waiter.state == State::Waiting { covered: true } || late) {
+            if waiter.want == Want::Look
+                && (waiter.state == State::Waiting { covered: true } || late)
+            {
                 waiter.wake(cx, State::Ended(Ok(Some(Copy { page: page.clone(), lsn: Lsn(0) }))));
             }
         }
@@ -112,7 +116,8 @@ impl Frame {
                 (State::Turn { woken: false }, _) => State::Turn { woken: true },
                 (State::Turn { .. } | State::Ended(_), _) => continue,
                 (_, want @ (Want::Write | Want::Resume)) => {
-                    if present && self.admits(want) || first_use && !planted!("rule-10-pass-unused") {
+                    if present && self.admits(want) || first_use && !planted!("rule-10-pass-unused")
+                    {
                         State::Turn { woken: true }
                     } else if want == Want::Resume {
                         State::Ended(Ok(None))
@@ -133,10 +138,18 @@ impl Frame {
 }
 
 impl Holder {
-    pub(crate) fn wait(&mut self, cx: &mut Context, block: BlockId, want: Want, ticket: Option<Ticket>) {
+    pub(crate) fn wait(
+        &mut self,
+        cx: &mut Context,
+        block: BlockId,
+        want: Want,
+        ticket: Option<Ticket>,
+    ) {
         let waiter = Waiter { ticket, want, state: State::Waiting { covered: false } };
         let waiters = &mut self.frame(block).traffic().waiters;
-        if ticket.is_some() || !waiters.iter().any(|other| other.want == want && other.ticket.is_none()) {
+        if ticket.is_some()
+            || !waiters.iter().any(|other| other.want == want && other.ticket.is_none())
+        {
             waiters.push(waiter);
         }
         self.touch(block);

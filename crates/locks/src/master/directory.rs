@@ -103,7 +103,11 @@ impl Directory {
         }
     }
 
-    pub(super) fn newest_image(&self, roster: &Roster, block: BlockId) -> Option<(LifeId, Version)> {
+    pub(super) fn newest_image(
+        &self,
+        roster: &Roster,
+        block: BlockId,
+    ) -> Option<(LifeId, Version)> {
         let living = self.images.get(&block)?.iter().copied().filter(|&(life, _)| roster.has(life));
         if planted!("rule-15-oldest-past-image") {
             return living.min_by_key(|&(_, version)| version);
@@ -112,7 +116,12 @@ impl Directory {
     }
 
     /// Forgets the images that `stored` makes needless. Returns everyone who had any image.
-    pub(super) fn free_images(&mut self, roster: &Roster, block: BlockId, stored: Version) -> Members {
+    pub(super) fn free_images(
+        &mut self,
+        roster: &Roster,
+        block: BlockId,
+        stored: Version,
+    ) -> Members {
         let Some(images) = self.images.get_mut(&block) else { return 0 };
         let keepers = images.iter().fold(0, |set, &(life, _)| set | roster.bit(life));
         images.retain(|&mut (life, version)| version > stored && roster.has(life));

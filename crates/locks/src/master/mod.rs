@@ -55,8 +55,14 @@ enum Step {
     /// These sharers have been told to drop their locks. That ends before anything is shipped, so
     /// a transfer has only two parties, and the death of one leaves just one to ask.
     Dropping(Vec<LifeId>),
-    Shipping { from: LifeId, to: LifeId },
-    Surveying { party: LifeId, view: ViewNumber },
+    Shipping {
+        from: LifeId,
+        to: LifeId,
+    },
+    Surveying {
+        party: LifeId,
+        view: ViewNumber,
+    },
     FetchingImage,
     Replaying,
 }
@@ -81,6 +87,7 @@ impl Master {
 
     pub(crate) fn report(&mut self, cx: &mut Context, from: LifeId, report: Report) {
         let Stage::Rebuilding(awaited) = &mut self.stage else { return };
+        rare!("recovery: a new master receives a report");
         *awaited &= !cx.roster.bit(from);
         if planted!("rule-11-serve-before-all-report") {
             *awaited = 0;
@@ -163,6 +170,7 @@ impl Master {
                 }
             }
             ToMaster::Done { mode, image } => {
+                rare!("transfer: the master hears that it is done");
                 match step {
                     Some(&Step::Shipping { from: source, to }) if to == from => {
                         self.directory.note_image(block, source, image);
@@ -251,7 +259,9 @@ impl Master {
     fn serve_from_storage(&mut self, cx: &mut Context, block: BlockId) {
         match self.finish_job(block) {
             Job::Store(_) => self.stored_in_full(cx, block),
-            Job::Serve(to, need) => self.grant(cx, block, to, Grant { mode: need.mode(), cargo: None }),
+            Job::Serve(to, need) => {
+                self.grant(cx, block, to, Grant { mode: need.mode(), cargo: None })
+            }
         }
     }
 
@@ -284,6 +294,7 @@ impl Master {
             self.finish_job(block);
             self.grant(cx, block, to, Grant { mode: need.mode(), cargo: None });
         } else {
+            rare!("transfer: the master sends the order");
             cx.tell(source, block, ToHolder::Order(Order::Ship { to, need }));
             *self.step(block) = Step::Shipping { from: source, to };
         }

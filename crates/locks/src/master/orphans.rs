@@ -119,7 +119,12 @@ impl Master {
         *self.step(block) = Step::Replaying;
     }
 
-    pub(crate) fn replayed(&mut self, cx: &mut Context, block: BlockId, result: Result<Replayed, String>) {
+    pub(crate) fn replayed(
+        &mut self,
+        cx: &mut Context,
+        block: BlockId,
+        result: Result<Replayed, String>,
+    ) {
         assert_eq!(*self.step(block), Step::Replaying);
         match result {
             Err(cause) => self.refuse(cx, block, cause),
@@ -149,7 +154,8 @@ impl Master {
     pub(crate) fn sweep(&mut self, cx: &Context) {
         let scanned = matches!(self.dead.scan, Some(Ok(_))) || planted!("rule-13-sweep-early");
         if self.dead.unswept && scanned && self.stage == Stage::Complete {
-            let needed = |block| self.work.contains_key(&block) || self.dead.history(block).is_some();
+            let needed =
+                |block| self.work.contains_key(&block) || self.dead.history(block).is_some();
             self.directory.sweep(&cx.roster, needed);
             self.dead.unswept = !cx.roster.view.unretired.is_empty();
         }

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use baton_cache::Cache;
 use baton_tree::{Direction, Forest, Tree};
 use tokio::sync::oneshot;
 
@@ -62,8 +61,8 @@ async fn verify(
 }
 
 /// Two forests over one cache share its blocks as two nodes would, with a reserve each.
-async fn churn(seed: u64, steps: usize) {
-    let cache = Cache::solo(512).await;
+async fn churn(dir: std::path::PathBuf, seed: u64, steps: usize) {
+    let cache = crate::solo(&dir, 512).await;
     let forests = [open(&cache, 0).await, open(&cache, 1).await];
     let tree = forests[0].create_tree(b"").await.unwrap();
     let writers: Vec<_> = (0..WRITERS)
@@ -100,12 +99,13 @@ async fn churn(seed: u64, steps: usize) {
 fn on_real_threads() {
     let seed = baton_host::random_u64();
     println!("seed {seed}");
-    baton_host::run(4, churn(seed, 20_000));
+    let dir = tempfile::tempdir().unwrap();
+    baton_host::run(4, churn(dir.path().into(), seed, 20_000));
 }
 
 #[test]
 fn on_simulated_threads() {
     for seed in 0..10 {
-        baton_simhost::run(seed, churn(seed, 2000));
+        baton_simhost::run(seed, churn("/data".into(), seed, 2000));
     }
 }

@@ -6,6 +6,7 @@ mod concurrent;
 mod space;
 
 use std::ops::RangeBounds;
+use std::path::Path;
 use std::time::Duration;
 
 use baton_cache::Cache;
@@ -13,6 +14,12 @@ use baton_model::{LifeId, Slot};
 use baton_tree::{Direction, Forest, Report, Tree};
 
 type Entries = Vec<(Vec<u8>, Vec<u8>)>;
+
+async fn solo(dir: &Path, block_size: usize) -> Cache {
+    let (life, cache) = baton_testbed::solo(dir, block_size).await;
+    life.start();
+    cache
+}
 
 /// A forest with its background work running.
 async fn open(cache: &Cache, member: u8) -> Forest {
@@ -25,7 +32,7 @@ async fn open(cache: &Cache, member: u8) -> Forest {
 /// Runs a test on a new one-node database with one empty tree.
 fn with_tree(block_size: usize, test: impl AsyncFnOnce(Forest, Tree) + 'static) {
     baton_simhost::run(1, async move {
-        let forest = open(&Cache::solo(block_size).await, 0).await;
+        let forest = open(&solo("/data".as_ref(), block_size).await, 0).await;
         let tree = forest.create_tree(b"").await.unwrap();
         test(forest, tree).await;
     });

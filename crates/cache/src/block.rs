@@ -1,0 +1,178 @@
+//! Blocks in the hands of their users.
+
+use std::ops::{Deref, Range};
+
+use baton_host::{observe, planted};
+use baton_locks::{Copy, Stay, Want};
+use baton_log::{Change, Edits};
+use baton_model::{BlockId, Lsn, Version};
+use smallvec::SmallVec;
+
+use crate::Cache;
+
+/// An unchanging copy of a block. It pins nothing, but a writer must copy the page while it lives.
+#[derive(Clone, Debug)]
+pub struct Block(pub(crate) Copy);
+
+impl Block {
+    pub fn id(&self) -> BlockId {
+        self.0.page.id
+    }
+
+    pub fn version(&self) -> Version {
+        self.0.page.version
+    }
+
+    /// How far this life's log must be durable before anyone is told what the block shows.
+    pub fn lsn(&self) -> Lsn {
+        self.0.lsn
+    }
+}
+
+impl Deref for Block {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.0.page.body()
+    }
+}
+
+/// A pinned block. Never wait for anything while holding one (rule 10). Edits can't be taken
+/// back: they become one log record and one new version when it is dropped or finished.
+pub struct BlockMut {
+    cache: Cache,
+    /// Taken only as the block is unpinned.
+    copy: Option<Copy>,
+    edits: Edits,
+}
+
+impl BlockMut {
+    pub(crate) fn new(cache: &Cache, copy: Copy) -> Self {
+        Self { cache: cache.clone(), copy: Some(copy), edits: Edits::default() }
+    }
+
+    fn copy(&self) -> &Copy {
+        self.copy.as_ref().expect("the block is pinned")
+    }
+
+    fn edit(&mut self) -> (&mut Edits, &mut baton_model::Page) {
+        (&mut self.edits, &mut self.copy.as_mut().expect("the block is pinned").page)
+    }
+
+    pub fn id(&self) -> BlockId {
+        self.copy().page.id
+    }
+
+    /// The version before these edits.
+    pub fn version(&self) -> Version {
+        self.copy().page.version
+    }
+
+    /// As [`Block::lsn`], before these edits.
+    pub fn lsn(&self) -> Lsn {
+        self.copy().lsn
+    }
+
+    /// Overwrites bytes. An unchanged prefix or suffix costs no log.
+    pub fn put(&mut self, offset: usize, bytes: &[u8]) {
+        let (edits, page) = self.edit();
+        edits.put(page, offset, bytes);
+    }
+
+    /// Moves bytes, for 7 bytes of log.
+    pub fn copy_within(&mut self, from: Range<usize>, to: usize) {
+        let (edits, page) = self.edit();
+        edits.copy(page, from.start, to, from.len());
+    }
+
+    pub fn zero(&mut self, range: Range<usize>) {
+        let (edits, page) = self.edit();
+        edits.zero(page, range.start, range.len());
+    }
+
+    /// Asks that the block stay on this node a little longer, even if another wants it.
+    pub fn linger(&self) -> Linger {
+        let id = self.id();
+        let stay = self.cache.latch_block(id, |shard| shard.bucket.linger(id));
+        Linger { cache: self.cache.clone(), id, stay }
+    }
+
+    /// Logs the edits and unpins the block. Returns the block's new [`Block::lsn`].
+    pub fn finish(self) -> Lsn {
+        Self::finish_together([self])
+    }
+
+    /// Logs the edits of several blocks as one atomic record (rule 7), and unpins them. Returns the
+    /// highest of their new [`Block::lsn`]s.
+    pub fn finish_together(blocks: impl IntoIterator<Item = Self>) -> Lsn {
+        Self::unpin(&mut blocks.into_iter().collect::<SmallVec<[_; 4]>>())
+    }
+
+    fn change(&self) -> Option<Change<'_>> {
+        let edits = Some(self.edits.as_bytes()).filter(|edits| !edits.is_empty())?;
+        Some(Change { block: self.id(), version: self.version().next(), edits })
+    }
+
+    fn unpin(blocks: &mut [Self]) -> Lsn {
+        let changed = blocks.iter().find(|block| block.change().is_some());
+        let logged = if planted!("rule-7-log-half-a-record") { 1 } else { blocks.len() };
+        let changes = blocks.iter().filter_map(Self::change).take(logged);
+        let end = changed.map(|block| block.cache.0.log.add(changes));
+        let unpin = |block: &mut Self| {
+            let changed = block.change().map(|change| change.version).zip(end);
+            let mut copy = block.copy.take().expect("the block is pinned");
+            if let Some(change) = changed {
+                (copy.page.version, copy.lsn) = change;
+                let life = block.cache.0.life.id().0.into();
+                observe!("change", life, copy.page.id.0, copy.page.version.0, copy.lsn.0);
+            }
+            let lsn = copy.lsn;
+            block.cache.latch_block(copy.page.id, |shard| shard.bucket.unpin(copy));
+            lsn
+        };
+        blocks.iter_mut().map(unpin).max().unwrap_or_default()
+    }
+}
+
+impl Deref for BlockMut {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.copy().page.body()
+    }
+}
+
+impl Drop for BlockMut {
+    fn drop(&mut self) {
+        // A panic may have left the edits half done, and the node is stopping anyway.
+        if self.copy.is_some() && !std::thread::panicking() {
+            Self::unpin(std::slice::from_mut(self));
+        }
+    }
+}
+
+/// Keeps a block on this node until it is dropped, but for at most about 2 ms after another node
+/// asks for it. It may be held across waits.
+pub struct Linger {
+    cache: Cache,
+    id: BlockId,
+    stay: Stay,
+}
+
+impl Linger {
+    pub fn id(&self) -> BlockId {
+        self.id
+    }
+
+    /// Pins the block if it is still here, waiting only for another thread's pin.
+    pub async fn write(&self) -> Option<BlockMut> {
+        let copy = self.cache.get(self.id, Want::Resume).await.ok()??;
+        Some(BlockMut::new(&self.cache, copy))
+    }
+}
+
+impl Drop for Linger {
+    fn drop(&mut self) {
+        self.cache.latch_block(self.id, |shard| shard.bucket.stop_lingering(self.id, self.stay));
+    }
+}

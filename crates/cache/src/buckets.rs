@@ -1,0 +1,142 @@
+//! The latch around each bucket, and the carrying out of its effects.
+//!
+//! Messages are queued while the latch is held, which keeps each bucket's messages in order. No
+//! code takes two of these latches, or waits while it holds one.
+
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use baton_locks::{Bucket, Effect, Replay, Roster, Ticket};
+use baton_membership::Channel;
+use baton_model::{BlockId, BucketId, HashMap, Page};
+use baton_storage::Error;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use crate::Cache;
+
+/// How long a [`crate::Linger`] may keep another node waiting.
+const LONGEST_STAY: Duration = Duration::from_millis(2);
+
+pub(crate) struct Buckets(Box<[Mutex<Shard>]>);
+
+pub(crate) struct Shard {
+    pub bucket: Bucket,
+    pub wakers: HashMap<Ticket, Waker>,
+    pub last_ticket: Ticket,
+    /// What the node-wide totals last took from this bucket.
+    counted: Counted,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Counted {
+    pub frames: usize,
+    pub doomed: usize,
+    pub rebuilding: bool,
+}
+
+impl Buckets {
+    pub(crate) fn new(roster: &Arc<Roster>) -> Self {
+        let shard = |id| Shard {
+            bucket: Bucket::new(BucketId(id as u16), roster.clone()),
+            wakers: HashMap::default(),
+            last_ticket: Ticket(0),
+            counted: Counted::default(),
+        };
+        Self((0..roster.view.buckets.len()).map(shard).map(Mutex::new).collect())
+    }
+
+    pub(crate) fn ids(&self) -> impl ExactSizeIterator<Item = BucketId> + Clone + use<> {
+        (0..self.0.len()).map(|id| BucketId(id as u16))
+    }
+}
+
+impl Cache {
+    pub(crate) fn latch_block<T>(&self, block: BlockId, act: impl FnOnce(&mut Shard) -> T) -> T {
+        self.latch(block.bucket(self.0.buckets.0.len()), act)
+    }
+
+    pub(crate) fn latch<T>(&self, id: BucketId, act: impl FnOnce(&mut Shard) -> T) -> T {
+        let mut shard = self.0.buckets.0[usize::from(id.0)].lock();
+        let result = act(&mut shard);
+        let mut wakers = SmallVec::<[Waker; 4]>::new();
+        while let Some(effect) = shard.bucket.next_effect() {
+            wakers.extend(self.carry_out(&mut shard, effect));
+        }
+        let bucket = &shard.bucket;
+        let (frames, doomed, rebuilding) =
+            (bucket.frames(), bucket.doomed(), bucket.is_rebuilding());
+        let now = Counted { frames, doomed, rebuilding };
+        if now != shard.counted {
+            self.0.occupancy.update(shard.counted, now);
+            self.0.recovery.update(shard.counted, now);
+            shard.counted = now;
+        }
+        drop(shard);
+        wakers.into_iter().for_each(Waker::wake);
+        result
+    }
+
+    fn carry_out(&self, shard: &mut Shard, effect: Effect) -> Option<Waker> {
+        match effect {
+            Effect::Wake(ticket) => return shard.wakers.remove(&ticket),
+            Effect::Send(to, envelope) => {
+                self.0.counters.blocks_sent.add(envelope.carries_block().into());
+                self.0.life.send(to, Channel::Locks, &envelope);
+            }
+            Effect::Load(block) => self.spawn(async move |cache| {
+                if let Some(result) = cache.read_stored(block).await {
+                    cache.latch_block(block, |shard| shard.bucket.loaded(block, result));
+                }
+            }),
+            Effect::Write(page, lsn) => self.write_back(page, lsn),
+            Effect::AwaitDurable(block, lsn) if lsn <= self.durable_lsn() => {
+                shard.bucket.durable(block, lsn);
+            }
+            Effect::AwaitDurable(block, lsn) => self.spawn(async move |cache| {
+                if cache.durable(lsn).await.is_ok() {
+                    cache.latch_block(block, |shard| shard.bucket.durable(block, lsn));
+                }
+            }),
+            Effect::LimitStay(block, stay) => self.spawn(async move |cache| {
+                baton_host::sleep(LONGEST_STAY).await;
+                cache.latch_block(block, |shard| shard.bucket.end_stay(block, stay));
+            }),
+            Effect::Replay(replay) => self.spawn(|cache| cache.replay(replay)),
+            Effect::Event(event) => self.0.recovery.note(event),
+        }
+        None
+    }
+
+    /// `None` if this life is fenced, which will wake every waiter anyway.
+    async fn read_stored(&self, block: BlockId) -> Option<Result<Page, String>> {
+        self.0.counters.blocks_read.add(1);
+        match self.0.life.storage().read_block(block).await {
+            Err(Error::Fenced) => None,
+            result => Some(result.map_err(|error| error.to_string())),
+        }
+    }
+
+    async fn replay(self, Replay { block, view, image, history }: Replay) {
+        baton_host::rare!("recovery: a block is replayed");
+        let Some(stored) = self.read_stored(block).await else { return };
+        let result = stored.and_then(|stored| {
+            baton_recovery::replay(stored, image, &history).map_err(|error| error.to_string())
+        });
+        match &result {
+            Ok(replayed) => self.0.recovery.note_replay(replayed),
+            Err(cause) => tracing::error!(%block, cause, "a block cannot be recovered"),
+        }
+        self.latch_block(block, |shard| shard.bucket.replayed(block, view, result));
+    }
+
+    /// Once the life has ended, lets every waiter see that it has.
+    pub(crate) fn wake_everyone(&self) {
+        for shard in &self.0.buckets.0 {
+            let wakers = std::mem::take(&mut shard.lock().wakers);
+            wakers.into_values().for_each(Waker::wake);
+        }
+        self.0.occupancy.room.notify_waiters();
+    }
+}

@@ -1,0 +1,107 @@
+//! Keeping the cache within its size, by the clock algorithm with a hand that moves bucket by bucket.
+//!
+//! A dirty victim is *doomed*: it is written, and dropped when storage has it. The hand starts
+//! before the cache is full, so that users seldom wait for room.
+
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use baton_host::rare;
+use baton_model::{BlockId, Evicted};
+use tokio::sync::Notify;
+
+use crate::buckets::Counted;
+use crate::{Cache, CacheError};
+
+/// What a frame costs beyond its block.
+pub(crate) const FRAME_BYTES: usize = 256;
+const BUCKETS_PER_TURN: usize = 16;
+
+pub(crate) struct Occupancy {
+    capacity: usize,
+    frames: AtomicUsize,
+    doomed: AtomicUsize,
+    crowded: Notify,
+    pub room: Notify,
+}
+
+impl Occupancy {
+    pub(crate) fn new(capacity_bytes: usize, block_size: usize) -> Self {
+        let (frames, doomed, crowded, room) = Default::default();
+        let capacity = (capacity_bytes / (block_size + FRAME_BYTES)).max(8);
+        Self { capacity, frames, doomed, crowded, room }
+    }
+
+    pub(crate) fn frames(&self) -> usize {
+        self.frames.load(SeqCst)
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.frames() >= self.capacity
+    }
+
+    /// Whether the hand should move. Past images can't be stored while their block's holder is
+    /// silent, so a full cache looks for more victims even when many are doomed already.
+    fn is_crowded(&self) -> bool {
+        let (frames, doomed) = (self.frames(), self.doomed.load(SeqCst));
+        let staying = frames.saturating_sub(doomed);
+        staying > self.capacity - self.capacity / 8
+            || frames >= self.capacity && doomed <= self.capacity / 3
+    }
+
+    pub(crate) fn update(&self, was: Counted, now: Counted) {
+        self.doomed.fetch_add(now.doomed.wrapping_sub(was.doomed), SeqCst);
+        let before = self.frames.fetch_add(now.frames.wrapping_sub(was.frames), SeqCst);
+        if before >= self.capacity && now.frames < was.frames {
+            self.room.notify_waiters();
+        }
+        if self.is_crowded() {
+            self.crowded.notify_one();
+        }
+    }
+}
+
+impl Cache {
+    /// Waits until the block has a frame, or there is room for one.
+    pub(crate) async fn make_room(&self, id: BlockId) -> Result<(), CacheError> {
+        let occupancy = &self.0.occupancy;
+        while occupancy.is_full() && !self.latch_block(id, |shard| shard.bucket.has_frame(id)) {
+            let room = occupancy.room.notified();
+            if self.0.life.is_ended() {
+                return Err(Evicted.into());
+            }
+            if occupancy.is_full() {
+                rare!("a user waits for room in the cache");
+                if baton_host::timeout(Duration::from_millis(500), room).await.is_err() {
+                    self.refuse_on_full_disk()?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn evict_continuously(self) {
+        let (occupancy, ids) = (&self.0.occupancy, self.0.buckets.ids());
+        let (buckets, mut fruitless) = (ids.len(), 0);
+        let bare_locks = self.0.config.uncached_locks / buckets;
+        for (step, id) in ids.cycle().enumerate() {
+            while !occupancy.is_crowded() {
+                occupancy.crowded.notified().await;
+            }
+            let freed = self.latch(id, |shard| {
+                let staying = |bucket: &baton_locks::Bucket| bucket.frames() - bucket.doomed();
+                let before = staying(&shard.bucket);
+                shard.bucket.evict(bare_locks);
+                staying(&shard.bucket) < before
+            });
+            fruitless = if freed { 0 } else { fruitless + 1 };
+            if fruitless > 2 * buckets {
+                // Every frame is in use, so spinning would only slow their users.
+                baton_host::sleep(Duration::from_millis(1)).await;
+                fruitless = 0;
+            } else if step % BUCKETS_PER_TURN == 0 {
+                baton_host::yield_now().await;
+            }
+        }
+    }
+}

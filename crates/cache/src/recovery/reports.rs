@@ -1,0 +1,102 @@
+//! The record of this node's recent recoveries.
+
+use std::collections::VecDeque;
+use std::time::UNIX_EPOCH;
+
+use baton_host::Instant;
+use baton_locks::Event;
+use baton_model::{LifeId, View};
+use baton_recovery::Replayed;
+
+use super::Recovery;
+use crate::{Cache, RecoveryReport};
+
+const KEPT: usize = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Phase {
+    Remaster,
+    Scan,
+    Replay,
+}
+
+#[derive(Default)]
+pub(super) struct Reports {
+    members: Vec<LifeId>,
+    recent: VecDeque<(Instant, RecoveryReport)>,
+}
+
+impl Reports {
+    /// A view that only retires logs continues the last recovery.
+    pub(super) fn begin(&mut self, view: &View) {
+        if view.lives().eq(self.members.iter().copied()) {
+            return;
+        }
+        self.members = view.lives().collect();
+        let since_1970 = baton_host::wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let nothing_to_do = view.unretired.is_empty().then_some(0.0);
+        let report = RecoveryReport {
+            view: view.number,
+            started_us: since_1970.as_micros() as u64,
+            scan_ms: nothing_to_do,
+            replay_ms: nothing_to_do,
+            ..RecoveryReport::default()
+        };
+        if self.recent.len() == KEPT {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((baton_host::now(), report));
+    }
+
+    pub(super) fn end(&mut self, view: &View, phase: Phase) {
+        let Some((started, report)) = self.recent.back_mut() else { return };
+        let end = match phase {
+            Phase::Remaster => &mut report.remaster_ms,
+            Phase::Scan => &mut report.scan_ms,
+            Phase::Replay => &mut report.replay_ms,
+        };
+        if end.is_none() && report.view <= view.number {
+            let ms = *end.insert(started.elapsed().as_secs_f64() * 1000.0);
+            tracing::info!(view = %view.number, ?phase, ms, "a phase of recovery has ended");
+        }
+    }
+
+    pub(super) fn count_locks(&mut self, view: &View, locks: usize) {
+        if let Some((_, report)) = self.recent.back_mut().filter(|(_, r)| r.view == view.number) {
+            report.locks_total = locks as u64;
+        }
+    }
+
+    fn running(&mut self) -> Option<&mut RecoveryReport> {
+        let (_, report) = self.recent.back_mut()?;
+        (report.remaster_ms.is_none() || report.replay_ms.is_none()).then_some(report)
+    }
+}
+
+impl Recovery {
+    pub(crate) fn note(&self, event: Event) {
+        let touched = match event {
+            Event::Rebuilt { locks } => locks as u64,
+            Event::LockRepaired => 1,
+            Event::Settled => return self.progress.notify_waiters(),
+        };
+        if let Some(report) = self.reports.lock().running() {
+            report.locks_touched += touched;
+        }
+    }
+
+    pub(crate) fn note_replay(&self, replayed: &Replayed) {
+        if let Some(report) = self.reports.lock().running() {
+            report.blocks_replayed += u64::from(replayed.page.version > replayed.stored);
+            report.blocks_from_past_image += u64::from(replayed.from_past_image);
+        }
+    }
+}
+
+impl Cache {
+    /// The most recent recoveries that this life took part in, oldest first.
+    pub fn recoveries(&self) -> Vec<RecoveryReport> {
+        let reports = self.0.recovery.reports.lock();
+        reports.recent.iter().map(|(_, report)| report.clone()).collect()
+    }
+}

@@ -1,0 +1,84 @@
+//! What a node can tell an operator about its cache and its recoveries.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use baton_locks::Census;
+use baton_model::ViewNumber;
+use serde::{Deserialize, Serialize};
+
+use crate::Cache;
+
+/// This node's figures, for `baton_nodes`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Statistics {
+    pub locks_mastered: u64,
+    pub locks_held: u64,
+    pub cached_blocks: u64,
+    pub dirty_blocks: u64,
+    pub past_images: u64,
+    pub blocks_sent: u64,
+    pub blocks_received: u64,
+    pub blocks_read: u64,
+    pub blocks_written: u64,
+    pub log_bytes: u64,
+    pub log_flushes: u64,
+}
+
+/// This node's part in one recovery. For `baton_recoveries`, group the members' reports by view,
+/// add the counts and take the longest times.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RecoveryReport {
+    pub view: ViewNumber,
+    /// When this node adopted the view, in microseconds since 1970.
+    pub started_us: u64,
+    pub locks_total: u64,
+    pub locks_touched: u64,
+    pub blocks_replayed: u64,
+    pub blocks_from_past_image: u64,
+    /// Each phase's end, from the adoption of the view. `None` while it runs.
+    pub remaster_ms: Option<f64>,
+    pub scan_ms: Option<f64>,
+    pub replay_ms: Option<f64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub blocks_sent: Counter,
+    pub blocks_received: Counter,
+    pub blocks_read: Counter,
+    pub blocks_written: Counter,
+}
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub(crate) fn add(&self, count: u64) {
+        if count > 0 {
+            self.0.fetch_add(count, Relaxed);
+        }
+    }
+}
+
+impl Cache {
+    /// Visits every cached block, so it takes about a millisecond for each gigabyte.
+    pub fn statistics(&self) -> Statistics {
+        let (mut census, counters) = (Census::default(), &self.0.counters);
+        for id in self.0.buckets.ids() {
+            self.latch(id, |shard| shard.bucket.count(&mut census));
+        }
+        Statistics {
+            locks_mastered: census.locks_mastered as u64,
+            locks_held: census.locks_held as u64,
+            cached_blocks: self.0.occupancy.frames() as u64,
+            dirty_blocks: census.dirty_blocks as u64,
+            past_images: census.past_images as u64,
+            blocks_sent: counters.blocks_sent.0.load(Relaxed),
+            blocks_received: counters.blocks_received.0.load(Relaxed),
+            blocks_read: counters.blocks_read.0.load(Relaxed),
+            blocks_written: counters.blocks_written.0.load(Relaxed),
+            log_bytes: self.0.log.end().0,
+            log_flushes: self.0.log.appends(),
+        }
+    }
+}

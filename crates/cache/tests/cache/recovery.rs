@@ -1,0 +1,122 @@
+//! What survivors do about a dead node's blocks.
+
+use std::time::Duration;
+
+use baton_model::{BlockId, Version};
+use baton_simhost::{run, times_reached};
+use baton_testbed::BUCKETS;
+
+use crate::{Node, add, increment, lazy_cluster, on, read, recovered, stored_version};
+
+/// A block whose bucket `node` masters.
+fn mastered_by(node: &Node) -> BlockId {
+    let view = node.life.view();
+    let is_mine = |id: &BlockId| view.assignment(id.bucket(BUCKETS)).master == node.life.id();
+    (1000..).map(BlockId).find(is_mine).unwrap()
+}
+
+#[test]
+fn replay_builds_on_a_survivors_past_image() {
+    for master in 0..3 {
+        run(master as u64, async move {
+            let (_cluster, nodes) = lazy_cluster(3).await;
+            let block = mastered_by(&nodes[master]);
+            // The dead log has versions 1 and 3. Only the past image has version 2.
+            for node in [1, 0, 1] {
+                add(&nodes[node], block).await;
+            }
+            assert_eq!(stored_version(&nodes[0], block).await, Version(0));
+            nodes[1].machine.kill();
+
+            assert_eq!(add(&nodes[2], block).await, 4);
+            assert!(times_reached("replay builds on a past image") > 0);
+            let reports = [0, 2].map(|node| nodes[node].cache.recoveries().pop().unwrap());
+            assert!(reports.iter().any(|report| report.blocks_from_past_image > 0), "{reports:?}");
+        });
+    }
+}
+
+#[test]
+fn only_the_dead_nodes_buckets_change_master() {
+    run(1, async {
+        let (_cluster, nodes) = lazy_cluster(4).await;
+        for id in 0..2000 {
+            read(&nodes[id as usize % 3], BlockId(id)).await;
+        }
+        let (before, dead) = (nodes[0].life.view(), &nodes[3]);
+        let dead_share = dead.cache.statistics().locks_mastered;
+        dead.machine.kill();
+        recovered(&nodes[0], dead).await;
+
+        for (was, now) in before.buckets.iter().zip(&nodes[0].life.view().buckets) {
+            assert_eq!(was != now, was.master == dead.life.id(), "{was:?} became {now:?}");
+        }
+        let reports = nodes[..3].iter().map(|node| node.cache.recoveries().pop().unwrap());
+        let (touched, total) =
+            reports.fold((0, 0), |(a, b), r| (a + r.locks_touched, b + r.locks_total));
+        assert_eq!((touched, total), (dead_share, 2000));
+    });
+}
+
+#[test]
+fn a_surviving_copy_needs_no_replay_but_is_stored_before_the_log_goes() {
+    run(2, async {
+        let (_cluster, nodes) = lazy_cluster(3).await;
+        let block = mastered_by(&nodes[2]);
+        add(&nodes[0], block).await;
+        add(&nodes[1], block).await;
+        nodes[0].machine.kill();
+        recovered(&nodes[1], &nodes[0]).await;
+
+        assert_eq!(stored_version(&nodes[1], block).await, Version(2));
+        assert_eq!(times_reached("recovery: a block is replayed"), 0);
+    });
+}
+
+#[test]
+fn a_block_that_was_held_but_never_changed_comes_from_its_past_image() {
+    run(3, async {
+        let (_cluster, nodes) = lazy_cluster(3).await;
+        let block = mastered_by(&nodes[1]);
+        add(&nodes[0], block).await;
+        // This change is never flushed, so it dies with its node.
+        on(&nodes[1], async move |cache| increment(&mut cache.write(block).await.unwrap())).await;
+        nodes[1].machine.kill();
+        assert_eq!(add(&nodes[2], block).await, 2);
+    });
+}
+
+#[test]
+fn a_cold_start_merges_every_log() {
+    run(4, async {
+        let (cluster, nodes) = lazy_cluster(3).await;
+        for turn in 0..30 {
+            add(&nodes[turn % 3], BlockId(7)).await;
+        }
+        nodes.iter().for_each(|node| node.machine.kill());
+        let restarts = (1..=3).map(|id| cluster.start_node(id, |_, _| ()));
+        let restarted = futures::future::join_all(restarts).await;
+        assert_eq!(add(&restarted[1], BlockId(7)).await, 31);
+    });
+}
+
+#[test]
+fn work_on_other_blocks_goes_on_while_a_node_is_silent() {
+    run(5, async {
+        let (_cluster, nodes) = lazy_cluster(3).await;
+        let (mine, theirs) = (mastered_by(&nodes[2]), mastered_by(&nodes[0]));
+        add(&nodes[0], mine).await;
+        add(&nodes[2], theirs).await;
+        nodes[2].machine.pause();
+
+        let bystander = async {
+            for _ in 0..200 {
+                let start = baton_host::now();
+                add(&nodes[0], mine).await;
+                assert!(start.elapsed() < Duration::from_millis(100));
+                baton_host::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        assert_eq!(futures::future::join(add(&nodes[0], theirs), bystander).await.0, 2);
+    });
+}

@@ -1,0 +1,132 @@
+//! Blocks on the move between healthy nodes.
+
+use std::time::Duration;
+
+use baton_cache::Config;
+use baton_model::{BlockId, Version};
+use baton_simhost::run;
+
+use crate::{BLOCK_SIZE, add, counter, increment, lazy_cluster, on, read, start, stored_version};
+
+const BLOCK: BlockId = BlockId(1000);
+
+#[test]
+fn a_dirty_block_reaches_another_node_without_storage() {
+    run(1, async {
+        let (_cluster, nodes) = lazy_cluster(3).await;
+        add(&nodes[0], BLOCK).await;
+        assert_eq!(add(&nodes[1], BLOCK).await, 2);
+        assert_eq!(read(&nodes[2], BLOCK).await, 2);
+
+        let figures: Vec<_> = nodes.iter().map(|node| node.cache.statistics()).collect();
+        let column = |pick: fn(_) -> u64| figures.iter().map(pick).collect::<Vec<_>>();
+        assert_eq!(column(|node| node.blocks_read), [1, 0, 0], "only its first use reads it");
+        assert_eq!(column(|node| node.blocks_written), [0, 0, 0]);
+        assert_eq!(column(|node| node.blocks_received), [0, 1, 1]);
+        assert_eq!(column(|node| node.past_images), [1, 0, 0]);
+        assert_eq!(stored_version(&nodes[0], BLOCK).await, Version(0));
+    });
+}
+
+#[test]
+fn one_write_by_the_holder_frees_every_past_image() {
+    run(2, async {
+        let (_cluster, nodes) = lazy_cluster(4).await;
+        for node in &nodes {
+            add(node, BLOCK).await;
+        }
+        on(&nodes[0], async |cache| cache.checkpoint().await.unwrap()).await;
+        baton_host::sleep(Duration::from_millis(50)).await;
+
+        let figures: Vec<_> = nodes.iter().map(|node| node.cache.statistics()).collect();
+        assert_eq!(
+            figures.iter().map(|node| node.blocks_written).collect::<Vec<_>>(),
+            [0, 0, 0, 1]
+        );
+        assert!(figures.iter().all(|node| node.dirty_blocks == 0), "{figures:?}");
+        assert_eq!(stored_version(&nodes[0], BLOCK).await, Version(4));
+    });
+}
+
+#[test]
+fn a_reader_borrows_a_changing_block_and_shares_a_quiet_one() {
+    run(3, async {
+        let (_cluster, nodes) = lazy_cluster(2).await;
+        let writable = async || on(&nodes[0], async |cache| cache.try_write(BLOCK).is_some()).await;
+        for value in 1..4 {
+            add(&nodes[0], BLOCK).await;
+            assert_eq!(read(&nodes[1], BLOCK).await, value);
+            assert!(writable().await, "the writer keeps its lock");
+        }
+        assert_eq!(read(&nodes[1], BLOCK).await, 3);
+        assert!(!writable().await);
+        assert!(on(&nodes[1], async |cache| cache.try_read(BLOCK).is_some()).await);
+    });
+}
+
+#[test]
+fn a_block_leaves_only_after_its_log_is_durable() {
+    run(4, async {
+        let (_cluster, nodes) = lazy_cluster(2).await;
+        let lsn = on(&nodes[0], async |cache| {
+            let mut block = cache.write(BLOCK).await.unwrap();
+            increment(&mut block);
+            block.finish()
+        })
+        .await;
+        assert!(nodes[0].cache.durable_lsn() < lsn);
+        assert_eq!(read(&nodes[1], BLOCK).await, 1);
+        assert!(nodes[0].cache.durable_lsn() >= lsn);
+    });
+}
+
+#[test]
+fn a_forgotten_linger_delays_others_only_briefly() {
+    run(5, async {
+        let (_cluster, nodes) = lazy_cluster(2).await;
+        let linger = on(&nodes[0], async |cache| cache.write(BLOCK).await.unwrap().linger()).await;
+        let start = baton_host::now();
+        assert_eq!(add(&nodes[1], BLOCK).await, 1);
+        assert!(start.elapsed() >= Duration::from_millis(2));
+        assert!(on(&nodes[0], async move |_| linger.write().await.is_none()).await);
+    });
+}
+
+#[test]
+fn a_hint_outlives_its_lock_until_it_is_renewed() {
+    run(6, async {
+        let (_cluster, nodes) = lazy_cluster(2).await;
+        let hint =
+            async || on(&nodes[1], async |c| counter(&c.read_hint(BLOCK).await.unwrap())).await;
+        add(&nodes[0], BLOCK).await;
+        assert_eq!(hint().await, 1);
+        add(&nodes[0], BLOCK).await;
+        assert_eq!(hint().await, 1);
+        assert_eq!(read(&nodes[1], BLOCK).await, 2);
+        assert_eq!(hint().await, 2);
+    });
+}
+
+#[test]
+fn the_cache_the_locks_and_the_log_stay_bounded() {
+    run(7, async {
+        let (_cluster, nodes) = start(Config::tiny(BLOCK_SIZE, 32), 2).await;
+        for round in 1..=2 {
+            for id in 0..1500 {
+                assert_eq!(add(&nodes[(id + round) as usize % 2], BlockId(id)).await, round);
+                assert_eq!(
+                    add(&nodes[id as usize % 2], BlockId(9999)).await,
+                    (round - 1) * 1500 + id + 1
+                );
+            }
+        }
+        for node in &nodes {
+            let figures = node.cache.statistics();
+            assert!(figures.cached_blocks <= 33 && figures.locks_held <= 100, "{figures:?}");
+            let life = node.life.clone();
+            let log =
+                on(node, async move |_| life.storage().log_extent(life.id()).await).await.unwrap();
+            assert!(log.end.0 - log.start.0 < log.end.0 / 2, "the log is {log:?}");
+        }
+    });
+}

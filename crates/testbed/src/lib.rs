@@ -1,0 +1,91 @@
+//! Small clusters of storage and caches, for the tests of the crates that build on them.
+
+use std::future::pending;
+use std::path::Path;
+use std::sync::Arc;
+
+use baton_cache::{Cache, Config};
+use baton_membership::{Life, Membership};
+use baton_model::NodeId;
+use baton_simhost::Machine;
+use baton_storage::{Server, ServerConfig};
+use baton_wire::Secret;
+
+pub const BUCKETS: usize = 24;
+const PORT: u16 = 7000;
+
+fn secret() -> Secret {
+    Secret::new("the testbed's secret")
+}
+
+/// Starts a storage server in this process, and returns its address.
+pub async fn storage(dir: &Path, listen: &str, block_size: usize) -> String {
+    let config = ServerConfig::tiny(dir, listen, secret(), block_size);
+    let server = Server::start(config).await.expect("storage starts");
+    let address = server.local_addr().to_string();
+    baton_host::spawn(async move {
+        let _server = server;
+        pending().await
+    });
+    address
+}
+
+/// Joins a cluster from this process. The caller adds its own handlers, and starts the life.
+pub async fn join(node: u16, storage: &str, peer: &str, config: Config) -> (Arc<Life>, Cache) {
+    let membership = baton_membership::Config::new(NodeId(node), storage, peer, secret());
+    let membership = baton_membership::Config { buckets: BUCKETS, ..membership };
+    let life = Membership::start(membership).await.expect("membership starts").join().await;
+    let cache = Cache::start(&life, config);
+    (life, cache)
+}
+
+/// A new database with one node, all in this process, on any host. The caller starts the life.
+pub async fn solo(dir: impl AsRef<Path>, block_size: usize) -> (Arc<Life>, Cache) {
+    let storage = storage(dir.as_ref(), "127.0.0.1:0", block_size).await;
+    join(1, &storage, "127.0.0.1:0", Config::default()).await
+}
+
+/// A simulated storage machine, to which nodes can be added.
+pub struct Cluster {
+    pub storage: Machine,
+    pub config: Config,
+}
+
+/// One life of a simulated node, with what a test has built on it.
+#[derive(Clone)]
+pub struct Node<T> {
+    pub machine: Machine,
+    pub life: Arc<Life>,
+    pub cache: Cache,
+    pub above: T,
+}
+
+impl Cluster {
+    pub fn new(block_size: usize, config: Config) -> Self {
+        let machine = Machine::new("storage");
+        machine.start(2, async move {
+            storage(Path::new("/data"), &machine.address(PORT).to_string(), block_size).await;
+            pending().await
+        });
+        Self { storage: machine, config }
+    }
+
+    /// Starts a node on a new machine. `build` runs there before the life starts.
+    pub async fn start_node<T: 'static>(
+        &self,
+        id: u16,
+        build: impl FnOnce(&Arc<Life>, &Cache) -> T + 'static,
+    ) -> Node<T> {
+        let machine = Machine::new(&format!("node {id}"));
+        let (storage, config) = (self.storage.address(PORT).to_string(), self.config.clone());
+        machine.start(2, pending());
+        let node = machine.call(async move {
+            let (life, cache) =
+                join(id, &storage, &machine.address(PORT).to_string(), config).await;
+            let above = build(&life, &cache);
+            life.start();
+            Node { machine, life, cache, above }
+        });
+        node.await.expect("the node is not killed as it starts")
+    }
+}
