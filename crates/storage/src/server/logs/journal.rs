@@ -153,7 +153,8 @@ impl Journal {
         let mut wanted = ALIGNMENT;
         while position < range.end {
             let ahead = READ_AHEAD.min(self.segment_size).min(range.end - position);
-            let chunk = self.read(position, wanted.max(ahead as usize))?;
+            let chunk =
+                self.read(position, wanted.max((ahead as usize).next_multiple_of(ALIGNMENT)))?;
             let mut rest = &chunk[..];
             wanted = ALIGNMENT;
             while rest.len() >= wanted && position < range.end {

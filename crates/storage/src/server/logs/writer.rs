@@ -35,6 +35,8 @@ impl Logs {
             let group = frame::seal(Stamp { run: self.run, place: position }, &payload);
             let commit = async || {
                 self.journal.write(position, &group)?;
+                // Lets the simulator put a crash or a fence between the two.
+                baton_host::yield_now().await;
                 self.journal.sync(position, group.len())
             };
             self.health.persist(commit, || ()).await;

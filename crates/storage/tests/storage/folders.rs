@@ -1,0 +1,64 @@
+//! A server that comes back on the wrong folder.
+
+use std::time::Duration;
+
+use baton_model::Lsn;
+use baton_simhost::DiskImage;
+use baton_storage::Session;
+
+use crate::rig::{Rig, admit, page, pause};
+
+/// Restarts the server on a disk from before `write`, which must be refused with `cause`.
+fn is_refused(is_empty: bool, write: impl AsyncFn(&Session) + 'static, cause: &'static str) {
+    baton_simhost::run(1, async move {
+        let (rig, storage, session) = Rig::with_session().await;
+        pause(100).await;
+        let disk = rig.machine.disk();
+        let older = if is_empty { DiskImage::default() } else { disk.image() };
+        write(&session).await;
+        let restart_on = |image| {
+            rig.machine.kill();
+            disk.restore(image);
+            rig.restart();
+        };
+        let current = disk.image();
+
+        restart_on(older);
+        // A client that knows no better moves the wrong folder on.
+        let naive = admit(&rig.connect().await).await;
+        naive.append(Lsn(0), vec![1; 50_000].into()).await.unwrap();
+        let mut tick = Box::pin(session.tick(1));
+        assert!(baton_host::timeout(Duration::from_secs(5), &mut tick).await.is_err());
+        assert!(storage.trouble().unwrap().contains(cause), "{:?}", storage.trouble());
+
+        restart_on(current);
+        tick.await.unwrap();
+        storage.view().await;
+        assert_eq!(storage.trouble(), None);
+    });
+}
+
+#[test]
+fn an_empty_folder_is_refused() {
+    is_refused(true, async |_| (), "empty folder");
+}
+
+#[test]
+fn a_folder_that_lacks_one_append_is_refused() {
+    is_refused(
+        false,
+        async |session| session.append(Lsn(0), "1".into()).await.unwrap(),
+        "older copy",
+    );
+}
+
+#[test]
+fn a_folder_that_lacks_one_block_write_is_refused() {
+    let write = async |session: &Session| session.write_blocks(vec![page(1, 1)]).await.unwrap();
+    is_refused(false, write, "older copy");
+}
+
+#[test]
+fn a_folder_whose_clock_is_behind_is_refused() {
+    is_refused(false, async |session| assert!(session.tick(100_000).await.is_ok()), "older copy");
+}

@@ -1,0 +1,155 @@
+//! A server on a machine of its own, and helpers that stand in for membership.
+
+use std::cell::RefCell;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_model::{BLOCK_HEADER, BlockId, LifeId, Member, NodeId, Page, Slot, Version, View};
+use baton_simhost::Machine;
+use baton_storage::{Server, ServerConfig, Session, Storage, Swap};
+use baton_wire::Secret;
+
+/// Two sectors, so that a block can tear.
+pub const BLOCK_SIZE: usize = 1024;
+pub const FOLDER: &str = "/data";
+
+pub fn secret() -> Secret {
+    Secret::new("the tests' secret")
+}
+
+pub async fn pause(millis: u64) {
+    baton_host::sleep(Duration::from_millis(millis)).await;
+}
+
+#[derive(Clone)]
+pub struct Rig {
+    pub machine: Machine,
+    stopped_by: Rc<RefCell<Option<String>>>,
+}
+
+impl Rig {
+    pub fn start() -> Self {
+        let rig = Self { machine: Machine::new("storage"), stopped_by: Rc::default() };
+        rig.restart();
+        rig
+    }
+
+    /// Kills the server if it runs, and starts it.
+    pub fn restart(&self) {
+        if self.machine.is_running() {
+            self.machine.kill();
+        }
+        let config = ServerConfig::tiny(FOLDER, self.address(), secret(), BLOCK_SIZE);
+        let stopped_by = self.stopped_by.clone();
+        self.machine.start(2, async move {
+            let error = match Server::start(config).await {
+                Ok(server) => server.run().await,
+                Err(error) => error,
+            };
+            stopped_by.replace(Some(error.to_string()));
+        });
+    }
+
+    pub fn address(&self) -> String {
+        self.machine.address(7000).to_string()
+    }
+
+    /// The error with which the server last gave up, if it has.
+    pub fn stopped_by(&self) -> Option<String> {
+        self.stopped_by.borrow().clone()
+    }
+
+    pub async fn connect(&self) -> Storage {
+        loop {
+            match Storage::connect(&self.address(), &secret()).await {
+                Ok(storage) => return storage,
+                Err(_) => pause(10).await,
+            }
+        }
+    }
+
+    /// A server with one member.
+    pub async fn with_session() -> (Self, Storage, Session) {
+        let rig = Self::start();
+        let storage = rig.connect().await;
+        let session = admit(&storage).await;
+        (rig, storage, session)
+    }
+
+    pub fn files_in(&self, folder: &str) -> Vec<PathBuf> {
+        let files = self.machine.disk().files().into_iter().map(|(path, _)| path);
+        files.filter(|path| path.starts_with(format!("{FOLDER}/{folder}"))).collect()
+    }
+
+    /// Flips a bit in the first copy of `bytes` under `folder`.
+    pub fn flip_bit_in(&self, folder: &str, bytes: &[u8]) {
+        let disk = self.machine.disk();
+        let find = |path: PathBuf| {
+            let offset =
+                disk.read(&path).windows(bytes.len()).position(|window| window == bytes)?;
+            Some((path, offset))
+        };
+        let (path, offset) = self.files_in(folder).into_iter().find_map(find).expect("a copy");
+        disk.flip_bit(&path, offset as u64, 3);
+    }
+}
+
+/// The view that follows `view`, changed by `change`.
+pub fn next_view(view: &View, change: impl FnOnce(&mut View)) -> View {
+    let mut next = View { number: view.number.next(), ..view.clone() };
+    change(&mut next);
+    next
+}
+
+pub fn add_member(view: &mut View, token: u64) {
+    view.last_life = view.last_life.next();
+    view.members.push(Member {
+        life: view.last_life,
+        node: NodeId(1),
+        slot: Slot(0),
+        admitted: view.number,
+        token,
+        sql: String::new(),
+        peer: String::new(),
+    });
+}
+
+async fn install(storage: &Storage, change: impl FnOnce(&mut View)) {
+    let next = next_view(&*storage.view().await, change);
+    assert_eq!(storage.swap_view(next, &[]).await, Ok(Swap::Installed));
+}
+
+pub async fn admit(storage: &Storage) -> Session {
+    install(storage, |view| add_member(view, 0)).await;
+    storage.session(storage.roster().view.last_life)
+}
+
+pub async fn evict(storage: &Storage, life: LifeId) {
+    install(storage, |view| {
+        view.members.retain(|member| member.life != life);
+        view.unretired.push(life);
+    })
+    .await;
+}
+
+pub async fn retire(storage: &Storage, life: LifeId) {
+    install(storage, |view| view.unretired.retain(|&other| other != life)).await;
+}
+
+/// `len` bytes that `seed` determines.
+pub fn pattern(seed: u64, len: usize) -> Vec<u8> {
+    let word = |index: u64| (seed + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15).wrapping_mul(index | 1);
+    (0..).flat_map(|index| word(2 * index).to_le_bytes()).take(len).collect()
+}
+
+/// A page whose contents its ID and version determine.
+pub fn page(id: u64, version: u64) -> Page {
+    match version {
+        0 => Page::blank(BlockId(id), BLOCK_SIZE),
+        _ => {
+            let body = pattern(id.rotate_left(20) ^ version, BLOCK_SIZE - BLOCK_HEADER);
+            Page::new(BlockId(id), Version(version), &body)
+        }
+    }
+}
