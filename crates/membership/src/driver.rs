@@ -79,6 +79,15 @@ fn log_view(view: &View) {
     tracing::info!(view = %view.number, ?nodes, ?unretired, "new view");
 }
 
+/// A life and `Shared` hold each other, and a simulated process must free its memory when killed.
+impl Drop for Driver {
+    fn drop(&mut self) {
+        if let Some(life) = self.shared.life.send_replace(None) {
+            life.forget_handlers();
+        }
+    }
+}
+
 impl Driver {
     fn carry_out(&mut self, effect: Effect) {
         let (shared, storage) = (self.shared.clone(), self.storage.clone());

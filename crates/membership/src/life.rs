@@ -260,6 +260,11 @@ impl Life {
         }
     }
 
+    pub(crate) fn forget_handlers(&self) {
+        let handlers = self.handlers.lock().take();
+        drop(handlers);
+    }
+
     pub(crate) fn shared(&self) -> &Shared {
         &self.shared
     }

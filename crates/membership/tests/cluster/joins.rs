@@ -1,0 +1,51 @@
+//! Nodes that come and go by choice.
+
+use baton_host::sleep;
+use baton_simhost::Machine;
+
+use crate::harness::{Cluster, for_seeds, ms};
+
+#[test]
+fn a_leaving_node_is_out_of_the_view_when_it_exits() {
+    for_seeds(|| async {
+        let cluster = Cluster::new(3).await;
+        let life = cluster.life(0);
+        let leaving = cluster.nodes[0].call(async move {
+            life.leave().await;
+            life.id()
+        });
+        let left = baton_host::timeout(ms(20), leaving).await.unwrap().unwrap();
+        assert!(cluster.observer.view().await.fences(left));
+    });
+}
+
+#[test]
+fn a_second_process_with_a_members_id_waits_for_the_first_to_die() {
+    for_seeds(|| async {
+        let cluster = Cluster::new(2).await;
+        let twin = Machine::new("twin");
+        cluster.start_on(twin, 1);
+        cluster.expect_no_change(ms(3000)).await;
+        assert_eq!(baton_simhost::times_reached("membership-id-taken"), 1);
+        cluster.nodes[1].kill();
+        sleep(ms(500)).await;
+        let peers: Vec<_> = cluster.view().members.iter().map(|m| m.peer.clone()).collect();
+        assert_eq!(peers, [cluster.nodes[0], twin].map(|machine| machine.address(2).to_string()));
+    });
+}
+
+#[test]
+fn a_node_whose_lives_keep_failing_backs_off() {
+    for_seeds(|| async {
+        let cluster = Cluster::new(3).await;
+        let first = cluster.view().last_life;
+        for _ in 0..1000 {
+            let life = cluster.life(0);
+            cluster.nodes[0].call(async move { life.end("a fault") }).await;
+            sleep(ms(10)).await;
+        }
+        let lives = cluster.view().last_life.0 - first.0;
+        assert!((6..=10).contains(&lives), "{lives} lives in ten seconds");
+        cluster.expect_members(&[0, 1, 2], ms(2200)).await;
+    });
+}

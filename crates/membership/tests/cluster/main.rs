@@ -1,0 +1,7 @@
+//! Membership on simulated machines, with the real storage server.
+
+mod churn;
+mod crashes;
+mod cuts;
+mod harness;
+mod joins;
