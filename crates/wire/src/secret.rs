@@ -38,6 +38,18 @@ impl Secret {
         self.is_proof("datagram", message, proof).then(|| decode(message).ok())?
     }
 
+    /// A password for one lesser purpose, from which the secret cannot be worked out.
+    pub fn token(&self, purpose: &str) -> String {
+        let bytes = self.derive("token", purpose.as_bytes());
+        bytes[..16].iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    /// Compares in constant time.
+    pub fn is_token(&self, purpose: &str, offered: &str) -> bool {
+        let expected = self.derive("comparison", self.token(purpose).as_bytes());
+        self.is_proof("comparison", offered.as_bytes(), &expected)
+    }
+
     /// A value that only holders of the secret can compute, and that is different for each purpose.
     pub(crate) fn derive(&self, purpose: &str, input: &[u8]) -> [u8; PROOF] {
         let tag = hmac::sign(&self.key, &labelled(purpose, input));
@@ -63,6 +75,15 @@ impl std::fmt::Debug for Secret {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_token_opens_only_its_own_purpose() {
+        let secret = Secret::new("one");
+        assert!(secret.is_token("page", &secret.token("page")));
+        assert!(!secret.is_token("page", &secret.token("other")));
+        assert!(!secret.is_token("page", &Secret::new("two").token("page")));
+        assert!(!secret.is_token("page", ""));
+    }
 
     #[test]
     fn a_datagram_is_accepted_only_intact_and_with_the_same_secret() {
