@@ -189,7 +189,7 @@ impl Life {
     /// storage holds every change in them (rule 16).
     pub async fn retire(&self, logs: &[LifeId]) -> Result<(), Evicted> {
         self.shared.tell(Event::Retire(logs.to_vec()));
-        let is_done = |view: &View| !logs.iter().any(|log| view.unretired.contains(log));
+        let is_done = |view: &View| logs.iter().all(|&log| view.has_retired(log));
         self.wait_for_view(is_done).await.map(drop)
     }
 

@@ -162,16 +162,3 @@ async fn connect_to_storage(config: &Config) -> Result<Storage, ConnectError> {
         }
     }
 }
-
-// Stands in until the storage client has its own, which takes precedence.
-#[allow(dead_code)]
-trait Pending: Sized {
-    async fn connect(_: &str, _: &Secret) -> Result<Self, ConnectError> {
-        std::future::pending().await
-    }
-    fn is_permanent(&self) -> bool {
-        true
-    }
-}
-impl Pending for Storage {}
-impl Pending for ConnectError {}

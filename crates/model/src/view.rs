@@ -54,6 +54,11 @@ impl View {
         life <= self.last_life && !self.has(life)
     }
 
+    /// Whether `life` has been evicted, and its log is no longer needed.
+    pub fn has_retired(&self, life: LifeId) -> bool {
+        self.fences(life) && !self.unretired.contains(&life)
+    }
+
     pub fn lives(&self) -> impl Iterator<Item = LifeId> + '_ {
         self.members.iter().map(|member| member.life)
     }

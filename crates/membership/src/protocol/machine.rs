@@ -236,7 +236,7 @@ impl Machine {
         self.roster = roster;
         self.offer_at = None;
         self.detector.watch(self.now, &view);
-        self.retire.retain(|life| view.unretired.contains(life));
+        self.retire.retain(|&log| !view.has_retired(log));
         let seat = view.members.iter().find(|member| member.token == self.me.token);
         match (self.standing, seat.map(|member| member.life)) {
             (Standing::Member { .. }, None) => self.end_life(EndReason::Evicted, out),

@@ -43,7 +43,7 @@ fn breaking_rule_6_is_noticed() {
     for bug in ["rule-6-no-resend", "rule-6-no-catch-up"] {
         let is_caught = |seed| {
             let config = Config { planted: Some(bug.into()), ..Config::new(seed) };
-            std::thread::spawn(|| drop(baton_simhost::run_with(config, churn()))).join().is_err()
+            std::panic::catch_unwind(|| drop(baton_simhost::run_with(config, churn()))).is_err()
         };
         assert!((0..100).any(is_caught), "{bug}");
     }

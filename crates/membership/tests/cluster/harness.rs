@@ -23,10 +23,10 @@ pub fn secret() -> Secret {
     Secret::new("membership tests")
 }
 
-/// Runs `story` once for each seed. `SEEDS` sets how many.
+/// Runs `story` once for each seed. `SEEDS` sets how many, and `SEED` the first.
 pub fn for_seeds<F: Future<Output = ()> + 'static>(story: impl Fn() -> F) {
-    let seeds = std::env::var("SEEDS").map_or(12, |count| count.parse().unwrap());
-    for seed in 0..seeds {
+    let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    for seed in (number("SEED", 0)..).take(number("SEEDS", 25) as usize) {
         println!("seed {seed}");
         baton_simhost::run(seed, story());
     }
@@ -66,6 +66,7 @@ impl Cluster {
         let (storage, peer) = (self.storage.address(1).to_string(), machine.address(2).to_string());
         let config = Config::new(NodeId(node as u16), &storage, &peer, secret());
         let lives = self.lives.clone();
+        lives.borrow_mut().remove(&machine);
         machine.start(2, async move {
             let membership = Membership::start(Config { buckets: 60, ..config }).await.unwrap();
             loop {
@@ -146,7 +147,7 @@ impl Cluster {
 
 pub fn start_storage(machine: Machine) {
     machine.start(1, async move {
-        let config = ServerConfig::tiny("/data", &machine.address(1).to_string(), secret(), 512);
+        let config = ServerConfig::tiny("/data", machine.address(1), secret(), 512);
         let _server = Server::start(config).await.unwrap();
         std::future::pending().await
     });
