@@ -105,3 +105,20 @@ impl fmt::Display for SqlError {
 }
 
 impl std::error::Error for SqlError {}
+
+pub(crate) fn invalid_input(ty: impl fmt::Display, text: &str) -> SqlError {
+    sql_error!(INVALID_TEXT_REPRESENTATION, "invalid input syntax for type {ty}: \"{text}\"")
+}
+
+pub(crate) fn division_by_zero() -> SqlError {
+    sql_error!(DIVISION_BY_ZERO, "division by zero")
+}
+
+pub(crate) fn out_of_range(ty: impl fmt::Display) -> SqlError {
+    sql_error!(NUMERIC_VALUE_OUT_OF_RANGE, "{ty} out of range")
+}
+
+/// [`out_of_range`] for dates, times and intervals, which has another SQLSTATE.
+pub(crate) fn time_out_of_range(what: &str) -> SqlError {
+    sql_error!(DATETIME_FIELD_OVERFLOW, "{what} out of range")
+}

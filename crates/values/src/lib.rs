@@ -1,16 +1,62 @@
 //! SQL types and values with PostgreSQL 15's meaning: codecs, casts, operators and functions.
 //! Nothing here does I/O. Collation is C, and the encoding is UTF-8.
 
+mod array;
+mod cast;
+mod codec;
 mod context;
 mod error;
-mod outline;
+mod function;
+mod functions;
+mod json;
+mod limits;
+mod number;
+mod numeric;
+mod overload;
+mod quote;
+mod registry;
 mod state;
+mod time;
 mod types;
+mod typmod;
 mod value;
 
+pub use array::{assign_element, slice, subscript};
+pub use cast::{Cast, CastContext, common_type};
+pub use codec::binary::{parse_binary, write_binary};
+pub use codec::key::{SortOrder, encode_key};
+pub use codec::row::{decode_row, decode_whole_row, encode_row};
+pub use codec::text::{check_utf8, parse_literal, parse_text, to_text, write_text};
 pub use context::{Context, EnumType, NoSession};
 pub use error::{ErrorFields, Result, SqlError};
-pub use outline::*;
+pub use function::{
+    Accumulator, Aggregate, Comparison, Function, FunctionKind, Rows, SetFunction, Volatility,
+    function_kind,
+};
+pub use json::Jsonb;
+pub use limits::{MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE};
+pub use number::parse_number_literal;
+pub use numeric::Numeric;
+pub use overload::{Overload, Signature, resolve_overload};
+pub use quote::{quote_ident, quote_literal};
 pub use state::SqlState;
+pub use time::{Interval, TimeZone, timestamp_from_unix_micros};
 pub use types::{Category, FIRST_USER_OID, Oid, Type};
+pub use typmod::{NO_TYPMOD, Typmod, apply_typmod, format_type, parse_type};
 pub use value::{Array, Record, Text, Value};
+
+/// White space as C's `isspace` has it, which input functions allow around a value.
+fn is_space(c: char) -> bool {
+    matches!(c, ' ' | '\t'..='\r')
+}
+
+fn trim_space(text: &str) -> &str {
+    text.trim_matches(is_space)
+}
+
+/// Collects the text that `write` appends to a buffer.
+fn written(write: impl FnOnce(&mut Vec<u8>)) -> String {
+    let mut out = Vec::new();
+    write(&mut out);
+    String::from_utf8(out).expect("text forms are UTF-8")
+}

@@ -167,6 +167,10 @@ impl Type {
         self.facts().name
     }
 
+    pub(crate) const fn sql_name(self) -> &'static str {
+        self.facts().sql_name
+    }
+
     /// `pg_type.typlen`: the size in bytes, or a negative number if that varies.
     pub const fn length(self) -> i16 {
         self.facts().length
@@ -202,7 +206,7 @@ impl fmt::Display for Type {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (self, self.element()) {
             (Type::Array(_), Some(element)) => write!(f, "{element}[]"),
-            _ => f.write_str(self.facts().sql_name),
+            _ => f.write_str(self.sql_name()),
         }
     }
 }

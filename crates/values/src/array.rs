@@ -1,0 +1,98 @@
+//! Subscripts and slices.
+
+use std::sync::Arc;
+
+use crate::limits::check_items;
+use crate::{Array, Jsonb, Result, SqlError, Value, sql_error};
+
+pub(crate) fn multidimensional() -> SqlError {
+    SqlError::unsupported("an array of more than one dimension")
+}
+
+/// The place of a JSON array's item. A negative index counts from the end.
+pub(crate) fn json_index(index: i64, length: usize) -> Option<usize> {
+    let index = if index < 0 { index + length as i64 } else { index };
+    usize::try_from(index).ok().filter(|index| *index < length)
+}
+
+impl Array {
+    /// Checks the size and the bounds. An empty array has no bounds, so all are equal.
+    pub(crate) fn checked(items: Vec<Value>, lower: i32) -> Result<Value> {
+        check_items(items.len())?;
+        if lower.checked_add(items.len() as i32).is_none() {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "array lower bound is too large: {lower}"
+            ));
+        }
+        let lower = if items.is_empty() { 1 } else { lower };
+        Ok(Value::Array(Arc::new(Array { items, lower })))
+    }
+
+    /// The last item's subscript.
+    pub fn upper(&self) -> i64 {
+        i64::from(self.lower) + self.items.len() as i64 - 1
+    }
+
+    /// The same bounds around converted items.
+    pub(crate) fn map(&self, convert: impl Fn(Value) -> Result<Value>) -> Result<Value> {
+        Array::checked(self.items.iter().cloned().map(convert).collect::<Result<_>>()?, self.lower)
+    }
+}
+
+impl Jsonb {
+    /// One step of a path: a key, or the text of an index.
+    pub(crate) fn step(&self, step: &str) -> Option<&Jsonb> {
+        match self {
+            Jsonb::Array(items) => Some(&items[json_index(step.parse().ok()?, items.len())?]),
+            _ => self.member(step),
+        }
+    }
+}
+
+/// `base[index]` on an array or jsonb. NULL where there is no such element.
+pub fn subscript(base: &Value, index: &Value) -> Value {
+    match (base, index) {
+        (Value::Array(array), Value::Int(index)) => {
+            let place = usize::try_from(index.saturating_sub(array.lower.into())).ok();
+            place.and_then(|place| array.items.get(place)).cloned().into()
+        }
+        (Value::Jsonb(json), Value::Int(index)) => json.step(&index.to_string()).cloned().into(),
+        (Value::Jsonb(json), Value::Text(key)) => json.step(key).cloned().into(),
+        _ => Value::Null,
+    }
+}
+
+/// `array[from:to]`; a bound that is left out is `None`.
+pub fn slice(array: &Value, from: Option<&Value>, to: Option<&Value>) -> Value {
+    if array.is_null() || from.is_some_and(Value::is_null) || to.is_some_and(Value::is_null) {
+        return Value::Null;
+    }
+    let array = array.as_array();
+    let wanted = from.map_or(i64::MIN, Value::as_int)..=to.map_or(i64::MAX, Value::as_int);
+    let items = array.items.iter().zip(i64::from(array.lower)..);
+    Value::array(items.filter(|item| wanted.contains(&item.1)).map(|item| item.0.clone()).collect())
+}
+
+/// `SET array[index] = item`. The array grows to reach `index`, with NULLs in between.
+pub fn assign_element(array: &Value, index: &Value, item: Value) -> Result<Value> {
+    let &Value::Int(index) = index else {
+        return Err(sql_error!(
+            NULL_VALUE_NOT_ALLOWED,
+            "array subscript in assignment must not be null"
+        ));
+    };
+    let index = crate::number::fit_integer(Some(index), crate::Type::Int4)?;
+    let array = match array {
+        Value::Array(array) if !array.items.is_empty() => array,
+        _ => return Array::checked(vec![item], index as i32),
+    };
+    let (lower, upper) = (index.min(array.lower.into()), index.max(array.upper()));
+    let length = (upper - lower + 1) as usize;
+    check_items(length)?;
+    let mut items = vec![Value::Null; (i64::from(array.lower) - lower) as usize];
+    items.extend_from_slice(&array.items);
+    items.resize(length, Value::Null);
+    items[(index - lower) as usize] = item;
+    Array::checked(items, lower as i32)
+}

@@ -1,0 +1,139 @@
+//! The text forms of arrays and records.
+
+use std::iter::Peekable;
+use std::str::Chars;
+
+use crate::array::multidimensional;
+use crate::limits::check_items;
+use crate::{
+    Array, Context, Record, Result, SqlError, Type, Value, is_space, parse_text, sql_error,
+    to_text, trim_space,
+};
+
+/// Reads one item, up to the comma or brace after it. The inner `None` is NULL.
+fn read_item(chars: &mut Peekable<Chars<'_>>) -> Option<Option<String>> {
+    let skip_space =
+        |chars: &mut Peekable<Chars<'_>>| while chars.next_if(|c| is_space(*c)).is_some() {};
+    skip_space(chars);
+    let mut item = String::new();
+    if chars.next_if_eq(&'"').is_some() {
+        loop {
+            match chars.next()? {
+                '"' => break,
+                '\\' => item.push(chars.next()?),
+                c => item.push(c),
+            }
+        }
+        skip_space(chars);
+        return Some(Some(item));
+    }
+    // Trailing space is dropped, but not what a backslash protects.
+    let mut protected = 0;
+    while let Some(c) = chars.next_if(|c| !matches!(c, ',' | '}')) {
+        match c {
+            '"' | '{' => return None,
+            '\\' => {
+                item.push(chars.next()?);
+                protected = item.len();
+            }
+            c => item.push(c),
+        }
+    }
+    item.truncate(item.trim_end_matches(is_space).len().max(protected));
+    let is_null = protected == 0 && item.eq_ignore_ascii_case("null");
+    (!item.is_empty()).then_some((!is_null).then_some(item))
+}
+
+/// Reads the `[lower:upper]=` that may come first.
+fn read_bounds(text: &str) -> Option<(i32, i32, &str)> {
+    let (bounds, rest) = text.strip_prefix('[')?.split_once(']')?;
+    let (lower, upper) = bounds.split_once(':').unwrap_or(("1", bounds));
+    Some((
+        lower.parse().ok()?,
+        upper.parse().ok()?,
+        trim_space(trim_space(rest).strip_prefix('=')?),
+    ))
+}
+
+pub fn parse_array(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
+    let element = ty.element().expect("an array type");
+    if !matches!(ty, Type::Array(_)) {
+        let items = text.split_ascii_whitespace().map(|item| parse_text(cx, element, item));
+        return items.collect::<Result<_>>().map(Value::vector);
+    }
+    let malformed = || -> SqlError {
+        sql_error!(INVALID_TEXT_REPRESENTATION, "malformed array literal: \"{text}\"")
+    };
+    let bounds = read_bounds(trim_space(text));
+    let body = bounds.map_or(trim_space(text), |bounds| bounds.2);
+    let body = trim_space(body.strip_prefix('{').ok_or_else(malformed)?);
+    if body.starts_with('{') {
+        return Err(multidimensional());
+    }
+    let mut chars = body.chars().peekable();
+    let mut texts = Vec::new();
+    let mut separator = chars.next_if_eq(&'}').or(Some(','));
+    while separator == Some(',') {
+        texts.push(read_item(&mut chars).ok_or_else(malformed)?);
+        check_items(texts.len())?;
+        separator = chars.next();
+    }
+    let (lower, upper, _) = bounds.unwrap_or((1, texts.len() as i32, ""));
+    let counted = i64::from(upper) - i64::from(lower) + 1 == texts.len() as i64;
+    if separator != Some('}') || chars.next().is_some() || !counted {
+        return Err(malformed());
+    }
+    let parse =
+        |item: Option<String>| item.map_or(Ok(Value::Null), |item| parse_text(cx, element, &item));
+    Array::checked(texts.into_iter().map(parse).collect::<Result<_>>()?, lower)
+}
+
+/// Writes `text` in double quotes, putting `escape(byte)` before each quote and backslash.
+fn write_quoted(text: &str, escape: fn(u8) -> u8, out: &mut Vec<u8>) {
+    out.push(b'"');
+    for byte in text.bytes() {
+        out.extend(matches!(byte, b'"' | b'\\').then(|| escape(byte)));
+        out.push(byte);
+    }
+    out.push(b'"');
+}
+
+fn needs_quotes(text: &str, brackets: &str) -> bool {
+    text.is_empty() || text.contains(|c| is_space(c) || "\"\\,".contains(c) || brackets.contains(c))
+}
+
+pub fn write_array(cx: &dyn Context, ty: Type, array: &Array, out: &mut Vec<u8>) {
+    let element = ty.element().expect("an array type");
+    if !matches!(ty, Type::Array(_)) {
+        let items: Vec<_> = array.items.iter().map(|item| to_text(cx, element, item)).collect();
+        return out.extend(items.join(" ").bytes());
+    }
+    if array.lower != 1 && !array.items.is_empty() {
+        out.extend(format!("[{}:{}]=", array.lower, array.upper()).bytes());
+    }
+    out.push(b'{');
+    for (index, item) in array.items.iter().enumerate() {
+        out.extend((index > 0).then_some(b','));
+        match (!item.is_null()).then(|| to_text(cx, element, item)) {
+            None => out.extend(b"NULL"),
+            Some(text) if needs_quotes(&text, "{}") || text.eq_ignore_ascii_case("null") => {
+                write_quoted(&text, |_| b'\\', out);
+            }
+            Some(text) => out.extend(text.bytes()),
+        }
+    }
+    out.push(b'}');
+}
+
+pub fn write_record(cx: &dyn Context, record: &Record, out: &mut Vec<u8>) {
+    out.push(b'(');
+    for (index, ((_, ty), field)) in record.shape.iter().zip(&record.fields).enumerate() {
+        out.extend((index > 0).then_some(b','));
+        match (!field.is_null()).then(|| to_text(cx, *ty, field)) {
+            None => {}
+            Some(text) if needs_quotes(&text, "()") => write_quoted(&text, |byte| byte, out),
+            Some(text) => out.extend(text.bytes()),
+        }
+    }
+    out.push(b')');
+}

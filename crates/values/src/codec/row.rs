@@ -1,0 +1,326 @@
+//! Stored rows: a version byte, then one field for each column.
+//!
+//! A field starts with a tag that gives its kind and, if short, its length. So a reader needs no
+//! schema, and steps over the columns that it does not want. Arrays, records and JSON containers
+//! hold fields in turn.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::limits::MAX_DEPTH;
+use crate::{Array, Interval, Jsonb, Numeric, Result, SqlError, Text, Type, Value, sql_error};
+
+const VERSION: u8 = 1;
+
+/// A tag is `kind * LENGTHS + length`. The greatest length means that a varint follows.
+const LENGTHS: u8 = 12;
+const LONG: u8 = LENGTHS - 1;
+
+// These numbers are stored, and never change.
+const NULL: u8 = 0;
+const BOOL: u8 = 1;
+const INT: u8 = 2;
+const FLOAT: u8 = 3;
+/// A one-byte scale, then the coefficient.
+const SMALL_NUMERIC: u8 = 4;
+/// Any other numeric, in the wire format.
+const NUMERIC: u8 = 5;
+const TEXT: u8 = 6;
+const BPCHAR: u8 = 7;
+const BYTEA: u8 = 8;
+const UUID: u8 = 9;
+const DATE: u8 = 10;
+const TIME: u8 = 11;
+const TIMESTAMP: u8 = 12;
+const INTERVAL: u8 = 13;
+const ENUM: u8 = 14;
+const XID8: u8 = 15;
+const ARRAY: u8 = 16;
+const RECORD: u8 = 17;
+const JSONB: u8 = 18;
+const JSON_ARRAY: u8 = 19;
+const JSON_OBJECT: u8 = 20;
+
+#[inline]
+fn write_tag(kind: u8, mut length: usize, out: &mut Vec<u8>) {
+    if length < usize::from(LONG) {
+        return out.push(kind * LENGTHS + length as u8);
+    }
+    out.push(kind * LENGTHS + LONG);
+    while length >= 0x80 {
+        out.push(length as u8 | 0x80);
+        length >>= 7;
+    }
+    out.push(length as u8);
+}
+
+#[inline]
+fn write_field(kind: u8, payload: &[u8], out: &mut Vec<u8>) {
+    write_tag(kind, payload.len(), out);
+    out.extend_from_slice(payload);
+}
+
+fn write_nested(kind: u8, out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
+    let mut payload = Vec::new();
+    fill(&mut payload);
+    write_field(kind, &payload, out);
+}
+
+/// How many little-endian bytes hold a number and its sign. Zero needs none.
+#[inline]
+fn integer_length(number: i64) -> usize {
+    let bits = 65 - (number ^ (number >> 63)).leading_zeros() as usize;
+    if number == 0 { 0 } else { bits.div_ceil(8) }
+}
+
+#[inline]
+fn write_integer(kind: u8, number: i64, out: &mut Vec<u8>) {
+    write_field(kind, &number.to_le_bytes()[..integer_length(number)], out);
+}
+
+fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
+    match number.as_small() {
+        Some((coefficient, scale @ ..=255)) => {
+            let length = integer_length(coefficient);
+            write_tag(SMALL_NUMERIC, 1 + length, out);
+            out.push(scale as u8);
+            out.extend_from_slice(&coefficient.to_le_bytes()[..length]);
+        }
+        _ => write_nested(NUMERIC, out, |out| number.write_binary(out)),
+    }
+}
+
+fn write_json(json: &Jsonb, out: &mut Vec<u8>) {
+    match json {
+        Jsonb::Null => write_tag(NULL, 0, out),
+        Jsonb::Bool(truth) => write_integer(BOOL, (*truth).into(), out),
+        Jsonb::Number(number) => write_numeric(number, out),
+        Jsonb::String(text) => write_field(TEXT, text.as_bytes(), out),
+        Jsonb::Array(items) => {
+            write_nested(JSON_ARRAY, out, |out| {
+                items.iter().for_each(|item| write_json(item, out))
+            });
+        }
+        Jsonb::Object(members) => write_nested(JSON_OBJECT, out, |out| {
+            for (key, value) in members {
+                write_field(TEXT, key.as_bytes(), out);
+                write_json(value, out);
+            }
+        }),
+    }
+}
+
+fn write_value(value: &Value, out: &mut Vec<u8>) {
+    match value {
+        Value::Null => write_tag(NULL, 0, out),
+        Value::Bool(truth) => write_integer(BOOL, (*truth).into(), out),
+        Value::Int(number) => write_integer(INT, *number, out),
+        Value::Float(number) => write_field(FLOAT, &number.to_le_bytes(), out),
+        Value::Numeric(number) => write_numeric(number, out),
+        Value::Text(text) => write_field(TEXT, text.as_bytes(), out),
+        Value::Bpchar(text) => write_field(BPCHAR, text.as_bytes(), out),
+        Value::Bytea(bytes) => write_field(BYTEA, bytes, out),
+        Value::Uuid(uuid) => write_field(UUID, uuid, out),
+        Value::Date(days) => write_integer(DATE, (*days).into(), out),
+        Value::Time(micros) => write_integer(TIME, *micros, out),
+        Value::Timestamp(micros) => write_integer(TIMESTAMP, *micros, out),
+        Value::Enum(position) => write_integer(ENUM, *position, out),
+        Value::Xid8(number) => write_integer(XID8, *number as i64, out),
+        Value::Interval(interval) => write_nested(INTERVAL, out, |out| {
+            for part in [interval.months.into(), interval.days.into(), interval.micros] {
+                write_integer(INT, part, out);
+            }
+        }),
+        Value::Jsonb(json) => write_nested(JSONB, out, |out| write_json(json, out)),
+        Value::Array(array) => write_nested(ARRAY, out, |out| {
+            write_integer(INT, array.lower.into(), out);
+            array.items.iter().for_each(|item| write_value(item, out));
+        }),
+        Value::Record(record) => write_nested(RECORD, out, |out| {
+            for ((name, ty), field) in record.shape.iter().zip(&record.fields) {
+                write_field(TEXT, name.as_bytes(), out);
+                write_integer(INT, ty.oid().into(), out);
+                write_value(field, out);
+            }
+        }),
+    }
+}
+
+/// Appends a row, which describes itself. Give a dropped column as NULL.
+pub fn encode_row<'a>(values: impl IntoIterator<Item = &'a Value>, out: &mut Vec<u8>) {
+    out.push(VERSION);
+    values.into_iter().for_each(|value| write_value(value, out));
+}
+
+/// The fields that remain to be read. Its methods give `None` for damaged bytes.
+struct Fields<'a>(&'a [u8]);
+
+#[inline]
+fn read_integer(payload: &[u8]) -> Option<i64> {
+    let sign = payload.last().map_or(0, |last| i64::from(*last as i8) >> 7);
+    let number = payload.iter().rev().fold(sign, |number, byte| number << 8 | i64::from(*byte));
+    (payload.len() <= 8).then_some(number)
+}
+
+#[inline]
+fn read_text(payload: &[u8]) -> Option<Text> {
+    std::str::from_utf8(payload).ok().map(Text::from)
+}
+
+impl<'a> Fields<'a> {
+    fn of_row(bytes: &'a [u8]) -> Result<Fields<'a>> {
+        match bytes {
+            [VERSION, fields @ ..] => Ok(Fields(fields)),
+            [version, ..] => Err(sql_error!(DATA_CORRUPTED, "unknown row format {version}")),
+            [] => Err(damaged()),
+        }
+    }
+
+    /// The next field's kind and payload.
+    #[inline]
+    fn next(&mut self) -> Option<(u8, &'a [u8])> {
+        let tag = *self.0.split_off_first()?;
+        let mut length = usize::from(tag % LENGTHS);
+        if length == usize::from(LONG) {
+            let last = self.0.iter().take(5).position(|byte| *byte < 0x80)?;
+            let varint = self.0.split_off(..=last)?;
+            length = varint.iter().rev().fold(0, |sum, byte| sum << 7 | usize::from(byte & 0x7F));
+        }
+        Some((tag / LENGTHS, self.0.split_off(..length)?))
+    }
+
+    fn integer<T: TryFrom<i64>>(&mut self) -> Option<T> {
+        read_integer(self.next()?.1)?.try_into().ok()
+    }
+
+    fn text(&mut self) -> Option<Text> {
+        read_text(self.next()?.1)
+    }
+
+    fn rest<T>(mut self, read: impl Fn(&mut Self) -> Option<T>) -> Option<Vec<T>> {
+        std::iter::from_fn(|| (!self.0.is_empty()).then(|| read(&mut self))).collect()
+    }
+
+    /// `room` is how much deeper values may nest.
+    fn json(&mut self, room: usize) -> Option<Jsonb> {
+        let (kind, payload) = self.next()?;
+        let (inner, room) = (Fields(payload), room.checked_sub(1)?);
+        Some(match kind {
+            JSON_ARRAY => Jsonb::Array(inner.rest(|inner| inner.json(room))?),
+            JSON_OBJECT => {
+                Jsonb::Object(inner.rest(|inner| Some((inner.text()?, inner.json(room)?)))?)
+            }
+            _ => match read_value(kind, payload, 0)? {
+                Value::Null => Jsonb::Null,
+                Value::Bool(truth) => Jsonb::Bool(truth),
+                Value::Numeric(number) => Jsonb::Number(number),
+                Value::Text(text) => Jsonb::String(text),
+                _ => return None,
+            },
+        })
+    }
+
+    fn value(&mut self, room: usize) -> Option<Value> {
+        let (kind, payload) = self.next()?;
+        read_value(kind, payload, room)
+    }
+}
+
+#[inline]
+fn read_value(kind: u8, payload: &[u8], room: usize) -> Option<Value> {
+    Some(match kind {
+        NULL => Value::Null,
+        BOOL => Value::Bool(!payload.is_empty()),
+        INT => Value::Int(read_integer(payload)?),
+        SMALL_NUMERIC => {
+            let (scale, coefficient) = payload.split_first()?;
+            Numeric::new(read_integer(coefficient)?.into(), (*scale).into()).into()
+        }
+        TEXT => Value::Text(read_text(payload)?),
+        BPCHAR => Value::Bpchar(read_text(payload)?),
+        TIMESTAMP => Value::Timestamp(read_integer(payload)?),
+        _ => read_rarer_value(kind, payload, room)?,
+    })
+}
+
+fn read_rarer_value(kind: u8, payload: &[u8], room: usize) -> Option<Value> {
+    let mut inner = Fields(payload);
+    Some(match kind {
+        FLOAT => Value::Float(f64::from_le_bytes(payload.try_into().ok()?)),
+        NUMERIC => Numeric::parse_binary(payload)?.into(),
+        BYTEA => payload.into(),
+        UUID => Value::Uuid(payload.try_into().ok()?),
+        DATE => Value::Date(read_integer(payload)?.try_into().ok()?),
+        TIME => Value::Time(read_integer(payload)?),
+        ENUM => Value::Enum(read_integer(payload)?),
+        XID8 => Value::Xid8(read_integer(payload)? as u64),
+        INTERVAL => {
+            let (months, days, micros) = (inner.integer()?, inner.integer()?, inner.integer()?);
+            Interval { months, days, micros }.into()
+        }
+        JSONB if room > 0 => inner.json(MAX_DEPTH + 1)?.into(),
+        ARRAY if room > 0 => {
+            let lower = inner.integer()?;
+            Value::Array(Arc::new(Array {
+                lower,
+                items: inner.rest(|inner| inner.value(room - 1))?,
+            }))
+        }
+        RECORD if room > 0 => {
+            let fields = inner.rest(|inner| {
+                let column = (inner.text()?, Type::from_oid(inner.integer()?)?);
+                Some((column, inner.value(room - 1)?))
+            })?;
+            let (shape, fields): (Vec<_>, _) = fields.into_iter().unzip();
+            Value::record(shape.into(), fields)
+        }
+        _ => return None,
+    })
+}
+
+#[cold]
+fn damaged() -> SqlError {
+    sql_error!(DATA_CORRUPTED, "a stored row is malformed")
+}
+
+/// Sets `out[i]` for each stored column `i < out.len()` for which `wanted(i)`, leaving the rest.
+/// Returns how many of `out`'s columns the row has: those beyond were added after it was written.
+pub fn decode_row(
+    bytes: &[u8],
+    wanted: impl Fn(usize) -> bool,
+    out: &mut [Value],
+) -> Result<usize> {
+    let mut fields = Fields::of_row(bytes)?;
+    for (column, slot) in out.iter_mut().enumerate() {
+        if fields.0.is_empty() {
+            return Ok(column);
+        }
+        let (kind, payload) = fields.next().ok_or_else(damaged)?;
+        if wanted(column) {
+            *slot = read_value(kind, payload, MAX_DEPTH).ok_or_else(damaged)?;
+        }
+    }
+    Ok(out.len())
+}
+
+/// Every column of a row.
+pub fn decode_whole_row(bytes: &[u8]) -> Result<Vec<Value>> {
+    Fields::of_row(bytes)?.rest(|fields| fields.value(MAX_DEPTH)).ok_or_else(damaged)
+}
+
+/// A value is serialized as a row of one column.
+impl Serialize for Value {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut row = Vec::new();
+        encode_row([self], &mut row);
+        row.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Value {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let row = decode_whole_row(&Vec::<u8>::deserialize(deserializer)?);
+        row.and_then(|mut row| row.pop().ok_or_else(damaged)).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,172 @@
+//! Operators, functions and aggregates, once a name and argument types have picked an overload.
+
+use std::cmp::Ordering;
+
+use crate::registry::{AggregateBody, Call, Definition, REGISTRY, ScalarBody, SetBody};
+use crate::{Context, Result, Type, Value};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Volatility {
+    Immutable,
+    /// The same throughout a statement.
+    Stable,
+    Volatile,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Comparison {
+    Eq,
+    Ne,
+    Lt,
+    Le,
+    Gt,
+    Ge,
+}
+
+impl Comparison {
+    #[inline]
+    pub fn holds(self, ordering: Ordering) -> bool {
+        match self {
+            Comparison::Eq => ordering.is_eq(),
+            Comparison::Ne => ordering.is_ne(),
+            Comparison::Lt => ordering.is_lt(),
+            Comparison::Le => ordering.is_le(),
+            Comparison::Gt => ordering.is_gt(),
+            Comparison::Ge => ordering.is_ge(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FunctionKind {
+    Scalar,
+    Set,
+    Aggregate,
+}
+
+/// What kind of function this crate has by that name. COALESCE, NULLIF, GREATEST, LEAST and the
+/// pure window functions are the executor's.
+pub fn function_kind(name: &str) -> Option<FunctionKind> {
+    match () {
+        () if REGISTRY.scalars.has(name) => Some(FunctionKind::Scalar),
+        () if REGISTRY.aggregates.has(name) => Some(FunctionKind::Aggregate),
+        () if REGISTRY.sets.has(name) => Some(FunctionKind::Set),
+        () => None,
+    }
+}
+
+/// A resolved operator or scalar function. Equal when they compute the same thing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Function {
+    pub name: &'static str,
+    /// Cast each argument to this, implicitly.
+    pub arg_types: Vec<Type>,
+    pub result: Type,
+    /// Whether a NULL argument makes the result NULL. [`Function::call`] sees to that.
+    pub strict: bool,
+    pub volatility: Volatility,
+    /// Set if the function is exactly this test of `Value::cmp` on its two cast arguments, so
+    /// that an index, a hash or a sort can serve it.
+    pub comparison: Option<Comparison>,
+    definition: &'static Definition<ScalarBody>,
+}
+
+impl Function {
+    /// A prefix operator has one argument. `<>` is not spelled `!=`. LIKE is `~~`, ILIKE `~~*`,
+    /// and their negations `!~~` and `!~~*`.
+    pub fn operator(name: &str, args: &[Type]) -> Result<Function> {
+        REGISTRY.operators.resolve(name, args).map(Function::new)
+    }
+
+    /// SQL's special forms are PostgreSQL's functions: `like_escape`, `similar_to_escape`,
+    /// `extract(text, x)`, `timezone(zone, x)`, `btrim`, `substring`, `position(string, part)`,
+    /// `overlay` and `overlaps`; and `current_date`, `localtime`, `localtimestamp` and `now`.
+    pub fn scalar(name: &str, args: &[Type]) -> Result<Function> {
+        REGISTRY.scalars.resolve(name, args).map(Function::new)
+    }
+
+    fn new((definition, overload): (&'static Definition<ScalarBody>, crate::Overload)) -> Function {
+        Function {
+            name: definition.name,
+            strict: definition.strict,
+            volatility: definition.volatility(&overload.arg_types),
+            comparison: definition.comparison,
+            arg_types: overload.arg_types,
+            result: overload.result,
+            definition,
+        }
+    }
+
+    #[inline]
+    pub fn call(&self, cx: &dyn Context, args: &[Value]) -> Result<Value> {
+        if self.strict && args.iter().any(Value::is_null) {
+            return Ok(Value::Null);
+        }
+        (self.definition.body)(&Call { cx, args, types: &self.arg_types, result: self.result })
+    }
+}
+
+/// One value for each row: a record if the function has several [`SetFunction::columns`].
+pub type Rows = Box<dyn Iterator<Item = Result<Value>>>;
+
+/// A resolved set-returning function.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SetFunction {
+    pub name: &'static str,
+    pub arg_types: Vec<Type>,
+    pub result: Type,
+    /// The named output columns. With none or one, rows are plain values and not records.
+    pub columns: &'static [(&'static str, Type)],
+    pub volatility: Volatility,
+    definition: &'static Definition<SetBody>,
+}
+
+impl SetFunction {
+    pub fn resolve(name: &str, args: &[Type]) -> Result<SetFunction> {
+        let (definition, overload) = REGISTRY.sets.resolve(name, args)?;
+        Ok(SetFunction {
+            name: definition.name,
+            volatility: definition.volatility(&overload.arg_types),
+            arg_types: overload.arg_types,
+            result: overload.result,
+            columns: &definition.columns,
+            definition,
+        })
+    }
+
+    pub fn call(&self, cx: &dyn Context, args: &[Value]) -> Result<Rows> {
+        if self.definition.strict && args.iter().any(Value::is_null) {
+            return Ok(Box::new(std::iter::empty()));
+        }
+        (self.definition.body)(&Call { cx, args, types: &self.arg_types, result: self.result })
+    }
+}
+
+/// A resolved aggregate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Aggregate {
+    pub name: &'static str,
+    pub arg_types: Vec<Type>,
+    pub result: Type,
+    definition: &'static Definition<AggregateBody>,
+}
+
+impl Aggregate {
+    /// `count(*)` is `count` with no arguments.
+    pub fn resolve(name: &str, args: &[Type]) -> Result<Aggregate> {
+        let (definition, overload) = REGISTRY.aggregates.resolve(name, args)?;
+        let (arg_types, result) = (overload.arg_types, overload.result);
+        Ok(Aggregate { name: definition.name, arg_types, result, definition })
+    }
+
+    pub fn start(&self) -> Box<dyn Accumulator> {
+        (self.definition.body)(self)
+    }
+}
+
+/// One group's state. It skips NULLs itself where the aggregate does.
+pub trait Accumulator {
+    fn update(&mut self, cx: &dyn Context, args: &[Value]) -> Result<()>;
+    /// The result so far. More rows may follow, as in a window.
+    fn finish(&self) -> Result<Value>;
+}

@@ -1,0 +1,224 @@
+//! The table of built-in operators and functions, which the modules of `functions` fill.
+//!
+//! A definition is strict and immutable unless it says otherwise.
+
+use std::fmt;
+use std::sync::LazyLock;
+
+use baton_model::HashMap;
+
+use crate::overload::{self, Syntax};
+use crate::{
+    Accumulator, Aggregate, Array, Cast, Comparison, Context, Interval, Jsonb, Numeric, Overload,
+    Result, Rows, Signature, Type, Value, Volatility, functions,
+};
+
+pub static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
+    let mut registry = Registry {
+        operators: Table::new(Syntax::Operator),
+        scalars: Table::new(Syntax::Function),
+        sets: Table::new(Syntax::Function),
+        aggregates: Table::new(Syntax::Function),
+    };
+    functions::register(&mut registry);
+    registry
+});
+
+pub type ScalarBody = Box<dyn Fn(&Call<'_>) -> Result<Value> + Send + Sync>;
+pub type SetBody = Box<dyn Fn(&Call<'_>) -> Result<Rows> + Send + Sync>;
+pub type AggregateBody = Box<dyn Fn(&Aggregate) -> Box<dyn Accumulator> + Send + Sync>;
+
+/// What a body is called with.
+pub struct Call<'a> {
+    pub cx: &'a dyn Context,
+    pub args: &'a [Value],
+    pub types: &'a [Type],
+    pub result: Type,
+}
+
+macro_rules! arguments {
+    ($($name:ident => $accessor:ident: $ty:ty),+) => {$(
+        #[inline]
+        pub fn $name(&self, index: usize) -> $ty {
+            self.args[index].$accessor()
+        }
+    )+};
+}
+
+impl<'a> Call<'a> {
+    arguments!(
+        bool => as_bool: bool, int => as_int: i64, float => as_float: f64,
+        numeric => as_numeric: &'a Numeric, str => as_str: &'a str, bytes => as_bytes: &'a [u8],
+        date => as_date: i32, micros => as_micros: i64, interval => as_interval: Interval,
+        jsonb => as_jsonb: &'a Jsonb, array => as_array: &'a Array
+    );
+
+    /// An argument that may be left out or NULL.
+    pub fn optional(&self, index: usize) -> Option<&'a Value> {
+        self.args.get(index).filter(|arg| !arg.is_null())
+    }
+
+    /// An argument cast to another type.
+    pub fn cast(&self, index: usize, to: Type) -> Result<Value> {
+        Cast { from: self.types[index], to }.apply(self.cx, self.args[index].clone())
+    }
+}
+
+pub struct Definition<B> {
+    pub name: &'static str,
+    params: Vec<Type>,
+    result: Type,
+    variadic: bool,
+    pub strict: bool,
+    volatility: Volatility,
+    /// Whether the body casts its arguments to text, which makes it as volatile as those casts.
+    prints: bool,
+    pub comparison: Option<Comparison>,
+    pub columns: Vec<(&'static str, Type)>,
+    pub body: B,
+}
+
+impl<B> Definition<B> {
+    pub fn variadic(&mut self) -> &mut Self {
+        self.variadic = true;
+        self
+    }
+
+    /// The body sees NULL arguments.
+    pub fn takes_nulls(&mut self) -> &mut Self {
+        self.strict = false;
+        self
+    }
+
+    pub fn stable(&mut self) -> &mut Self {
+        self.stable_if(true)
+    }
+
+    pub fn stable_if(&mut self, stable: bool) -> &mut Self {
+        self.volatility = if stable { Volatility::Stable } else { Volatility::Immutable };
+        self
+    }
+
+    pub fn volatile(&mut self) -> &mut Self {
+        self.volatility = Volatility::Volatile;
+        self
+    }
+
+    pub fn prints(&mut self) -> &mut Self {
+        self.prints = true;
+        self
+    }
+
+    pub fn volatility(&self, arg_types: &[Type]) -> Volatility {
+        let printed = arg_types.iter().filter(|_| self.prints);
+        printed
+            .map(|&from| Cast { from, to: Type::Text }.volatility())
+            .fold(self.volatility, Ord::max)
+    }
+}
+
+impl<B> PartialEq for Definition<B> {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other)
+    }
+}
+
+impl<B> Eq for Definition<B> {}
+
+impl<B> fmt::Debug for Definition<B> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{:?}", self.name, self.params)
+    }
+}
+
+pub struct Table<B> {
+    syntax: Syntax,
+    by_name: HashMap<&'static str, Vec<Definition<B>>>,
+}
+
+impl<B> Table<B> {
+    fn new(syntax: Syntax) -> Self {
+        Table { syntax, by_name: HashMap::default() }
+    }
+
+    fn add(
+        &mut self,
+        name: &'static str,
+        params: &[Type],
+        result: Type,
+        body: B,
+    ) -> &mut Definition<B> {
+        let overloads = self.by_name.entry(name).or_default();
+        assert!(overloads.iter().all(|other| other.params != params), "{name}{params:?} twice");
+        overloads.push_mut(Definition {
+            name,
+            params: params.to_vec(),
+            result,
+            variadic: false,
+            strict: true,
+            volatility: Volatility::Immutable,
+            prints: false,
+            comparison: None,
+            columns: Vec::new(),
+            body,
+        })
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.by_name.contains_key(name)
+    }
+
+    pub fn resolve(&self, name: &str, args: &[Type]) -> Result<(&Definition<B>, Overload)> {
+        let overloads = self.by_name.get(name).map_or(&[][..], Vec::as_slice);
+        let signatures = overloads.iter().map(|overload| Signature {
+            params: &overload.params,
+            result: overload.result,
+            variadic: overload.variadic,
+        });
+        let overload = overload::resolve(self.syntax, name, args, signatures)?;
+        Ok((&overloads[overload.index], overload))
+    }
+}
+
+pub struct Registry {
+    pub operators: Table<ScalarBody>,
+    pub scalars: Table<ScalarBody>,
+    pub sets: Table<SetBody>,
+    pub aggregates: Table<AggregateBody>,
+}
+
+impl Registry {
+    /// Adds an operator or a scalar function, as its name shows.
+    pub fn add<T: Into<Value>>(
+        &mut self,
+        name: &'static str,
+        params: &[Type],
+        result: Type,
+        body: impl Fn(&Call<'_>) -> Result<T> + Send + Sync + 'static,
+    ) -> &mut Definition<ScalarBody> {
+        let is_function = name.starts_with(|c: char| c.is_ascii_alphabetic());
+        let table = if is_function { &mut self.scalars } else { &mut self.operators };
+        table.add(name, params, result, Box::new(move |call| body(call).map(Into::into)))
+    }
+
+    pub fn add_set<I: IntoIterator<Item = Result<Value>, IntoIter: 'static>>(
+        &mut self,
+        name: &'static str,
+        params: &[Type],
+        result: Type,
+        body: impl Fn(&Call<'_>) -> Result<I> + Send + Sync + 'static,
+    ) -> &mut Definition<SetBody> {
+        let body: SetBody = Box::new(move |call| Ok(Box::new(body(call)?.into_iter())));
+        self.sets.add(name, params, result, body)
+    }
+
+    pub fn add_aggregate<A: Accumulator + 'static>(
+        &mut self,
+        name: &'static str,
+        params: &[Type],
+        result: Type,
+        start: impl Fn(&Aggregate) -> A + Send + Sync + 'static,
+    ) {
+        self.aggregates.add(name, params, result, Box::new(move |found| Box::new(start(found))));
+    }
+}

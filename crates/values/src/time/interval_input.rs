@@ -1,0 +1,206 @@
+//! Reads intervals: `1 year 2 days 03:04:05 ago`, SQL's `1-2 3 4:05`, and ISO 8601's `P1Y2DT3H`.
+
+use super::interval::last_field;
+use super::parse::{Fault, parse_clock};
+use super::{DAY, HOUR, Interval, MINUTE, RANGES, SECOND, Unit};
+use crate::{Result, Typmod, sql_error};
+
+#[derive(Default)]
+struct Total {
+    months: i64,
+    days: i64,
+    micros: i128,
+    /// A bit for each unit that has been given, since none may be given twice.
+    seen: u32,
+}
+
+/// Splits a decimal into its whole part and its fraction, both with its sign.
+fn parse_amount(text: &str) -> Result<(i64, f64), Fault> {
+    let sign = if text.starts_with('-') { -1 } else { 1 };
+    let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    if unsigned.is_empty() || !whole.bytes().chain(fraction.bytes()).all(|c| c.is_ascii_digit()) {
+        return Err(Fault::Syntax);
+    }
+    let whole: i64 = format!("0{whole}").parse().map_err(|_| Fault::Range)?;
+    let fraction: f64 = format!("0.{fraction}").parse().map_err(|_| Fault::Syntax)?;
+    Ok((sign * whole, sign as f64 * fraction))
+}
+
+impl Total {
+    fn claim(&mut self, units: &[Unit]) -> Result<(), Fault> {
+        let bits = units.iter().fold(0, |bits, unit| bits | 1 << *unit as u32);
+        let repeated = self.seen & bits != 0;
+        self.seen |= bits;
+        if repeated { Err(Fault::Syntax) } else { Ok(()) }
+    }
+
+    fn add_fraction(&mut self, fraction: f64, length: i64) {
+        // Half a microsecond rounds towards zero.
+        let micros = fraction * length as f64;
+        let round_up = micros.fract().abs() > 0.5;
+        self.micros += micros as i128 + i128::from(round_up) * micros.signum() as i128;
+    }
+
+    fn add_days(&mut self, days: f64) {
+        self.days += days as i64;
+        self.add_fraction(days.fract(), DAY);
+    }
+
+    fn add(&mut self, amount: &str, unit: Unit) -> Result<(), Fault> {
+        let (whole, fraction) = parse_amount(amount)?;
+        let small = i32::try_from(whole).map(i64::from).map_err(|_| Fault::Range);
+        match (unit, unit.micros(), unit.months()) {
+            (Unit::Day | Unit::Week, ..) => {
+                let length = if unit == Unit::Week { 7 } else { 1 };
+                self.days += small? * length;
+                self.add_days(fraction * length as f64);
+            }
+            (Unit::Month, ..) => {
+                self.months += small?;
+                self.add_days(fraction * 30.0);
+            }
+            (Unit::Quarter, ..) | (_, None, None) => return Err(Fault::Syntax),
+            (_, Some(length), _) => {
+                self.micros += i128::from(whole) * i128::from(length);
+                self.add_fraction(fraction, length);
+            }
+            (_, _, Some(length)) => {
+                self.months +=
+                    small? * length + (fraction * length as f64).round_ties_even() as i64;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_clock(&mut self, text: &str, minutes_first: bool) -> Result<(), Fault> {
+        self.claim(&[
+            Unit::Hour,
+            Unit::Minute,
+            Unit::Second,
+            Unit::Millisecond,
+            Unit::Microsecond,
+        ])?;
+        let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
+        let (hours, rest) = parse_clock(unsigned)?;
+        let micros =
+            if minutes_first && !unsigned.contains('.') && unsigned.matches(':').count() == 1 {
+                i128::from(hours) * i128::from(MINUTE) + i128::from(rest / MINUTE * SECOND)
+            } else {
+                i128::from(hours) * i128::from(HOUR) + i128::from(rest)
+            };
+        self.micros += if text.starts_with('-') { -micros } else { micros };
+        Ok(())
+    }
+
+    fn add_years_and_months(&mut self, text: &str, dash: usize) -> Result<(), Fault> {
+        self.claim(&[Unit::Month])?;
+        let months: u8 = text[dash + 1..].parse().map_err(|_| Fault::Syntax)?;
+        if months >= 12 {
+            return Err(Fault::Range);
+        }
+        self.months += i64::from(months) * if text.starts_with('-') { -1 } else { 1 };
+        self.add(&text[..dash], Unit::Year)
+    }
+
+    /// Reads from the right, because a unit follows its number.
+    fn read_words(&mut self, text: &str, typmod: Typmod) -> Result<(), Fault> {
+        let minutes_first = typmod >> 16 == RANGES[12].1;
+        let (mut unit, mut ago) = (last_field(typmod), false);
+        for word in words(text)?.iter().rev() {
+            if word == "ago" {
+                ago = true;
+            } else if word.starts_with(|c: char| c.is_ascii_alphabetic()) {
+                unit = Unit::parse(word).ok_or(Fault::Syntax)?;
+            } else if word.contains(':') {
+                self.add_clock(word, minutes_first)?;
+                unit = Unit::Day;
+            } else if let Some(dash) = word.rfind('-').filter(|dash| *dash > 0) {
+                self.add_years_and_months(word, dash)?;
+                unit = Unit::Month;
+            } else {
+                self.claim(&[unit])?;
+                self.add(word, unit)?;
+                unit = if unit == Unit::Hour { Unit::Day } else { unit };
+            }
+        }
+        if ago {
+            (self.months, self.days, self.micros) = (-self.months, -self.days, -self.micros);
+        }
+        if self.seen == 0 { Err(Fault::Syntax) } else { Ok(()) }
+    }
+
+    /// Reads one side of the `T`: numbers with their letters, or numbers between separators.
+    fn read_iso(
+        &mut self,
+        text: &str,
+        separator: char,
+        units: &[(char, Unit)],
+    ) -> Result<(), Fault> {
+        let is_letter = |c: char| c.is_ascii_alphabetic();
+        if !text.is_empty() && !text.contains(is_letter) {
+            let mut amounts = text.splitn(3, separator).zip(units);
+            return amounts.try_for_each(|(amount, unit)| self.add(amount, unit.1));
+        }
+        for part in text.split_inclusive(is_letter) {
+            let unit = units.iter().find(|unit| part.ends_with(unit.0)).ok_or(Fault::Syntax)?;
+            self.add(&part[..part.len() - 1], unit.1)?;
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, text: &str, typmod: Typmod) -> Result<(), Fault> {
+        use Unit::*;
+        if text.len() > 256 {
+            return Err(Fault::Syntax);
+        }
+        let Some(iso) = text.strip_prefix('P').filter(|iso| !iso.is_empty()) else {
+            return self.read_words(text, typmod);
+        };
+        let (date, time) = iso.split_once('T').unwrap_or((iso, ""));
+        self.read_iso(date, '-', &[('Y', Year), ('M', Month), ('D', Day), ('W', Week)])?;
+        self.read_iso(time, ':', &[('H', Hour), ('M', Minute), ('S', Second)])
+    }
+}
+
+/// Splits into runs of letters and of signed numbers. A sign may stand apart from its number.
+fn words(text: &str) -> Result<Vec<String>, Fault> {
+    let mut words: Vec<String> = Vec::new();
+    let mut previous = ' ';
+    for c in text.chars().map(|c| c.to_ascii_lowercase()) {
+        let is_numeric = |c: char| matches!(c, '0'..='9' | '.' | ':' | '+' | '-');
+        let joins = match c {
+            'a'..='z' => previous.is_ascii_alphabetic(),
+            '+' => false,
+            _ if is_numeric(c) => is_numeric(previous),
+            _ if !c.is_ascii_whitespace() && !c.is_ascii_punctuation() => {
+                return Err(Fault::Syntax);
+            }
+            _ => {
+                previous = if matches!(previous, '+' | '-') { previous } else { ' ' };
+                continue;
+            }
+        };
+        match words.last_mut() {
+            Some(word) if joins => word.push(c),
+            _ => words.push(c.into()),
+        }
+        previous = c;
+    }
+    Ok(words)
+}
+
+impl Interval {
+    /// The modifier says what a number without a unit means, as in `INTERVAL '3' DAY`.
+    pub fn parse(text: &str, typmod: Typmod) -> Result<Interval> {
+        let mut total = Total::default();
+        let overflow =
+            || sql_error!(INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"{text}\"");
+        match total.read(text, typmod) {
+            Ok(()) => Interval::checked(0, total.days, total.micros).map_err(|_| overflow())?,
+            Err(Fault::Range) => return Err(overflow()),
+            Err(fault) => return Err(fault.error("interval", text)),
+        };
+        Ok(Interval::checked(total.months, total.days, total.micros)?.fit(typmod))
+    }
+}
