@@ -52,18 +52,23 @@ impl Forest {
         }
     }
 
+    /// Every new node may be doing this at once, so it goes in steps that any of them can take,
+    /// with the pool last. They would never all get the blocks of one big record.
     async fn format(&self) -> Result<()> {
-        let pairs = Tree::all_fixed().flat_map(|tree| [tree.root, tree.root.next()]);
-        let ids: Vec<_> = std::iter::once(POOL).chain(pairs).collect();
-        let mut blocks = self.cache().write_all(&ids).await?;
-        let (pool, pairs) = blocks.split_first_mut().expect("the pool");
-        if !Kind::Pool.is(pool) {
-            Pool::create(pool);
-            for (tree, [root, leaf]) in Tree::all_fixed().zip(pairs.as_chunks_mut().0) {
-                plant(tree.id, root, leaf);
+        for tree in Tree::all_fixed() {
+            if Kind::Free.is(&self.cache().read(tree.root).await?) {
+                let [mut root, mut leaf] =
+                    pin_all(self.cache(), [tree.root, tree.root.next()]).await?;
+                if Kind::Free.is(&root) {
+                    plant(tree.id, &mut root, &mut leaf);
+                    BlockMut::finish_together([root, leaf]);
+                }
             }
         }
-        BlockMut::finish_together(blocks);
+        let mut pool = self.cache().write(POOL).await?;
+        if Kind::Free.is(&pool) {
+            Pool::create(&mut pool);
+        }
         Ok(())
     }
 

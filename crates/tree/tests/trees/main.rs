@@ -3,6 +3,7 @@
 mod against_a_map;
 mod checker;
 mod concurrent;
+mod crashes;
 mod space;
 
 use std::ops::RangeBounds;
