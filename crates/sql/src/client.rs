@@ -1,0 +1,133 @@
+//! What a session and its client say to each other, apart from how it is framed.
+//!
+//! The session owns the conversation: it skips to `Sync` after an error, runs `COPY`, and decides
+//! when replies may leave the node (rules 17 and 18). A [`Client`] only decodes and encodes.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll};
+
+use baton_values::SqlError;
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Text,
+    Binary,
+}
+
+/// As in a Bind message: none means all text, and one applies to all.
+pub type Formats = SmallVec<[Format; 8]>;
+
+/// A message from the client. Names and SQL text come without their terminator, and the session
+/// checks that they are UTF-8.
+#[derive(Clone, Debug)]
+pub enum Request {
+    Query(Bytes),
+    /// A parameter type of 0 is to be inferred.
+    Parse { statement: Bytes, sql: Bytes, param_types: Vec<u32> },
+    Bind(Bind),
+    DescribeStatement(Bytes),
+    DescribePortal(Bytes),
+    /// A `max_rows` of 0 means all.
+    Execute { portal: Bytes, max_rows: u32 },
+    CloseStatement(Bytes),
+    ClosePortal(Bytes),
+    Sync,
+    Flush,
+    CopyData(Bytes),
+    CopyDone,
+    CopyFail(Bytes),
+    /// A well-framed message that can't be served. The session reports the error in its turn.
+    Invalid(SqlError),
+}
+
+#[derive(Clone, Debug)]
+pub struct Bind {
+    pub portal: Bytes,
+    pub statement: Bytes,
+    pub param_formats: Formats,
+    pub params: Vec<Option<Bytes>>,
+    pub result_formats: Formats,
+}
+
+/// One column of a `RowDescription`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Field<'a> {
+    pub name: &'a str,
+    pub table_oid: u32,
+    pub column_number: i16,
+    pub type_oid: u32,
+    pub type_size: i16,
+    pub type_modifier: i32,
+    pub format: Format,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    Idle,
+    InTransaction,
+    Failed,
+}
+
+/// A message to the client. Each is one message of the PostgreSQL protocol.
+#[derive(Clone, Copy, Debug)]
+pub enum Reply<'a> {
+    ParseComplete,
+    BindComplete,
+    CloseComplete,
+    ParameterDescription(&'a [u32]),
+    RowDescription(&'a [Field<'a>]),
+    NoData,
+    /// The message's body, already encoded: a 16-bit count, then each value after its length.
+    DataRow(&'a [u8]),
+    CommandComplete(&'a str),
+    EmptyQuery,
+    PortalSuspended,
+    CopyIn { format: Format, columns: usize },
+    CopyOut { format: Format, columns: usize },
+    CopyData(&'a [u8]),
+    CopyDone,
+    ParameterStatus { name: &'a str, value: &'a str },
+    BackendKey(CancelKey),
+    /// `severity` is `NOTICE` or `WARNING`.
+    Notice { severity: &'a str, notice: &'a SqlError },
+    Error(&'a SqlError),
+    /// An error of severity `FATAL`. The session ends after flushing it.
+    Fatal(&'a SqlError),
+    ReadyForQuery(TransactionStatus),
+}
+
+/// What a client quotes to cancel a session's statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CancelKey {
+    pub pid: i32,
+    pub secret: i32,
+}
+
+/// The client has said goodbye, or its connection is lost or has broken the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Disconnected;
+
+/// One authenticated connection.
+pub trait Client {
+    /// Appends every complete request that has arrived, and is ready once that is at least one.
+    /// The session fetches the blocks of all of them before it runs the first.
+    fn poll_receive(
+        &mut self,
+        cx: &mut Context<'_>,
+        into: &mut VecDeque<Request>,
+    ) -> Poll<Result<(), Disconnected>>;
+
+    /// Buffers a reply. Nothing may be sent before [`Client::poll_flush`].
+    fn reply(&mut self, reply: Reply<'_>);
+
+    /// The size of the buffered replies in bytes.
+    fn buffered(&self) -> usize;
+
+    /// Takes back the replies buffered since [`Client::buffered`] returned `size`.
+    fn retract(&mut self, size: usize);
+
+    /// Sends all buffered replies.
+    fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>>;
+}
