@@ -82,12 +82,16 @@ fn poll(id: TaskId, mut body: Body) {
     }
 }
 
-/// A panic ends the run, unless its process is already dead or is expected to stop this way.
-fn handle(panic: Panic) {
-    let message = match panic.downcast_ref::<&str>() {
+pub fn panic_message(panic: &(dyn Any + Send)) -> &str {
+    match panic.downcast_ref::<&str>() {
         Some(message) => message,
         None => panic.downcast_ref::<String>().map_or("", String::as_str),
-    };
+    }
+}
+
+/// A panic ends the run, unless its process is already dead or is expected to stop this way.
+fn handle(panic: Panic) {
+    let message = panic_message(&*panic);
     if !world::with(|world| world.is_ghost() || world.absorb_panic(message)) {
         resume_unwind(panic);
     }

@@ -53,6 +53,7 @@ fn is_heard() -> bool {
 
 pub fn reach(mark: &'static str) {
     if is_heard() {
+        tracing::debug!(mark);
         REACHED.with_borrow_mut(|reached| *reached.entry(mark).or_default() += 1);
         HOOKS.with_borrow_mut(|hooks| hooks.iter_mut().for_each(|hook| hook(mark)));
     }

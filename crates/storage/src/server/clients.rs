@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_host::Instant;
+use baton_host::observe;
 use baton_model::{LifeId, View};
 use baton_wire::Sender;
 
@@ -102,6 +103,9 @@ impl Clients {
 
     /// Shows everyone a view that is durable, and tells the lives that it fences.
     pub fn show(&mut self, view: Arc<View>) {
+        view.lives().for_each(|life| observe!("view-member", life.0.into()));
+        view.unretired.iter().for_each(|life| observe!("view-unretired", life.0.into()));
+        observe!("view", view.last_life.0.into());
         self.heard.retain(|&life, _| view.has(life));
         for life in view.lives() {
             self.heard.entry(life).or_insert(Heard { at: baton_host::now(), over: None });

@@ -85,7 +85,11 @@ impl Service {
     }
 
     pub fn admits(&self, life: LifeId) -> bool {
-        !is_fenced(&self.fence.read(), life)
+        let admitted = !is_fenced(&self.fence.read(), life);
+        if admitted {
+            baton_host::observe!("life-served", life.0.into());
+        }
+        admitted
     }
 
     /// The first of `count` timestamps, unless a save must come first.

@@ -97,7 +97,9 @@ impl Blocks {
         if !pages.is_empty() {
             self.stage(&pages, &mut repliers).await;
         }
-        self.writes.lock().staging.clear();
+        for life in self.writes.lock().staging.drain(..) {
+            baton_host::observe!("life-served", life.0.into());
+        }
         self.changed.notify_waiters();
         self.place(&pages, &mut repliers).await;
         // Waiting until now keeps a confirmed block from having the staging file as its only copy.
@@ -151,6 +153,9 @@ impl Blocks {
     }
 
     async fn place(&self, pages: &[Page], repliers: &mut Vec<Replier>) {
+        for page in pages {
+            baton_host::observe!("block-stored", page.id.0, page.version.0);
+        }
         let write = async || {
             let extents = Arc::new(self.files.extents(pages)?);
             let share = |thread: usize| {

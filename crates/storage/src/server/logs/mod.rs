@@ -153,6 +153,7 @@ impl Logs {
         let State { index, open, .. } = &mut *state;
         let (Some(log), Ok(durable)) = (open.get_mut(&life), index.log(life)) else { return false };
         log.trim_to = log.trim_to.max(before.min(durable.extent().end));
+        baton_host::observe!("log-trimmed", life.0.into(), log.trim_to.0);
         true
     }
 

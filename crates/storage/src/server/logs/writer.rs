@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use baton_host::observe;
+
 use super::journal::Append;
 use super::{Logs, State};
 use crate::protocol::Answer;
@@ -17,6 +19,9 @@ const SEGMENTS_AHEAD: u64 = 2;
 
 impl Logs {
     pub fn start(self: &Arc<Self>) {
+        for (life, log) in &self.state.lock().open {
+            observe!("log-durable", life.0.into(), log.accepted.0);
+        }
         let (writer, preparer) = (self.clone(), self.clone());
         baton_host::spawn_thread("journal", move || async move { writer.commit_groups().await });
         baton_host::spawn(async move { preparer.prepare_segments().await });
@@ -78,6 +83,9 @@ impl Logs {
         let State { index, open, extent, writing, .. } = &mut *state;
         (extent.end, *writing) = (position + len as u64, false);
         self.health.journal.store(extent.end, SeqCst);
+        for Append { life, at, bytes } in &appends {
+            observe!("log-durable", life.0.into(), at.0 + bytes.len() as u64);
+        }
         assert!(index.add(position, appends).is_ok(), "a gap in a log");
         let mut done = Vec::new();
         for (&life, log) in open {

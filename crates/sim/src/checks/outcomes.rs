@@ -1,0 +1,36 @@
+//! Transaction IDs, their outcomes, and sequence values.
+
+use baton_model::HashSet;
+
+use super::{Checker, Verdict, require};
+use crate::history::{Ending, History, Outcome};
+
+pub fn answers_are_true_and_final(history: &History) -> Verdict {
+    for attempt in &history.attempts {
+        let (id, committed) = (attempt.id, history.committed(attempt));
+        let definite = attempt.answers.iter().filter(|said| said.outcome != Outcome::InProgress);
+        let known = definite.map(|said| said.during.end).chain(attempt.acknowledged()).min();
+        for answer in &attempt.answers {
+            let fits = match answer.outcome {
+                Outcome::Committed => committed && attempt.commit_sent <= Some(answer.during.end),
+                Outcome::Aborted => !committed,
+                Outcome::InProgress => known.is_none_or(|known| answer.during.start <= known),
+            };
+            require!(Checker::Outcome, fits, "{id} cannot be {answer:?}: {attempt:?}");
+        }
+        let looked_up =
+            attempt.ending != Ending::Unknown || attempt.xid.is_none() || known.is_some();
+        require!(Checker::Outcome, looked_up, "no node gave the outcome of {id}");
+    }
+    Ok(())
+}
+
+pub fn nothing_is_issued_twice(history: &History) -> Verdict {
+    let mut seen = HashSet::default();
+    let xids = history.attempts.iter().filter_map(|attempt| attempt.xid);
+    let serials = history.serials.iter().map(|&value| ("sequence value", value));
+    for (kind, value) in xids.map(|xid| ("transaction ID", xid)).chain(serials) {
+        require!(Checker::Outcome, seen.insert((kind, value)), "{kind} {value} was issued twice");
+    }
+    Ok(())
+}

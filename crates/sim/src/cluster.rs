@@ -1,0 +1,235 @@
+//! A storage machine, some node machines, and what the clients have recorded so far.
+
+use std::cell::{Cell, OnceCell, RefCell, RefMut};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_cache::Cache;
+use baton_host::sleep;
+use baton_membership::Life;
+use baton_model::{NodeId, View};
+use baton_simhost::{Link, Machine};
+use baton_storage::Storage;
+use tokio::sync::{Notify, SetOnce};
+
+use crate::checks::Violation;
+use crate::history::History;
+use crate::pace::Pace;
+use crate::scenario::{Scenario, Stack};
+use crate::{blocks, process, sql};
+
+const POLL: Duration = Duration::from_millis(5);
+
+/// Nodes are numbered from 0 here, and their IDs from 1.
+pub struct Cluster {
+    pub scenario: Scenario,
+    pub storage: Machine,
+    pub(crate) nodes: Vec<NodeMachine>,
+    pub(crate) pace: Pace,
+    pub(crate) violation: SetOnce<Violation>,
+    pub(crate) disk_has_been_full: Cell<bool>,
+    /// Storage may stop itself, because its disk has failed.
+    pub(crate) disk_has_failed: Cell<bool>,
+    history: RefCell<History>,
+    observer: OnceCell<Storage>,
+}
+
+pub(crate) struct NodeMachine {
+    pub machine: Machine,
+    /// The serving life of the process that runs now.
+    pub current: RefCell<Option<(Arc<Life>, Cache)>>,
+    pub leave: Notify,
+    /// The process is to be started again as soon as it has left.
+    pub restart: Cell<bool>,
+}
+
+impl Cluster {
+    pub(crate) fn new(scenario: Scenario) -> Rc<Self> {
+        let node = |id| NodeMachine {
+            machine: Machine::new(&format!("node{id}")),
+            current: RefCell::default(),
+            leave: Notify::new(),
+            restart: Cell::new(false),
+        };
+        Rc::new(Self {
+            storage: Machine::new("storage"),
+            nodes: (1..=scenario.nodes).map(node).collect(),
+            scenario,
+            pace: Pace::default(),
+            violation: SetOnce::new(),
+            disk_has_been_full: Cell::new(false),
+            disk_has_failed: Cell::new(false),
+            history: RefCell::default(),
+            observer: OnceCell::new(),
+        })
+    }
+
+    /// Starts every process, and waits until all the nodes serve.
+    pub(crate) async fn boot(self: &Rc<Self>) {
+        self.heal();
+        let address = self.storage_address();
+        while self.observer.get().is_none() {
+            sleep(POLL).await;
+            if let Ok(storage) = Storage::connect(&address, &process::secret()).await {
+                self.observer.get_or_init(|| storage);
+            }
+        }
+        self.whole().await;
+    }
+
+    pub fn history(&self) -> RefMut<'_, History> {
+        self.history.borrow_mut()
+    }
+
+    /// Ends the run. Only the first violation counts.
+    pub fn report(&self, violation: Violation) {
+        let _ = self.violation.set(violation);
+    }
+
+    pub fn machine(&self, node: usize) -> Machine {
+        self.nodes[node].machine
+    }
+
+    pub fn machines(&self) -> Vec<Machine> {
+        self.nodes.iter().map(|node| node.machine).collect()
+    }
+
+    pub fn node_id(node: usize) -> NodeId {
+        NodeId(node as u16 + 1)
+    }
+
+    pub fn storage_address(&self) -> String {
+        self.storage.address(7000).to_string()
+    }
+
+    pub fn sql_address(&self, node: usize) -> SocketAddr {
+        self.machine(node).address(5432)
+    }
+
+    /// An operator's connection to storage.
+    pub fn observer(&self) -> &Storage {
+        self.observer.get().expect("the cluster has booted")
+    }
+
+    pub async fn view(&self) -> Arc<View> {
+        self.observer().view().await
+    }
+
+    /// The node's life and cache, if it is running and believes that it is a member.
+    pub fn current(&self, node: usize) -> Option<(Arc<Life>, Cache)> {
+        let current = self.nodes[node].current.borrow().clone();
+        current.filter(|(life, _)| self.machine(node).is_running() && !life.is_ended())
+    }
+
+    pub async fn wait_for_view(&self, wanted: impl Fn(&View) -> bool) -> Arc<View> {
+        loop {
+            let view = self.view().await;
+            if wanted(&view) {
+                return view;
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Waits until every node that is running serves, no other is a member, and every dead log has
+    /// been retired.
+    pub async fn whole(&self) {
+        let as_it_should_be = |view: &View, node| {
+            let member = view.members.iter().find(|member| member.node == Self::node_id(node));
+            let life = self.current(node).map(|(life, _)| life.id());
+            member.map(|member| member.life) == life
+                && life.is_some() == self.machine(node).is_running()
+        };
+        let nodes = 0..self.nodes.len();
+        self.wait_for_view(|view| {
+            view.unretired.is_empty() && nodes.clone().all(|node| as_it_should_be(view, node))
+        })
+        .await;
+    }
+
+    /// Starts the node's process, unless one is running.
+    pub fn start_node(self: &Rc<Self>, node: usize) {
+        let NodeMachine { machine, current, restart, .. } = &self.nodes[node];
+        restart.set(machine.is_running());
+        if !machine.is_running() {
+            current.take();
+            machine.start(self.scenario.workers, process::node(self.clone(), node));
+        }
+    }
+
+    pub fn start_storage(self: &Rc<Self>) {
+        if !self.storage.is_running() {
+            self.storage.start(self.scenario.workers + 1, process::storage(self.clone()));
+        }
+    }
+
+    /// Like `SIGTERM`.
+    pub fn ask_to_leave(&self, node: usize) {
+        self.nodes[node].restart.set(false);
+        self.nodes[node].leave.notify_waiters();
+    }
+
+    /// Cuts `side` off from the other nodes, and perhaps from storage. Returns the links cut.
+    pub fn partition(&self, side: &[usize], from_storage: bool) -> Vec<Link> {
+        let others = (0..self.nodes.len()).filter(|node| !side.contains(node));
+        let others =
+            others.map(|node| self.machine(node)).chain(from_storage.then_some(self.storage));
+        let links = others
+            .flat_map(|other| side.iter().map(move |&node| other.link_to(self.machine(node))));
+        let links: Vec<_> = links.flat_map(|link| [link, link.reverse()]).collect();
+        links.iter().for_each(|link| link.cut());
+        links
+    }
+
+    pub fn fill_disk(&self) {
+        self.disk_has_been_full.set(true);
+        self.storage.disk().set_full(true);
+    }
+
+    pub fn fail_syncs(&self) {
+        self.disk_has_failed.set(true);
+        self.storage.disk().set_syncs_fail(true);
+    }
+
+    pub fn mend_disk(&self) {
+        self.storage.disk().set_full(false);
+        self.storage.disk().set_syncs_fail(false);
+    }
+
+    /// Ends every fault, and starts whatever is not running.
+    pub fn heal(self: &Rc<Self>) {
+        baton_simhost::heal_network();
+        Machine::all().for_each(Machine::resume);
+        self.mend_disk();
+        self.start_storage();
+        (0..self.nodes.len()).for_each(|node| self.start_node(node));
+    }
+
+    /// Starts the scenario's clients. They end once the pace has stopped.
+    pub(crate) fn start_clients(self: &Rc<Self>) -> Vec<baton_host::Task<()>> {
+        let start = |client| match self.scenario.stack {
+            Stack::Sql => baton_host::spawn_task(sql::client(self.clone())),
+            Stack::Blocks => baton_host::spawn_task(blocks::client(self.clone(), client)),
+        };
+        (0..self.scenario.clients).map(start).collect()
+    }
+
+    /// Writes the registers in one transaction on `node`, retrying until it commits.
+    pub async fn write_through(self: &Rc<Self>, node: usize, keys: Range<u64>) {
+        match self.scenario.stack {
+            Stack::Sql => sql::write_through(self, node, keys).await,
+            Stack::Blocks => blocks::write_through(self, node, keys).await,
+        }
+    }
+
+    /// What `baton check` would report.
+    pub async fn problems(&self) -> Vec<String> {
+        match self.observer().verify().await {
+            Ok(verification) => verification.problems,
+            Err(error) => vec![error.to_string()],
+        }
+    }
+}

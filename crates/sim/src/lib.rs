@@ -1,0 +1,24 @@
+//! The simulator: the shipped cluster, its clients and its faults, on one thread from one seed.
+//! See `docs/testing.md`.
+//!
+//! [`simulate`] runs a script on a [`Cluster`], then heals every fault, requires progress, and
+//! gives the clients' [`history`] to the [`checks`]. The script is either [`random_run`] or a
+//! story that a test tells.
+
+pub mod blocks;
+pub mod checks;
+mod cluster;
+mod faults;
+pub mod history;
+pub mod marks;
+mod pace;
+mod process;
+mod run;
+mod scenario;
+pub mod sql;
+mod sweep;
+
+pub use cluster::Cluster;
+pub use run::{Run, random_run, simulate, simulate_seed};
+pub use scenario::{Scenario, Stack, Weather};
+pub use sweep::{Summary, Sweep};

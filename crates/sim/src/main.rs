@@ -1,0 +1,79 @@
+//! Runs seeds of the simulator. See `docs/testing.md`.
+
+use std::fmt;
+use std::process::ExitCode;
+
+use baton_sim::{Scenario, Stack, Sweep, marks};
+use baton_simhost::Machine;
+use clap::Parser;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::prelude::*;
+
+#[derive(Parser)]
+#[command(about = "Runs the whole cluster under seeded faults, and checks every promise")]
+struct Options {
+    /// The first seed. The default is a fresh one.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How many consecutive seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    #[arg(long, value_enum, default_value_t = Stack::Sql)]
+    stack: Stack,
+    #[arg(long, default_value_t = baton_host::cores())]
+    threads: usize,
+    /// Switches on a planted bug, which should make seeds fail.
+    #[arg(long, value_name = "BUG")]
+    plant: Option<String>,
+    /// Stops after this many seeds have failed.
+    #[arg(long, default_value_t = 10)]
+    failures: usize,
+    /// Prints the logs of all processes: a level, or a list like `info,baton_cache=trace`.
+    #[arg(long, value_name = "FILTER")]
+    log: Option<Targets>,
+    /// Prints how often each fault was injected and each mark reached.
+    #[arg(long)]
+    coverage: bool,
+}
+
+fn virtual_time(out: &mut Writer<'_>) -> fmt::Result {
+    write!(out, "{:10.6} {:7}", baton_simhost::elapsed().as_secs_f64(), Machine::current().name())
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    if let Some(bug) = options.plant.as_ref().filter(|bug| !marks::planted_bugs().contains(*bug)) {
+        eprintln!("{bug} is not one of the planted bugs: {:#?}", marks::planted_bugs());
+        return ExitCode::from(2);
+    }
+    let first = options.seed.unwrap_or_else(|| baton_host::random_u64() >> 24);
+    if let Some(filter) = options.log {
+        println!("{:#?}", Scenario::draw(options.stack, first));
+        let timer: fn(&mut Writer<'_>) -> fmt::Result = virtual_time;
+        let layer = tracing_subscriber::fmt::layer().with_timer(timer).with_filter(filter);
+        tracing_subscriber::registry().with(layer).init();
+    }
+    let sweep = Sweep {
+        stack: options.stack,
+        seeds: first..first + options.count,
+        bug: options.plant,
+        threads: options.threads,
+        most_failures: options.failures,
+    };
+    let began = baton_host::now();
+    let summary = sweep.run(|seed, violation| {
+        println!("seed {seed} failed. {violation}\n    {}", sweep.replay_command(seed));
+    });
+    if options.coverage {
+        summary.faults.iter().for_each(|(fault, times)| println!("{times:>10} {fault:?}"));
+        summary.marks.iter().for_each(|(mark, times)| println!("{times:>10} {mark}"));
+    }
+    if options.count > 1 && options.stack == Stack::Sql {
+        let unreached =
+            marks::rare_marks().into_iter().filter(|mark| !summary.marks.contains_key(&**mark));
+        unreached.for_each(|mark| println!("never reached: {mark}"));
+    }
+    println!("From seed {first}, in {:.1?}: {summary}", began.elapsed());
+    if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

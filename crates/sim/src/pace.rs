@@ -1,0 +1,58 @@
+//! Spends a run's transactions where they matter. Clients run flat out around the start and the
+//! end of each fault, and only trickle in between.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use baton_host::{sleep, timeout};
+use baton_simhost::random;
+use tokio::sync::Notify;
+
+#[derive(Default)]
+pub struct Pace {
+    tickets: Cell<usize>,
+    granted: Notify,
+    stopped: Cell<bool>,
+    commits: Cell<usize>,
+}
+
+impl Pace {
+    /// Waits until a client may start a transaction. False when the run is over.
+    pub async fn turn(&self) -> bool {
+        if self.tickets.get() == 0 && !self.stopped.get() {
+            let _ = timeout(random::millis(20..600), self.granted.notified()).await;
+        }
+        self.tickets.update(|tickets| tickets.saturating_sub(1));
+        !self.stopped.get()
+    }
+
+    /// Lets clients start this many transactions without a pause.
+    pub fn hurry(&self, transactions: usize) {
+        self.tickets.update(|tickets| tickets.max(transactions));
+        self.granted.notify_waiters();
+    }
+
+    /// Returns in the midst of a rush, with about half of it still to come.
+    pub async fn rush(&self, transactions: usize) {
+        self.hurry(transactions);
+        for _ in 0..100 {
+            sleep(Duration::from_micros(random::within(100..=2000))).await;
+            if self.tickets.get() <= transactions / 2 {
+                break;
+            }
+        }
+    }
+
+    pub fn count_commit(&self) {
+        self.commits.update(|commits| commits + 1);
+    }
+
+    pub fn commits(&self) -> usize {
+        self.commits.get()
+    }
+
+    pub fn stop(&self) {
+        self.stopped.set(true);
+        self.granted.notify_waiters();
+    }
+}

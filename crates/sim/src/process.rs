@@ -1,0 +1,97 @@
+//! What runs on each machine: the shipped servers, with tiny limits.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_cache::Cache;
+use baton_membership::{Membership, Timing};
+use baton_storage::{Server, ServerConfig};
+use baton_wire::Secret;
+use futures::future::{Either, select};
+
+use crate::checks::Checker;
+use crate::cluster::Cluster;
+use crate::scenario::{Scenario, Stack};
+
+pub fn secret() -> Secret {
+    Secret::new("the simulated cluster's secret")
+}
+
+/// Runs `start` on the test's machine a moment from now, as a supervisor would.
+fn supervise(cluster: &Rc<Cluster>, start: impl FnOnce(&Rc<Cluster>) + 'static) {
+    let cluster = cluster.clone();
+    let test = baton_simhost::Machine::all().next().expect("the test has a machine");
+    drop(test.call(async move {
+        baton_host::sleep(Duration::from_millis(20)).await;
+        start(&cluster);
+    }));
+}
+
+pub async fn storage(cluster: Rc<Cluster>) {
+    let block_size = cluster.scenario.block_size;
+    let config = ServerConfig::tiny("/data", cluster.storage_address(), secret(), block_size);
+    let error = match Server::start(config).await {
+        Ok(server) => server.run().await,
+        Err(error) => error,
+    };
+    tracing::info!(%error, "storage stops");
+    if cluster.disk_has_failed.get() || cluster.disk_has_been_full.get() {
+        supervise(&cluster, Cluster::start_storage);
+    } else if cluster.storage.is_running() {
+        cluster.report(Checker::Progress.violation(format!("storage stopped: {error}")));
+    }
+}
+
+pub async fn node(cluster: Rc<Cluster>, node: usize) {
+    let peer = cluster.machine(node).address(7001).to_string();
+    let id = Cluster::node_id(node);
+    let mut config = baton_membership::Config::new(id, &cluster.storage_address(), &peer, secret());
+    config.sql = cluster.sql_address(node).to_string();
+    config.timing = Timing { silence: cluster.scenario.silence };
+    config.buckets = cluster.scenario.buckets;
+    let result = match cluster.scenario.stack {
+        Stack::Sql => whole_node(&cluster, node, config).await,
+        Stack::Blocks => cache_only(&cluster, node, config).await,
+    };
+    if let Err(error) = result {
+        cluster.report(Checker::Progress.violation(format!("node {id} stopped: {error}")));
+    } else if cluster.nodes[node].restart.get() {
+        supervise(&cluster, move |cluster| cluster.start_node(node));
+    }
+}
+
+type Exit = Result<(), Box<dyn std::error::Error>>;
+
+fn cache_config(scenario: &Scenario) -> baton_cache::Config {
+    baton_cache::Config {
+        uncached_locks: scenario.lock_limit,
+        horizon: scenario.checkpoint_horizon,
+        log_bytes: scenario.log_limit,
+        ..baton_cache::Config::tiny(scenario.block_size, scenario.cache_blocks)
+    }
+}
+
+async fn whole_node(_cluster: &Cluster, _node: usize, _config: baton_membership::Config) -> Exit {
+    Ok(())
+}
+
+async fn cache_only(cluster: &Cluster, node: usize, config: baton_membership::Config) -> Exit {
+    let slot = &cluster.nodes[node];
+    let membership = Membership::start(config).await?;
+    let lives = pin!(async {
+        loop {
+            let life = membership.join().await;
+            let cache = Cache::start(&life, cache_config(&cluster.scenario));
+            life.start();
+            slot.current.replace(Some((life.clone(), cache)));
+            life.ended().await;
+        }
+    });
+    if let Either::Right(_) = select(lives, pin!(slot.leave.notified())).await
+        && let Some((life, _)) = cluster.current(node)
+    {
+        life.leave().await;
+    }
+    Ok(())
+}

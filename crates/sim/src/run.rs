@@ -1,0 +1,131 @@
+//! One run: boot, the script, healing, and the verdict.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_host::{sleep, timeout};
+use baton_simhost::random::one_in;
+use futures::future::{Either, join_all, select};
+
+use crate::checks::{self, Checker, Verdict, require, rules};
+use crate::cluster::Cluster;
+use crate::faults::{self, Tally};
+use crate::scenario::{Scenario, Stack};
+use crate::{blocks, sql};
+
+/// How long a healthy cluster gets for each step that the simulator waits on.
+const PATIENCE: Duration = Duration::from_secs(30);
+const LONGEST_SCRIPT: Duration = Duration::from_secs(300);
+
+#[derive(Debug)]
+pub struct Run<T> {
+    pub verdict: Verdict<T>,
+    /// Acknowledged transactions that changed something.
+    pub commits: usize,
+    pub trace: u64,
+    pub polls: u64,
+    pub elapsed: Duration,
+    pub marks: BTreeMap<&'static str, u64>,
+}
+
+pub fn simulate_seed(stack: Stack, seed: u64, bug: Option<&str>) -> Run<Tally> {
+    simulate(Scenario::draw(stack, seed).with_bug(bug), random_run)
+}
+
+/// Boots a cluster, runs `script`, heals whatever it left broken, and checks everything.
+pub fn simulate<T: 'static>(
+    scenario: Scenario,
+    script: impl AsyncFnOnce(&Rc<Cluster>) -> Verdict<T> + 'static,
+) -> Run<T> {
+    let host = scenario.host.clone();
+    let main = async move {
+        let cluster = Cluster::new(scenario);
+        rules::watch(&cluster);
+        let work = async {
+            step("starting", cluster.boot()).await?;
+            if cluster.scenario.stack == Stack::Sql {
+                step("making the tables", sql::set_up(&cluster)).await?;
+            }
+            let output = timeout(LONGEST_SCRIPT, script(&cluster)).await;
+            let output =
+                output.map_err(|_| Checker::Progress.violation("the script is stuck"))??;
+            conclude(&cluster).await.map(|()| output)
+        };
+        let verdict = match select(pin!(cluster.violation.wait()), pin!(work)).await {
+            Either::Left((violation, _)) => Err(violation.clone()),
+            Either::Right((verdict, _)) => cluster.violation.get().cloned().map_or(verdict, Err),
+        };
+        let history = cluster.history();
+        (
+            verdict,
+            history
+                .attempts
+                .iter()
+                .filter(|a| a.acknowledged().is_some() && a.changes_data())
+                .count(),
+        )
+    };
+    match catch_unwind(AssertUnwindSafe(|| baton_simhost::run_with(host, main))) {
+        Ok(baton_simhost::Report { output: (verdict, commits), trace, polls, elapsed, marks }) => {
+            Run { verdict, commits, trace, polls, elapsed, marks }
+        }
+        Err(panic) => {
+            let verdict = Err(Checker::Assertion.violation(baton_simhost::panic_message(&*panic)));
+            let (elapsed, marks) = Default::default();
+            Run { verdict, commits: 0, trace: 0, polls: 0, elapsed, marks }
+        }
+    }
+}
+
+async fn step<T>(what: &str, work: impl Future<Output = T>) -> Verdict<T> {
+    tracing::info!("{what}");
+    timeout(PATIENCE, work).await.map_err(|_| Checker::Progress.violation(format!("stuck {what}")))
+}
+
+/// Random transactions under random faults.
+pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
+    let clients = cluster.start_clients();
+    let tally = faults::inject(cluster).await;
+    cluster.heal();
+    let commit = async {
+        while cluster.pace.commits() < cluster.scenario.commits {
+            cluster.pace.rush(40).await;
+        }
+    };
+    step("committing after the faults", commit).await?;
+    cluster.pace.stop();
+    step("finishing the clients' transactions", join_all(clients)).await?;
+    Ok(tally)
+}
+
+async fn conclude(cluster: &Rc<Cluster>) -> Verdict {
+    let scenario = &cluster.scenario;
+    cluster.heal();
+    step("recovering", cluster.whole()).await?;
+    for node in 0..scenario.nodes {
+        let keys = 0..if node == 0 { scenario.registers } else { 1 };
+        step("writing through every node", cluster.write_through(node, keys)).await?;
+    }
+    // A commit whose client has hung up may still be on its way.
+    sleep(Duration::from_millis(100)).await;
+    if one_in(2) {
+        cluster.machines().into_iter().chain([cluster.storage]).for_each(|m| m.cut_power());
+        cluster.heal();
+        step("starting cold", cluster.whole()).await?;
+    }
+    let last = match scenario.stack {
+        Stack::Blocks => step("reading everything", blocks::read_everything(cluster)).await?,
+        Stack::Sql => {
+            step("recalling outcomes", sql::recall_outcomes(cluster)).await?;
+            step("reading everything", sql::read_everything(cluster)).await??
+        }
+    };
+    cluster.history().last = last;
+    checks::check(&cluster.history())?;
+    let problems = step("checking the structure", cluster.problems()).await?;
+    require!(Checker::Structure, problems.is_empty(), "{problems:?}");
+    Ok(())
+}

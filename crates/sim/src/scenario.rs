@@ -1,0 +1,125 @@
+//! The shape of one run, drawn from its seed.
+
+use std::time::Duration;
+
+use baton_simhost::{Config, Delay};
+use fastrand::Rng;
+
+/// How much of Baton the nodes run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Stack {
+    /// All of it. Clients speak the PostgreSQL protocol.
+    Sql,
+    /// Membership, locks, the cache and recovery. Clients change blocks directly, which is faster,
+    /// and lets a story name the block that it is about.
+    Blocks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    /// Faults of every kind, on top of each other. Only safety is required until they heal.
+    Storm,
+    /// One long fault at a time, during which the majority must go on serving.
+    Outages,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub stack: Stack,
+    pub host: Config,
+    pub nodes: usize,
+    pub workers: usize,
+    pub block_size: usize,
+    pub cache_blocks: usize,
+    pub lock_limit: usize,
+    pub buckets: usize,
+    pub checkpoint_horizon: Duration,
+    pub log_limit: u64,
+    /// How long a silent node goes unsuspected.
+    pub silence: Duration,
+    pub clients: usize,
+    pub registers: u64,
+    /// Half of all accesses go to this many registers.
+    pub hot_registers: u64,
+    /// The longest filler in a row. Rows longer than a block overflow.
+    pub longest_filler: u64,
+    pub changes_schema: bool,
+    pub weather: Weather,
+    pub faults: usize,
+    /// The run goes on until this many writing transactions have been acknowledged.
+    pub commits: usize,
+}
+
+impl Scenario {
+    pub fn draw(stack: Stack, seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let mut pick = |choices: &[u64]| choices[rng.u32(..choices.len() as u32) as usize];
+        let mut host = Config::new(seed);
+        host.network_delay = Delay::micros(10, pick(&[30, 200, 200, 1000]));
+        host.disk_delay = Delay::micros(20, pick(&[50, 500, 500, 3000]));
+        host.stall_one_in = pick(&[0, 16, 64, 256]) as u32;
+        host.stall = Delay::micros(2, pick(&[20, 200, 500]));
+        host.socket_buffer = pick(&[4 << 10, 256 << 10, 256 << 10]) as usize;
+        let many = 6 + seed.wrapping_mul(7) % 11;
+        let nodes = pick(&[2, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, many]) as usize;
+        let outages = nodes > 2 && pick(&[0, 0, 0, 0, 0, 0, 0, 1]) == 1;
+        Self {
+            stack,
+            host,
+            nodes,
+            workers: pick(&[1, 2, 2, 3]) as usize,
+            block_size: pick(&[512, 512, 1024, 2048]) as usize,
+            cache_blocks: pick(&[16, 48, 128, 1024]) as usize,
+            lock_limit: pick(&[4, 64, 1 << 20]) as usize,
+            buckets: pick(&[4, 16, 16, 64]) as usize,
+            checkpoint_horizon: Duration::from_millis(pick(&[20, 200, 2000, 20_000])),
+            log_limit: pick(&[4 << 10, 32 << 10, 1 << 20]),
+            silence: Duration::from_millis(if outages { 300 } else { pick(&[120, 300]) }),
+            clients: nodes + pick(&[2, 4, 8, 16]) as usize,
+            registers: pick(&[4, 16, 48, 160]),
+            hot_registers: pick(&[1, 2, 4]),
+            longest_filler: pick(&[1, 40, 40, 300, 3000]),
+            changes_schema: pick(&[0, 0, 1]) == 1,
+            weather: if outages { Weather::Outages } else { Weather::Storm },
+            faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
+            commits: 1000,
+        }
+    }
+
+    /// A plain cluster for a scripted story. Nothing is evicted or checkpointed unasked.
+    pub fn story(stack: Stack, nodes: usize, seed: u64) -> Self {
+        Self {
+            stack,
+            host: Config::new(seed),
+            nodes,
+            workers: 2,
+            block_size: 1024,
+            cache_blocks: 4096,
+            lock_limit: 1 << 20,
+            buckets: 16,
+            checkpoint_horizon: Duration::from_secs(3600),
+            log_limit: 1 << 30,
+            silence: Duration::from_millis(300),
+            clients: nodes,
+            registers: 64,
+            hot_registers: 2,
+            longest_filler: 1,
+            changes_schema: false,
+            weather: Weather::Storm,
+            faults: 0,
+            commits: 0,
+        }
+    }
+
+    pub fn with_bug(mut self, bug: Option<&str>) -> Self {
+        self.host.planted = bug.map(str::to_owned);
+        self
+    }
+
+    pub(crate) fn pick_register(&self) -> u64 {
+        use baton_simhost::random::{one_in, within};
+        let among = if one_in(2) { self.hot_registers } else { self.registers };
+        // The hot ones are spread out, so that they do not all share a leaf.
+        within(0..=among - 1) * (self.registers / among)
+    }
+}

@@ -1,0 +1,222 @@
+//! A small PostgreSQL client over a simulated socket, with all values as text.
+
+use std::io;
+use std::net::SocketAddr;
+
+use baton_host::TcpStream;
+use baton_model::HashMap;
+use bytes::BytesMut;
+use fallible_iterator::FallibleIterator;
+use postgres_protocol::IsNull;
+use postgres_protocol::message::backend::{ErrorResponseBody, Message};
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::scram::Scram;
+
+/// A null is the empty string.
+pub type Rows = Vec<Vec<String>>;
+
+/// SQL, in which `$1` to `$9` stand for the parameters.
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub sql: String,
+    pub parameters: Vec<String>,
+}
+
+impl Query {
+    pub fn new(sql: impl Into<String>) -> Self {
+        Self { sql: sql.into(), parameters: Vec::new() }
+    }
+
+    pub fn bind(mut self, parameter: impl ToString) -> Self {
+        self.parameters.push(parameter.to_string());
+        self
+    }
+
+    fn inlined(&self) -> String {
+        let parameters = (1..).zip(&self.parameters);
+        parameters.fold(self.sql.clone(), |sql, (n, value)| {
+            sql.replace(&format!("${n}"), &format!("'{value}'"))
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    Refused {
+        code: String,
+        message: String,
+    },
+    /// The connection broke, or the client gave up on it.
+    Lost,
+}
+
+impl Failure {
+    pub fn code(&self) -> Option<&str> {
+        match self {
+            Self::Refused { code, .. } => Some(code),
+            Self::Lost => None,
+        }
+    }
+
+    fn refused(body: &ErrorResponseBody) -> Self {
+        let field = |kind| {
+            let field = body.fields().find(|field| Ok(field.type_() == kind)).ok().flatten();
+            field.map_or(String::new(), |field| String::from_utf8_lossy(field.value_bytes()).into())
+        };
+        Self::Refused { code: field(b'C'), message: field(b'M') }
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(_: io::Error) -> Self {
+        Self::Lost
+    }
+}
+
+/// The replies to one batch, so far.
+#[derive(Debug, Default)]
+pub struct Replies {
+    /// The rows and the tag of each query that completed.
+    pub completed: Vec<(Rows, String)>,
+    pub error: Option<Failure>,
+    /// The server has said that it is ready for more.
+    pub finished: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    Simple,
+    Prepared,
+}
+
+pub struct Connection {
+    stream: TcpStream,
+    protocol: Protocol,
+    input: BytesMut,
+    /// The name of each statement that the server has parsed.
+    prepared: HashMap<String, String>,
+    /// The statements sent for parsing in this batch, last first.
+    parsing: Vec<(String, String)>,
+    names_made: u64,
+    in_transaction: bool,
+}
+
+impl Connection {
+    pub async fn open(address: SocketAddr, protocol: Protocol) -> Result<Self, Failure> {
+        let mut connection = Self {
+            stream: baton_host::connect(address).await?,
+            protocol,
+            input: BytesMut::new(),
+            prepared: HashMap::default(),
+            parsing: Vec::new(),
+            names_made: 0,
+            in_transaction: false,
+        };
+        let mut output = BytesMut::new();
+        let settings = [("user", "baton"), ("database", "baton"), ("deadlock_timeout", "20")];
+        frontend::startup_message(settings, &mut output)?;
+        let scram = Scram::new();
+        loop {
+            connection.stream.write_all_buf(&mut output).await?;
+            match connection.next_message().await? {
+                Message::AuthenticationSasl(_) => {
+                    frontend::sasl_initial_response("SCRAM-SHA-256", &scram.first(), &mut output)?;
+                }
+                Message::AuthenticationSaslContinue(challenge) => {
+                    frontend::sasl_response(&scram.answer(challenge.data()), &mut output)?;
+                }
+                Message::ErrorResponse(body) => return Err(Failure::refused(&body)),
+                Message::ReadyForQuery(_) => return Ok(connection),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn in_transaction(&self) -> bool {
+        self.in_transaction
+    }
+
+    async fn next_message(&mut self) -> io::Result<Message> {
+        loop {
+            if let Some(message) = Message::parse(&mut self.input).expect("replies are well formed")
+            {
+                return Ok(message);
+            }
+            self.input.reserve(1024);
+            if self.stream.read_buf(&mut self.input).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+    }
+
+    /// Sends the queries in one write, as one pipeline or one string.
+    pub async fn send(&mut self, queries: &[&Query]) -> io::Result<()> {
+        let mut output = BytesMut::new();
+        self.parsing.clear();
+        if self.protocol == Protocol::Simple {
+            let texts: Vec<_> = queries.iter().map(|query| query.inlined()).collect();
+            frontend::query(&texts.join("; "), &mut output)?;
+        } else {
+            queries.iter().try_for_each(|query| self.encode(query, &mut output))?;
+            frontend::sync(&mut output);
+        }
+        self.stream.write_all(&output).await
+    }
+
+    fn encode(&mut self, query: &Query, output: &mut BytesMut) -> io::Result<()> {
+        let name = match self.prepared.get(&query.sql) {
+            Some(name) => name.clone(),
+            None => {
+                self.names_made += 1;
+                let name = format!("s{}", self.names_made);
+                frontend::parse(&name, &query.sql, [], output)?;
+                self.parsing.insert(0, (query.sql.clone(), name.clone()));
+                name
+            }
+        };
+        let as_text = |value: &String, output: &mut BytesMut| {
+            output.extend_from_slice(value.as_bytes());
+            Ok(IsNull::No)
+        };
+        let bound = frontend::bind("", &name, [], &query.parameters, as_text, [], output);
+        assert!(bound.is_ok(), "parameters are small");
+        frontend::execute("", 0, output)
+    }
+
+    /// Reads until the server is ready again. What has arrived stays in `replies` if this fails.
+    pub async fn receive(&mut self, replies: &mut Replies) -> io::Result<()> {
+        let mut rows = Rows::new();
+        while !replies.finished {
+            match self.next_message().await? {
+                Message::ParseComplete => self.prepared.extend(self.parsing.pop()),
+                Message::DataRow(row) => {
+                    let text = |range| String::from_utf8_lossy(&row.buffer()[range]).into_owned();
+                    rows.push(row.ranges().map(|at| Ok(text(at.unwrap_or(0..0)))).collect()?);
+                }
+                Message::CommandComplete(done) => {
+                    replies.completed.push((std::mem::take(&mut rows), done.tag()?.to_owned()));
+                }
+                Message::ErrorResponse(body) => {
+                    replies.error.get_or_insert(Failure::refused(&body));
+                }
+                Message::ReadyForQuery(ready) => {
+                    self.in_transaction = ready.status() != b'I';
+                    replies.finished = true;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs one query, and returns its rows.
+    pub async fn query(&mut self, query: &Query) -> Result<Rows, Failure> {
+        let mut replies = Replies::default();
+        self.send(&[query]).await?;
+        let received = self.receive(&mut replies).await;
+        replies.error.map_or(received.map_err(Failure::from), Err)?;
+        Ok(replies.completed.pop().map(|(rows, _)| rows).unwrap_or_default())
+    }
+}

@@ -1,0 +1,178 @@
+//! The workload of the whole stack: applications that speak the PostgreSQL protocol.
+
+mod connection;
+mod program;
+mod scram;
+mod session;
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_host::sleep;
+use baton_simhost::random::{below, millis, one_in, pick, within};
+
+use crate::checks::{Checker, Verdict, require};
+use crate::cluster::Cluster;
+use crate::history::{AttemptId, Ending, FinalState, Outcome, Row};
+use crate::scenario::Weather;
+use program::{Author, SCHEMA, SCRATCH, TABLES};
+use session::number;
+
+pub use connection::{Failure, Query};
+pub use program::{Delivery, Program, Statement};
+pub use scram::PASSWORD;
+pub use session::Session;
+
+/// Connects to `node`, or to any node, however long that takes.
+pub async fn connect(cluster: &Rc<Cluster>, node: Option<usize>) -> Session {
+    let mut longest_pause = 2;
+    loop {
+        let node = node.unwrap_or_else(|| below(cluster.scenario.nodes));
+        if let Some(session) = Session::open(cluster, node).await {
+            return session;
+        }
+        sleep(millis(0..longest_pause)).await;
+        longest_pause = (longest_pause * 2).min(500);
+    }
+}
+
+/// Repeats `work` on new connections until it succeeds.
+async fn persist<T>(
+    cluster: &Rc<Cluster>,
+    node: Option<usize>,
+    mut work: impl AsyncFnMut(&mut Session) -> Option<T>,
+) -> T {
+    loop {
+        let mut session = connect(cluster, node).await;
+        session.patience = Duration::from_secs(10);
+        if let Some(output) = work(&mut session).await {
+            return output;
+        }
+        sleep(millis(1..50)).await;
+    }
+}
+
+pub async fn set_up(cluster: &Rc<Cluster>) {
+    let keys: Vec<_> = (0..cluster.scenario.registers).map(|key| format!("({key})")).collect();
+    let fill = format!("INSERT INTO registers (key) VALUES {}", keys.join(", "));
+    for sql in SCHEMA.iter().copied().chain([fill.as_str()]) {
+        // An earlier try may have committed after all.
+        let done_already = ["42P07", "23505"];
+        let run = async |session: &mut Session| {
+            let failure = session.query(&Query::new(sql), &done_already).await.err();
+            failure
+                .is_none_or(|f| f.code().is_some_and(|code| done_already.contains(&code)))
+                .then_some(())
+        };
+        persist(cluster, None, run).await;
+    }
+}
+
+pub async fn look_up(cluster: &Rc<Cluster>, id: AttemptId) -> Outcome {
+    persist(cluster, None, async |session| session.ask("baton_outcome", id).await).await
+}
+
+/// Runs random transactions until the run is over.
+pub async fn client(cluster: Rc<Cluster>) {
+    let mut own_rows = Vec::new();
+    let mut session = connect(&cluster, None).await;
+    while cluster.pace.turn().await {
+        if !session.is_open() || one_in(100) {
+            session = connect(&cluster, None).await;
+        }
+        if one_in(12) {
+            pry(&cluster, &mut session).await;
+            continue;
+        }
+        let id = session.begin_attempt();
+        let program = Author { scenario: &cluster.scenario, id, own_rows: &own_rows }.draw();
+        if cluster.scenario.weather == Weather::Storm && one_in(100) {
+            // Hanging up early makes a look-up race the commit.
+            session.patience = Duration::from_micros(within(0..=3000));
+        }
+        let ending = session.run(id, program).await;
+        session.patience = session.patience.max(Duration::from_millis(200));
+        let has_xid = cluster.history().attempt(id).xid.is_some();
+        let committed = match ending {
+            Ending::Unknown if has_xid => look_up(&cluster, id).await == Outcome::Committed,
+            ending => matches!(ending, Ending::Acknowledged(_)),
+        };
+        let mut history = cluster.history();
+        let attempt = history.attempt(id);
+        if committed && attempt.changes_data() {
+            cluster.pace.count_commit();
+            let private =
+                attempt.added.iter().filter(|row| ["ledger", SCRATCH].contains(&row.table));
+            own_rows.extend(private);
+        }
+        if committed {
+            own_rows.retain(|row| !attempt.removed.contains(row));
+        }
+    }
+}
+
+/// Asks about someone else's attempt, which may be long over or still under way.
+async fn pry(cluster: &Cluster, session: &mut Session) {
+    let newest = cluster.history().attempts.len() as u64;
+    let age = within(0..=pick(&[4, 16, newest]));
+    if age < newest {
+        let function = pick(&["baton_outcome", "pg_xact_status", "pg_xact_status"]);
+        session.ask(function, AttemptId(newest - age)).await;
+    }
+}
+
+/// Shows that `node` commits, and that no register is left locked.
+pub async fn write_through(cluster: &Rc<Cluster>, node: usize, keys: Range<u64>) {
+    let write = async |session: &mut Session| {
+        let id = session.begin_attempt();
+        let writes = keys.clone().map(|key| Statement::write(id, key, ""));
+        let statements = writes.chain([Statement::sign_ledger(id, "")]).collect();
+        let ending = session.run(id, Program::autocommit(statements)).await;
+        matches!(ending, Ending::Acknowledged(_)).then_some(())
+    };
+    persist(cluster, Some(node), write).await;
+}
+
+/// Asks again about every outcome that was ever unknown, and about some others.
+pub async fn recall_outcomes(cluster: &Rc<Cluster>) {
+    let attempts = cluster.history().attempts.clone();
+    let chosen =
+        attempts.iter().filter(|a| a.xid.is_some() && (a.ending == Ending::Unknown || one_in(40)));
+    let mut ids: Vec<_> = chosen.map(|attempt| attempt.id).collect();
+    let ask = async |session: &mut Session| {
+        while let Some(&id) = ids.last() {
+            session.ask("baton_outcome", id).await?;
+            ids.pop();
+        }
+        Some(())
+    };
+    persist(cluster, None, ask).await;
+}
+
+pub async fn read_everything(cluster: &Rc<Cluster>) -> Verdict<FinalState> {
+    let read = async |session: &mut Session| {
+        let id = session.begin_attempt();
+        let scan = Statement::scan(0..cluster.scenario.registers);
+        session.send(id, &[scan], false).await.ok()?;
+        let registers = cluster.history().attempt(id).readings.first()?.registers.clone();
+        let mut rows = Vec::new();
+        let mut sources = TABLES.map(|table| (table, table.to_owned())).to_vec();
+        if cluster.scenario.changes_schema {
+            let sql =
+                "SELECT relname FROM pg_class WHERE relkind = 'r' AND relname LIKE 'scratch%'";
+            let names = session.query(&Query::new(sql), &[]).await.ok()?;
+            sources.extend(names.into_iter().flatten().map(|name| (SCRATCH, name)));
+        }
+        for (table, name) in sources {
+            let ids =
+                session.query(&Query::new(format!("SELECT id FROM {name}")), &[]).await.ok()?;
+            rows.extend(ids.iter().map(|row| Row { table, id: AttemptId(number(&row[0])) }));
+        }
+        Some((registers, rows))
+    };
+    let (registers, rows) = persist(cluster, None, read).await;
+    let state = FinalState { registers, rows: rows.iter().copied().collect() };
+    require!(Checker::Atomicity, state.rows.len() == rows.len(), "a row is there twice: {rows:?}");
+    Ok(state)
+}

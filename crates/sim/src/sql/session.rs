@@ -1,0 +1,269 @@
+//! One connection, which runs programs and writes down what it is told.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_host::{Instant, now, timeout};
+use baton_simhost::random::{one_in, pick};
+
+use super::connection::{Connection, Failure, Protocol, Query, Replies, Rows};
+use super::program::{Delivery, Meaning, Program, Statement};
+use crate::checks::{Checker, LONGEST_STALL, Verdict, require};
+use crate::cluster::Cluster;
+use crate::history::{
+    Answer, AttemptId, Ending, Isolation, Outcome, Reading, Register, Row, Silence, Write,
+};
+use crate::scenario::Weather;
+
+/// The forms in which a fault or a rival may reach a client.
+const RETRYABLE: [&str; 4] = ["40001", "40P01", "57P01", "57P03"];
+const DISK_FULL: &str = "53100";
+
+pub struct Session {
+    cluster: Rc<Cluster>,
+    node: usize,
+    /// `None` once it has been lost.
+    connection: Option<Connection>,
+    /// How long it waits for a reply before it hangs up.
+    pub patience: Duration,
+    /// How many writes the current attempt had made at its last savepoint, and readings.
+    savepoint: (usize, usize),
+}
+
+pub fn number(text: &str) -> u64 {
+    text.parse().unwrap_or_else(|_| panic!("{text:?} is not a number"))
+}
+
+fn register(row: &[String]) -> Register {
+    Register { key: number(&row[0]), version: number(&row[1]), writer: AttemptId(number(&row[2])) }
+}
+
+impl Session {
+    pub async fn open(cluster: &Rc<Cluster>, node: usize) -> Option<Self> {
+        let patience = match cluster.scenario.weather {
+            Weather::Storm => Duration::from_millis(pick(&[200, 1000, 8000])),
+            Weather::Outages => LONGEST_STALL * 2,
+        };
+        let mut session =
+            Self { cluster: cluster.clone(), node, connection: None, patience, savepoint: (0, 0) };
+        let protocol = if one_in(5) { Protocol::Simple } else { Protocol::Prepared };
+        let sent = now();
+        let opened = timeout(patience, Connection::open(cluster.sql_address(node), protocol)).await;
+        session.connection = session.judge(sent, opened.unwrap_or(Err(Failure::Lost)), &[]).ok();
+        session.is_open().then_some(session)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.connection.is_some()
+    }
+
+    pub fn node(&self) -> usize {
+        self.node
+    }
+
+    /// Notes a long wait, and an error that no client should get.
+    fn judge<T>(
+        &mut self,
+        sent: Instant,
+        result: Result<T, Failure>,
+        excused: &[&str],
+    ) -> Result<T, Failure> {
+        if sent.elapsed() > LONGEST_STALL {
+            self.cluster.history().silences.push(Silence { node: self.node, during: sent..now() });
+        }
+        let Err(failure) = &result else { return result };
+        if let Some(code) = failure.code()
+            && !RETRYABLE.contains(&code)
+            && !excused.contains(&code)
+            && !(code == DISK_FULL && self.cluster.disk_has_been_full.get())
+        {
+            let detail = format!("node {} said {failure:?}", self.node + 1);
+            self.cluster.report(Checker::Interface.violation(detail));
+        }
+        if matches!(failure.code(), None | Some("57P01")) {
+            self.connection = None;
+        }
+        result
+    }
+
+    /// Runs a query that the history does not follow.
+    pub async fn query(&mut self, query: &Query, excused: &[&str]) -> Result<Rows, Failure> {
+        let (sent, connection) = (now(), self.connection.as_mut().ok_or(Failure::Lost)?);
+        let result = timeout(self.patience, connection.query(query)).await;
+        self.judge(sent, result.unwrap_or(Err(Failure::Lost)), excused)
+    }
+
+    /// Asks `baton_outcome` or `pg_xact_status` about an attempt.
+    pub async fn ask(&mut self, function: &str, id: AttemptId) -> Option<Outcome> {
+        let (sent, xid) = (now(), self.cluster.history().attempt(id).xid?);
+        let query = Query::new(format!("SELECT {function}($1)")).bind(xid);
+        let outcome = match self.query(&query, &[]).await.ok()?[0][0].as_str() {
+            "committed" => Outcome::Committed,
+            "aborted" => Outcome::Aborted,
+            "in progress" if function == "pg_xact_status" => Outcome::InProgress,
+            other => {
+                let detail = format!("{function} of {id} is {other:?}");
+                self.cluster.report(Checker::Outcome.violation(detail));
+                return None;
+            }
+        };
+        let mut history = self.cluster.history();
+        let attempt = history.attempt(id);
+        attempt.answers.extend(attempt.xid.map(|_| Answer { during: sent..now(), outcome }));
+        Some(outcome)
+    }
+
+    pub fn begin_attempt(&self) -> AttemptId {
+        self.cluster.history().begin(self.node, now())
+    }
+
+    pub async fn ask_next_xid(&mut self, id: AttemptId) -> Result<(), Failure> {
+        let rows = self.query(&Query::new("SELECT baton_next_xact_id()"), &[]).await?;
+        self.cluster.history().attempt(id).xid = Some(number(&rows[0][0]));
+        Ok(())
+    }
+
+    pub async fn run(&mut self, id: AttemptId, program: Program) -> Ending {
+        self.cluster.history().attempt(id).isolation = program.isolation;
+        let asks_next_xid = program.asks_next_xid;
+        let failed = self.send_program(id, program).await.is_err();
+        if failed && self.connection.as_ref().is_some_and(Connection::in_transaction) {
+            let _ = self.query(&Query::new("ROLLBACK"), &[]).await;
+        }
+        let mut history = self.cluster.history();
+        let attempt = history.attempt(id);
+        if asks_next_xid && attempt.readings.is_empty() && self.is_open() {
+            // It failed before it wrote, so the ID may go to the session's next transaction.
+            (attempt.xid, attempt.answers) = (None, Vec::new());
+        }
+        attempt.ending
+    }
+
+    async fn send_program(&mut self, id: AttemptId, program: Program) -> Result<(), Failure> {
+        let Program { isolation, delivery, asks_next_xid, mut statements, rolls_back } = program;
+        if asks_next_xid {
+            self.ask_next_xid(id).await?;
+        }
+        if delivery != Delivery::Autocommit {
+            let begin = match isolation {
+                Isolation::ReadCommitted => "BEGIN",
+                Isolation::RepeatableRead => "BEGIN ISOLATION LEVEL REPEATABLE READ",
+                Isolation::Serializable => "BEGIN ISOLATION LEVEL SERIALIZABLE",
+            };
+            statements.insert(0, Statement::plain(begin));
+            statements.push(Statement::plain(if rolls_back { "ROLLBACK" } else { "COMMIT" }));
+        }
+        let last = if delivery == Delivery::OneByOne { statements.len() - 1 } else { 0 };
+        for statement in statements[..last].chunks(1) {
+            self.send(id, statement, false).await?;
+        }
+        self.send(id, &statements[last..], !rolls_back).await
+    }
+
+    /// Sends one batch of the attempt's statements. If it `commits`, it decides the attempt.
+    pub async fn send(
+        &mut self,
+        id: AttemptId,
+        batch: &[Statement],
+        commits: bool,
+    ) -> Result<(), Failure> {
+        let connection = self.connection.as_mut().ok_or(Failure::Lost)?;
+        let (sent, mut replies) = (now(), Replies::default());
+        if commits {
+            self.cluster.history().attempt(id).commit_sent = Some(sent);
+        }
+        let queries: Vec<_> = batch.iter().map(|statement| &statement.query).collect();
+        let exchange = async {
+            connection.send(&queries).await?;
+            connection.receive(&mut replies).await
+        };
+        let _ = timeout(self.patience, exchange).await;
+
+        let Replies { completed, error, finished } = replies;
+        let tag = completed.last().map(|(_, tag)| tag.as_str());
+        let committed = commits && (tag == Some("COMMIT") || finished && error.is_none());
+        let error = error.or((!finished).then_some(Failure::Lost));
+        let unknown = commits && !committed && error == Some(Failure::Lost);
+        for (index, statement) in batch.iter().enumerate() {
+            let rows = completed.get(index).map(|(rows, _)| rows);
+            if (rows.is_some() || unknown)
+                && let Err(violation) = self.record(id, &statement.meaning, rows, sent..now())
+            {
+                self.cluster.report(violation);
+            }
+        }
+        if committed {
+            self.cluster.history().attempt(id).ending = Ending::Acknowledged(now());
+            if tag == Some("ROLLBACK") {
+                self.cluster.report(Checker::Interface.violation("a COMMIT failed with no error"));
+            }
+        } else if unknown {
+            self.cluster.history().attempt(id).ending = Ending::Unknown;
+        }
+        let excused: Vec<_> = batch.iter().filter_map(|statement| statement.may_fail).collect();
+        let result = self.judge(sent, error.map_or(Ok(()), Err), &excused);
+        if !finished {
+            self.connection = None;
+        }
+        result
+    }
+
+    /// Without `rows`, the reply was lost, and the statement counts only if the attempt committed.
+    fn record(
+        &mut self,
+        id: AttemptId,
+        meaning: &Meaning,
+        rows: Option<&Rows>,
+        during: Range<Instant>,
+    ) -> Verdict {
+        let mut history = self.cluster.history();
+        let first_column = rows.into_iter().flatten().map(|row| number(&row[0]));
+        if let Meaning::Adds(_) = meaning {
+            history.serials.extend(first_column.clone());
+        }
+        let attempt = history.attempt(id);
+        let mut look = |keys: Range<u64>, locked| {
+            let Some(rows) = rows else { return Ok(None) };
+            let mut registers: Vec<_> = rows.iter().map(|row| register(row)).collect();
+            registers.sort_by_key(|register| register.key);
+            let complete = registers.iter().map(|register| register.key).eq(keys.clone());
+            require!(Checker::Isolation, complete, "{id} asked for {keys:?}: {registers:?}");
+            for seen in &registers {
+                let own = attempt.writes.iter().rfind(|write| write.key == seen.key);
+                let fits = match own {
+                    Some(own) => seen.writer == id && own.version == Some(seen.version),
+                    None => seen.writer != id,
+                };
+                require!(Checker::Isolation, fits, "{id} wrote {own:?}, and then saw {seen:?}");
+            }
+            let version = registers.first().map(|register| register.version);
+            attempt.readings.push(Reading { during: during.clone(), registers, locked });
+            Verdict::Ok(version)
+        };
+        match *meaning {
+            Meaning::Nothing => {}
+            Meaning::Writes(key) => {
+                let version = look(key..key + 1, true)?.map(|replaced| replaced + 1);
+                attempt.writes.push(Write { key, version });
+            }
+            Meaning::Reads { ref keys, locked } => drop(look(keys.clone(), locked)?),
+            Meaning::ShowsXid => attempt.xid = attempt.xid.or(first_column.min()),
+            Meaning::Adds(row) => attempt.added.push(row),
+            Meaning::Removes(row) => attempt.removed.push(row),
+            Meaning::RemovesReturned(table) => {
+                attempt.removed.extend(first_column.map(|id| Row { table, id: AttemptId(id) }));
+            }
+            Meaning::Audits => {
+                require!(Checker::Constraints, rows.is_none_or(Vec::is_empty), "{id}: {rows:?}");
+            }
+            Meaning::Savepoint => self.savepoint = (attempt.writes.len(), attempt.readings.len()),
+            Meaning::RollbackToSavepoint => {
+                attempt.writes.truncate(self.savepoint.0);
+                let undone = &mut attempt.readings[self.savepoint.1..];
+                undone.iter_mut().for_each(|reading| reading.locked = false);
+            }
+        }
+        Ok(())
+    }
+}

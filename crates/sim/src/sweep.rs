@@ -1,0 +1,113 @@
+//! Many seeds, side by side on threads.
+#![allow(clippy::disallowed_types)]
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::checks::Violation;
+use crate::faults::Tally;
+use crate::run::{Run, simulate_seed};
+use crate::scenario::Stack;
+
+#[derive(Clone, Debug)]
+pub struct Sweep {
+    pub stack: Stack,
+    pub seeds: Range<u64>,
+    pub bug: Option<String>,
+    pub threads: usize,
+    /// No more seeds are started after this many have failed.
+    pub most_failures: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct Summary {
+    pub seeds: u64,
+    pub commits: u64,
+    pub polls: u64,
+    pub elapsed: Duration,
+    pub faults: Tally,
+    pub marks: BTreeMap<&'static str, u64>,
+    pub failures: BTreeMap<u64, Violation>,
+}
+
+impl Sweep {
+    pub fn new(stack: Stack, seeds: Range<u64>) -> Self {
+        Self { stack, seeds, bug: None, threads: baton_host::cores().min(8), most_failures: 1 }
+    }
+
+    /// Calls `on_failure` with each failed seed, as it happens.
+    pub fn run(&self, on_failure: impl Fn(u64, &Violation) + Sync) -> Summary {
+        let (seeds, summary) = (Mutex::new(self.seeds.clone()), Mutex::new(Summary::default()));
+        let next =
+            || seeds.lock().next().filter(|_| summary.lock().failures.len() < self.most_failures);
+        std::thread::scope(|scope| {
+            for _ in 0..self.threads {
+                scope.spawn(|| {
+                    while let Some(seed) = next() {
+                        let run = self.run_seed(seed);
+                        if let Err(violation) = &run.verdict {
+                            on_failure(seed, violation);
+                        }
+                        summary.lock().add(seed, run);
+                    }
+                });
+            }
+        });
+        summary.into_inner()
+    }
+
+    /// On a fresh thread, so that no thread-local state carries over, and a panic names its seed.
+    fn run_seed(&self, seed: u64) -> Run<Tally> {
+        std::thread::scope(|scope| {
+            let thread =
+                std::thread::Builder::new().name(format!("seed {seed}")).stack_size(16 << 20);
+            let run =
+                thread.spawn_scoped(scope, || simulate_seed(self.stack, seed, self.bug.as_deref()));
+            run.expect("a thread starts").join().expect("a run catches its panics")
+        })
+    }
+
+    pub fn replay_command(&self, seed: u64) -> String {
+        let stack = if self.stack == Stack::Blocks { " --stack blocks" } else { "" };
+        let bug = self.bug.as_ref().map_or(String::new(), |bug| format!(" --plant {bug}"));
+        format!("cargo run --profile sim -p baton-sim -- --seed {seed}{stack}{bug} --log info")
+    }
+}
+
+impl Summary {
+    fn add(&mut self, seed: u64, run: Run<Tally>) {
+        self.seeds += 1;
+        self.commits += run.commits as u64;
+        self.polls += run.polls;
+        self.elapsed += run.elapsed;
+        for (mark, times) in run.marks {
+            *self.marks.entry(mark).or_default() += times;
+        }
+        match run.verdict {
+            Ok(tally) => {
+                tally.into_iter().for_each(|(fault, n)| *self.faults.entry(fault).or_default() += n)
+            }
+            Err(violation) => drop(self.failures.insert(seed, violation)),
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let each = |total: f64| total / self.seeds.max(1) as f64;
+        write!(
+            f,
+            "{} seeds, {} failed. Per seed: {:.0} commits, {:.1} faults, {:.1} virtual seconds, {:.0} polls",
+            self.seeds,
+            self.failures.len(),
+            each(self.commits as f64),
+            each(self.faults.values().sum::<u64>() as f64),
+            each(self.elapsed.as_secs_f64()),
+            each(self.polls as f64),
+        )
+    }
+}
