@@ -161,7 +161,7 @@ impl Keeper {
 
     async fn dial(&self) -> Result<Connection, WireError> {
         let (from, token, received) = (self.life.id(), self.peer.token, self.delivered.get());
-        let purpose = Purpose::Link { from, token, received };
+        let purpose = Purpose::Link { from, to: self.peer.life, token, received };
         let secret = &self.life.shared().config.secret;
         let (sender, mut receiver) = call(&self.peer.peer, secret, purpose).await?;
         Ok(Connection { received: receiver.recv().await?, sender, receiver })

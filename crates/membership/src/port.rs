@@ -20,9 +20,10 @@ const STRANGERS: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    /// A younger member opens its link to the life with this token.
+    /// A younger member opens its link. The token keeps another cluster's member out.
     Link {
         from: LifeId,
+        to: LifeId,
         token: u64,
         received: u64,
     },
@@ -74,9 +75,9 @@ async fn greet(stream: TcpStream, shared: Arc<Shared>) -> Result<(), WireError> 
         baton_wire::accept(stream, &shared.config.secret, PROTOCOL).await?;
     match receiver.recv().await? {
         Purpose::Operator => drop(shared.operators.try_send((sender, receiver))),
-        Purpose::Link { from, token, received } => {
+        Purpose::Link { from, to, token, received } => {
             // The caller may have seen the view that admits this life before this process has.
-            let is_meant = |life: &Arc<Life>| life.member().token == token;
+            let is_meant = |life: &Arc<Life>| life.id() == to && life.member().token == token;
             let mut lives = shared.life.subscribe();
             let life = lives.wait_for(|life| life.as_ref().is_some_and(is_meant)).await;
             let life = life.ok().and_then(|life| life.clone());

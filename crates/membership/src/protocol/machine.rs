@@ -226,6 +226,13 @@ impl Machine {
         if !std::mem::replace(&mut self.asking_contacts, true) {
             out.push(Effect::AskContacts);
         }
+        // Storage forgets a request once it is granted, and a paused joiner can miss both its
+        // admission and the eviction that follows.
+        if matches!(self.standing, Standing::Joining { .. })
+            && !self.roster.joiners.contains(&self.me)
+        {
+            out.push(Effect::AskToJoin(Some(self.me.clone())));
+        }
     }
 
     fn adopt(&mut self, roster: Roster, out: &mut Vec<Effect>) {
@@ -239,7 +246,9 @@ impl Machine {
         self.retire.retain(|&log| !view.has_retired(log));
         let seat = view.members.iter().find(|member| member.token == self.me.token);
         match (self.standing, seat.map(|member| member.life)) {
-            (Standing::Member { .. }, None) => self.end_life(EndReason::Evicted, out),
+            (Standing::Member { life, .. }, _) if !view.has(life) => {
+                self.end_life(EndReason::Evicted, out)
+            }
             (Standing::Joining { .. }, Some(life)) => {
                 self.standing = Standing::Member { life, since: self.now, with_half_at: self.now };
                 self.detector.begin_life(self.now);

@@ -1,7 +1,7 @@
 //! Nodes that come and go by choice.
 
 use baton_host::sleep;
-use baton_simhost::Machine;
+use baton_simhost::{Delay, Machine};
 
 use crate::harness::{Cluster, for_seeds, ms};
 
@@ -47,5 +47,21 @@ fn a_node_whose_lives_keep_failing_backs_off() {
         let lives = cluster.view().last_life.0 - first.0;
         assert!((6..=10).contains(&lives), "{lives} lives in ten seconds");
         cluster.expect_members(&[0, 1, 2], ms(2200)).await;
+    });
+}
+
+#[test]
+fn a_joiner_that_sleeps_through_its_admission_and_eviction_asks_again() {
+    for_seeds(|| async {
+        let cluster = Cluster::new(3).await;
+        cluster.nodes[0].kill();
+        cluster.expect_members(&[1, 2], ms(20)).await;
+        cluster.storage.link_to(cluster.nodes[0]).set_delay(Delay::micros(5000, 5000));
+        cluster.start(0);
+        cluster.expect_members(&[0, 1, 2], ms(500)).await;
+        cluster.nodes[0].pause();
+        cluster.expect_members(&[1, 2], ms(400)).await;
+        cluster.nodes[0].resume();
+        cluster.expect_members(&[0, 1, 2], ms(500)).await;
     });
 }
