@@ -1,0 +1,242 @@
+//! A cluster of real processes on this machine, which nothing restarts unless asked to.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::postgres::Servers;
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Process {
+    Storage,
+    /// Counted from 0.
+    Node(usize),
+}
+
+impl std::fmt::Display for Process {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Storage => write!(f, "storage"),
+            Self::Node(index) => write!(f, "node-{}", index + 1),
+        }
+    }
+}
+
+/// Kills its processes when dropped.
+pub struct LocalCluster {
+    program: PathBuf,
+    folder: PathBuf,
+    secret: String,
+    node_arguments: Vec<String>,
+    /// Storage's port, then each node's ports for SQL and for its peers.
+    ports: Vec<u16>,
+    /// Storage, then each node.
+    children: Vec<Option<Child>>,
+}
+
+impl LocalCluster {
+    /// Starts `program` as storage and as each node. `folder` gets the data, and a log per process.
+    pub async fn start(
+        program: &Path,
+        folder: &Path,
+        nodes: usize,
+        node_arguments: Vec<String>,
+    ) -> Result<Self> {
+        std::fs::create_dir_all(folder)?;
+        let mut cluster = Self {
+            program: program.to_owned(),
+            folder: folder.to_owned(),
+            secret: secret_in(folder).context("cannot keep the cluster's secret")?,
+            node_arguments,
+            ports: free_ports(1 + 2 * nodes),
+            children: (0..=nodes).map(|_| None).collect(),
+        };
+        cluster.revive().await?;
+        Ok(cluster)
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.children.len() - 1
+    }
+
+    pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
+        [Process::Storage].into_iter().chain((0..self.nodes()).map(Process::Node))
+    }
+
+    /// The cluster's secret, which is also the superuser's password.
+    pub fn secret(&self) -> &str {
+        &self.secret
+    }
+
+    pub fn storage_address(&self) -> String {
+        self.address(0)
+    }
+
+    /// A URL that names the given nodes.
+    pub fn url(&self, nodes: impl IntoIterator<Item = usize>) -> String {
+        let hosts: Vec<_> = nodes.into_iter().map(|node| self.address(1 + 2 * node)).collect();
+        format!("postgresql://baton:{}@{}/baton", self.secret, hosts.join(","))
+    }
+
+    fn address(&self, port: usize) -> String {
+        format!("127.0.0.1:{}", self.ports[port])
+    }
+
+    /// The program, with the cluster's secrets in its environment.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(&self.program);
+        command.env("BATON_SECRET", &self.secret).env("BATON_PASSWORD", &self.secret);
+        command
+    }
+
+    pub fn log_path(&self, process: Process) -> PathBuf {
+        self.folder.join(format!("{process}.log"))
+    }
+
+    fn child(&mut self, process: Process) -> &mut Option<Child> {
+        match process {
+            Process::Storage => &mut self.children[0],
+            Process::Node(index) => &mut self.children[1 + index],
+        }
+    }
+
+    /// Sends a signal, and returns without waiting for its effect.
+    fn signal(&mut self, process: Process, signal: Signal) {
+        if let Some(child) = self.child(process)
+            && matches!(child.try_wait(), Ok(None))
+        {
+            kill_process(Pid::from_child(child), signal).expect("a child can be signalled");
+        }
+    }
+
+    pub fn kill(&mut self, process: Process) {
+        self.signal(process, Signal::KILL);
+    }
+
+    pub fn terminate(&mut self, process: Process) {
+        self.signal(process, Signal::TERM);
+    }
+
+    pub fn freeze(&mut self, process: Process) {
+        self.signal(process, Signal::STOP);
+    }
+
+    pub fn wake(&mut self, process: Process) {
+        self.signal(process, Signal::CONT);
+    }
+
+    /// Waits for a process that was killed or terminated to be gone, so that it can be revived.
+    pub async fn reap(&mut self, process: Process) -> Result<()> {
+        let deadline = Instant::now() + START_TIMEOUT;
+        while let Some(child) = self.child(process)
+            && child.try_wait()?.is_none()
+        {
+            if Instant::now() > deadline {
+                bail!("{process} has not exited");
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+        *self.child(process) = None;
+        Ok(())
+    }
+
+    /// Starts every process that has been reaped, and waits until every node serves.
+    pub async fn revive(&mut self) -> Result<()> {
+        for process in self.processes() {
+            if self.child(process).is_none() {
+                *self.child(process) = Some(self.spawn(process)?);
+            }
+        }
+        let servers = Servers::parse(&self.url(0..self.nodes()))?;
+        let deadline = Instant::now() + START_TIMEOUT;
+        for node in 0..self.nodes() {
+            let serves = async || servers.connect(node).await?.run("SELECT 1").await;
+            loop {
+                self.check_running()?;
+                match timeout(Duration::from_secs(2), serves()).await {
+                    Ok(Ok(_)) => break,
+                    Ok(Err(failure)) if !failure.is_passing() => bail!(failure),
+                    _ if Instant::now() > deadline => {
+                        bail!("{} does not serve", Process::Node(node))
+                    }
+                    _ => sleep(Duration::from_millis(20)).await,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a process has exited and not been reaped.
+    pub fn check_running(&mut self) -> Result<()> {
+        for process in self.processes() {
+            if let Some(child) = self.child(process)
+                && let Some(status) = child.try_wait()?
+            {
+                let log = std::fs::read_to_string(self.log_path(process))?;
+                let lines: Vec<_> = log.lines().collect();
+                let last = lines[lines.len().saturating_sub(30)..].join("\n");
+                bail!("{process} stopped by itself ({status}):\n{last}");
+            }
+        }
+        Ok(())
+    }
+
+    fn spawn(&self, process: Process) -> Result<Child> {
+        let mut command = self.command();
+        match process {
+            Process::Storage => command
+                .args(["storage", "--listen", &self.storage_address(), "--dir"])
+                .arg(self.folder.join("storage")),
+            Process::Node(index) => command
+                .args(["node", "--id", &(index + 1).to_string()])
+                .args(["--storage", &self.storage_address()])
+                .args(["--sql", &self.address(1 + 2 * index)])
+                .args(["--peer", &self.address(2 + 2 * index)])
+                .args(&self.node_arguments),
+        };
+        let log = File::options().create(true).append(true).open(self.log_path(process))?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command.spawn().with_context(|| format!("cannot start {}", self.program.display()))
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.processes().for_each(|process| self.kill(process));
+        for child in self.children.iter_mut().flatten() {
+            let _ = child.wait();
+        }
+    }
+}
+
+/// Reads the folder's secret, or makes one that only the owner can read.
+fn secret_in(folder: &Path) -> std::io::Result<String> {
+    let path = folder.join("secret");
+    if !path.exists() {
+        let mut random = [0; 16];
+        baton_host::fill_random(&mut random);
+        let file = tempfile::NamedTempFile::new_in(folder)?;
+        std::fs::write(&file, format!("{:032x}", u128::from_le_bytes(random)))?;
+        file.persist(&path)?;
+    }
+    Ok(std::fs::read_to_string(path)?.trim().to_owned())
+}
+
+/// Picks ports below the range for outgoing connections, one of which could otherwise take the
+/// port of a node while it is down.
+fn free_ports(count: usize) -> Vec<u16> {
+    let is_free = |port: u16| {
+        let address = (Ipv4Addr::LOCALHOST, port);
+        TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
+    };
+    let first = fastrand::u16(10_000..20_000);
+    (first..).filter(|&port| is_free(port)).take(count).collect()
+}

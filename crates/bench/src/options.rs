@@ -1,0 +1,182 @@
+//! The command line.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand, ValueEnum};
+use serde::Serialize;
+
+#[derive(Args, Debug)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Options {
+    #[command(subcommand)]
+    pub(crate) mode: Option<Mode>,
+    /// A postgresql:// URL. Clients are spread over its hosts. The password may be in PGPASSWORD
+    #[arg(long, required = true)]
+    pub(crate) url: Option<String>,
+    /// How long to run, in seconds
+    #[arg(long, default_value_t = 15.0, value_parser = not_negative)]
+    pub(crate) duration: f64,
+    #[command(flatten)]
+    pub(crate) workload: Workload,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum Mode {
+    /// Start a cluster, inject faults under load, and measure how long clients wait
+    Failover(Failover),
+}
+
+impl Options {
+    pub(crate) fn workload(&self) -> &Workload {
+        match &self.mode {
+            Some(Mode::Failover(failover)) => &failover.workload,
+            None => &self.workload,
+        }
+    }
+}
+
+#[derive(Args, Clone, Debug)]
+pub struct Workload {
+    /// How many accounts, and how many shipments, there are at first
+    #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(i64).range(100..=1 << 31))]
+    pub accounts: i64,
+    /// Drop the tables and load them again. Without this, they are loaded only if missing
+    #[arg(long)]
+    pub reload: bool,
+    #[arg(long, short, default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..))]
+    pub connections: u32,
+    /// Transactions a second, each timed from when it was due [default: flat out]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: Option<u32>,
+    /// The Zipf exponent of the keys. 0 is uniform
+    #[arg(long, default_value_t = 0.9, value_parser = not_negative)]
+    pub skew: f64,
+    /// The weights of the four kinds of transaction
+    #[arg(long, default_value = "pay=60,book=5,move=10,look=25")]
+    pub mix: Mix,
+    #[arg(long, value_enum, default_value_t = Routing::Spread)]
+    pub routing: Routing,
+    /// Wait for each statement's reply, and not send a transaction as one pipeline
+    #[arg(long)]
+    pub stepwise: bool,
+    /// Do not ask Baton for transaction IDs, without which a lost commit cannot be looked up
+    #[arg(long)]
+    pub no_outcomes: bool,
+    /// Give up on a silent server after this many milliseconds [default: 30000, in a failover 1000]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    pub timeout_ms: Option<u64>,
+    /// [default: new for each run]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// The load generator's threads [default: a quarter of the cores, up to 8]
+    #[arg(long)]
+    pub threads: Option<usize>,
+    /// Also write the results to this file, as JSON
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+}
+
+impl Workload {
+    pub fn save_json(&self, results: &impl Serialize) -> Result<()> {
+        let Some(path) = &self.json else { return Ok(()) };
+        std::fs::write(path, serde_json::to_vec_pretty(results)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Routing {
+    /// Any client uses any key
+    Spread,
+    /// The clients of each host keep to their own range of keys
+    ByKey,
+}
+
+/// The weights of pay, book, move and look.
+#[derive(Clone, Copy, Debug)]
+pub struct Mix(pub [u16; 4]);
+
+impl FromStr for Mix {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut weights = [0; 4];
+        for part in text.split(',') {
+            let parsed = part.split_once('=').and_then(|(name, weight)| {
+                let kind = ["pay", "book", "move", "look"].iter().position(|kind| *kind == name)?;
+                Some((kind, weight.parse().ok()?))
+            });
+            let (kind, weight) = parsed.ok_or("write it like pay=60,book=5,move=10,look=25")?;
+            weights[kind] = weight;
+        }
+        if weights == [0; 4] { Err("every weight is zero".into()) } else { Ok(Self(weights)) }
+    }
+}
+
+#[derive(Args, Debug)]
+pub struct Failover {
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..=64))]
+    pub nodes: u16,
+    /// Each node's cache, such as 1GiB
+    #[arg(long, value_name = "SIZE")]
+    pub cache: Option<String>,
+    /// Each node's threads [default: an equal share of the cores]
+    #[arg(long)]
+    pub node_threads: Option<usize>,
+    /// A further argument for `baton node`. May be repeated
+    #[arg(long, value_name = "ARGUMENT", allow_hyphen_values = true)]
+    pub node_arg: Vec<String>,
+    /// SQL to run on each node each time that it has joined
+    #[arg(long, value_name = "SQL")]
+    pub after_join: Option<String>,
+    /// Keep the data and the processes' logs here, and reuse the data [default: a temporary folder]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// The kinds of fault, separated by commas
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "kill")]
+    pub faults: Vec<Fault>,
+    /// How many faults of each kind
+    #[arg(long, default_value_t = 10)]
+    pub repeat: usize,
+    /// Seconds of load before the first fault
+    #[arg(long, default_value_t = 10.0, value_parser = not_negative)]
+    pub warmup: f64,
+    /// Seconds for which a victim stays down
+    #[arg(long, default_value_t = 3.0, value_parser = not_negative)]
+    pub down: f64,
+    /// Where to draw throughput and latency over time
+    #[arg(long, value_name = "FILE", default_value = "failover.svg")]
+    pub chart: PathBuf,
+    #[command(flatten)]
+    pub workload: Workload,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    /// SIGKILL one node
+    Kill,
+    /// SIGSTOP one node, and wake it later
+    Freeze,
+    /// SIGKILL one node, and another up to 30 ms later
+    DoubleKill,
+    /// SIGTERM one node
+    Leave,
+    /// SIGKILL the storage server, and start it again at once
+    KillStorage,
+    /// SIGKILL every process, and start them again at once
+    KillAll,
+}
+
+impl std::fmt::Display for Fault {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(self.to_possible_value().expect("no fault is hidden").get_name())
+    }
+}
+
+fn not_negative(text: &str) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| (0.0..1e9).contains(number));
+    number.ok_or_else(|| "expected a number that is not negative".into())
+}

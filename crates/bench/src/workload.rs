@@ -1,0 +1,138 @@
+//! Ferrowing's transactions, and how their keys are drawn. They match `scripts/ferrowing/`.
+
+use fastrand::Rng;
+
+use crate::options::{Mix, Routing, Workload};
+
+/// Each statement's name and text.
+pub const STATEMENTS: [(&str, &str); 8] = [
+    ("begin", "BEGIN"),
+    ("commit", "COMMIT"),
+    ("record", "INSERT INTO ledger (payer, payee, amount) VALUES ($1, $2, $3)"),
+    ("credit", "UPDATE accounts SET balance = balance + $1 WHERE id = $2"),
+    ("book", "INSERT INTO shipments (shipper, state, route) VALUES ($1, 0, 'booked') RETURNING id"),
+    ("move", "UPDATE shipments SET state = state + 1, updated_at = now() WHERE id = $1"),
+    ("balance", "SELECT balance FROM accounts WHERE id = $1"),
+    (
+        "entries",
+        "SELECT id, payee, amount, created_at FROM ledger WHERE payer = $1 \
+         ORDER BY created_at DESC LIMIT 10",
+    ),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transaction {
+    Pay { payer: i64, payee: i64, amount: i64 },
+    Book { shipper: i64 },
+    Move { shipment: i64 },
+    Look { account: i64 },
+}
+
+/// A statement's name and parameters.
+pub type Step = (&'static str, Vec<i64>);
+
+impl Transaction {
+    pub fn steps(self) -> Vec<Step> {
+        match self {
+            Self::Pay { payer, payee, amount } => {
+                // In key order, so that nothing deadlocks.
+                let (low, high) = (payer.min(payee), payer.max(payee));
+                let delta = if payer == low { -amount } else { amount };
+                vec![
+                    ("begin", vec![]),
+                    ("record", vec![payer, payee, amount]),
+                    ("credit", vec![delta, low]),
+                    ("credit", vec![-delta, high]),
+                    ("commit", vec![]),
+                ]
+            }
+            Self::Book { shipper } => vec![("book", vec![shipper])],
+            Self::Move { shipment } => vec![("move", vec![shipment])],
+            Self::Look { account } => vec![("balance", vec![account]), ("entries", vec![account])],
+        }
+    }
+
+    /// How many rows it must write, and how few and how many it may return.
+    pub fn expected_rows(self) -> (u64, std::ops::RangeInclusive<u64>) {
+        match self {
+            Self::Pay { .. } => (3, 0..=0),
+            Self::Book { .. } => (1, 1..=1),
+            Self::Move { .. } => (1, 0..=0),
+            Self::Look { .. } => (0, 1..=11),
+        }
+    }
+
+    pub fn writes(self) -> bool {
+        !matches!(self, Self::Look { .. })
+    }
+}
+
+/// One client's stream of transactions.
+pub struct Generator {
+    pub rng: Rng,
+    mix: Mix,
+    skew: f64,
+    first_key: i64,
+    keys: i64,
+}
+
+impl Generator {
+    pub fn new(workload: &Workload, rng: Rng, host: usize, hosts: usize) -> Self {
+        let (part, parts) = match workload.routing {
+            Routing::Spread => (0, 1),
+            Routing::ByKey => (host as i64, hosts as i64),
+        };
+        let keys = workload.accounts / parts;
+        Self { rng, mix: workload.mix, skew: workload.skew, first_key: 1 + part * keys, keys }
+    }
+
+    pub fn draw(&mut self) -> Transaction {
+        let [pay, book, moves, look] = self.mix.0.map(u32::from);
+        let (choice, key) = (self.rng.u32(..pay + book + moves + look), self.key());
+        if choice < pay {
+            Transaction::Pay { payer: key, payee: self.key(), amount: self.rng.i64(1..=100_000) }
+        } else if choice < pay + book {
+            Transaction::Book { shipper: key }
+        } else if choice < pay + book + moves {
+            Transaction::Move { shipment: key }
+        } else {
+            Transaction::Look { account: key }
+        }
+    }
+
+    /// Draws a rank from the continuous form of Zipf's law, and scatters it over the keys.
+    fn key(&mut self) -> i64 {
+        let (least, most, share) = (0.5f64, self.keys as f64, self.rng.f64());
+        let power = 1.0 - self.skew;
+        let rank = if power.abs() < 1e-6 {
+            least * (most / least).powf(share)
+        } else {
+            (least.powf(power) + share * (most.powf(power) - least.powf(power))).powf(power.recip())
+        };
+        self.first_key + rank.round() as i64 * 2_654_435_761 % self.keys
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The share of draws that the most popular of 1,000 keys gets.
+    fn hottest_share(skew: f64) -> f64 {
+        let (rng, mix) = (Rng::with_seed(1), Mix([1; 4]));
+        let mut generator = Generator { rng, mix, skew, first_key: 1, keys: 1000 };
+        let mut counts = [0; 1000];
+        (0..1_000_000).for_each(|_| counts[generator.key() as usize - 1] += 1);
+        assert!(!counts.contains(&0));
+        f64::from(counts.into_iter().max().unwrap()) / 1e6
+    }
+
+    #[test]
+    fn keys_are_close_to_zipf() {
+        for skew in [0.0, 0.9, 1.0, 1.1] {
+            let exact = 1.0 / (1..=1000).map(|rank| f64::from(rank).powf(-skew)).sum::<f64>();
+            let ratio = hottest_share(skew) / exact;
+            assert!((0.95..1.15).contains(&ratio), "skew {skew}: {ratio}");
+        }
+    }
+}
