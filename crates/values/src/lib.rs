@@ -13,9 +13,11 @@ mod limits;
 mod number;
 mod numeric;
 mod overload;
+mod pattern;
 mod quote;
 mod registry;
 mod state;
+mod template;
 mod time;
 mod types;
 mod typmod;
@@ -52,6 +54,11 @@ fn is_space(c: char) -> bool {
 
 fn trim_space(text: &str) -> &str {
     text.trim_matches(is_space)
+}
+
+/// Splits after the leading characters that `wanted` accepts.
+fn split_while(text: &str, wanted: impl Fn(char) -> bool) -> (&str, &str) {
+    text.split_at(text.find(|c| !wanted(c)).unwrap_or(text.len()))
 }
 
 /// Collects the text that `write` appends to a buffer.

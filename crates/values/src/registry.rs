@@ -47,7 +47,7 @@ macro_rules! arguments {
 
 impl<'a> Call<'a> {
     arguments!(
-        bool => as_bool: bool, int => as_int: i64, float => as_float: f64,
+        int => as_int: i64, float => as_float: f64,
         numeric => as_numeric: &'a Numeric, str => as_str: &'a str, bytes => as_bytes: &'a [u8],
         date => as_date: i32, micros => as_micros: i64, interval => as_interval: Interval,
         jsonb => as_jsonb: &'a Jsonb, array => as_array: &'a Array

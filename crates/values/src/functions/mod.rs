@@ -2,20 +2,44 @@
 
 mod aggregates;
 mod arithmetic;
+mod arrays;
+mod bytes;
 mod comparison;
 mod datetime;
+mod generic;
+mod json_access;
+mod json_build;
+mod json_edit;
+mod math;
+mod patterns;
+mod printing;
 mod series;
 mod statistics;
 mod strings;
 
+use crate::Type;
 use crate::registry::Registry;
 
 pub fn register(registry: &mut Registry) {
     aggregates::register(registry);
     arithmetic::register(registry);
+    arrays::register(registry);
+    bytes::register(registry);
     comparison::register(registry);
     datetime::register(registry);
+    generic::register(registry);
+    json_access::register(registry);
+    json_build::register(registry);
+    json_edit::register(registry);
+    math::register(registry);
+    patterns::register(registry);
+    printing::register(registry);
     series::register(registry);
     statistics::register(registry);
     strings::register(registry);
+}
+
+/// `json_suffix` or `jsonb_suffix`. The registry is built once and lives for ever, as its names do.
+fn json_name(ty: Type, suffix: &str) -> &'static str {
+    format!("{}_{suffix}", ty.name()).leak()
 }

@@ -8,6 +8,10 @@ use crate::registry::{Call, Registry};
 use crate::value::unpadded;
 use crate::{Result, Value, sql_error};
 
+/// The functions that trim, and whether each trims on the left and on the right.
+pub const TRIMS: [(&str, bool, bool); 3] =
+    [("btrim", true, true), ("ltrim", true, false), ("rtrim", false, true)];
+
 /// Joins strings, checking the size first.
 pub fn joined(parts: &[&str]) -> Result<Value> {
     let size = parts.iter().map(|part| part.len()).sum();
@@ -134,9 +138,7 @@ fn pieces(r: &mut Registry) {
         });
         r.add("lpad", &[Text, Int4, Text][..2 + optional], Text, |c| pad(c, true));
         r.add("rpad", &[Text, Int4, Text][..2 + optional], Text, |c| pad(c, false));
-        for (name, left, right) in
-            [("btrim", true, true), ("ltrim", true, false), ("rtrim", false, true)]
-        {
+        for (name, left, right) in TRIMS {
             r.add(name, &[Text, Text][..1 + optional], Text, move |c| {
                 let set = c.optional(1).map_or(" ", Value::as_str);
                 let text = c.str(0).trim_start_matches(|c| left && set.contains(c));

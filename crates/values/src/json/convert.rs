@@ -66,11 +66,12 @@ pub fn to_jsonb(cx: &dyn Context, ty: Type, value: &Value) -> Result<Jsonb> {
 
 /// The key of an object's member.
 pub fn to_key(cx: &dyn Context, ty: Type, value: &Value) -> Result<Text> {
-    if matches!(value, Value::Array(_) | Value::Record(_)) || matches!(ty, Type::Json | Type::Jsonb)
+    if matches!(value, Value::Null | Value::Array(_) | Value::Record(_))
+        || matches!(ty, Type::Json | Type::Jsonb)
     {
         return Err(sql_error!(
             INVALID_PARAMETER_VALUE,
-            "key value must be scalar, not array, composite, or json"
+            "key value must be scalar, not null, array, composite, or json"
         ));
     }
     Ok(scalar(cx, ty, value).0.into())

@@ -50,13 +50,18 @@ impl Jsonb {
         Jsonb::Object(members)
     }
 
+    /// Where a key is among an object's members, or else where it belongs.
+    pub(crate) fn find_key(members: &[(Text, Jsonb)], key: &str) -> Result<usize, usize> {
+        members.binary_search_by(|member| key_order(&member.0, key))
+    }
+
     pub(crate) fn member(&self, key: &str) -> Option<&Jsonb> {
         let Jsonb::Object(members) = self else { return None };
-        members.binary_search_by(|member| key_order(&member.0, key)).ok().map(|at| &members[at].1)
+        Jsonb::find_key(members, key).ok().map(|at| &members[at].1)
     }
 
     /// An array's items or an object's values.
-    fn children(&self) -> impl Iterator<Item = &Jsonb> {
+    pub(crate) fn children(&self) -> impl Iterator<Item = &Jsonb> {
         let (items, members): (&[Jsonb], &[(Text, Jsonb)]) = match self {
             Jsonb::Array(items) => (items, &[]),
             Jsonb::Object(members) => (&[], members),

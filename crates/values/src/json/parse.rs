@@ -7,7 +7,7 @@ use crate::{Numeric, Result, SqlError, Text, sql_error};
 
 /// The top level of a `json` value, with its parts as they were written.
 pub enum Outline<'a> {
-    Scalar(&'a str),
+    Scalar,
     Array(Vec<&'a str>),
     Object(Vec<(Text, &'a str)>),
 }
@@ -209,7 +209,7 @@ pub fn outline(text: &str) -> Result<Outline<'_>> {
     Parser::whole(text, |parser| match parser.peek() {
         Some(b'[') => parser.items(0, Parser::skip).map(Outline::Array),
         Some(b'{') => parser.members(0, Parser::skip).map(Outline::Object),
-        _ => parser.skip(0).map(Outline::Scalar),
+        _ => parser.skip(0).map(|_| Outline::Scalar),
     })
 }
 

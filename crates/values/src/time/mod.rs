@@ -15,6 +15,7 @@ pub(crate) use interval::{FULL_RANGE, RANGES};
 pub use timestamp::timestamp_from_unix_micros;
 pub(crate) use unit::Unit;
 pub use zone::TimeZone;
+pub(crate) use zone::format_offset;
 
 /// Lengths of time, in microseconds.
 pub(crate) const SECOND: i64 = 1_000_000;

@@ -93,7 +93,7 @@ pub(super) fn parse_offset(text: &str) -> Option<i32> {
 }
 
 /// Writes an offset as `+hh`, with minutes and seconds where they are not zero.
-pub(super) fn format_offset(offset: i32, with_minutes: bool) -> String {
+pub fn format_offset(offset: i32, with_minutes: bool) -> String {
     let (sign, size) = (if offset < 0 { '-' } else { '+' }, offset.abs());
     let mut text = format!("{sign}{:02}", size / 3600);
     if size % 3600 != 0 || with_minutes {

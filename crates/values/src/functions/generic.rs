@@ -1,0 +1,44 @@
+//! Functions about values of any type, and about enums.
+
+use crate::Type::{Any, AnyArray, AnyEnum, Int4, RegType};
+use crate::registry::{Call, Registry};
+use crate::{Result, Value, sql_error};
+
+/// The values of the first argument's enum, in order.
+fn labels(c: &Call<'_>) -> Vec<Value> {
+    let found = c.cx.enum_type(c.types[0].oid());
+    found.iter().flat_map(|found| &found.labels).map(|label| Value::Enum(label.0)).collect()
+}
+
+fn end_label(label: Option<&Value>) -> Result<Value> {
+    label
+        .cloned()
+        .ok_or_else(|| sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the enum has no values"))
+}
+
+pub fn register(r: &mut Registry) {
+    r.add("pg_typeof", &[Any], RegType, |c| Ok(c.types[0].oid())).takes_nulls().stable();
+    for (name, null) in [("num_nulls", true), ("num_nonnulls", false)] {
+        r.add(name, &[Any], Int4, move |c| {
+            Ok(c.args.iter().filter(|arg| arg.is_null() == null).count() as i64)
+        })
+        .variadic()
+        .takes_nulls();
+    }
+    r.add("enum_first", &[AnyEnum], AnyEnum, |c| end_label(labels(c).first()))
+        .takes_nulls()
+        .stable();
+    r.add("enum_last", &[AnyEnum], AnyEnum, |c| end_label(labels(c).last())).takes_nulls().stable();
+    r.add("enum_range", &[AnyEnum], AnyArray, |c| Ok(Value::array(labels(c))))
+        .takes_nulls()
+        .stable();
+    r.add("enum_range", &[AnyEnum; 2], AnyArray, |c| {
+        let mut labels = labels(c);
+        labels.retain(|label| {
+            c.optional(0).is_none_or(|first| first <= label) && *label <= c.args[1]
+        });
+        Ok(Value::array(labels))
+    })
+    .takes_nulls()
+    .stable();
+}

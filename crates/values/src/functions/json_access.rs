@@ -1,0 +1,216 @@
+//! Looks inside `json` and `jsonb`: members, paths, containment, and their parts as rows.
+
+use crate::Type::{Bool, Int4, Json, Record, Text};
+use crate::array::json_index;
+use crate::json::parse::{Outline, outline};
+use crate::registry::{Call, Registry};
+use crate::{Jsonb, Result, SqlError, Type, Value, sql_error};
+
+const JSONB: Type = Type::Jsonb;
+
+/// A part of a document of either type.
+#[derive(Clone, Copy)]
+enum Node<'a> {
+    Written(&'a str),
+    Tree(&'a Jsonb),
+}
+
+/// A step into a document. The text of a path's step may be a key or an index.
+#[derive(Clone, Copy)]
+enum Step<'a> {
+    Key(&'a str),
+    Index(i64),
+    Either(&'a str),
+}
+
+impl<'a> Node<'a> {
+    fn of(value: &'a Value) -> Node<'a> {
+        match value {
+            Value::Jsonb(json) => Node::Tree(json),
+            text => Node::Written(text.as_str()),
+        }
+    }
+
+    fn items(self) -> Result<Option<Vec<Node<'a>>>> {
+        Ok(match self {
+            Node::Tree(Jsonb::Array(items)) => Some(items.iter().map(Node::Tree).collect()),
+            Node::Written(text) if let Outline::Array(items) = outline(text)? => {
+                Some(items.into_iter().map(Node::Written).collect())
+            }
+            _ => None,
+        })
+    }
+
+    fn members(self) -> Result<Option<Vec<(crate::Text, Node<'a>)>>> {
+        Ok(match self {
+            Node::Tree(Jsonb::Object(members)) => {
+                Some(members.iter().map(|(key, value)| (key.clone(), Node::Tree(value))).collect())
+            }
+            Node::Written(text) if let Outline::Object(members) = outline(text)? => {
+                Some(members.into_iter().map(|(key, value)| (key, Node::Written(value))).collect())
+            }
+            _ => None,
+        })
+    }
+
+    fn step(self, step: Step<'_>) -> Result<Option<Node<'a>>> {
+        let (key, index) = match step {
+            Step::Key(key) => (Some(key), None),
+            Step::Index(index) => (None, Some(index)),
+            Step::Either(text) => (Some(text), text.parse().ok()),
+        };
+        let place = |length| json_index(index?, length);
+        Ok(match self {
+            Node::Tree(Jsonb::Array(items)) => place(items.len()).map(|at| Node::Tree(&items[at])),
+            // The `->` operator takes a scalar for an array of one.
+            Node::Tree(json) if json.is_scalar() && key.is_none() => place(1).map(|_| self),
+            Node::Tree(json) => key.and_then(|key| json.member(key)).map(Node::Tree),
+            Node::Written(text) => match outline(text)? {
+                Outline::Array(items) => place(items.len()).map(|at| items[at]),
+                Outline::Object(members) => members
+                    .iter()
+                    .rfind(|member| Some(member.0.as_str()) == key)
+                    .map(|member| member.1),
+                Outline::Scalar => None,
+            }
+            .map(Node::Written),
+        })
+    }
+
+    /// As JSON, or as text, in which a string has no quotes and `null` is NULL.
+    fn into_value(self, ty: Type) -> Result<Value> {
+        Ok(match (self, ty) {
+            (Node::Tree(Jsonb::Null) | Node::Written("null"), Text) => Value::Null,
+            (Node::Tree(Jsonb::String(text)), Text) => text.clone().into(),
+            (Node::Tree(json), Text) => json.to_text().into(),
+            (Node::Tree(json), _) => json.clone().into(),
+            (Node::Written(text), Text) if text.starts_with('"') => {
+                Node::Tree(&Jsonb::parse(text)?).into_value(Text)?
+            }
+            (Node::Written(text), _) => text.into(),
+        })
+    }
+}
+
+/// Follows steps from the first argument. A NULL step leads nowhere.
+fn follow<'a>(c: &Call<'_>, steps: impl IntoIterator<Item = Option<Step<'a>>>) -> Result<Value> {
+    let mut node = match Node::of(&c.args[0]) {
+        Node::Written(text) => Node::Written(crate::trim_space(text)),
+        tree => tree,
+    };
+    for step in steps {
+        match step.map(|step| node.step(step)).transpose()?.flatten() {
+            Some(next) => node = next,
+            None => return Ok(Value::Null),
+        }
+    }
+    node.into_value(c.result)
+}
+
+fn follow_path(c: &Call<'_>, path: &[Value]) -> Result<Value> {
+    follow(c, path.iter().map(|step| (!step.is_null()).then(|| Step::Either(step.as_str()))))
+}
+
+fn wrong_kind(wanted: &str) -> SqlError {
+    sql_error!(INVALID_PARAMETER_VALUE, "this function needs a JSON {wanted}")
+}
+
+fn items<'a>(c: &Call<'a>) -> Result<Vec<Node<'a>>> {
+    Node::of(&c.args[0]).items()?.ok_or_else(|| wrong_kind("array"))
+}
+
+fn members<'a>(c: &Call<'a>) -> Result<Vec<(crate::Text, Node<'a>)>> {
+    Node::of(&c.args[0]).members()?.ok_or_else(|| wrong_kind("object"))
+}
+
+fn kind(value: &Value) -> &'static str {
+    match Node::of(value) {
+        Node::Tree(json) => json.kind(),
+        Node::Written(text) => match crate::trim_space(text).as_bytes()[0] {
+            b'{' => "object",
+            b'[' => "array",
+            b'"' => "string",
+            b't' | b'f' => "boolean",
+            b'n' => "null",
+            _ => "number",
+        },
+    }
+}
+
+fn contains(whole: &Jsonb, part: &Jsonb) -> bool {
+    match (whole, part) {
+        (Jsonb::Object(_), Jsonb::Object(wanted)) => wanted
+            .iter()
+            .all(|(key, part)| whole.member(key).is_some_and(|whole| contains(whole, part))),
+        (Jsonb::Array(items), Jsonb::Array(wanted)) => {
+            wanted.iter().all(|part| items.iter().any(|whole| contains(whole, part)))
+        }
+        _ => whole == part,
+    }
+}
+
+/// Whether a string is a key, an array's item, or the whole document.
+fn has_key(json: &Jsonb, key: &str) -> bool {
+    let is_key = |json: &Jsonb| matches!(json, Jsonb::String(text) if text == key);
+    match json {
+        Jsonb::Array(items) => items.iter().any(is_key),
+        _ => is_key(json) || json.member(key).is_some(),
+    }
+}
+
+fn tests(r: &mut Registry) {
+    for (name, whole, part) in [("@>", 0, 1), ("<@", 1, 0)] {
+        r.add(name, &[JSONB; 2], Bool, move |c| {
+            Ok(match (c.jsonb(whole), c.jsonb(part)) {
+                (Jsonb::Array(items), part) if part.is_scalar() => items.contains(part),
+                (whole, part) => contains(whole, part),
+            })
+        });
+    }
+    for name in ["?", "jsonb_exists"] {
+        r.add(name, &[JSONB, Text], Bool, |c| Ok(has_key(c.jsonb(0), c.str(1))));
+    }
+    for (name, all) in
+        [("?|", false), ("jsonb_exists_any", false), ("?&", true), ("jsonb_exists_all", true)]
+    {
+        r.add(name, &[JSONB, Type::TEXT_ARRAY], Bool, move |c| {
+            let keys = c.array(1).items.iter().filter(|key| !key.is_null());
+            let mut found = keys.map(|key| has_key(c.jsonb(0), key.as_str()));
+            Ok(if all { found.all(|found| found) } else { found.any(|found| found) })
+        });
+    }
+}
+
+pub fn register(r: &mut Registry) {
+    tests(r);
+    for ty in [Json, JSONB] {
+        let name = |suffix: &str| super::json_name(ty, suffix);
+        for (result, arrow, path, suffix) in [(ty, "->", "#>", ""), (Text, "->>", "#>>", "_text")] {
+            r.add(arrow, &[ty, Text], result, |c| follow(c, [Some(Step::Key(c.str(1)))]));
+            r.add(arrow, &[ty, Int4], result, |c| follow(c, [Some(Step::Index(c.int(1)))]));
+            r.add(path, &[ty, Type::TEXT_ARRAY], result, |c| follow_path(c, &c.array(1).items));
+            r.add(name(&format!("extract_path{suffix}")), &[ty, Text], result, |c| {
+                follow_path(c, &c.args[1..])
+            })
+            .variadic();
+            r.add_set(name(&format!("array_elements{suffix}")), &[ty], result, |c| {
+                Ok(items(c)?.into_iter().map(|item| item.into_value(c.result)).collect::<Vec<_>>())
+            })
+            .columns = vec![("value", result)];
+            r.add_set(name(&format!("each{suffix}")), &[ty], Record, move |c| {
+                let shape: std::sync::Arc<[_]> =
+                    [("key".into(), Text), ("value".into(), result)].into();
+                let row = |(key, value): (crate::Text, Node<'_>)| {
+                    Ok(Value::record(shape.clone(), vec![key.into(), value.into_value(result)?]))
+                };
+                Ok(members(c)?.into_iter().map(row).collect::<Vec<_>>())
+            })
+            .columns = vec![("key", Text), ("value", result)];
+        }
+        r.add_set(name("object_keys"), &[ty], Text, |c| {
+            Ok(members(c)?.into_iter().map(|member| Ok(member.0.into())).collect::<Vec<_>>())
+        });
+        r.add(name("array_length"), &[ty], Int4, |c| Ok(items(c)?.len() as i64));
+        r.add(name("typeof"), &[ty], Text, |c| Ok(kind(&c.args[0])));
+    }
+}

@@ -1,0 +1,197 @@
+//! Rounding, roots, logarithms, trigonometry and random numbers.
+
+use std::f64::consts::PI;
+
+use crate::Type::{Float8, Int4, Int8};
+use crate::error::out_of_range;
+use crate::number::{fit_float, fit_integer};
+use crate::numeric::{Rounding, check_logarithm, check_power, negative_root};
+use crate::registry::{Call, Registry};
+use crate::{Numeric, Result, SqlError, Type, Value, sql_error};
+
+const N: Type = Type::Numeric;
+
+fn float_sign(value: f64) -> i32 {
+    value.partial_cmp(&0.0).map_or(0, |ordering| ordering as i32)
+}
+
+fn float_power(base: f64, exponent: f64) -> Result<f64> {
+    if !base.is_nan() && !exponent.is_nan() {
+        check_power(float_sign(base), exponent < 0.0, exponent.floor() == exponent)?;
+    }
+    let extreme = base.is_infinite() || exponent.is_infinite() || base == 0.0;
+    fit_float(base.powf(exponent), Float8, extreme, extreme)
+}
+
+fn floats(r: &mut Registry) {
+    type Plain = fn(f64) -> f64;
+    let total: [(_, Plain); 13] = [
+        ("round", f64::round_ties_even),
+        ("trunc", f64::trunc),
+        ("floor", f64::floor),
+        ("ceil", f64::ceil),
+        ("ceiling", f64::ceil),
+        ("sign", |x| float_sign(x).into()),
+        ("cbrt", f64::cbrt),
+        ("||/", f64::cbrt),
+        ("atan", f64::atan),
+        ("sinh", f64::sinh),
+        ("cosh", f64::cosh),
+        ("tanh", f64::tanh),
+        ("cot", |x| 1.0 / x.tan()),
+    ];
+    let partial: [(_, Plain); 5] = [
+        ("sin", f64::sin),
+        ("cos", f64::cos),
+        ("tan", f64::tan),
+        ("asin", f64::asin),
+        ("acos", f64::acos),
+    ];
+    for (name, apply) in total.into_iter().chain(partial) {
+        r.add(name, &[Float8], Float8, move |c| match apply(c.float(0)) {
+            result if result.is_nan() && !c.float(0).is_nan() => Err(out_of_range("input is")),
+            result => Ok(result),
+        });
+    }
+    let scaling: [(_, Plain); 3] =
+        [("exp", f64::exp), ("degrees", |x| x / (PI / 180.0)), ("radians", |x| x * (PI / 180.0))];
+    for (name, apply) in scaling {
+        r.add(name, &[Float8], Float8, move |c| {
+            let extreme = c.float(0).is_infinite() || c.float(0) == 0.0;
+            fit_float(apply(c.float(0)), Float8, extreme, extreme)
+        });
+    }
+    let logarithms: [(_, Plain); 3] = [("ln", f64::ln), ("log", f64::log10), ("log10", f64::log10)];
+    for (name, apply) in logarithms {
+        r.add(name, &[Float8], Float8, move |c| match c.float(0) {
+            x if x.is_nan() => Ok(x),
+            x => check_logarithm(float_sign(x)).map(|()| apply(x)),
+        });
+    }
+    for name in ["sqrt", "|/"] {
+        r.add(name, &[Float8], Float8, |c| {
+            if c.float(0) < 0.0 { Err(negative_root()) } else { Ok(c.float(0).sqrt()) }
+        });
+    }
+    r.add("atan2", &[Float8; 2], Float8, |c| Ok(c.float(0).atan2(c.float(1))));
+    r.add("pi", &[], Float8, |_| Ok(PI));
+    r.add("random", &[], Float8, |c| Ok((c.cx.random_u64() >> 12) as f64 / (1u64 << 52) as f64))
+        .volatile();
+}
+
+fn gcd(a: &Numeric, b: &Numeric) -> Result<Numeric> {
+    if !a.is_finite() || !b.is_finite() {
+        return Ok(Numeric::NAN);
+    }
+    let scale = a.scale().max(b.scale());
+    let (mut a, mut b) = (a.abs(), b.abs());
+    while !b.is_zero() {
+        (a, b) = (b.clone(), a.remainder(&b)?);
+    }
+    a.round(scale)
+}
+
+fn lcm(a: &Numeric, b: &Numeric) -> Result<Numeric> {
+    let divisor = gcd(a, b)?;
+    let multiple = match divisor.is_zero() {
+        true => divisor,
+        false => a.divide_to(&divisor, 0, Rounding::TowardZero)?.multiply(b)?,
+    };
+    multiple.abs().round(a.scale().max(b.scale()))
+}
+
+fn factorial(of: i64) -> Result<Numeric> {
+    if !(0..=32177).contains(&of) {
+        return Err(out_of_range("the argument of factorial is"));
+    }
+    (2..=of).try_fold(Numeric::ONE, |product, factor| product.multiply(&factor.into()))
+}
+
+fn bad_bucket() -> SqlError {
+    sql_error!(
+        INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
+        "width_bucket needs a positive count, two different finite bounds, and no NaN"
+    )
+}
+
+fn width_bucket(c: &Call<'_>) -> Result<i64> {
+    let [operand, from, to, _] = c.args else { unreachable!("four arguments") };
+    let [exact, exact_from, exact_to] = [0, 1, 2].map(|index| c.cast(index, N));
+    let (exact, exact_from, exact_to) = (exact?, exact_from?, exact_to?);
+    let (x, low, high) = (exact.as_numeric(), exact_from.as_numeric(), exact_to.as_numeric());
+    let count = c.int(3);
+    if count <= 0 || from == to || x.is_nan() || !low.is_finite() || !high.is_finite() {
+        return Err(bad_bucket());
+    }
+    let direction = to.cmp(from);
+    let before = match operand {
+        _ if from.cmp(operand) == direction => Some(-1),
+        _ if to.cmp(operand) != direction => Some(count),
+        Value::Float(x) => {
+            Some((count as f64 * (x - c.float(1)) / (c.float(2) - c.float(1))) as i64)
+        }
+        _ => {
+            let scaled = x.subtract(low)?.multiply(&count.into())?;
+            let whole = scaled.divide_to(&high.subtract(low)?, 0, Rounding::Down)?;
+            whole.to_i128().map(|whole| whole as i64)
+        }
+    };
+    fit_integer(before.map(|before| before + 1), Int4)
+}
+
+fn numerics(r: &mut Registry) {
+    for (name, rounding) in [
+        ("round", Rounding::Nearest),
+        ("trunc", Rounding::TowardZero),
+        ("floor", Rounding::Down),
+        ("ceil", Rounding::Up),
+        ("ceiling", Rounding::Up),
+    ] {
+        r.add(name, &[N], N, move |c| c.numeric(0).rescale(0, rounding));
+        if matches!(rounding, Rounding::Nearest | Rounding::TowardZero) {
+            r.add(name, &[N, Int4], N, move |c| c.numeric(0).rescale(c.int(1) as i32, rounding));
+        }
+    }
+    let finite = |c: &Call<'_>, scale: fn(&Numeric) -> i32| {
+        c.numeric(0).is_finite().then(|| scale(c.numeric(0)))
+    };
+    r.add("scale", &[N], Int4, move |c| Ok(finite(c, Numeric::scale)));
+    r.add("min_scale", &[N], Int4, move |c| Ok(finite(c, Numeric::min_scale)));
+    r.add("trim_scale", &[N], N, |c| c.numeric(0).round(c.numeric(0).min_scale()));
+    r.add("sign", &[N], N, |c| {
+        Ok(if c.numeric(0).is_nan() {
+            Numeric::NAN
+        } else {
+            i64::from(c.numeric(0).signum()).into()
+        })
+    });
+    r.add("div", &[N, N], N, |c| c.numeric(0).divide_to(c.numeric(1), 0, Rounding::TowardZero));
+    r.add("sqrt", &[N], N, |c| c.numeric(0).sqrt());
+    r.add("exp", &[N], N, |c| c.numeric(0).exp());
+    r.add("ln", &[N], N, |c| c.numeric(0).ln());
+    r.add("log", &[N, N], N, |c| c.numeric(1).log(c.numeric(0)));
+    for name in ["log", "log10"] {
+        r.add(name, &[N], N, |c| c.numeric(0).log(&10.into()));
+    }
+    r.add("factorial", &[Int8], N, |c| factorial(c.int(0)));
+}
+
+pub fn register(r: &mut Registry) {
+    floats(r);
+    numerics(r);
+    for name in ["^", "power", "pow"] {
+        r.add(name, &[Float8; 2], Float8, |c| float_power(c.float(0), c.float(1)));
+        r.add(name, &[N, N], N, |c| c.numeric(0).power(c.numeric(1)));
+    }
+    for (name, apply) in [("gcd", gcd as fn(&Numeric, &Numeric) -> _), ("lcm", lcm)] {
+        for ty in [Int4, Int8, N] {
+            r.add(name, &[ty, ty], ty, move |c| {
+                let result = apply(c.cast(0, N)?.as_numeric(), c.cast(1, N)?.as_numeric())?;
+                crate::Cast { from: N, to: ty }.apply(c.cx, result.into())
+            });
+        }
+    }
+    for ty in [Float8, N] {
+        r.add("width_bucket", &[ty, ty, ty, Int4], Int4, width_bucket);
+    }
+}

@@ -1,0 +1,299 @@
+//! Rewrites PostgreSQL's regular expressions in the syntax of `regex-automata`.
+//!
+//! That engine runs in linear time, so it has no back references or look-around, and those are
+//! refused. Under the C collation, classes and case cover ASCII only.
+
+use std::fmt::Write;
+
+use crate::{Result, SqlError, split_while, sql_error};
+
+const MAX_REPEAT: u32 = 255;
+const CLASSES: [&str; 14] = [
+    "alnum", "alpha", "ascii", "blank", "cntrl", "digit", "graph", "lower", "print", "punct",
+    "space", "upper", "word", "xdigit",
+];
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Options {
+    pub ignore_case: bool,
+    /// `.` and negated brackets don't match a newline.
+    stop_at_newline: bool,
+    /// `^` and `$` match at a newline.
+    anchor_at_newline: bool,
+    literal: bool,
+    expanded: bool,
+}
+
+impl Options {
+    /// `None` if the letter is no option.
+    pub fn with(mut self, letter: char) -> Option<Options> {
+        match letter {
+            'i' | 'c' => self.ignore_case = letter == 'i',
+            'x' | 't' => self.expanded = letter == 'x',
+            'q' => self.literal = true,
+            's' | 'n' | 'm' | 'p' | 'w' => {
+                self.stop_at_newline = !matches!(letter, 's' | 'w');
+                self.anchor_at_newline = !matches!(letter, 's' | 'p');
+            }
+            _ => return None,
+        }
+        Some(self)
+    }
+}
+
+pub struct Translation {
+    pub pattern: String,
+    /// Whether the whole match is as short as can be, rather than as long. The first quantifier
+    /// decides that, unless there are alternatives around it.
+    pub shortest: bool,
+}
+
+pub fn invalid(why: &str) -> SqlError {
+    sql_error!(INVALID_REGULAR_EXPRESSION, "invalid regular expression: {why}")
+}
+
+enum Escape {
+    Character(char),
+    Class(&'static str),
+    Anchor(&'static str),
+}
+
+struct Translator<'a> {
+    rest: &'a str,
+    options: Options,
+    out: String,
+}
+
+impl Translator<'_> {
+    fn eat(&mut self, prefix: &str) -> bool {
+        self.rest.strip_prefix(prefix).map(|rest| self.rest = rest).is_some()
+    }
+
+    fn next(&mut self) -> Option<char> {
+        let c = self.rest.chars().next()?;
+        self.rest = &self.rest[c.len_utf8()..];
+        Some(c)
+    }
+
+    fn number(&mut self, radix: u32, most_digits: usize) -> Option<u32> {
+        let length = split_while(self.rest, |c| c.is_digit(radix)).0.len().min(most_digits);
+        let (digits, rest) = self.rest.split_at(length);
+        self.rest = rest;
+        u32::from_str_radix(digits, radix).ok()
+    }
+
+    fn skip_layout(&mut self) {
+        while self.options.expanded {
+            self.rest = self.rest.trim_start_matches(crate::is_space);
+            if !self.eat("#") {
+                return;
+            }
+            self.rest = split_while(self.rest, |c| c != '\n').1;
+        }
+    }
+
+    fn escape(&mut self) -> Result<Escape> {
+        let bad = || invalid("invalid escape \\ sequence");
+        let code = |code: Option<u32>| {
+            code.and_then(char::from_u32).map(Escape::Character).ok_or_else(bad)
+        };
+        Ok(match self.next().ok_or_else(bad)? {
+            'd' => Escape::Class("[:digit:]"),
+            'D' => Escape::Class("[:^digit:]"),
+            's' => Escape::Class("[:space:]"),
+            'S' => Escape::Class("[:^space:]"),
+            'w' => Escape::Class("[:word:]"),
+            'W' => Escape::Class("[:^word:]"),
+            'A' => Escape::Anchor(r"\A"),
+            'Z' => Escape::Anchor(r"\z"),
+            'm' => Escape::Anchor(r"(?-u:\b{start})"),
+            'M' => Escape::Anchor(r"(?-u:\b{end})"),
+            'y' => Escape::Anchor(r"(?-u:\b)"),
+            'Y' => Escape::Anchor(r"(?-u:\B)"),
+            'u' => code(self.number(16, 4))?,
+            'U' | 'x' => code(self.number(16, 8))?,
+            '0' => code(self.number(8, 2).or(Some(0)))?,
+            '1'..='9' => {
+                return Err(SqlError::unsupported("a back reference in a regular expression"));
+            }
+            c if c.is_ascii_alphabetic() => {
+                let place = "abBefnrtv".find(c).ok_or_else(bad)?;
+                Escape::Character(b"\x07\x08\\\x1B\x0C\n\r\t\x0B"[place].into())
+            }
+            c => Escape::Character(c),
+        })
+    }
+
+    /// Writes a range of characters, within brackets.
+    fn range(&mut self, first: char, last: char) {
+        let mut write = |first: char, last: char| {
+            let (first, last) = (u32::from(first), u32::from(last));
+            write!(self.out, r"\x{{{first:x}}}-\x{{{last:x}}}").expect("a string takes any write");
+        };
+        write(first, last);
+        for (a, z) in [('a', 'z'), ('A', 'Z')] {
+            let other_case = |c: char| char::from(c as u8 ^ 0x20);
+            if self.options.ignore_case && first.max(a) <= last.min(z) {
+                write(other_case(first.max(a)), other_case(last.min(z)));
+            }
+        }
+    }
+
+    fn character(&mut self, c: char) {
+        self.out.push('[');
+        self.range(c, c);
+        self.out.push(']');
+    }
+
+    fn bracket_item(&mut self) -> Result<Escape> {
+        let unbalanced = || invalid("brackets [] not balanced");
+        if self.eat("[:") {
+            let (name, rest) = self.rest.split_once(":]").ok_or_else(unbalanced)?;
+            self.rest = rest;
+            let has_case = self.options.ignore_case && matches!(name, "lower" | "upper");
+            let name =
+                CLASSES.iter().find(|class| **class == if has_case { "alpha" } else { name });
+            self.out += &format!("[:{}:]", name.ok_or_else(|| invalid("invalid character class"))?);
+            return Ok(Escape::Class(""));
+        }
+        if self.eat("[.") || self.eat("[=") {
+            return Err(SqlError::unsupported("a collating element in a regular expression"));
+        }
+        match self.next().ok_or_else(unbalanced)? {
+            '\\' => self.escape(),
+            c => Ok(Escape::Character(c)),
+        }
+    }
+
+    fn brackets(&mut self) -> Result<()> {
+        self.out.push('[');
+        if self.eat("^") {
+            self.out.push_str(if self.options.stop_at_newline { r"^\n" } else { "^" });
+        }
+        loop {
+            let first = self.bracket_item()?;
+            let is_range = !self.rest.starts_with("-]") && self.eat("-");
+            match (first, is_range.then(|| self.bracket_item()).transpose()?) {
+                (Escape::Class(class), None) => self.out.push_str(class),
+                (Escape::Character(c), None) => self.range(c, c),
+                (Escape::Character(first), Some(Escape::Character(last))) if first <= last => {
+                    self.range(first, last);
+                }
+                _ => return Err(invalid("invalid character range")),
+            }
+            if self.eat("]") {
+                self.out.push(']');
+                return Ok(());
+            }
+        }
+    }
+
+    fn at_bound(&self) -> bool {
+        matches!(self.rest.as_bytes(), [b'{', b'0'..=b'9', ..])
+    }
+
+    /// Copies the quantifier that comes next, if any, and says whether it prefers short matches.
+    fn quantifier(&mut self) -> Result<Option<bool>> {
+        self.skip_layout();
+        let start = self.rest;
+        let mut has_preference = true;
+        if self.at_bound() && self.eat("{") {
+            let least = self.number(10, 9).unwrap_or(0);
+            has_preference = self.eat(",");
+            let most = self.number(10, 9).unwrap_or(least);
+            if most > MAX_REPEAT || most < least || !self.eat("}") {
+                return Err(invalid("invalid repetition count(s)"));
+            }
+        } else if !["*", "+", "?"].into_iter().any(|sign| self.eat(sign)) {
+            return Ok(None);
+        }
+        let shortest = self.eat("?");
+        self.out.push_str(&start[..start.len() - self.rest.len()]);
+        Ok(has_preference.then_some(shortest))
+    }
+
+    fn group(&mut self, depth: usize) -> Result<Option<bool>> {
+        if ["?=", "?!", "?<=", "?<!"].into_iter().any(|look| self.eat(look)) {
+            return Err(SqlError::unsupported("look-around in a regular expression"));
+        }
+        if depth > 50 {
+            return Err(invalid("regular expression is too complex"));
+        }
+        let opening = if self.eat("?:") { "(?:" } else { "(" };
+        self.out.push_str(opening);
+        let preference = self.alternatives(depth + 1)?;
+        self.out.push(')');
+        self.eat(")").then_some(preference).ok_or_else(|| invalid("parentheses () not balanced"))
+    }
+
+    /// Translates one atom with its quantifier.
+    fn piece(&mut self, depth: usize) -> Result<Option<bool>> {
+        let multiline = self.options.anchor_at_newline;
+        let mut preference = None;
+        let atom = match (self.at_bound(), self.next().expect("the caller saw a character")) {
+            (true, _) | (_, '*' | '+' | '?') => return Err(invalid("quantifier operand invalid")),
+            (_, '(') => {
+                preference = self.group(depth)?;
+                None
+            }
+            (_, '[') => self.brackets().map(|()| None)?,
+            (_, '.') if self.options.stop_at_newline => Some(Escape::Class(r"^\n")),
+            (_, '.') => Some(Escape::Class(r"\x00-\x{10FFFF}")),
+            (_, '^') => Some(Escape::Anchor(if multiline { "(?m:^)" } else { r"\A" })),
+            (_, '$') => Some(Escape::Anchor(if multiline { "(?m:$)" } else { r"\z" })),
+            (_, '\\') => Some(self.escape()?),
+            (_, c) => Some(Escape::Character(c)),
+        };
+        match atom {
+            Some(Escape::Anchor(anchor)) => {
+                self.out.push_str(anchor);
+                return Ok(None);
+            }
+            Some(Escape::Character(c)) => self.character(c),
+            Some(Escape::Class(class)) => self.out.extend(["[", class, "]"]),
+            None => {}
+        }
+        Ok(self.quantifier()?.or(preference))
+    }
+
+    fn alternatives(&mut self, depth: usize) -> Result<Option<bool>> {
+        let mut preference = None;
+        loop {
+            self.skip_layout();
+            if self.rest.is_empty() || self.rest.starts_with(')') {
+                return Ok(preference);
+            }
+            if self.eat("|") {
+                self.out.push('|');
+                preference = Some(false);
+            } else {
+                preference = preference.or(self.piece(depth)?);
+            }
+        }
+    }
+}
+
+pub fn translate(pattern: &str, options: Options) -> Result<Translation> {
+    let mut translator = Translator { rest: pattern, options, out: String::new() };
+    if !options.literal && translator.eat("***=") {
+        translator.options.literal = true;
+    } else if let Some((letters, rest)) =
+        pattern.strip_prefix("(?").and_then(|rest| rest.split_once(')'))
+        && !options.literal
+        && letters.starts_with(|c: char| c.is_ascii_alphabetic())
+    {
+        let options = letters.chars().try_fold(options, Options::with);
+        translator.options = options.ok_or_else(|| invalid("invalid embedded option"))?;
+        translator.rest = rest;
+    }
+    let mut shortest = false;
+    if translator.options.literal {
+        translator.rest.chars().for_each(|c| translator.character(c));
+    } else {
+        shortest = translator.alternatives(0)?.unwrap_or(false);
+        if !translator.rest.is_empty() {
+            return Err(invalid("parentheses () not balanced"));
+        }
+    }
+    Ok(Translation { pattern: translator.out, shortest })
+}

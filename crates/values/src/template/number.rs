@@ -1,0 +1,204 @@
+//! `to_char` for numbers, and `to_number`.
+
+use super::{Token, ordinal_suffix, tokenize};
+use crate::{Numeric, Result, SqlError, Type, Value, sql_error};
+
+const KEYWORDS: &str = "9 0 . , D G FM MI PL PR SG S L TH V B C EEEE RN";
+
+/// A template, with the counts of its digits.
+struct Template {
+    tokens: Vec<Token>,
+    before: usize,
+    after: usize,
+    /// The places, among all the digits, from the first `0` to just past the last.
+    zeros: Option<(usize, usize)>,
+}
+
+fn keyword(token: &Token) -> &'static str {
+    match token {
+        Token::Keyword("D", _) => ".",
+        Token::Keyword("G", _) => ",",
+        Token::Keyword(word, _) => word,
+        _ => "",
+    }
+}
+
+fn is_digit(token: &Token) -> bool {
+    matches!(keyword(token), "9" | "0")
+}
+
+impl Template {
+    fn new(text: &str) -> Result<Template> {
+        let tokens = tokenize(text, KEYWORDS)?;
+        if let Some(word) =
+            tokens.iter().map(keyword).find(|word| ["V", "B", "C", "EEEE", "RN"].contains(word))
+        {
+            return Err(SqlError::unsupported(format!("\"{word}\" in a number's template")));
+        }
+        let count =
+            |words: &[&str]| tokens.iter().filter(|token| words.contains(&keyword(token))).count();
+        let after_brackets = tokens.iter().skip_while(|token| keyword(token) != "PR").any(is_digit);
+        let signs = count(&["S", "PR"]) + count(&["MI", "PL", "SG"]).min(1);
+        if count(&["."]) > 1 || signs > 1 || after_brackets {
+            return Err(sql_error!(
+                SYNTAX_ERROR,
+                "conflicting decimal points or signs in a template"
+            ));
+        }
+        let before = tokens
+            .iter()
+            .take_while(|token| keyword(token) != ".")
+            .filter(|token| is_digit(token))
+            .count();
+        let digits: Vec<_> = tokens.iter().filter(|token| is_digit(token)).map(keyword).collect();
+        let (first, last) =
+            (digits.iter().position(|d| *d == "0"), digits.iter().rposition(|d| *d == "0"));
+        let zeros = first.zip(last).map(|(first, last)| (first, last + 1));
+        Ok(Template { before, after: digits.len() - before, zeros, tokens })
+    }
+
+    fn has(&self, word: &str) -> bool {
+        self.tokens.iter().any(|token| keyword(token) == word)
+    }
+
+    /// What goes in each digit's place, with `None` where nothing is shown.
+    fn digits(&self, text: &str) -> Vec<Option<char>> {
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        if whole.len() > self.before || whole == "Infinity" {
+            return vec![Some('#'); self.before + self.after];
+        }
+        let (first_zero, zeros_end) = self.zeros.unwrap_or((usize::MAX, 0));
+        let mut shown = format!("{whole:0>0$}{fraction}", self.before);
+        let bare_point = whole == "0" && self.after > 0;
+        let first = (self.before - whole.len() + usize::from(bare_point)).min(first_zero);
+        if self.has("FM") {
+            shown.truncate(shown.trim_end_matches('0').len().max(self.before).max(zeros_end));
+        }
+        // A zero that would otherwise be only a point keeps its digit.
+        let first = if shown.len() == self.before { first.min(self.before - 1) } else { first };
+        (0..self.before + self.after)
+            .map(|place| shown.chars().nth(place).filter(|_| place >= first))
+            .collect()
+    }
+}
+
+/// The number's sign and its digits, rounded to `decimals`. A float shows no more than it holds.
+fn rounded(ty: Type, value: &Value, decimals: usize) -> Result<String> {
+    let Value::Float(float) = *value else {
+        let exact = if let Value::Int(whole) = value {
+            (*whole).into()
+        } else {
+            value.as_numeric().clone()
+        };
+        return Ok(exact.round(decimals as i32)?.to_string());
+    };
+    if !float.is_finite() {
+        return Ok(Numeric::from_float(float, 1)?.to_string());
+    }
+    let held: usize = if ty == Type::Float4 { 6 } else { 15 };
+    let decimals = decimals.min(held.saturating_sub(format!("{:.0}", float.abs()).len()));
+    Ok(format!("{float:.decimals$}"))
+}
+
+pub fn format(ty: Type, value: &Value, template: &str) -> Result<String> {
+    let template = Template::new(template)?;
+    let text = rounded(ty, value, template.after)?;
+    let (negative, text) = text.strip_prefix('-').map_or((false, &text[..]), |rest| (true, rest));
+    let blank = if template.has("FM") { "" } else { " " };
+    let sign = |minus: &'static str, plus: &'static str| if negative { minus } else { plus };
+    let is_number = |token: &Token| is_digit(token) || keyword(token) == ".";
+    let last_digit = template.tokens.iter().rposition(is_number);
+    let sign_place = template.tokens.iter().position(|token| keyword(token) == "S");
+    let (mut opening, closing) = match sign_place {
+        Some(place)
+            if Some(place) > last_digit
+                || template.tokens[..place].iter().any(|token| keyword(token) == ".") =>
+        {
+            ("", sign("-", "+"))
+        }
+        Some(_) => (sign("-", "+"), ""),
+        None if template.has("PR") => (sign("<", blank), sign(">", blank)),
+        None if template.has("MI") || template.has("SG") => ("", ""),
+        None => (sign("-", blank), ""),
+    };
+    let is_cut_short = !text.contains('.')
+        && template.after > 0
+        && text.len() <= template.before
+        && text != "Infinity";
+    let (mut digits, mut out, mut started) =
+        (template.digits(text).into_iter(), String::new(), false);
+    let mut in_fraction = false;
+    for (place, token) in template.tokens.iter().enumerate() {
+        let shown = match (keyword(token), token) {
+            (_, Token::Plain(c) | Token::Quoted(c)) => c.to_string(),
+            ("9" | "0", _) => match digits.next().flatten() {
+                Some(digit) => {
+                    started = true;
+                    format!("{}{digit}", std::mem::take(&mut opening))
+                }
+                None => if in_fraction { "" } else { blank }.to_owned(),
+            },
+            (".", _) => {
+                in_fraction = true;
+                let point = if is_cut_short || template.after == 0 { "" } else { "." };
+                format!("{}{point}", std::mem::take(&mut opening))
+            }
+            (",", _) => if started { "," } else { blank }.to_owned(),
+            ("MI", _) => sign("-", blank).to_owned(),
+            ("PL", _) => sign(blank, "+").to_owned(),
+            ("SG", _) => sign("-", "+").to_owned(),
+            ("L", _) => " ".to_owned(),
+            ("TH", &Token::Keyword(_, lower))
+                if !negative && !template.has(".") && !out.contains('#') =>
+            {
+                ordinal_suffix(text, lower)
+            }
+            _ => String::new(),
+        };
+        out.extend([shown.as_str(), if Some(place) == last_digit { closing } else { "" }]);
+    }
+    Ok(out)
+}
+
+pub fn parse(text: &str, template: &str) -> Result<Option<Numeric>> {
+    if template.is_empty() {
+        return Ok(None);
+    }
+    let template = Template::new(template)?;
+    let (mut chars, mut number, mut negative) = (text.chars().peekable(), String::new(), false);
+    let is_data = |c: &char| matches!(c, '0'..='9' | '.' | ',' | '+' | '-');
+    for token in &template.tokens {
+        match keyword(token) {
+            "9" | "0" | "." => {
+                chars.next_if_eq(&' ');
+                let is_sign =
+                    |c: &char| matches!(c, '+' | '-') || (*c == '<' && template.has("PR"));
+                negative |= chars
+                    .next_if(|c| number.is_empty() && is_sign(c))
+                    .is_some_and(|sign| sign != '+');
+                let decimals = number.split_once('.').map(|parts| parts.1.len());
+                match chars.next() {
+                    Some(digit @ '0'..='9') if decimals != Some(template.after) => {
+                        number.push(digit)
+                    }
+                    Some('.') if decimals.is_none() && template.has(".") => number.push('.'),
+                    Some('-') => {
+                        negative |= ["S", "MI", "PL", "SG"].iter().any(|sign| template.has(sign))
+                    }
+                    _ => {}
+                }
+                negative |= template.has("S") && chars.next_if_eq(&'-').is_some();
+            }
+            "," => drop(chars.next_if_eq(&',')),
+            "MI" | "SG" | "PL" => {
+                negative |= chars.next_if(|c| matches!(c, '+' | '-') || !is_data(c)) == Some('-');
+            }
+            "L" => drop(chars.next_if(|c| !is_data(c))),
+            "" => drop(chars.next()),
+            _ => {}
+        }
+    }
+    let number = Numeric::parse(&number)?;
+    let number = number.fit((template.before + template.after) as i32, number.scale())?;
+    Ok(Some(if negative { number.negate() } else { number }))
+}
