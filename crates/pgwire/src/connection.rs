@@ -1,0 +1,196 @@
+//! One client's stream, with its buffers.
+//!
+//! Replies leave only when the session flushes, because only it knows when they may (rules 17 and
+//! 18). What it leaves unflushed is never sent.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use baton_sql::{Client, Disconnected, Reply, Request};
+use baton_values::SqlError;
+use bytes::BytesMut;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::{decode, encode};
+
+/// A read starts small, and grows while the client keeps the socket full.
+const SMALLEST_READ: usize = 4 << 10;
+const LARGEST_READ: usize = 64 << 10;
+/// The most reply buffer that a connection keeps while it waits for its client.
+const IDLE_OUTPUT: usize = 16 << 10;
+/// The most messages that the session gets at once.
+const MAX_BATCH: usize = 1024;
+/// How long a client has to take its last message.
+const PARTING_TIME: Duration = Duration::from_secs(2);
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
+
+pub struct Connection {
+    stream: Box<dyn Stream>,
+    input: BytesMut,
+    read_size: usize,
+    /// Whether `input` may lie in a large allocation.
+    input_grew: bool,
+    pub output: Vec<u8>,
+    /// How much of `output` has been written.
+    sent: usize,
+    /// Whether no more requests will come.
+    ended: bool,
+    /// Why the connection must close, if the client is to be told.
+    complaint: Option<SqlError>,
+}
+
+impl Connection {
+    pub fn new(stream: impl Stream + 'static) -> Self {
+        Self {
+            stream: Box::new(stream),
+            input: BytesMut::new(),
+            read_size: SMALLEST_READ,
+            input_grew: false,
+            output: Vec::new(),
+            sent: 0,
+            ended: false,
+            complaint: None,
+        }
+    }
+
+    pub fn has_unread_input(&self) -> bool {
+        !self.input.is_empty()
+    }
+
+    /// Reads until `take` finds a whole message.
+    pub async fn receive<T>(
+        &mut self,
+        take: impl Fn(&mut BytesMut) -> Result<Option<T>, SqlError>,
+    ) -> Result<Result<T, SqlError>, Disconnected> {
+        loop {
+            match take(&mut self.input).transpose() {
+                Some(taken) => return Ok(taken),
+                None => poll_fn(|cx| self.poll_fill(cx)).await?,
+            }
+        }
+    }
+
+    pub async fn flush(&mut self) -> Result<(), Disconnected> {
+        poll_fn(|cx| self.poll_flush(cx)).await
+    }
+
+    /// Closes with a `FATAL` error.
+    pub async fn refuse(mut self, error: SqlError) {
+        self.complaint = Some(error);
+        self.close().await;
+    }
+
+    pub async fn close(mut self) {
+        let parting = async {
+            // After part of a flush, the stream is in the middle of some message.
+            if let Some(error) = self.complaint.take().filter(|_| self.sent == 0) {
+                self.output.clear();
+                self.reply(Reply::Fatal(&error));
+                self.flush().await.ok()?;
+                self.stream.shutdown().await.ok()?;
+                // Closing with input unread would reset the connection, and lose the error.
+                while poll_fn(|cx| self.poll_fill(cx)).await.is_ok() {
+                    self.input.clear();
+                    baton_host::yield_now().await;
+                }
+            }
+            self.stream.shutdown().await.ok()
+        };
+        let _gone_either_way = baton_host::timeout(PARTING_TIME, parting).await;
+    }
+
+    /// Reads at least one byte.
+    fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+        if self.input.capacity() - self.input.len() < self.read_size / 2 {
+            self.input.reserve(self.read_size);
+        }
+        let room = self.input.capacity() - self.input.len();
+        self.input_grew |= self.input.capacity() > 4 * SMALLEST_READ;
+        let read = pin!(self.stream.read_buf(&mut self.input)).poll(cx);
+        match read {
+            Poll::Ready(Ok(0) | Err(_)) => Poll::Ready(Err(Disconnected)),
+            Poll::Ready(Ok(count)) => {
+                if count == room {
+                    self.read_size = (2 * self.read_size).min(LARGEST_READ);
+                }
+                Poll::Ready(Ok(()))
+            }
+            Poll::Pending => {
+                self.shrink();
+                Poll::Pending
+            }
+        }
+    }
+
+    /// Gives back large buffers, since the client may now be silent for hours.
+    fn shrink(&mut self) {
+        if self.input_grew && self.input.is_empty() {
+            (self.input, self.input_grew) = (BytesMut::new(), false);
+            self.read_size = SMALLEST_READ;
+        }
+        if self.output.is_empty() && self.output.capacity() > IDLE_OUTPUT {
+            self.output = Vec::new();
+        }
+    }
+
+    fn decode_into(&mut self, into: &mut VecDeque<Request>) {
+        for _ in 0..MAX_BATCH {
+            match decode::frame(&mut self.input, decode::session_limit) {
+                Ok(None) => return,
+                Ok(Some((decode::TERMINATE, _))) => return self.ended = true,
+                Ok(Some((kind, body))) => decode::request(kind, body, into),
+                Err(error) => return (self.ended, self.complaint) = (true, Some(error)),
+            }
+        }
+    }
+}
+
+impl Client for Connection {
+    fn poll_receive(
+        &mut self,
+        cx: &mut Context<'_>,
+        into: &mut VecDeque<Request>,
+    ) -> Poll<Result<(), Disconnected>> {
+        let before = into.len();
+        while !self.ended {
+            self.decode_into(into);
+            if into.len() > before {
+                return Poll::Ready(Ok(()));
+            }
+            self.ended = self.ended || ready!(self.poll_fill(cx)).is_err();
+        }
+        Poll::Ready(Err(Disconnected))
+    }
+
+    fn reply(&mut self, reply: Reply<'_>) {
+        encode::reply(&mut self.output, reply);
+    }
+
+    fn buffered(&self) -> usize {
+        self.output.len()
+    }
+
+    fn retract(&mut self, size: usize) {
+        assert!(size >= self.sent, "a reply was taken back after it was sent");
+        self.output.truncate(size);
+    }
+
+    fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+        let mut stream = Pin::new(&mut self.stream);
+        while self.sent < self.output.len() {
+            match ready!(stream.as_mut().poll_write(cx, &self.output[self.sent..])) {
+                Ok(0) | Err(_) => return Poll::Ready(Err(Disconnected)),
+                Ok(count) => self.sent += count,
+            }
+        }
+        ready!(stream.poll_flush(cx)).map_err(|_| Disconnected)?;
+        self.output.clear();
+        self.sent = 0;
+        Poll::Ready(Ok(()))
+    }
+}

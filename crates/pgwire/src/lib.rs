@@ -1,0 +1,83 @@
+//! The PostgreSQL protocol, version 3.0: listening, TLS, log-in, and the framing of messages.
+//!
+//! Once a client has logged in, `baton-sql`'s session leads the conversation, and this crate only
+//! decodes and encodes for it. A connection stays on one worker. A whole pipeline arrives with
+//! one read, its values are slices of that buffer, and its replies leave with one write.
+//!
+//! A stranger costs bounded memory and time, and every refusal that another node might not repeat
+//! is `57P03`, the one code on which all drivers try the next host. See `docs/clients.md`.
+
+mod admission;
+mod connection;
+mod decode;
+mod encode;
+mod login;
+mod scram;
+mod tls;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::{TcpListener, TcpStream};
+use baton_sql::Engine;
+
+use crate::admission::{Door, Pass};
+use crate::login::Login;
+pub use crate::tls::{Tls, TlsError};
+
+/// How many connections are accepted before the sessions that are running get a turn.
+const ACCEPTS_PER_TURN: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The most sessions at once. More are refused with `57P03`.
+    pub max_connections: usize,
+    /// The most connections that have yet to log in. More wait in the kernel's queue.
+    pub max_strangers: usize,
+    pub login_timeout: Duration,
+    pub tls: Option<Tls>,
+    /// Whether a client may log in without TLS although it is on offer.
+    pub allow_plain: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            max_connections: 20_000,
+            max_strangers: 4096,
+            login_timeout: Duration::from_secs(60),
+            tls: None,
+            allow_plain: false,
+        }
+    }
+}
+
+/// Accepts clients until the future is dropped. Their sessions outlive it.
+pub async fn serve(listener: TcpListener, engine: Arc<Engine>, config: Config) {
+    let door = Arc::new(Door::new(&config));
+    let login = Arc::new(Login::new(engine, config));
+    loop {
+        for _ in 0..ACCEPTS_PER_TURN {
+            door.wait_for_room().await;
+            match listener.accept().await {
+                Ok((socket, _)) => {
+                    let (pass, login) = (door.admit(&socket), login.clone());
+                    baton_host::spawn_on(pass.worker(), move || converse(socket, pass, login));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client; is the open-file limit low?");
+                    baton_host::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+        baton_host::yield_now().await;
+    }
+}
+
+async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
+    // Boxed, so that an idle session doesn't keep the memory of its log-in.
+    if let Some((mut connection, session)) = Box::pin(login.run(socket, &mut pass)).await {
+        session.serve(&mut connection).await;
+        connection.close().await;
+    }
+}

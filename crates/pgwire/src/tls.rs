@@ -1,0 +1,101 @@
+//! TLS for clients.
+//!
+//! A self-signed certificate needs no managing, and is still worth having: SCRAM with channel
+//! binding proves to the client that the certificate belongs to a server that knows its password.
+
+use std::io;
+use std::sync::Arc;
+
+use baton_host::TcpStream;
+use ring::digest;
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::NoServerSessionStorage;
+use tokio_rustls::rustls::{self, ServerConfig};
+use tokio_rustls::server::TlsStream;
+
+/// A certificate and its key.
+#[derive(Clone, Debug)]
+pub struct Tls {
+    config: Arc<ServerConfig>,
+    end_point: Option<digest::Digest>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TlsError {
+    #[error("the TLS certificate is not in PEM form: {0}")]
+    Certificate(pem::Error),
+    #[error("the TLS key is not an unencrypted key in PEM form: {0}")]
+    Key(pem::Error),
+    #[error("the TLS certificate and key can't be used: {0}")]
+    Unusable(#[from] rustls::Error),
+    #[error("cannot make a TLS certificate: {0}")]
+    Generation(#[from] rcgen::Error),
+}
+
+impl Tls {
+    /// Makes a key, which never leaves memory, and a certificate for it.
+    pub fn self_signed() -> Result<Self, TlsError> {
+        let made = rcgen::generate_simple_self_signed(["baton".to_string()])?;
+        let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
+        Self::new(vec![made.cert.der().clone()], key)
+    }
+
+    /// `chain` has the server's certificate first.
+    pub fn from_pem(chain: &[u8], key: &[u8]) -> Result<Self, TlsError> {
+        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(chain).collect();
+        let key = PrivateKeyDer::from_pem_slice(key).map_err(TlsError::Key)?;
+        Self::new(chain.map_err(TlsError::Certificate)?, key)
+    }
+
+    fn new(
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, TlsError> {
+        let own = chain.first().ok_or(TlsError::Certificate(pem::Error::NoItemsFound))?;
+        let end_point = signature_hash(own).map(|hash| digest::digest(hash, own));
+        #[allow(
+            deprecated,
+            reason = "ring lacks post-quantum key exchange, but builds with cc alone"
+        )]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)?;
+        config.alpn_protocols = vec![b"postgresql".to_vec()];
+        // PostgreSQL's clients never resume a session.
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Self { config: Arc::new(config), end_point })
+    }
+
+    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+        tokio_rustls::TlsAcceptor::from(self.config.clone()).accept(socket).await
+    }
+
+    /// The `tls-server-end-point` channel binding, if the certificate defines one.
+    pub(crate) fn end_point(&self) -> Option<&[u8]> {
+        self.end_point.as_ref().map(AsRef::as_ref)
+    }
+}
+
+/// The hash that the certificate was signed with, if that was RSA or ECDSA over SHA-2.
+fn signature_hash(certificate: &[u8]) -> Option<&'static digest::Algorithm> {
+    let algorithm = yasna::parse_der(certificate, |certificate| {
+        certificate.read_sequence(|parts| {
+            let _signed_part = parts.next().read_der()?;
+            let algorithm = parts.next().read_sequence(|algorithm| {
+                let id = algorithm.next().read_oid()?;
+                algorithm.read_optional(|parameters| parameters.read_der()).map(|_| id)
+            })?;
+            parts.next().read_der().map(|_signature| algorithm)
+        })
+    });
+    match algorithm.ok()?.components()[..] {
+        [1, 2, 840, 113549, 1, 1, 11] | [1, 2, 840, 10045, 4, 3, 2] => Some(&digest::SHA256),
+        [1, 2, 840, 113549, 1, 1, 12] | [1, 2, 840, 10045, 4, 3, 3] => Some(&digest::SHA384),
+        [1, 2, 840, 113549, 1, 1, 13] | [1, 2, 840, 10045, 4, 3, 4] => Some(&digest::SHA512),
+        _ => None,
+    }
+}
