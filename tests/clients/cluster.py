@@ -1,0 +1,94 @@
+"""The server under test, and running a client program against it."""
+
+import os
+import socket
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from psycopg.conninfo import conninfo_to_dict
+
+NODES = 3
+
+
+@dataclass(frozen=True)
+class Node:
+    host: str
+    port: int
+    user: str
+    password: str
+    database: str
+
+    def url(self, scheme: str = "postgresql") -> str:
+        return f"{scheme}://{self.user}:{self.password}@{self.host}:{self.port}/{self.database}"
+
+    def environment(self) -> dict[str, str]:
+        return os.environ | {
+            "PGHOST": self.host,
+            "PGPORT": str(self.port),
+            "PGUSER": self.user,
+            "PGPASSWORD": self.password,
+            "PGDATABASE": self.database,
+        }
+
+    def run(self, *command: str | Path, stdin: str = "") -> str:
+        """Runs a program that must succeed, and returns what it printed."""
+        done = subprocess.run(
+            command,
+            env=self.environment(),
+            input=stdin,
+            capture_output=True,
+            text=True,
+            timeout=300,
+        )
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    def psql(self, script: str, *options: str) -> str:
+        return self.run("psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *options, stdin=script)
+
+
+def nodes_of(url: str) -> list[Node]:
+    """Three nodes from a multi-host URL. A lone server stands for all three."""
+    parts = {name: str(value) for name, value in conninfo_to_dict(url).items()}
+    addresses = zip(parts["host"].split(","), parts["port"].split(","), strict=True)
+    login = parts["user"], parts["password"], parts["dbname"]
+    return ([Node(host, int(port), *login) for host, port in addresses] * NODES)[:NODES]
+
+
+def free_ports() -> int:
+    """The first of a run of free ports, below those that the kernel hands out."""
+    for first in range(20_000 + os.getpid() % 500 * 20, 32_000, NODES):
+        with ExitStack() as sockets:
+            try:
+                for port in range(first, first + NODES):
+                    sockets.enter_context(socket.create_server(("127.0.0.1", port)))
+            except OSError:
+                continue
+            return first
+    raise RuntimeError("no free ports")
+
+
+@contextmanager
+def baton_up(folder: Path, *options: str) -> Iterator[list[Node]]:
+    log = folder / "up.log"
+    command = [os.environ["BATON"], "up", "--dir", str(folder / "data"), "--threads", "2"]
+    command += ["--nodes", str(NODES), "--port", str(free_ports()), *options]
+    environment = os.environ | {"BATON_PASSWORD": "for-tests"}
+    with (
+        log.open("w") as output,
+        subprocess.Popen(command, env=environment, stdout=output, stderr=output) as up,
+    ):
+        try:
+            deadline = time.monotonic() + 60
+            while "ready:" not in log.read_text():
+                assert up.poll() is None and time.monotonic() < deadline, log.read_text()
+                time.sleep(0.1)
+            words = log.read_text().split()
+            yield nodes_of(next(word for word in words if word.startswith("postgresql://")))
+        finally:
+            up.terminate()
+    assert "panicked" not in log.read_text(), log.read_text()

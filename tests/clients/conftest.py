@@ -1,0 +1,28 @@
+import os
+from collections.abc import Iterator
+
+import pytest
+
+from cluster import Node, baton_up, nodes_of
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Node]]:
+    if url := os.environ.get("CLIENT_TEST_URL"):
+        yield nodes_of(url)
+    else:
+        with baton_up(tmp_path_factory.mktemp("cluster"), "--cache", "64MiB") as nodes:
+            yield nodes
+
+
+@pytest.fixture
+def nodes(cluster: list[Node]) -> list[Node]:
+    """The nodes of a cluster whose database is empty."""
+    cluster[0].psql("DROP SCHEMA public CASCADE; CREATE SCHEMA public;")
+    return cluster
+
+
+@pytest.fixture
+def node(nodes: list[Node]) -> Node:
+    """One node, and not the one that emptied the database."""
+    return nodes[1]
