@@ -10,7 +10,7 @@
 
 use std::ops::Bound;
 
-use baton_transactions::{Direction, Inserted, Sight, Statement, Transaction, TreeId};
+use baton_transactions::{Direction, Inserted, Sight, Statement, Transaction, Tree};
 use baton_values::{Oid, Result, sql_error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,7 +33,7 @@ pub(crate) fn name_key(schema: Oid, name: &str) -> Vec<u8> {
 /// The root tree as one transaction sees it: the latest commits, and its own changes.
 pub(crate) struct Store {
     statement: Statement,
-    tree: TreeId,
+    tree: Tree,
 }
 
 impl Store {

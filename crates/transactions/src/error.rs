@@ -1,13 +1,16 @@
 //! Why an operation failed, sorted by what the client should do about it.
 
-use baton_model::{DamagedBlock, Evicted};
+use baton_cache::CacheError;
+use baton_model::Evicted;
+use baton_tree::TreeError;
+use serde::{Deserialize, Serialize};
 
 use crate::Xid;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// After any of these, roll back the transaction or a savepoint.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Error {
     #[error("could not serialize access due to concurrent update")]
     ConcurrentUpdate,
@@ -19,6 +22,8 @@ pub enum Error {
     AbortedByQuestion,
     #[error("the transaction was aborted because this node left the cluster")]
     Evicted,
+    #[error("the transaction has already ended")]
+    Ended,
     #[error("deadlock detected")]
     Deadlock,
     #[error("could not obtain lock")]
@@ -43,13 +48,15 @@ pub enum Error {
     DiskFull,
     #[error("the table or index was dropped")]
     TreeDropped,
-    #[error(transparent)]
-    Damaged(#[from] DamagedBlock),
-    #[error("a stored {0} is malformed")]
-    Malformed(&'static str),
+    #[error("{0}")]
+    Damaged(String),
 }
 
 impl Error {
+    pub(crate) fn malformed(what: &str) -> Self {
+        Self::Damaged(format!("a stored {what} is malformed"))
+    }
+
     /// The code that PostgreSQL gives to the same failure.
     pub fn sqlstate(&self) -> &'static str {
         match self {
@@ -59,6 +66,7 @@ impl Error {
             | Self::AbortedByQuestion
             | Self::TreeDropped
             | Self::Evicted => "40001",
+            Self::Ended => "25P01",
             Self::Deadlock => "40P01",
             Self::LockNotAvailable | Self::LockTimeout => "55P03",
             Self::StatementTimeout | Self::Canceled => "57014",
@@ -68,7 +76,7 @@ impl Error {
             Self::SequenceExhausted => "2200H",
             Self::FutureXid(_) => "22023",
             Self::DiskFull => "53100",
-            Self::Damaged(_) | Self::Malformed(_) => "XX001",
+            Self::Damaged(_) => "XX001",
         }
     }
 }
@@ -76,6 +84,28 @@ impl Error {
 impl From<Evicted> for Error {
     fn from(_: Evicted) -> Self {
         Self::Evicted
+    }
+}
+
+impl From<CacheError> for Error {
+    fn from(error: CacheError) -> Self {
+        match error {
+            CacheError::Evicted(_) => Self::Evicted,
+            CacheError::Damaged(cause) => Self::Damaged(cause),
+            CacheError::DiskFull => Self::DiskFull,
+        }
+    }
+}
+
+impl From<TreeError> for Error {
+    fn from(error: TreeError) -> Self {
+        match error {
+            TreeError::Cache(error) => error.into(),
+            TreeError::Dropped(_) => Self::TreeDropped,
+            TreeError::KeyTooLong { len, max } => Self::KeyTooLong { len, max },
+            TreeError::CellTooLong { len, max } => Self::ValueTooLong { len, max },
+            TreeError::Format { .. } => Self::Damaged(error.to_string()),
+        }
     }
 }
 

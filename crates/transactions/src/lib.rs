@@ -2,11 +2,47 @@
 //!
 //! A [`Database`] belongs to one life of a node. Each client has a [`Connection`], which begins
 //! [`Transaction`]s, and all reads and writes go through a transaction's [`Statement`]s.
+//!
+//! A write puts an *intent*, a row version marked with the transaction's ID, in the leaf at once.
+//! The intent is the row lock, and travels with the block. A commit is one log record, and
+//! recovery has no undo pass. `docs/transactions.md` has the formats and the protocols.
+//!
+//! - `row`: a row's versions in its cell, and how they are read, written and pruned.
+//! - `commit`: timestamps, commit records, and how anyone learns a transaction's outcome.
+//! - `locks`: lock modes, queues, waits and deadlocks, for rows, tables and advisory locks.
 
+mod commit;
+mod connection;
+mod database;
 mod error;
-mod outline;
+mod locks;
+mod peers;
+mod row;
+mod scratch;
+mod sequences;
+mod session;
+mod spans;
+mod statement;
+mod sweeper;
+mod terms;
+mod transaction;
+mod trees;
+mod watched;
 mod xid;
 
+pub use baton_tree::{Direction, Tree};
+pub use commit::status::Status;
+pub use connection::{Connection, Timeouts};
+pub use database::{Config, Database};
 pub use error::{CommitError, Error, Result};
-pub use outline::*;
+pub use locks::advisory::{AdvisoryKey, AdvisoryMode};
+pub use locks::mode::{RowLock, TableLock};
+pub use locks::tables::SchemaVersion;
+pub use row::scan::{Entry, Scan};
+pub use sequences::{Sequence, SequenceState};
+pub use session::Canceller;
+pub use statement::Statement;
+pub use terms::*;
+pub use transaction::{Savepoint, Transaction};
+pub use trees::Loader;
 pub use xid::Xid;

@@ -4,7 +4,7 @@
 //! is therefore always as wide as `Table::columns`, with NULL for the dropped ones.
 
 use baton_model::Timestamp;
-use baton_transactions::TreeId;
+use baton_transactions::Tree;
 use baton_values::{NO_TYPMOD, Oid, SortOrder, Type, Typmod, Value};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ pub struct Table {
     pub header: Header,
     pub columns: Vec<Column>,
     /// Holds the rows, under the key of the clustered index, or else under hidden row IDs.
-    pub tree: TreeId,
+    pub tree: Tree,
     /// In order of creation.
     pub indexes: Vec<Index>,
     pub checks: Vec<Check>,
@@ -60,7 +60,7 @@ pub struct Index {
     pub oid: Oid,
     pub name: String,
     /// The table's own tree, if the index is clustered.
-    pub tree: TreeId,
+    pub tree: Tree,
     pub kind: IndexKind,
     pub parts: Vec<IndexPart>,
     pub include: Vec<usize>,
@@ -173,7 +173,7 @@ impl Table {
         keys.any(|index| index.parts.iter().any(|part| part.column() == Some(column)))
     }
 
-    pub fn trees(&self) -> impl Iterator<Item = TreeId> {
+    pub fn trees(&self) -> impl Iterator<Item = Tree> {
         std::iter::once(self.tree).chain(self.secondary_indexes().map(|(_, index)| index.tree))
     }
 

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use baton_transactions::{Loader, Sight, TreeId};
+use baton_transactions::{Loader, Sight, Tree};
 use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::{IndexExpressions, Rows, Wanted, layout};
@@ -31,7 +31,7 @@ pub struct TreeBuilder<'a> {
     records: Vec<Record>,
     /// The greatest key that has gone straight into the tree.
     loaded_up_to: Vec<u8>,
-    scratch: Option<(TreeId, Loader)>,
+    scratch: Option<(Tree, Loader)>,
     /// The numbers of each run's pieces.
     runs: Vec<Range<u64>>,
 }
@@ -127,7 +127,7 @@ impl<'a> TreeBuilder<'a> {
     }
 
     /// Makes the cursor's key that of its current record. False at the end of its run.
-    async fn advance(&mut self, scratch: TreeId, cursor: &mut RunCursor) -> Result<bool> {
+    async fn advance(&mut self, scratch: Tree, cursor: &mut RunCursor) -> Result<bool> {
         if cursor.at == cursor.piece.len() {
             let Some(number) = self.runs[cursor.run].next() else { return Ok(false) };
             let key = number.to_be_bytes();

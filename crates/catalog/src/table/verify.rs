@@ -3,7 +3,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Bound;
 
-use baton_transactions::{self as transactions, Direction, Sight, TreeId};
+use baton_transactions::{self as transactions, Direction, Sight, Tree};
 use baton_values::Result;
 
 use super::{IndexExpressions, Rows, Wanted, layout};
@@ -63,7 +63,7 @@ impl Rows<'_> {
         Ok(problems)
     }
 
-    fn whole_tree(&self, tree: TreeId) -> transactions::Scan {
+    fn whole_tree(&self, tree: Tree) -> transactions::Scan {
         let (from, to) = (Bound::Unbounded, Bound::Unbounded);
         self.statement.scan(tree, from, to, Direction::Forward, Sight::Snapshot)
     }

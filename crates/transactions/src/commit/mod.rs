@@ -1,0 +1,9 @@
+//! Timestamps, commit records, and how anyone learns a transaction's outcome.
+
+pub mod certify;
+pub mod horizon;
+pub mod knowledge;
+pub mod outcomes;
+pub mod pipeline;
+pub mod status;
+pub mod writers;

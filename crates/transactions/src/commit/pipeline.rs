@@ -1,0 +1,322 @@
+//! The commit pipeline, which also hands out snapshots.
+//!
+//! One task takes everything that is waiting, asks storage for that many timestamps in one round
+//! trip, appends the commit records in queue order, and stamps the leaves that are still here so
+//! that the stamps ride the same flush. A second task ends the transactions as the log becomes
+//! durable.
+//!
+//! Since the queue fixes both log order and timestamp order, a transaction's row locks pass to
+//! local waiters as soon as it is queued (rule 18). A hot row thus changes many times per flush.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use baton_host::Instant;
+use baton_model::{Lsn, Timestamp};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use crate::commit::knowledge::LATEST;
+use crate::commit::outcomes::{Recorder, Verdict};
+use crate::commit::writers::{Phase, Writer};
+use crate::database::Node;
+use crate::spans::Writes;
+use crate::watched::Watched;
+use crate::{CommitError, Error, Result};
+
+/// A place in this life's order of commits, counted from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+/// Holds the horizon back for as long as it lives.
+#[derive(Debug)]
+pub struct Snapshot(pub Timestamp);
+
+/// What a reply would show that may not be durable yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Dependency {
+    /// The highest commit timestamp seen.
+    pub at: Timestamp,
+    /// The last commit seen before it had been logged.
+    pub ticket: Ticket,
+}
+
+struct Commit {
+    writer: Arc<Writer>,
+    /// Known from the start if the transaction was certified.
+    at: Option<Timestamp>,
+    writes: Writes,
+    done: oneshot::Sender<()>,
+}
+
+/// What waits for the next tick.
+#[derive(Default)]
+struct Batch {
+    commits: Vec<Commit>,
+    certifications: Vec<(Arc<Writer>, oneshot::Sender<Timestamp>)>,
+    snapshots: Vec<oneshot::Sender<Arc<Snapshot>>>,
+}
+
+/// A batch whose commit records are being appended or flushed.
+struct Unflushed {
+    lowest: Timestamp,
+    last: Ticket,
+}
+
+#[derive(Default)]
+struct Queue {
+    batch: Batch,
+    issued: Ticket,
+    /// Commit records up to this one may have been sent.
+    recorded: Ticket,
+    /// Set once a commit has been called aborted, after which nothing more is recorded.
+    closed: bool,
+    unflushed: VecDeque<Unflushed>,
+    /// With the times at which they were taken, oldest first.
+    snapshots: Vec<(Instant, Weak<Snapshot>)>,
+    /// The highest timestamp known to have been issued.
+    latest: Timestamp,
+    /// What `latest` was when the batch under way was taken.
+    floor: Option<Timestamp>,
+}
+
+struct Flush {
+    end: Lsn,
+    commits: Vec<Commit>,
+}
+
+#[derive(Default)]
+pub struct Pipeline {
+    queue: Mutex<Queue>,
+    work: Notify,
+    flushes: Watched<VecDeque<Flush>>,
+    durable: Watched<Ticket>,
+}
+
+impl Pipeline {
+    fn enqueue<T>(&self, add: impl FnOnce(&mut Batch, oneshot::Sender<T>)) -> oneshot::Receiver<T> {
+        let (sender, receiver) = oneshot::channel();
+        add(&mut self.queue.lock().batch, sender);
+        self.work.notify_one();
+        receiver
+    }
+
+    /// A snapshot whose tick is requested after this call (rule 20).
+    pub async fn snapshot(&self) -> Result<Arc<Snapshot>> {
+        if baton_host::planted!("rule-20-spare-snapshot")
+            && let Some(spare) =
+                self.queue.lock().snapshots.iter().rev().find_map(|(_, old)| old.upgrade())
+        {
+            return Ok(spare);
+        }
+        self.enqueue(|batch, sender| batch.snapshots.push(sender)).await.map_err(|_| Error::Evicted)
+    }
+
+    /// Marks a serializable transaction as committing, and then gets its timestamp.
+    pub async fn timestamp(&self, writer: &Arc<Writer>) -> Result<Timestamp> {
+        if !writer.enter_if(|phase| phase == Phase::Running, Phase::Certifying(None)) {
+            return Err(Error::AbortedByQuestion);
+        }
+        let at = self.enqueue(|batch, sender| batch.certifications.push((writer.clone(), sender)));
+        at.await.map_err(|_| Error::Evicted)
+    }
+
+    /// Waits until all that a reply depends on is durable (rule 18).
+    pub async fn settle(&self, dependency: Dependency) {
+        let shown = |batch: &&Unflushed| batch.lowest <= dependency.at;
+        let stamped = self.queue.lock().unflushed.iter().rfind(shown).map(|batch| batch.last);
+        let ticket = dependency.ticket.max(stamped.unwrap_or_default());
+        if ticket > Ticket(0) {
+            self.durable.until(|durable| (*durable >= ticket).then_some(())).await;
+        }
+    }
+
+    pub fn hear_of(&self, issued: Timestamp) {
+        let mut queue = self.queue.lock();
+        queue.latest = queue.latest.max(issued);
+    }
+
+    /// The lowest timestamp that this node may still read at, and the highest that it has heard
+    /// of. The first stays below every commit that isn't durable, or a reader could miss a
+    /// deleted row without learning that it depends on the delete.
+    pub fn bounds(&self, max_age: Duration) -> (Timestamp, Timestamp) {
+        let mut queue = self.queue.lock();
+        let cutoff = baton_host::now() - max_age;
+        queue.snapshots.retain(|(taken, snapshot)| *taken >= cutoff && snapshot.strong_count() > 0);
+        let oldest = queue.snapshots.iter().find_map(|(_, snapshot)| Some(snapshot.upgrade()?.0));
+        let unflushed = queue.unflushed.iter().map(|batch| Timestamp(batch.lowest.0 - 1));
+        (unflushed.chain(oldest).chain(queue.floor).fold(queue.latest, Ord::min), queue.latest)
+    }
+
+    /// Takes the next batch, or `None` if nothing waits.
+    fn take_batch(&self) -> Option<(Batch, Ticket)> {
+        let mut queue = self.queue.lock();
+        let Batch { commits, certifications, snapshots } = &queue.batch;
+        let idle = commits.is_empty() && certifications.is_empty() && snapshots.is_empty();
+        queue.floor = (!idle).then_some(queue.latest);
+        (!idle).then(|| (std::mem::take(&mut queue.batch), queue.issued))
+    }
+}
+
+impl Node {
+    /// Commits a transaction, and returns once that is durable. Nothing can interrupt it.
+    pub async fn commit(&self, writer: Arc<Writer>, writes: Writes) -> Result<(), CommitError> {
+        let (xid, pipeline) = (writer.xid, &self.pipeline);
+        let (done, durable) = oneshot::channel();
+        let ticket = {
+            let mut queue = pipeline.queue.lock();
+            let ticket = Ticket(queue.issued.0 + 1);
+            let at = writer.progress.update(|progress| {
+                let at = match progress.phase {
+                    Phase::Running => None,
+                    Phase::Certifying(at) => at,
+                    _ => return Err(Error::AbortedByQuestion),
+                };
+                progress.phase = Phase::Queued(ticket, at);
+                Ok(at)
+            })?;
+            queue.issued = ticket;
+            queue.batch.commits.push(Commit { writer, at, writes, done });
+            ticket
+        };
+        pipeline.work.notify_one();
+        if let Ok(Ok(())) = self.life.until_ended(durable).await {
+            return Ok(());
+        }
+        let mut queue = pipeline.queue.lock();
+        queue.closed = true;
+        if ticket > queue.recorded || baton_host::planted!("rule-5-unknown-commit-called-aborted") {
+            return Err(Error::Evicted.into());
+        }
+        baton_host::rare!("commit-outcome-unknown");
+        Err(CommitError::Unknown(xid))
+    }
+
+    /// Serves the queue until the life ends.
+    pub async fn run_pipeline(&self) -> Result<()> {
+        let mut recorder = Recorder::new(self);
+        loop {
+            match self.pipeline.take_batch() {
+                Some((batch, last)) => self.serve_batch(batch, last, &mut recorder).await?,
+                None => self.pipeline.work.notified().await,
+            }
+        }
+    }
+
+    async fn serve_batch(
+        &self,
+        batch: Batch,
+        last: Ticket,
+        recorder: &mut Recorder<'_>,
+    ) -> Result<()> {
+        let Batch { mut commits, certifications, snapshots } = batch;
+        let untimed = commits.iter().filter(|commit| commit.at.is_none()).count();
+        let count = untimed + certifications.len() + usize::from(!snapshots.is_empty());
+        let mut fresh = self.tick(count).await?;
+        let mut next = || Timestamp(fresh.next().expect("a timestamp for each"));
+
+        let mut timed =
+            |commit: &mut Commit| (commit.writer.xid, *commit.at.get_or_insert_with(&mut next));
+        let records: Vec<_> = commits.iter_mut().map(&mut timed).collect();
+        let mut end = None;
+        if let Some(lowest) = records.iter().map(|&(_, at)| at).min() {
+            {
+                let mut queue = self.pipeline.queue.lock();
+                if queue.closed {
+                    return Err(Error::Evicted);
+                }
+                queue.recorded = last;
+                queue.unflushed.push_back(Unflushed { lowest, last });
+            }
+            end = Some(recorder.record(&records).await?);
+            for (commit, &(_, at)) in commits.iter().zip(&records) {
+                commit.writer.enter(Phase::Logged(at));
+            }
+        }
+
+        let timed = certifications.into_iter().map(|(writer, sender)| {
+            let at = next();
+            writer.enter_if(|phase| phase == Phase::Certifying(None), Phase::Certifying(Some(at)));
+            (sender, at)
+        });
+        for (sender, at) in timed.collect::<Vec<_>>() {
+            let _gave_up = sender.send(at);
+        }
+        if !snapshots.is_empty() {
+            let snapshot = Arc::new(Snapshot(next()));
+            let held = (baton_host::now(), Arc::downgrade(&snapshot));
+            self.pipeline.queue.lock().snapshots.push(held);
+            snapshots.into_iter().for_each(|sender| drop(sender.send(snapshot.clone())));
+        }
+
+        if let Some(end) = end {
+            for (commit, &(_, at)) in commits.iter_mut().zip(&records) {
+                self.stamp(std::mem::take(&mut commit.writes), at).await?;
+            }
+            self.pipeline.flushes.update(|flushes| flushes.push_back(Flush { end, commits }));
+        }
+        Ok(())
+    }
+
+    async fn tick(&self, count: usize) -> Result<std::ops::Range<u64>> {
+        if count == 0 {
+            return Ok(0..0);
+        }
+        let count = u32::try_from(count).expect("a connection waits for one tick at a time");
+        let first = self.life.storage().tick(count).await.map_err(|_| Error::Evicted)?;
+        let end = first.0 + u64::from(count);
+        self.pipeline.hear_of(Timestamp(end - 1));
+        Ok(first.0..end)
+    }
+
+    /// Stamps a logged transaction's leaves that are still here, and leaves the rest to the sweeper.
+    async fn stamp(&self, writes: Writes, at: Timestamp) -> Result<()> {
+        if !writes.is_small() {
+            self.sweeper.after_commit(writes, at);
+            return Ok(());
+        }
+        let (forest, horizon) = (self.forest(), self.horizon.get());
+        let (spans, lingers) = writes.into_parts();
+        for span in spans {
+            let block = match lingers.iter().find(|linger| linger.id() == span.leaf) {
+                Some(linger) => linger.write().await,
+                None => self.cache.try_write(span.leaf),
+            };
+            let mut finished = false;
+            if let Some(mut leaf) =
+                block.and_then(|block| forest.as_leaf(span.tree, block, &span.start))
+            {
+                self.revise(&mut leaf, &span, |cell| {
+                    cell.tidy(|xid| self.standing(xid, LATEST), horizon)
+                })?;
+                finished = span.ends_within(&leaf);
+            }
+            if span.deletes || !finished {
+                self.sweeper.sweep_after(at, [span]);
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends logged transactions as the log becomes durable, until the life ends.
+    pub async fn finish_commits(&self) -> Result<()> {
+        let pipeline = &self.pipeline;
+        loop {
+            let Flush { end, commits } = pipeline.flushes.until(VecDeque::pop_front).await;
+            if !baton_host::planted!("rule-19-acknowledge-before-durable") {
+                self.cache.durable(end).await?;
+            }
+            for commit in &commits {
+                let verdict = Verdict::Committed(commit.at.expect("it was logged"));
+                commit.writer.enter(Phase::Ended(verdict));
+                self.writers.remember(commit.writer.xid, verdict);
+            }
+            let batch = pipeline.queue.lock().unflushed.pop_front().expect("it was listed");
+            pipeline.durable.update(|durable| *durable = batch.last);
+            for commit in commits {
+                let _gave_up = commit.done.send(());
+            }
+        }
+    }
+}

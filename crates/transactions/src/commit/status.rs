@@ -1,0 +1,127 @@
+//! Asking what has become of a transaction: its owner while that lives, and then its outcome block.
+//!
+//! No answer tells of a commit before it is durable (rule 18). "Still open" means that the
+//! transaction had not asked for its timestamp when the question arrived, or got a higher one than
+//! the asker's, so it holds only for snapshots taken before the question was sent (rule 20).
+
+use std::time::Duration;
+
+use baton_model::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::commit::outcomes::Verdict;
+use crate::commit::writers::{Phase, Progress};
+use crate::database::Node;
+use crate::peers::{Answer, Question};
+use crate::{Connection, Error, Result, Xid};
+
+/// How long a life that this node has not heard of may take to show up in its view.
+const VIEW_LAG: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    InProgress,
+    Committed,
+    Aborted,
+}
+
+/// When the owner is to answer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Inquiry {
+    /// Once it is known whether the transaction commits at or below this timestamp.
+    AsOf(Timestamp),
+    /// Once it has ended, or its count of releases differs from this.
+    Release(u64),
+    /// Once it has ended. It is aborted unless it has reached its commit.
+    Decide,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    Open { releases: u64 },
+    Ended(Verdict),
+}
+
+impl Inquiry {
+    fn answer(self, Progress { phase, releases }: Progress) -> Option<Report> {
+        let open = Some(Report::Open { releases });
+        match (self, phase) {
+            (_, Phase::Ended(verdict)) => Some(Report::Ended(verdict)),
+            (_, Phase::Logged(at)) if baton_host::planted!("rule-18-answer-before-durable") => {
+                Some(Report::Ended(Verdict::Committed(at)))
+            }
+            (Self::AsOf(_), Phase::Running) => open,
+            (Self::AsOf(_), _) if baton_host::planted!("rule-20-committer-counts-as-running") => {
+                open
+            }
+            (
+                Self::AsOf(asked),
+                Phase::Certifying(Some(at)) | Phase::Queued(_, Some(at)) | Phase::Logged(at),
+            ) if at > asked => open,
+            (Self::Release(seen), _) if seen != releases => open,
+            _ => None,
+        }
+    }
+}
+
+impl Node {
+    pub async fn inquire(&self, xid: Xid, inquiry: Inquiry) -> Result<Report> {
+        let report = match self.ask(xid.life(), Question::Status(xid, inquiry)).await? {
+            Some(Answer::Status(report)) => report,
+            Some(other) => unreachable!("asked for a status, and got {other:?}"),
+            None if baton_host::planted!("rule-19-dead-means-aborted") => {
+                Report::Ended(Verdict::Aborted)
+            }
+            None => {
+                baton_host::rare!("outcome-read-from-dead-life");
+                Report::Ended(self.read_outcome(xid).await?)
+            }
+        };
+        if let Report::Ended(verdict) = report {
+            self.writers.remember(xid, verdict);
+        }
+        Ok(report)
+    }
+
+    /// The owner's side of [`Self::inquire`].
+    pub async fn report(&self, xid: Xid, inquiry: Inquiry) -> Result<Report> {
+        if !self.writers.has_issued(xid) {
+            return Err(Error::FutureXid(xid));
+        }
+        if let Some(writer) = self.writers.get(xid) {
+            if matches!(inquiry, Inquiry::Decide) {
+                self.writers.abort(&writer);
+            }
+            return Ok(writer.progress.until(|progress| inquiry.answer(*progress)).await);
+        }
+        Ok(Report::Ended(match self.writers.phase(xid) {
+            Some(Phase::Ended(verdict)) => verdict,
+            _ => self.read_outcome(xid).await?,
+        }))
+    }
+}
+
+impl Connection {
+    /// `pg_xact_status()`.
+    pub async fn status(&self, xid: Xid) -> Result<Status> {
+        self.look_up(xid, Inquiry::AsOf(Timestamp(u64::MAX))).await
+    }
+
+    /// `baton_outcome()`. It never answers [`Status::InProgress`].
+    pub async fn outcome(&self, xid: Xid) -> Result<Status> {
+        self.look_up(xid, Inquiry::Decide).await
+    }
+
+    async fn look_up(&self, xid: Xid, inquiry: Inquiry) -> Result<Status> {
+        let node = self.node();
+        let admitted = node.life.wait_for_view(|view| xid.life() <= view.last_life);
+        let admitted = self.interruptible(baton_host::timeout(VIEW_LAG, admitted)).await?;
+        admitted.map_err(|_| Error::FutureXid(xid))??;
+        self.note_data();
+        Ok(match self.interruptible(node.inquire(xid, inquiry)).await?? {
+            Report::Open { .. } => Status::InProgress,
+            Report::Ended(Verdict::Aborted) => Status::Aborted,
+            Report::Ended(_) => Status::Committed,
+        })
+    }
+}

@@ -1,0 +1,252 @@
+//! One client's state across its transactions: interruptions, and what its replies must wait for.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+use std::time::Duration;
+
+use baton_cache::Linger;
+use baton_host::Instant;
+
+use crate::commit::pipeline::{Dependency, Snapshot};
+use crate::commit::writers::{Phase, Writer};
+use crate::database::Node;
+use crate::locks::advisory::Held;
+use crate::session::{Canceller, Session, SessionId};
+use crate::{AdvisoryKey, AdvisoryMode, Database, Error, Isolation, Result, Transaction, Xid};
+
+/// How many operations a connection runs before it lets its worker's other tasks have a turn.
+const OPERATIONS_PER_TURN: u32 = 128;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timeouts {
+    pub lock: Option<Duration>,
+    /// How long a wait lasts before it looks for a deadlock.
+    pub deadlock: Duration,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self { lock: None, deadlock: Duration::from_secs(1) }
+    }
+}
+
+/// Whether a storage round trip has shown that this life was a member after the request began.
+#[derive(Clone, Copy, Default)]
+struct Proof {
+    obtained: bool,
+    /// Data has been read that no such round trip vouches for (rule 17).
+    owed: bool,
+}
+
+/// One client's state. Clones share it, and dropping the last releases its advisory locks.
+#[derive(Clone)]
+pub struct Connection(pub(crate) Rc<State>);
+
+pub struct State {
+    pub database: Database,
+    pub session: Arc<Session>,
+    pub timeouts: Cell<Timeouts>,
+    pub advisory: RefCell<BTreeMap<(AdvisoryKey, AdvisoryMode), Held>>,
+    /// The ID that `next_xid` has promised.
+    pub reserved: RefCell<Option<Arc<Writer>>>,
+    /// Leaves that it has written since its last reply, kept here to be stamped.
+    pub lingers: RefCell<Vec<Linger>>,
+    /// For encoding cells.
+    pub buffer: RefCell<Vec<u8>>,
+    /// Numbers its waits and its uses of tables.
+    pub serial: Cell<u64>,
+    deadline: Cell<Option<Instant>>,
+    proof: Cell<Proof>,
+    dependency: Cell<Dependency>,
+    operations: Cell<u32>,
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        let node = &self.database.0;
+        if let Some(writer) = self.reserved.take() {
+            node.writers.abort(&writer);
+        }
+        self.advisory.take().into_iter().for_each(|((key, _), held)| held.release(node, key));
+        node.sessions.close(self.session.id);
+    }
+}
+
+impl Connection {
+    pub(crate) fn new(database: Database) -> Self {
+        Self(Rc::new(State {
+            session: database.0.sessions.open(SessionId(database.0.unique_number())),
+            database,
+            timeouts: Cell::default(),
+            advisory: RefCell::default(),
+            reserved: RefCell::default(),
+            lingers: RefCell::default(),
+            buffer: RefCell::default(),
+            serial: Cell::new(0),
+            deadline: Cell::new(None),
+            proof: Cell::default(),
+            dependency: Cell::default(),
+            operations: Cell::new(0),
+        }))
+    }
+
+    pub fn database(&self) -> &Database {
+        &self.0.database
+    }
+
+    pub(crate) fn node(&self) -> &Arc<Node> {
+        &self.0.database.0
+    }
+
+    pub(crate) fn next_serial(&self) -> u64 {
+        self.0.serial.update(|serial| serial + 1);
+        self.0.serial.get()
+    }
+
+    /// A connection has one transaction at a time. Beginning one costs no I/O.
+    pub fn begin(&self, isolation: Isolation) -> Transaction {
+        self.require_new_proof();
+        Transaction::new(self.clone(), isolation)
+    }
+
+    /// Call this as each client statement starts. It forgets an earlier cancel.
+    pub fn start_request(&self, statement_timeout: Option<Duration>) {
+        self.0.session.canceled.store(false, Ordering::Release);
+        self.0.deadline.set(statement_timeout.map(|limit| baton_host::now() + limit));
+        self.require_new_proof();
+    }
+
+    pub fn set_timeouts(&self, timeouts: Timeouts) {
+        self.0.timeouts.set(timeouts);
+    }
+
+    pub fn canceller(&self) -> Canceller {
+        Canceller(self.0.session.clone())
+    }
+
+    /// Call this before any reply that shows data or an error about data, even after a rollback
+    /// (rules 17 and 18). It returns at once if a snapshot or a commit has done the job, and only
+    /// an eviction interrupts it.
+    pub async fn confirm(&self) -> Result<()> {
+        // The client may now think for a long time, and others should not wait for it.
+        self.0.lingers.borrow_mut().clear();
+        self.0.operations.set(0);
+        let node = self.node();
+        if self.0.proof.get().owed && !baton_host::planted!("rule-17-reply-without-round-trip") {
+            node.life.until_ended(node.pipeline.snapshot()).await??;
+            self.note_round_trip();
+        }
+        let dependency = self.0.dependency.get();
+        if dependency != Dependency::default()
+            && !baton_host::planted!("rule-18-reply-before-durable")
+        {
+            node.life.until_ended(node.pipeline.settle(dependency)).await?;
+            self.0.dependency.take();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn require_new_proof(&self) {
+        self.0.proof.update(|proof| Proof { obtained: false, ..proof });
+    }
+
+    pub(crate) fn note_data(&self) {
+        self.0.proof.update(|proof| Proof { owed: !proof.obtained, ..proof });
+    }
+
+    fn note_round_trip(&self) {
+        self.0.proof.set(Proof { obtained: true, owed: false });
+    }
+
+    /// A durable commit is a round trip, and follows in the log all that the connection has seen.
+    pub(crate) fn note_commit(&self) {
+        self.note_round_trip();
+        self.0.dependency.take();
+        self.0.operations.set(0);
+    }
+
+    pub(crate) fn depend_on(&self, seen: Dependency) {
+        self.0.dependency.update(|so_far| Dependency {
+            at: so_far.at.max(seen.at),
+            ticket: so_far.ticket.max(seen.ticket),
+        });
+    }
+
+    pub(crate) async fn take_snapshot(&self) -> Result<Arc<Snapshot>> {
+        let snapshot = self.interruptible(self.node().pipeline.snapshot()).await??;
+        self.note_round_trip();
+        Ok(snapshot)
+    }
+
+    /// Fails after a cancel, the statement timeout or an eviction. Cheap enough for inner loops.
+    #[inline]
+    pub fn check(&self) -> Result<()> {
+        if self.node().life.is_ended() {
+            Err(Error::Evicted)
+        } else if self.0.session.canceled.load(Ordering::Acquire) {
+            Err(Error::Canceled)
+        } else if self.0.deadline.get().is_some_and(|deadline| baton_host::now() >= deadline) {
+            Err(Error::StatementTimeout)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// [`Self::check`], and now and then a turn for the worker's other tasks.
+    pub async fn pace(&self) -> Result<()> {
+        self.0.operations.update(|operations| (operations + 1) % OPERATIONS_PER_TURN);
+        if self.0.operations.get() == 0 {
+            baton_host::yield_now().await;
+        }
+        self.check()
+    }
+
+    /// Runs `wait` until it ends or [`Self::check`] would fail.
+    pub async fn interruptible<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        let mut wait = pin!(wait);
+        let mut interrupted = pin!(self.0.session.interrupted.notified());
+        let mut timer = None;
+        poll_fn(|cx| {
+            if let Poll::Ready(output) = wait.as_mut().poll(cx) {
+                return Poll::Ready(Ok(output));
+            }
+            while interrupted.as_mut().poll(cx).is_ready() {
+                interrupted.set(self.0.session.interrupted.notified());
+            }
+            if let Some(deadline) = self.0.deadline.get() {
+                let timer = timer.get_or_insert_with(|| baton_host::sleep_until(deadline));
+                if timer.as_mut().poll(cx).is_ready() {
+                    return Poll::Ready(Err(Error::StatementTimeout));
+                }
+            }
+            self.check().map_or_else(|error| Poll::Ready(Err(error)), |()| Poll::Pending)
+        })
+        .await
+    }
+
+    /// `baton_next_xact_id()`.
+    pub fn next_xid(&self) -> Xid {
+        let mut reserved = self.0.reserved.borrow_mut();
+        reserved.get_or_insert_with(|| self.node().writers.begin(self.0.session.id)).xid
+    }
+
+    /// Whether it holds an advisory lock or an unused `next_xid`, and so can't outlive this life.
+    pub fn is_tied_to_life(&self) -> bool {
+        self.0.reserved.borrow().is_some() || !self.0.advisory.borrow().is_empty()
+    }
+
+    /// The ID for a transaction that is about to write.
+    pub(crate) fn take_writer(&self) -> Result<Arc<Writer>> {
+        match self.0.reserved.take() {
+            None => Ok(self.node().writers.begin(self.0.session.id)),
+            Some(writer) if writer.phase() == Phase::Running => Ok(writer),
+            Some(_) => Err(Error::AbortedByQuestion),
+        }
+    }
+}

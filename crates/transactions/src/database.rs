@@ -1,0 +1,222 @@
+//! One life's transaction layer: its shared state and its background tasks.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use baton_cache::Cache;
+use baton_membership::{Channel, Life};
+use baton_model::{LifeId, View};
+use baton_tree::{Forest, Tree};
+
+use crate::commit::horizon::Horizon;
+use crate::commit::pipeline::Pipeline;
+use crate::commit::writers::Writers;
+use crate::locks::gate::Gates;
+use crate::peers::Asked;
+use crate::row::history::History;
+use crate::scratch::Scratch;
+use crate::sequences::Sequences;
+use crate::session::Sessions;
+use crate::sweeper::Sweeper;
+use crate::{Connection, Error, Result, Xid};
+
+/// The trees that every database has.
+pub mod system {
+    use super::Tree;
+
+    pub const ROOT: Tree = Tree::system(0);
+    pub const TABLE_LOCKS: Tree = Tree::system(1);
+    pub const ADVISORY_LOCKS: Tree = Tree::system(2);
+    pub const OWNED_TREES: Tree = Tree::system(3);
+    /// Its values are not cells, since sequences lie outside transactions.
+    pub const SEQUENCES: Tree = Tree::system(4);
+}
+
+/// The version of this crate's stored formats, kept in [`system::SEQUENCES`] under the empty key.
+const FORMAT: u8 = 1;
+const MIN_BODY_SIZE: usize = 512 - baton_model::BLOCK_HEADER;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How often members tell each other their oldest snapshots.
+    pub gossip_period: Duration,
+    /// An older snapshot no longer keeps row versions alive.
+    pub max_snapshot_age: Duration,
+    /// Scratch blocks that are locked ahead of need.
+    pub spare_blocks: usize,
+    pub cached_verdicts: usize,
+    /// Key ranges that a transaction or the sweeper tracks before it merges neighbours.
+    pub max_spans: usize,
+    /// The most values that a node draws from a sequence at once.
+    pub max_sequence_range: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            gossip_period: Duration::from_millis(50),
+            max_snapshot_age: Duration::from_secs(24 * 3600),
+            spare_blocks: 64,
+            cached_verdicts: 1 << 16,
+            max_spans: 1 << 14,
+            max_sequence_range: 1 << 16,
+        }
+    }
+}
+
+impl Config {
+    /// Limits so low that tests keep reaching them.
+    pub fn tiny() -> Self {
+        Self {
+            spare_blocks: 4,
+            cached_verdicts: 64,
+            max_spans: 8,
+            max_sequence_range: 8,
+            ..Self::default()
+        }
+    }
+}
+
+pub struct Node {
+    pub id: LifeId,
+    pub life: Arc<Life>,
+    pub cache: Cache,
+    pub config: Config,
+    pub asked: Asked,
+    pub gates: Gates,
+    pub history: History,
+    pub horizon: Horizon,
+    pub pipeline: Pipeline,
+    pub scratch: Scratch,
+    pub sequences: Sequences,
+    pub sessions: Sessions,
+    pub sweeper: Sweeper,
+    pub writers: Writers,
+    forest: OnceLock<Forest>,
+    serial: AtomicU64,
+    row_serial: AtomicU64,
+}
+
+impl Node {
+    pub fn forest(&self) -> &Forest {
+        self.forest.get().expect("the database is open")
+    }
+
+    /// A number that no life has had or will have, and not zero.
+    pub fn unique_number(&self) -> u64 {
+        Xid::new(self.id, self.serial.fetch_add(1, Ordering::Relaxed)).0
+    }
+
+    fn adopt(&self, view: &Arc<View>) {
+        self.asked.give_up_on_fenced(view);
+        if let Some(forest) = self.forest.get() {
+            forest.view_changed(view);
+        }
+        if view.lives().next() == Some(self.id) {
+            self.sweeper.audit_trees();
+        }
+    }
+
+    /// Runs a task that the life can't do without.
+    fn keep_running(self: &Arc<Self>, task: impl AsyncFnOnce(&Arc<Self>) -> Result<()> + 'static) {
+        let node = self.clone();
+        self.life.spawn(async move {
+            if let Err(error) = task(&node).await {
+                node.life.end(format_args!("its transaction layer failed: {error}"));
+            }
+        });
+    }
+
+    async fn check_format(&self) -> Result<()> {
+        let forest = self.forest();
+        let stored = forest.read(system::SEQUENCES, &[]).await?.get(&[]).map(<[u8]>::to_vec);
+        match stored.as_deref() {
+            Some([FORMAT]) => Ok(()),
+            None => Ok(forest.put(system::SEQUENCES, &[], &[FORMAT]).await?),
+            Some(other) => Err(Error::Damaged(format!(
+                "the database's rows have format {other:?}, and this program reads {FORMAT}"
+            ))),
+        }
+    }
+}
+
+/// One life's transactions. Clones share it.
+#[derive(Clone)]
+pub struct Database(pub(crate) Arc<Node>);
+
+impl Database {
+    /// Call this before the life starts, and [`Self::open`] after.
+    pub fn start(life: &Arc<Life>, cache: &Cache, config: Config) -> Self {
+        assert!(cache.body_size() >= MIN_BODY_SIZE, "blocks must have at least 512 bytes");
+        let node = Arc::new(Node {
+            id: life.id(),
+            life: life.clone(),
+            cache: cache.clone(),
+            asked: Asked::default(),
+            gates: Gates::default(),
+            history: History::default(),
+            horizon: Horizon::default(),
+            pipeline: Pipeline::default(),
+            scratch: Scratch::new(life.member().slot, config.spare_blocks),
+            sequences: Sequences::default(),
+            sessions: Sessions::default(),
+            sweeper: Sweeper::new(config.max_spans),
+            writers: Writers::new(life.id(), config.cached_verdicts),
+            forest: OnceLock::new(),
+            serial: AtomicU64::new(0),
+            row_serial: AtomicU64::new(0),
+            config,
+        });
+        let (receiver, viewer, waker) = (node.clone(), node.clone(), node.clone());
+        life.on_message(Channel::Transactions, move |from, bytes| receiver.receive(from, bytes));
+        life.on_view(move |view| viewer.adopt(view));
+        baton_host::spawn(async move {
+            waker.life.ended().await;
+            waker.sessions.all().iter().for_each(|session| session.interrupted.notify_waiters());
+        });
+        Self(node)
+    }
+
+    /// Opens the trees, formatting a new database, and starts the background tasks.
+    pub async fn open(&self) -> Result<()> {
+        let node = &self.0;
+        node.keep_running(async |node| node.advance_horizon().await);
+        let opening = Forest::open(node.cache.clone(), node.id, node.life.member().slot);
+        let forest = node.life.until_ended(opening).await??;
+        assert!(node.forest.set(forest.clone()).is_ok(), "a database is opened once");
+        forest.view_changed(&node.life.view());
+        node.life.spawn(forest.maintain());
+        node.life.until_ended(node.check_format()).await??;
+        node.keep_running(async |node| node.stock_scratch().await);
+        node.keep_running(async |node| node.run_pipeline().await);
+        node.keep_running(async |node| node.finish_commits().await);
+        node.keep_running(async |node| node.sweep().await);
+        // A first tick gives the horizon somewhere to move to, even if no client comes.
+        node.life.until_ended(node.pipeline.snapshot()).await??;
+        Ok(())
+    }
+
+    pub fn forest(&self) -> &Forest {
+        self.0.forest()
+    }
+
+    /// The one tree that always exists, for the catalog.
+    pub fn root_tree(&self) -> Tree {
+        system::ROOT
+    }
+
+    pub fn connect(&self) -> Connection {
+        Connection::new(self.clone())
+    }
+
+    /// A key for a row of a table with no primary key. None is ever issued twice, and each life's
+    /// keys are consecutive, so that nodes insert into different leaves.
+    pub fn next_row_id(&self) -> u64 {
+        Xid::new(self.0.id, self.0.row_serial.fetch_add(1, Ordering::Relaxed)).0
+    }
+
+    pub fn max_key_len(&self) -> usize {
+        self.forest().limits().key
+    }
+}

@@ -1,0 +1,114 @@
+//! Advisory locks, as lockers in the cells of a system tree.
+//!
+//! A session-level lock belongs to a transaction of its own that never commits. Unlocking aborts
+//! that transaction, which needs no block, and so does the death of its node.
+
+use std::sync::Arc;
+
+use baton_model::Timestamp;
+
+use crate::commit::writers::Writer;
+use crate::database::Node;
+use crate::database::system::ADVISORY_LOCKS;
+use crate::row::write::{Edit, Expects, Request};
+use crate::spans::Span;
+use crate::{Connection, Error, Found, Result, RowLock, Transaction, Wait};
+
+/// As in PostgreSQL, the two forms never name the same lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum AdvisoryKey {
+    One(i64),
+    Two(i32, i32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum AdvisoryMode {
+    Shared,
+    Exclusive,
+}
+
+impl AdvisoryKey {
+    fn encode(self) -> Vec<u8> {
+        match self {
+            Self::One(key) => [&[1][..], &key.to_be_bytes()].concat(),
+            Self::Two(high, low) => [&[2][..], &high.to_be_bytes(), &low.to_be_bytes()].concat(),
+        }
+    }
+}
+
+/// A session-level lock, and how many times it has been taken.
+pub struct Held {
+    writer: Arc<Writer>,
+    count: u64,
+}
+
+impl Held {
+    pub fn release(self, node: &Node, key: AdvisoryKey) {
+        node.writers.abort(&self.writer);
+        node.sweeper.sweep_after(Timestamp(0), [Span::point(ADVISORY_LOCKS, &key.encode())]);
+    }
+}
+
+impl Transaction {
+    /// Takes a transaction-level advisory lock. False if it is held and `wait` is not `Block`.
+    pub async fn advisory_lock(
+        &self,
+        key: AdvisoryKey,
+        mode: AdvisoryMode,
+        wait: Wait,
+    ) -> Result<bool> {
+        let lock = match mode {
+            AdvisoryMode::Shared => RowLock::Share,
+            AdvisoryMode::Exclusive => RowLock::Update,
+        };
+        let wait = if wait == Wait::Block { wait } else { Wait::SkipLocked };
+        let key = key.encode();
+        let request =
+            Request { wait, ..Request::new(ADVISORY_LOCKS, &key, Expects::Anything, lock) };
+        Ok(self.write(request, |_| Ok::<_, Error>(Edit::Lock)).await? == Found::Row(()))
+    }
+}
+
+impl Connection {
+    /// Takes a session-level advisory lock. False if it is held and `wait` is not `Block`.
+    pub async fn advisory_lock(
+        &self,
+        key: AdvisoryKey,
+        mode: AdvisoryMode,
+        wait: Wait,
+    ) -> Result<bool> {
+        self.note_data();
+        if let Some(held) = self.0.advisory.borrow_mut().get_mut(&(key, mode)) {
+            held.count += 1;
+            return Ok(true);
+        }
+        let holder = Transaction::holder(self.clone());
+        let is_locked = holder.advisory_lock(key, mode, wait).await?;
+        if is_locked {
+            let held = Held { writer: holder.into_writer(), count: 1 };
+            self.0.advisory.borrow_mut().insert((key, mode), held);
+        }
+        Ok(is_locked)
+    }
+
+    /// False if the connection doesn't hold that lock.
+    pub fn advisory_unlock(&self, key: AdvisoryKey, mode: AdvisoryMode) -> bool {
+        let mut locks = self.0.advisory.borrow_mut();
+        let Some(mut held) = locks.remove(&(key, mode)) else { return false };
+        held.count -= 1;
+        if held.count == 0 {
+            held.release(self.node(), key);
+        } else {
+            locks.insert((key, mode), held);
+        }
+        true
+    }
+
+    pub fn advisory_unlock_all(&self) {
+        self.0
+            .advisory
+            .take()
+            .into_iter()
+            .for_each(|((key, _), held)| held.release(self.node(), key));
+    }
+}

@@ -1,0 +1,204 @@
+//! Waiting for a lock, and finding out that the wait can never end.
+//!
+//! A session waits for one party at a time, so the waits form chains. Once a wait has lasted the
+//! deadlock timeout, its session follows the chain from node to node. If that leads back to itself
+//! twice through the very same waits, all of them held at one instant between the two rounds, and
+//! the session gives up with `40P01`. As in PostgreSQL, the victim is whoever looks first after the
+//! cycle has closed.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use baton_host::Instant;
+use baton_model::LifeId;
+use futures::future::{Either, select};
+use serde::{Deserialize, Serialize};
+
+use crate::commit::status::{Inquiry, Report};
+use crate::commit::writers::{Phase, Progress};
+use crate::database::Node;
+use crate::locks::tables::User;
+use crate::peers::{Answer, Question};
+use crate::session::{Session, SessionId};
+use crate::{Connection, Error, Result, Xid};
+
+/// When two sessions find one cycle at once, one of them gives the other this long to break it.
+const DEFERENCE: Duration = Duration::from_millis(20);
+/// Every cycle is found by the wait that closes it. Later looks are for safety, and are rare.
+const LATER_LOOKS: Duration = Duration::from_secs(10);
+
+/// What a session can wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Party {
+    /// A transaction, for as long as its count of releases stays the same.
+    Transaction(Xid, u64),
+    /// Whoever is first at a gate.
+    Gate(LifeId, u64),
+    TableUser(User),
+}
+
+/// One wait of one session.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Edge {
+    session: SessionId,
+    serial: u64,
+    on: Party,
+    /// It is looking for a deadlock right now.
+    looking: bool,
+}
+
+/// The transaction that a waiter last waited for, and its count of releases then. A release after
+/// the waiter's look at the row thus ends the next wait at once. A first wait takes the count to
+/// be 0, and at worst looks at the row once too often.
+#[derive(Default)]
+pub struct Awaited(Option<(Xid, u64)>);
+
+enum Finding {
+    NoCycle,
+    Cycle,
+    AnotherIsLooking,
+}
+
+struct Waiting<'s>(&'s Session);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        *self.0.waiting.lock() = None;
+    }
+}
+
+impl Node {
+    /// The wait of the session behind one of this node's parties.
+    pub fn edge_from(&self, party: Party) -> Option<Edge> {
+        let session = match party {
+            Party::Transaction(xid, seen) => {
+                let writer = self.writers.get(xid)?;
+                let Progress { phase, releases } = *writer.progress.lock();
+                (phase == Phase::Running && releases == seen).then_some(writer.session)?
+            }
+            Party::Gate(_, gate) => self.gates.first(gate)?,
+            Party::TableUser(user) => self.is_using(user).then_some(user.session)?,
+        };
+        *self.sessions.get(session)?.waiting.lock()
+    }
+
+    /// The waits that lead from `start` back to it, if any do.
+    async fn follow_chain(&self, start: Edge) -> Result<Option<Vec<Edge>>> {
+        let (mut chain, mut on) = (Vec::<Edge>::new(), start.on);
+        loop {
+            let life = match on {
+                Party::Transaction(xid, _) => xid.life(),
+                Party::Gate(life, _) | Party::TableUser(User { life, .. }) => life,
+            };
+            match self.ask(life, Question::WaitsFor(on)).await? {
+                Some(Answer::WaitsFor(Some(edge))) if edge.session == start.session => {
+                    return Ok(Some(chain).filter(|chain| !chain.is_empty()));
+                }
+                Some(Answer::WaitsFor(Some(edge)))
+                    if chain.iter().all(|earlier| earlier.session != edge.session) =>
+                {
+                    on = edge.on;
+                    chain.push(edge);
+                }
+                _ => return Ok(None),
+            }
+        }
+    }
+
+    async fn look_for_cycle(&self, start: Edge) -> Result<Finding> {
+        let Some(first) = self.follow_chain(start).await? else { return Ok(Finding::NoCycle) };
+        let Some(second) = self.follow_chain(start).await? else { return Ok(Finding::NoCycle) };
+        let identity = |edge: &Edge| (edge.session, edge.serial);
+        Ok(if !first.iter().map(identity).eq(second.iter().map(identity)) {
+            Finding::NoCycle
+        } else if second.iter().any(|edge| edge.looking && edge.session > start.session) {
+            Finding::AnotherIsLooking
+        } else {
+            Finding::Cycle
+        })
+    }
+}
+
+impl Connection {
+    /// Runs a wait for a lock that has been wanted since `since`, under the lock timeout and the
+    /// search for deadlocks.
+    pub(crate) async fn wait_for<T>(
+        &self,
+        on: Party,
+        since: Instant,
+        wait: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let session = &*self.0.session;
+        let edge = Edge { session: session.id, serial: self.next_serial(), on, looking: false };
+        *session.waiting.lock() = Some(edge);
+        let _waiting = Waiting(session);
+        let watched = async {
+            match select(pin!(wait), pin!(self.watch_for_deadlock(edge))).await {
+                Either::Left((result, _)) => result,
+                Either::Right((error, _)) => Err(error),
+            }
+        };
+        match self.0.timeouts.get().lock {
+            None => self.interruptible(watched).await?,
+            Some(limit) => {
+                let limited = baton_host::timeout_at(since + limit, watched);
+                self.interruptible(limited).await?.map_err(|_| Error::LockTimeout)?
+            }
+        }
+    }
+
+    async fn watch_for_deadlock(&self, edge: Edge) -> Error {
+        let set_looking = |looking| *self.0.session.waiting.lock() = Some(Edge { looking, ..edge });
+        // Two that both want to upgrade a table lock need not wait to be told.
+        if matches!(edge.on, Party::TableUser(_))
+            && let Ok(Some(chain)) = self.node().follow_chain(edge).await
+            && matches!(chain[..], [Edge { on: Party::TableUser(_), .. }])
+        {
+            baton_host::rare!("deadlock-of-two-upgrades");
+        } else {
+            baton_host::sleep(self.0.timeouts.get().deadlock).await;
+        }
+        loop {
+            set_looking(true);
+            let pause = match self.node().look_for_cycle(edge).await {
+                Err(error) => return error,
+                Ok(Finding::Cycle) => return Error::Deadlock,
+                Ok(Finding::AnotherIsLooking) => DEFERENCE,
+                Ok(Finding::NoCycle) => LATER_LOOKS,
+            };
+            set_looking(false);
+            baton_host::sleep(pause).await;
+        }
+    }
+
+    /// Waits until a transaction has let go of some or all of its locks. A local one that is
+    /// queued to commit has let go, and is still reported as open.
+    pub(crate) async fn await_release(
+        &self,
+        xid: Xid,
+        awaited: &mut Awaited,
+        since: Instant,
+    ) -> Result<Report> {
+        let node = self.node();
+        let seen = awaited.0.filter(|&(last, _)| last == xid).map_or(0, |(_, seen)| seen);
+        let released = async {
+            if xid.life() == node.id
+                && let Some(writer) = node.writers.get(xid)
+            {
+                let done = |&mut Progress { phase, releases }: &mut Progress| {
+                    let holds = matches!(phase, Phase::Running | Phase::Certifying(_));
+                    (releases != seen || !holds).then_some(Report::Open { releases })
+                };
+                return Ok(writer.progress.until(done).await);
+            }
+            // The other node may need the leaves that this connection is keeping here.
+            self.0.lingers.borrow_mut().clear();
+            node.inquire(xid, Inquiry::Release(seen)).await
+        };
+        let report = self.wait_for(Party::Transaction(xid, seen), since, released).await?;
+        if let Report::Open { releases } = report {
+            awaited.0 = Some((xid, releases));
+        }
+        Ok(report)
+    }
+}

@@ -1,0 +1,10 @@
+//! Lock modes, queues, waits and deadlocks.
+//!
+//! Every lock that can block another is an entry in a cell, so it travels with its block and is
+//! void as soon as its transaction has ended. No node keeps a lock table for the others.
+
+pub mod advisory;
+pub mod deadlock;
+pub mod gate;
+pub mod mode;
+pub mod tables;

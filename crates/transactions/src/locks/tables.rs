@@ -1,0 +1,258 @@
+//! Table locks and schema versions, with no messages for ordinary statements (rule 23).
+//!
+//! Each table has a cell in a system tree, whose leaves every node keeps under a shared lock. The
+//! cell's value is the schema version, and its lockers hold the five *strong* modes. The three
+//! *weak* modes, which never conflict with each other, are only noted in the holder's session.
+//!
+//! A weak locker notes its use and then reads the cell. A strong locker writes the cell and then
+//! asks every member for its users. So at least one of the two sees the other.
+
+use baton_cache::Mode as BlockMode;
+use baton_host::Instant;
+use baton_model::LifeId;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::commit::knowledge::Standing;
+use crate::database::Node;
+use crate::database::system::TABLE_LOCKS;
+use crate::locks::deadlock::{Awaited, Party};
+use crate::locks::mode::{Mode, Modes};
+use crate::peers::{Answer, Question};
+use crate::row::cell::{Cell, Settled};
+use crate::row::read::{Reader, Viewpoint};
+use crate::row::write::{Edit, Expects, Request};
+use crate::session::SessionId;
+use crate::{Error, Result, TableLock, Transaction, Wait, Xid};
+
+/// Differs after each [`Transaction::change_schema`] of a table. Compare it for equality only.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SchemaVersion(pub u64);
+
+/// A weak lock.
+#[derive(Clone, Copy, Debug)]
+pub struct TableUse {
+    table: u64,
+    mode: Mode,
+    /// Numbers among its connection's, of the use and of its transaction.
+    serial: u64,
+    pub transaction: u64,
+    /// The version as last read, once the lock has been granted.
+    pub version: Option<SchemaVersion>,
+}
+
+/// Names a [`TableUse`] anywhere in the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    pub life: LifeId,
+    pub session: SessionId,
+    serial: u64,
+}
+
+impl Node {
+    pub fn users(&self, table: u64, mode: Mode) -> Vec<User> {
+        let mut users = Vec::new();
+        for session in self.sessions.all() {
+            let uses = session.tables.lock();
+            let rivals =
+                uses.iter().filter(|used| used.table == table && used.mode.conflicts_with(mode));
+            users.extend(rivals.map(|used| User {
+                life: self.id,
+                session: session.id,
+                serial: used.serial,
+            }));
+        }
+        users
+    }
+
+    pub fn is_using(&self, user: User) -> bool {
+        let session = self.sessions.get(user.session);
+        session.is_some_and(|session| user.is_among(&session.tables.lock()))
+    }
+
+    pub async fn outwait(&self, user: User) {
+        if let Some(session) = self.sessions.get(user.session) {
+            session.tables.until(|uses| (!user.is_among(uses)).then_some(())).await;
+        }
+    }
+}
+
+impl User {
+    fn is_among(self, uses: &[TableUse]) -> bool {
+        uses.iter().any(|used| used.serial == self.serial)
+    }
+}
+
+/// A weak lock that has not been granted. Dropping it takes it back.
+struct Tentative<'t>(&'t Transaction, u64);
+
+impl Drop for Tentative<'_> {
+    fn drop(&mut self) {
+        let tables = &self.0.connection().0.session.tables;
+        tables.update(|uses| uses.retain(|used| used.serial != self.1));
+    }
+}
+
+impl Transaction {
+    /// Locks `table`, which is any number that the caller chooses. The three weakest modes send no
+    /// messages, and last to the end of the transaction even if a savepoint is rolled back. Lock
+    /// tables before the statement's first read.
+    pub async fn lock_table(
+        &self,
+        table: u64,
+        lock: TableLock,
+        wait: Wait,
+    ) -> Result<SchemaVersion> {
+        self.check_running()?;
+        let (mode, connection) = (Mode::from(lock), self.connection());
+        // A strong lock that conflicts with a weak one of ours is still waiting for us.
+        let (mut overrides, mut is_held) = (Modes::default(), false);
+        for used in connection.0.session.tables.lock().iter().filter(|used| used.table == table) {
+            match used.version {
+                Some(version) if used.mode == mode => return Ok(version),
+                _ => overrides = overrides.union(used.mode.rivals()),
+            }
+            is_held |= used.mode == mode;
+        }
+        let wait = if wait == Wait::Block { wait } else { Wait::NoWait };
+        if lock > TableLock::RowExclusive {
+            return Box::pin(self.lock_strongly(table, lock, wait, overrides)).await;
+        }
+
+        let (mut awaited, mut since) = (Awaited::default(), None);
+        loop {
+            let serial = connection.next_serial();
+            let tentative = Tentative(self, serial);
+            let used = TableUse { table, mode, serial, transaction: self.0.serial, version: None };
+            if !is_held {
+                connection.0.session.tables.lock().push(used);
+            }
+            let rivals = |held| mode.conflicts_with(held) && !overrides.has(held);
+            let rival = match self.read_table_cell(table, rivals).await? {
+                Err(rival) => rival,
+                Ok(version) => {
+                    let mut uses = connection.0.session.tables.lock();
+                    let ours =
+                        uses.iter_mut().rfind(|used| (used.table, used.mode) == (table, mode));
+                    ours.expect("it was noted").version = Some(version);
+                    std::mem::forget(tentative);
+                    return Ok(version);
+                }
+            };
+            drop(tentative);
+            if wait != Wait::Block {
+                return Err(Error::LockNotAvailable);
+            }
+            let since = *since.get_or_insert_with(baton_host::now);
+            Box::pin(connection.await_release(rival, &mut awaited, since)).await?;
+        }
+    }
+
+    /// The table's version, or else another transaction that holds it in a mode that `is_rival`.
+    async fn read_table_cell(
+        &self,
+        table: u64,
+        is_rival: impl Fn(Mode) -> bool,
+    ) -> Result<Result<SchemaVersion, Xid>> {
+        let key = table.to_be_bytes();
+        let mut reader = Reader::new(self, Viewpoint::LATEST);
+        let mut finished = Vec::new();
+        loop {
+            let leaf = reader.leaf_for(TABLE_LOCKS, &key).await?;
+            if reader.has_waited {
+                // A read may be lent a copy without the lock, and the next would wait again.
+                self.node().cache.prefetch(leaf.block().id(), BlockMode::Shared);
+            }
+            let Some(stored) = leaf.get(&key) else { return Ok(Ok(SchemaVersion::default())) };
+            if let Some(Settled { value, .. }) = reader.pick_settled(stored) {
+                return SchemaVersion::decode(&stored[value]).map(Ok);
+            }
+            let known = finished.len();
+            for locker in Cell::parse(stored)?.lockers {
+                if !locker.waiting && is_rival(locker.mode) && !finished.contains(&locker.xid) {
+                    match reader.standing(locker.xid).await? {
+                        Standing::Own => {}
+                        Standing::Open => return Ok(Err(locker.xid)),
+                        _ => finished.push(locker.xid),
+                    }
+                }
+            }
+            // A holder that has finished may have changed the version since this copy was made.
+            if finished.len() == known || reader.is_current(&leaf) {
+                let row = Box::pin(reader.row_in(TABLE_LOCKS, &leaf, &key)).await?;
+                return row
+                    .map_or(Ok(SchemaVersion::default()), |row| SchemaVersion::decode(&row.value))
+                    .map(Ok);
+            }
+        }
+    }
+
+    async fn lock_strongly(
+        &self,
+        table: u64,
+        lock: TableLock,
+        wait: Wait,
+        overrides: Modes,
+    ) -> Result<SchemaVersion> {
+        let (key, since) = (table.to_be_bytes(), baton_host::now());
+        let request =
+            Request { wait, overrides, ..Request::new(TABLE_LOCKS, &key, Expects::Anything, lock) };
+        self.write(request, |_| Ok::<_, Error>(Edit::Lock)).await?;
+        if lock > TableLock::ShareUpdateExclusive {
+            self.outwait_users(table, lock.into(), wait, since).await?;
+        }
+        Ok(self.read_table_cell(table, |_| false).await?.expect("it has no rivals"))
+    }
+
+    /// Waits for the transactions that now hold `table` in a weak mode that conflicts with `lock`,
+    /// and keeps nobody out: for `CREATE INDEX CONCURRENTLY`.
+    pub async fn wait_for_users(&self, table: u64, lock: TableLock) -> Result<()> {
+        self.outwait_users(table, lock.into(), Wait::Block, baton_host::now()).await
+    }
+
+    /// One round is enough: a later user sees the cell, and a member that this node has not heard
+    /// of cannot have read the cell before this node wrote it (rule 6).
+    async fn outwait_users(
+        &self,
+        table: u64,
+        mode: Mode,
+        wait: Wait,
+        since: Instant,
+    ) -> Result<()> {
+        let (connection, node) = (self.connection(), self.node());
+        connection.0.lingers.borrow_mut().clear();
+        let view = node.life.view();
+        let asking =
+            try_join_all(view.lives().map(|life| node.ask(life, Question::Users(table, mode))));
+        for answer in connection.interruptible(asking).await??.into_iter().flatten() {
+            let Answer::Users(users) = answer else { unreachable!("asked for users: {answer:?}") };
+            for user in users.into_iter().filter(|user| user.session != connection.0.session.id) {
+                if wait != Wait::Block {
+                    return Err(Error::LockNotAvailable);
+                }
+                let ended = node.ask(user.life, Question::Outwait(user));
+                connection.wait_for(Party::TableUser(user), since, ended).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives `table` a new version, which others see once this transaction commits.
+    pub async fn change_schema(&self, table: u64) -> Result<SchemaVersion> {
+        let version = SchemaVersion(self.node().unique_number());
+        self.put(TABLE_LOCKS, &table.to_be_bytes(), &version.0.to_le_bytes()).await?;
+        self.forget_schema_versions();
+        Ok(version)
+    }
+
+    pub(crate) fn forget_schema_versions(&self) {
+        self.connection().0.session.tables.lock().iter_mut().for_each(|used| used.version = None);
+    }
+}
+
+impl SchemaVersion {
+    fn decode(value: &[u8]) -> Result<Self> {
+        let bytes = value.try_into().map_err(|_| Error::malformed("schema version"))?;
+        Ok(Self(u64::from_le_bytes(bytes)))
+    }
+}

@@ -1,0 +1,132 @@
+//! The messages between the members' transaction layers: questions, answers and gossip.
+//!
+//! A question ends with its answer, or when a view fences the life that was asked.
+
+use std::sync::Arc;
+
+use baton_membership::Channel;
+use baton_model::{HashMap, LifeId, Timestamp, View};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use crate::commit::status::{Inquiry, Report};
+use crate::database::Node;
+use crate::locks::deadlock::{Edge, Party};
+use crate::locks::mode::Mode;
+use crate::locks::tables::User;
+use crate::{Error, Result, Xid};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Question {
+    Status(Xid, Inquiry),
+    /// What is this party waiting for?
+    WaitsFor(Party),
+    /// Who uses this table in a way that conflicts with this mode?
+    Users(u64, Mode),
+    /// Answer when this use of a table has ended.
+    Outwait(User),
+    ForgetSequence(u64),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Status(Report),
+    WaitsFor(Option<Edge>),
+    Users(Vec<User>),
+    Done,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    Question(u64, Question),
+    Answer(u64, Result<Answer>),
+    Horizon { oldest: Timestamp, latest: Timestamp },
+}
+
+/// The questions that await their answers.
+#[derive(Default)]
+pub struct Asked(Mutex<HashMap<u64, (LifeId, Asker)>>);
+
+type Asker = oneshot::Sender<Result<Answer>>;
+
+impl Asked {
+    pub fn give_up_on_fenced(&self, view: &View) {
+        self.0.lock().retain(|_, (life, _)| !view.fences(*life));
+    }
+}
+
+/// Forgets a question whose asker has lost interest.
+struct Pending<'a>(&'a Asked, u64);
+
+impl Drop for Pending<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(&self.1);
+    }
+}
+
+impl Node {
+    pub fn tell(&self, to: LifeId, message: &Message) {
+        self.life.send(to, Channel::Transactions, message);
+    }
+
+    /// Asks any life, this one included. `None` if it has been fenced.
+    pub async fn ask(&self, to: LifeId, question: Question) -> Result<Option<Answer>> {
+        if to == self.id {
+            return self.answer(question).await.map(Some);
+        }
+        let (sender, answer) = oneshot::channel();
+        let pending = Pending(&self.asked, self.unique_number());
+        self.asked.0.lock().insert(pending.1, (to, sender));
+        // Checked only now, so that a view that comes later finds the question listed.
+        if self.life.view().fences(to) {
+            return Ok(None);
+        }
+        self.tell(to, &Message::Question(pending.1, question));
+        match answer.await {
+            // It has given itself up, and a view will say so.
+            Ok(Err(Error::Evicted)) => {
+                self.life.wait_for_view(|view| view.fences(to)).await?;
+                Ok(None)
+            }
+            answer => answer.ok().transpose(),
+        }
+    }
+
+    async fn answer(&self, question: Question) -> Result<Answer> {
+        Ok(match question {
+            Question::Status(xid, inquiry) => Answer::Status(self.report(xid, inquiry).await?),
+            Question::WaitsFor(party) => Answer::WaitsFor(self.edge_from(party)),
+            Question::Users(table, mode) => Answer::Users(self.users(table, mode)),
+            Question::Outwait(user) => {
+                self.outwait(user).await;
+                Answer::Done
+            }
+            Question::ForgetSequence(id) => {
+                self.sequences.forget(id);
+                Answer::Done
+            }
+        })
+    }
+
+    pub fn receive(self: &Arc<Self>, from: LifeId, bytes: &[u8]) {
+        match baton_wire::decode(bytes) {
+            Ok(Message::Question(id, question)) => {
+                let node = self.clone();
+                self.life.spawn(async move {
+                    node.tell(from, &Message::Answer(id, node.answer(question).await));
+                });
+            }
+            Ok(Message::Answer(id, answer)) => {
+                if let Some((_, asker)) = self.asked.0.lock().remove(&id) {
+                    drop(asker.send(answer));
+                }
+            }
+            Ok(Message::Horizon { oldest, latest }) => {
+                self.horizon.hear(from, oldest);
+                self.pipeline.hear_of(latest);
+            }
+            Err(error) => self.life.end(format_args!("life {from} sent a bad message: {error}")),
+        }
+    }
+}

@@ -1,0 +1,482 @@
+//! The stored form of one key: its lockers, its versions from the newest down, and a pointer to
+//! any older ones.
+//!
+//! A cell is a run of items, each of which starts with a tag byte:
+//!
+//! | Item | Tag | Then |
+//! | --- | --- | --- |
+//! | Version | `0 0 form(2) stamped kind(3)` | ID or timestamp (8), step, body |
+//! | Locker | `1 0 0 waiting mode(4)` | ID (8), step |
+//! | Spill | `1 1 0 0 0 0 0 rekeyed` | block (8), generation (8), offset, last break |
+//!
+//! Numbers with no size given are LEB128. A stamp takes the place of the ID, so it logs 9 bytes.
+//!
+//! Invariant: a version below a stamped one is stamped, and only the newest writer can be open.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use baton_model::{BlockId, Timestamp};
+use baton_tree::OverflowId;
+use smallvec::SmallVec;
+
+use crate::locks::mode::Mode;
+use crate::{Error, Result, RowLock, Xid};
+
+const LOCKER: u8 = 0x80;
+const SPILL: u8 = 0xC0;
+const WAITING: u8 = 0x10;
+const STAMPED: u8 = 0x08;
+const WHOLE: u8 = 0x00;
+const DELTA: u8 = 0x10;
+const OVERFLOW: u8 = 0x20;
+
+/// The most that a version takes besides the bytes of its value.
+pub const VERSION_OVERHEAD: usize = 24;
+
+/// Orders the writes of one transaction. Each statement and each savepoint starts a new step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Step(pub u64);
+
+/// What a version's transaction has done to the row that it found, up to and including this write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Update,
+    /// An update of columns that a foreign key may refer to.
+    Rekey,
+    Insert,
+    Delete,
+    /// A delete whose value is the row's new key.
+    Move,
+    /// The row was moved, and another took its key, so the forwarding address is lost.
+    MoveAndInsert,
+    /// The same, and the other row has gone too.
+    MoveAndDelete,
+}
+
+impl Kind {
+    const ALL: [Self; 7] = [
+        Self::Update,
+        Self::Rekey,
+        Self::Insert,
+        Self::Delete,
+        Self::Move,
+        Self::MoveAndInsert,
+        Self::MoveAndDelete,
+    ];
+
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::Update | Self::Rekey | Self::Insert | Self::MoveAndInsert)
+    }
+
+    /// Whether the version is not the same row as the one below it.
+    pub fn is_break(self) -> bool {
+        !matches!(self, Self::Update | Self::Rekey)
+    }
+
+    pub fn lock(self) -> Mode {
+        if self == Self::Update { RowLock::NoKeyUpdate.into() } else { RowLock::Update.into() }
+    }
+
+    /// The sum of two writes by one transaction.
+    pub fn then(self, next: Self) -> Self {
+        match (self, next.is_live()) {
+            (Self::Update, _) | (Self::Rekey, false) => next,
+            (Self::Rekey, true) => Self::Rekey,
+            (Self::Insert | Self::Delete, true) => Self::Insert,
+            (Self::Insert | Self::Delete, false) => Self::Delete,
+            (_, true) => Self::MoveAndInsert,
+            (_, false) => Self::MoveAndDelete,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Author {
+    Intent(Xid),
+    Stamp(Timestamp),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Body<'a> {
+    Whole(Cow<'a, [u8]>),
+    /// The value of the version above, which is not in overflow, with its middle replaced.
+    Delta {
+        prefix: usize,
+        suffix: usize,
+        middle: Cow<'a, [u8]>,
+    },
+    Overflow(OverflowId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version<'a> {
+    pub kind: Kind,
+    pub author: Author,
+    pub step: Step,
+    pub body: Body<'a>,
+}
+
+/// A lock with no new version, or with `waiting`, a *claim*: a place in the queue for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Locker {
+    pub xid: Xid,
+    pub step: Step,
+    pub mode: Mode,
+    pub waiting: bool,
+}
+
+/// Where the older versions are, with enough about them that a writer seldom has to look.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spill {
+    pub block: BlockId,
+    pub generation: u64,
+    pub offset: usize,
+    /// The timestamp of the newest of them that [`Kind::is_break`].
+    pub last_break: Timestamp,
+    /// Whether any of them is a [`Kind::Rekey`].
+    pub rekeyed: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cell<'a> {
+    pub lockers: SmallVec<[Locker; 2]>,
+    pub versions: SmallVec<[Version<'a>; 4]>,
+    pub spill: Option<Spill>,
+}
+
+/// The newest version of a cell that has no intents, found without parsing the rest.
+pub struct Settled {
+    pub kind: Kind,
+    pub at: Timestamp,
+    /// Where the value lies in the cell.
+    pub value: Range<usize>,
+}
+
+impl Settled {
+    #[inline]
+    pub fn of(cell: &[u8]) -> Option<Self> {
+        let mut input = Input(cell);
+        let tag = input.byte().filter(|tag| tag & !7 == STAMPED | WHOLE)?;
+        let kind = *Kind::ALL.get(usize::from(tag & 7))?;
+        let at = Timestamp(input.fixed()?);
+        input.number()?;
+        let len = input.bytes()?.len();
+        let end = cell.len() - input.0.len();
+        Some(Self { kind, at, value: end - len..end })
+    }
+}
+
+impl<'a> Cell<'a> {
+    pub fn parse(stored: &'a [u8]) -> Result<Self> {
+        let (mut cell, mut input) = (Self::default(), Input(stored));
+        while let Some(tag) = input.byte() {
+            cell.parse_item(tag, &mut input).ok_or_else(|| Error::malformed("row"))?;
+        }
+        Ok(cell)
+    }
+
+    #[inline]
+    fn parse_item(&mut self, tag: u8, input: &mut Input<'a>) -> Option<()> {
+        let first = input.fixed()?;
+        if tag & SPILL == SPILL {
+            self.spill = Some(Spill {
+                block: BlockId(first),
+                generation: input.fixed()?,
+                offset: input.length()?,
+                last_break: Timestamp(input.number()?),
+                rekeyed: tag & 1 == 1,
+            });
+            return Some(());
+        }
+        let step = Step(input.number()?);
+        if tag & LOCKER != 0 {
+            let (mode, waiting) = (Mode::from_code(tag & 15)?, tag & WAITING != 0);
+            self.lockers.push(Locker { xid: Xid(first), step, mode, waiting });
+            return Some(());
+        }
+        let body = match tag & 0x70 {
+            WHOLE => Body::Whole(input.bytes()?.into()),
+            DELTA if !self.versions.is_empty() => Body::Delta {
+                prefix: input.length()?,
+                suffix: input.length()?,
+                middle: input.bytes()?.into(),
+            },
+            OVERFLOW => Body::Overflow(OverflowId::from_bytes(input.array()?)),
+            _ => return None,
+        };
+        let author = match tag & STAMPED {
+            0 => Author::Intent(Xid(first)),
+            _ => Author::Stamp(Timestamp(first)),
+        };
+        let kind = *Kind::ALL.get(usize::from(tag & 7))?;
+        self.versions.push(Version { kind, author, step, body });
+        Some(())
+    }
+
+    /// Replaces the contents of `out`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.clear();
+        for locker in &self.lockers {
+            out.push(LOCKER | if locker.waiting { WAITING } else { 0 } | locker.mode.code());
+            out.extend_from_slice(&locker.xid.0.to_le_bytes());
+            put_number(out, locker.step.0);
+        }
+        self.versions.iter().for_each(|version| version.encode(out));
+        if let Some(spill) = self.spill {
+            out.push(SPILL | u8::from(spill.rekeyed));
+            out.extend_from_slice(&spill.block.0.to_le_bytes());
+            out.extend_from_slice(&spill.generation.to_le_bytes());
+            put_number(out, spill.offset as u64);
+            put_number(out, spill.last_break.0);
+        }
+    }
+
+    /// The body of a version, with any delta applied.
+    pub fn full_body(&self, index: usize) -> Body<'a> {
+        let is_full = |version: &Version<'_>| !matches!(version.body, Body::Delta { .. });
+        let base = self.versions[..=index].iter().rposition(is_full).expect("the newest is full");
+        let mut body = self.versions[base].body.clone();
+        for version in &self.versions[base + 1..=index] {
+            let (Body::Whole(value), Body::Delta { prefix, suffix, middle }) =
+                (&mut body, &version.body)
+            else {
+                panic!("a delta below a value in overflow");
+            };
+            let end = value.len() - suffix;
+            value.to_mut().splice(*prefix..end, middle.iter().copied());
+        }
+        body
+    }
+
+    /// Adds a newest version, whose body is not a delta.
+    pub fn push(&mut self, version: Version<'a>) {
+        self.versions.insert(0, version);
+        if let Some(below) = self.versions.get_mut(1) {
+            below.step = if below.intent().is_some() { below.step } else { Step(0) };
+            self.shrink(1);
+        }
+    }
+
+    pub fn remove(&mut self, index: usize) -> Version<'a> {
+        self.detach_below(index);
+        let body = self.full_body(index);
+        let removed = Version { body, ..self.versions.remove(index) };
+        if index > 0 && index < self.versions.len() {
+            self.shrink(index);
+        }
+        removed
+    }
+
+    pub fn move_to_overflow(&mut self, index: usize, id: OverflowId) {
+        self.detach_below(index);
+        self.versions[index].body = Body::Overflow(id);
+    }
+
+    /// Makes the version below this one, if any, independent of it.
+    pub fn detach_below(&mut self, index: usize) {
+        if index + 1 < self.versions.len() {
+            self.versions[index + 1].body = self.full_body(index + 1);
+        }
+    }
+
+    /// Stores a whole version as a delta, if that is shorter.
+    fn shrink(&mut self, index: usize) {
+        let Body::Whole(above) = self.full_body(index - 1) else { return };
+        let Body::Whole(value) = &self.versions[index].body else { return };
+        let prefix = shared(above.iter(), value.iter());
+        let suffix = shared(above[prefix..].iter().rev(), value[prefix..].iter().rev());
+        if prefix + suffix > 4 {
+            let changed = prefix..value.len() - suffix;
+            let middle = match value {
+                Cow::Borrowed(value) => Cow::Borrowed(&value[changed]),
+                Cow::Owned(value) => Cow::Owned(value[changed].to_vec()),
+            };
+            self.versions[index].body = Body::Delta { prefix, suffix, middle };
+        }
+    }
+
+    /// The transactions whose versions are not stamped.
+    pub fn writers(&self) -> impl Iterator<Item = Xid> {
+        self.versions.iter().map_while(Version::intent)
+    }
+
+    /// Those, and the lockers.
+    pub fn parties(&self) -> impl Iterator<Item = Xid> {
+        self.writers().chain(self.lockers.iter().map(|locker| locker.xid))
+    }
+}
+
+impl Body<'_> {
+    pub fn into_owned(self) -> Body<'static> {
+        match self {
+            Self::Whole(value) => Body::Whole(value.into_owned().into()),
+            Self::Overflow(id) => Body::Overflow(id),
+            Self::Delta { .. } => panic!("a delta means nothing outside its cell"),
+        }
+    }
+}
+
+impl Version<'_> {
+    pub fn intent(&self) -> Option<Xid> {
+        match self.author {
+            Author::Intent(xid) => Some(xid),
+            Author::Stamp(_) => None,
+        }
+    }
+
+    pub fn stamp(&self) -> Option<Timestamp> {
+        match self.author {
+            Author::Intent(_) => None,
+            Author::Stamp(at) => Some(at),
+        }
+    }
+
+    pub fn overflow(&self) -> Option<OverflowId> {
+        match self.body {
+            Body::Overflow(id) => Some(id),
+            _ => None,
+        }
+    }
+
+    /// How many bytes of value it keeps in the cell.
+    pub fn inline_len(&self) -> usize {
+        match &self.body {
+            Body::Whole(bytes) | Body::Delta { middle: bytes, .. } => bytes.len(),
+            Body::Overflow(_) => 0,
+        }
+    }
+
+    pub fn into_owned(self) -> Version<'static> {
+        Version {
+            kind: self.kind,
+            author: self.author,
+            step: self.step,
+            body: self.body.into_owned(),
+        }
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let (stamped, author) = match self.author {
+            Author::Intent(xid) => (0, xid.0),
+            Author::Stamp(at) => (STAMPED, at.0),
+        };
+        let form = match self.body {
+            Body::Whole(_) => WHOLE,
+            Body::Delta { .. } => DELTA,
+            Body::Overflow(_) => OVERFLOW,
+        };
+        out.push(form | stamped | self.kind as u8);
+        out.extend_from_slice(&author.to_le_bytes());
+        put_number(out, self.step.0);
+        match &self.body {
+            Body::Whole(value) => put_bytes(out, value),
+            Body::Delta { prefix, suffix, middle } => {
+                put_number(out, *prefix as u64);
+                put_number(out, *suffix as u64);
+                put_bytes(out, middle);
+            }
+            Body::Overflow(id) => out.extend_from_slice(&id.to_bytes()),
+        }
+    }
+}
+
+fn shared<'b>(a: impl Iterator<Item = &'b u8>, b: impl Iterator<Item = &'b u8>) -> usize {
+    a.zip(b).take_while(|(a, b)| a == b).count()
+}
+
+fn put_number(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_number(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+/// What is left to parse.
+pub struct Input<'a>(pub &'a [u8]);
+
+impl<'a> Input<'a> {
+    #[inline]
+    fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.0.split_off(..N)?.try_into().ok()
+    }
+
+    #[inline]
+    fn byte(&mut self) -> Option<u8> {
+        self.0.split_off_first().copied()
+    }
+
+    #[inline]
+    pub fn fixed(&mut self) -> Option<u64> {
+        self.array().map(u64::from_le_bytes)
+    }
+
+    #[inline]
+    fn number(&mut self) -> Option<u64> {
+        let mut number = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.byte()?;
+            number |= u64::from(byte & 0x7F) << shift;
+            if byte < 0x80 {
+                return Some(number);
+            }
+        }
+        None
+    }
+
+    #[inline]
+    fn length(&mut self) -> Option<usize> {
+        self.number()?.try_into().ok()
+    }
+
+    #[inline]
+    pub fn bytes(&mut self) -> Option<&'a [u8]> {
+        let len = self.length()?;
+        self.0.split_off(..len)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn versions_keep_their_values_through_pushes_and_removals(
+            edits in vec((vec(0..2u8, 0..24), any::<Option<usize>>()), 1..20),
+        ) {
+            let (mut stored, mut model) = (Vec::new(), Vec::new());
+            for (value, removal) in edits {
+                let old = stored.clone();
+                let mut cell = Cell::parse(&old).unwrap();
+                let (author, body) = (Author::Intent(Xid(7)), Body::Whole(value.clone().into()));
+                cell.push(Version { kind: Kind::Update, author, step: Step(300), body });
+                model.insert(0, value);
+                if let Some(index) = removal.map(|index| index % model.len()) {
+                    prop_assert_eq!(cell.remove(index).body, Body::Whole(model.remove(index).into()));
+                }
+                cell.encode(&mut stored);
+                prop_assert_eq!(&Cell::parse(&stored).unwrap(), &cell);
+                for (index, value) in model.iter().enumerate() {
+                    prop_assert_eq!(cell.full_body(index), Body::Whole(value.into()));
+                }
+            }
+        }
+
+        #[test]
+        fn any_bytes_parse_or_are_refused(bytes in vec(any::<u8>(), 0..60)) {
+            if let (Some(settled), Ok(cell)) = (Settled::of(&bytes), Cell::parse(&bytes)) {
+                prop_assert_eq!(cell.full_body(0), Body::Whole(bytes[settled.value].into()));
+            }
+        }
+    }
+}

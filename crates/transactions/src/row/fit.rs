@@ -1,0 +1,135 @@
+//! Making an edited cell fit in its leaf.
+//!
+//! The newest committed version and the intents above it never go to a version block, which may
+//! expire. If they are too big, their values go to overflow.
+
+use baton_tree::{LeafMut, OverflowId};
+
+use crate::commit::knowledge::Standing;
+use crate::row::cell::{Body, Cell, VERSION_OVERHEAD};
+use crate::row::tidy::Litter;
+use crate::row::write::{Attempt, Next};
+use crate::spans::Span;
+use crate::{Error, Result};
+
+/// The largest value of a row.
+pub const MAX_VALUE: usize = 1 << 30;
+/// Old versions may take this fraction of the largest cell before some are spilled.
+const HISTORY_SHARE: usize = 8;
+const LOCKER_LEN: usize = 10;
+
+/// The longest value that a cell holds itself. Any two fit beside a short key.
+pub fn max_inline(limits: baton_tree::Limits) -> usize {
+    limits.cell / 2 - VERSION_OVERHEAD
+}
+
+impl Attempt<'_> {
+    /// Stores the cell, or says what must happen first.
+    pub fn fit_and_store(
+        &mut self,
+        leaf: &mut LeafMut<'_>,
+        cell: &mut Cell<'_>,
+        litter: &Litter,
+    ) -> Result<Option<Next>> {
+        let (tree, key) = (self.request.tree, self.request.key);
+        let limits = self.node.forest().limits();
+        limits.check(key, 0)?;
+        match cell.versions.first().map_or(0, |new| new.inline_len()) {
+            len if len > MAX_VALUE => return Err(Error::ValueTooLong { len, max: MAX_VALUE }),
+            len if len > max_inline(limits) => {
+                if let Some(next) = self.move_to_overflow(cell, 0) {
+                    return Ok(Some(next));
+                }
+            }
+            _ => {}
+        }
+        self.spill_some(cell, limits.cell / HISTORY_SHARE);
+
+        let mut encoded = self.transaction.connection().0.buffer.borrow_mut();
+        cell.encode(&mut encoded);
+        while key.len() + encoded.len() > limits.cell {
+            if let Some(next) = self.shrink(cell, limits.cell - key.len(), encoded.len())? {
+                return Ok(Some(next));
+            }
+            cell.encode(&mut encoded);
+        }
+        if !self.node.store(tree, leaf, key, &encoded, litter) {
+            self.tidy_neighbours(leaf)?;
+            if !self.node.store(tree, leaf, key, &encoded, litter) {
+                return Ok(Some(Next::Split(encoded.len())));
+            }
+        }
+        self.stored.retain(|&(id, _)| !refers_to(cell, id));
+        Ok(None)
+    }
+
+    /// Spills the older two thirds of a long history. Fresh snapshots seldom reach that far.
+    fn spill_some(&self, cell: &mut Cell<'_>, allowance: usize) {
+        let newest = cell.writers().count();
+        let history = cell.versions.get(newest + 1..).unwrap_or_default();
+        let len: usize = history.iter().map(|old| old.inline_len() + VERSION_OVERHEAD / 2).sum();
+        if len > allowance {
+            let last_kept = newest + history.len() / 3;
+            self.node.spill(self.request.tree, cell, last_kept);
+        }
+    }
+
+    /// Takes one step towards a cell of at most `max` bytes.
+    fn shrink(&mut self, cell: &mut Cell<'_>, max: usize, len: usize) -> Result<Option<Next>> {
+        let newest = cell.writers().count();
+        if newest + 1 < cell.versions.len() {
+            return Ok(
+                (!self.node.spill(self.request.tree, cell, newest)).then_some(Next::ReadyHistory)
+            );
+        }
+        if let Some(xid) =
+            cell.writers().find(|&xid| matches!(self.look(xid), Standing::Queued(..)))
+        {
+            return Ok(Some(Next::AwaitRecord(xid)));
+        }
+        let worth_moving =
+            cell.versions.iter().rposition(|any| any.inline_len() > OverflowId::ENCODED_LEN);
+        let holders = cell.lockers.iter().filter(|locker| !locker.waiting).map(|locker| locker.xid);
+        let other = holders.into_iter().find(|&xid| self.look(xid) != Standing::Own);
+        let crowded = cell.lockers.len() * LOCKER_LEN > max / 2;
+        match (worth_moving, other) {
+            (Some(index), _) if !crowded || other.is_none() => {
+                Ok(self.move_to_overflow(cell, index))
+            }
+            // A claim only keeps the queue fair, so it can go.
+            _ if let Some(claim) = cell.lockers.iter().rposition(|locker| locker.waiting) => {
+                cell.lockers.remove(claim);
+                Ok(None)
+            }
+            (_, Some(xid)) => {
+                baton_host::rare!("cell-full-of-lockers");
+                Ok(Some(Next::Await(xid)))
+            }
+            _ => Err(Error::ValueTooLong { len, max }),
+        }
+    }
+
+    fn move_to_overflow(&self, cell: &mut Cell<'_>, index: usize) -> Option<Next> {
+        let Body::Whole(value) = cell.full_body(index) else { unreachable!("it is inline") };
+        match self.stored.iter().find(|(id, stored)| **stored == *value && !refers_to(cell, *id)) {
+            Some(&(id, _)) => cell.move_to_overflow(index, id),
+            None => return Some(Next::Store(value.into_owned())),
+        }
+        None
+    }
+
+    /// Prunes the rest of a full leaf, which may save it from a split.
+    fn tidy_neighbours(&mut self, leaf: &mut LeafMut<'_>) -> Result<()> {
+        let (node, tree, key) = (self.node, self.request.tree, self.request.key);
+        let horizon = node.horizon.get();
+        let above = Span::new(tree, &crate::spans::successor(key), None);
+        for side in [above, Span::new(tree, &[], Some(key.into()))] {
+            node.revise(leaf, &side, |cell| cell.tidy(|xid| self.look(xid), horizon))?;
+        }
+        Ok(())
+    }
+}
+
+fn refers_to(cell: &Cell<'_>, id: OverflowId) -> bool {
+    cell.versions.iter().any(|version| version.overflow() == Some(id))
+}

@@ -1,0 +1,11 @@
+//! A row's versions in its cell, and how they are read, written and pruned.
+
+pub mod cell;
+pub mod fit;
+pub mod history;
+pub mod own;
+pub mod read;
+pub mod scan;
+pub mod tidy;
+mod visit;
+pub mod write;

@@ -1,0 +1,98 @@
+//! A transaction's own earlier versions of the rows that it writes again.
+//!
+//! Such a version is needed only while a statement or savepoint that began after it, and before
+//! the next, is alive. A cell keeps two versions of one transaction at most, which is all that a
+//! plain run of statements needs. Any others go on the transaction's *shelf*, in memory, since
+//! nobody else can ever see them.
+
+use std::collections::BTreeMap;
+
+use baton_tree::{OverflowId, Tree};
+use smallvec::SmallVec;
+
+use crate::row::cell::{Step, Version};
+use crate::{Error, Result};
+
+const MAX_SHELF_BYTES: usize = 64 << 20;
+const ENTRY_OVERHEAD: usize = 160;
+
+/// The steps at which the live statements and savepoints began, in order.
+#[derive(Default)]
+pub struct Boundaries {
+    current: Step,
+    live: SmallVec<[Step; 4]>,
+}
+
+impl Boundaries {
+    /// The step of whatever is written now.
+    pub fn current(&self) -> Step {
+        self.current
+    }
+
+    pub fn open(&mut self) -> Step {
+        self.current.0 += 1;
+        self.live.push(self.current);
+        self.current
+    }
+
+    pub fn close(&mut self, boundary: Step) {
+        let index = self.live.binary_search(&boundary).expect("it is open");
+        self.live.remove(index);
+    }
+
+    /// Whether anyone can still tell a write at `earlier` from one at `later`.
+    pub fn separate(&self, earlier: Step, later: Step) -> bool {
+        let next = self.live.partition_point(|&boundary| boundary <= earlier);
+        self.live.get(next).is_some_and(|&boundary| boundary <= later)
+    }
+}
+
+#[derive(Default)]
+pub struct Shelf {
+    /// Each row's versions, the oldest first. All are older than those in its cell.
+    rows: BTreeMap<(Tree, Vec<u8>), Vec<Version<'static>>>,
+    bytes: usize,
+}
+
+fn weight(key: &[u8], version: &Version<'_>) -> usize {
+    ENTRY_OVERHEAD + key.len() + version.inline_len()
+}
+
+impl Shelf {
+    pub fn check_room(&self) -> Result<()> {
+        if self.bytes > MAX_SHELF_BYTES {
+            return Err(Error::TooManyOwnVersions { max: MAX_SHELF_BYTES });
+        }
+        Ok(())
+    }
+
+    pub fn put(&mut self, tree: Tree, key: &[u8], version: Version<'static>) {
+        baton_host::rare!("own-version-shelved");
+        self.bytes += weight(key, &version);
+        self.rows.entry((tree, key.to_vec())).or_default().push(version);
+    }
+
+    /// The newest version from before `step`.
+    pub fn get(&self, tree: Tree, key: &[u8], step: Step) -> Option<Version<'static>> {
+        if self.rows.is_empty() {
+            return None;
+        }
+        self.rows.get(&(tree, key.to_vec()))?.iter().rfind(|version| version.step < step).cloned()
+    }
+
+    pub fn keys(&self) -> Vec<(Tree, Vec<u8>)> {
+        self.rows.keys().cloned().collect()
+    }
+
+    /// Removes a row's versions from `step` on, and returns their values in overflow.
+    pub fn take_from(&mut self, tree: Tree, key: &[u8], step: Step) -> Vec<OverflowId> {
+        let row = (tree, key.to_vec());
+        let Some(versions) = self.rows.get_mut(&row) else { return Vec::new() };
+        let taken = versions.split_off(versions.partition_point(|version| version.step < step));
+        if versions.is_empty() {
+            self.rows.remove(&row);
+        }
+        self.bytes -= taken.iter().map(|version| weight(key, version)).sum::<usize>();
+        taken.iter().filter_map(Version::overflow).collect()
+    }
+}

@@ -1,0 +1,283 @@
+//! Choosing the version of a row that a reader sees, from an unchanging copy of its leaf.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::pin::pin;
+
+use baton_model::Timestamp;
+use baton_tree::{Leaf, Tree};
+use futures::FutureExt;
+
+use crate::commit::knowledge::{Knowledge, LATEST, Standing};
+use crate::commit::pipeline::Dependency;
+use crate::database::Node;
+use crate::row::cell::{Author, Body, Cell, Kind, Settled, Spill, Step};
+use crate::row::history::chunk_at;
+use crate::{Error, Result, Row, Transaction, Xid};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Viewpoint {
+    /// Others' commits count up to this timestamp.
+    pub as_of: Timestamp,
+    /// The transaction's own writes count if they came before this step.
+    pub before: Step,
+}
+
+impl Viewpoint {
+    pub const LATEST: Self = Self { as_of: LATEST, before: Step(u64::MAX) };
+
+    pub fn others_as_of(as_of: Timestamp) -> Self {
+        Self { as_of, before: Step(0) }
+    }
+}
+
+/// The version that a reader sees, which may be a delete.
+pub struct Picked<'a> {
+    pub kind: Kind,
+    /// As [`Row::committed`].
+    pub at: Option<Timestamp>,
+    body: Body<'a>,
+}
+
+impl<'a> Picked<'a> {
+    fn of(cell: &Cell<'a>, index: usize, at: Option<Timestamp>) -> Self {
+        Self { kind: cell.versions[index].kind, at, body: cell.full_body(index) }
+    }
+
+    /// One that outlives the cell of a stamped version.
+    pub fn copy_of(cell: &Cell<'_>, index: usize) -> Picked<'static> {
+        let version = &cell.versions[index];
+        let body = cell.full_body(index).into_owned();
+        Picked { kind: version.kind, at: version.stamp(), body }
+    }
+
+    pub async fn value(self, node: &Node, tree: Tree) -> Result<Cow<'a, [u8]>> {
+        match self.body {
+            Body::Whole(value) => Ok(value),
+            Body::Overflow(id) => {
+                let value = Box::pin(node.forest().read_overflow(tree, id)).await?;
+                value.map(Cow::Owned).ok_or(Error::SnapshotTooOld)
+            }
+            Body::Delta { .. } => unreachable!("a picked body is full"),
+        }
+    }
+}
+
+pub struct Reader {
+    pub transaction: Transaction,
+    pub viewpoint: Viewpoint,
+    knowledge: Knowledge,
+    /// It has stepped over something that the sweeper should remove.
+    pub saw_litter: bool,
+    /// A leaf was not at hand.
+    pub has_waited: bool,
+}
+
+impl Reader {
+    pub fn new(transaction: &Transaction, viewpoint: Viewpoint) -> Self {
+        let knowledge = Knowledge::new(viewpoint.as_of);
+        Self {
+            transaction: transaction.clone(),
+            viewpoint,
+            knowledge,
+            saw_litter: false,
+            has_waited: false,
+        }
+    }
+
+    pub fn look(&mut self, xid: Xid) -> Standing {
+        self.knowledge.look(self.transaction.node(), self.transaction.xid_if_assigned(), xid)
+    }
+
+    async fn learn(&mut self) -> Result<()> {
+        let learning = Box::pin(self.knowledge.learn(self.transaction.node()));
+        self.transaction.connection().interruptible(learning).await?
+    }
+
+    /// Finds out about all the writers of some entries in one round of questions.
+    pub async fn study(&mut self, leaf: &Leaf, entries: Range<usize>) -> Result<()> {
+        let mut unknown = false;
+        for stored in entries.map(|index| leaf.value(index)) {
+            if Settled::of(stored).is_none() {
+                for xid in Cell::parse(stored)?.writers() {
+                    unknown |= self.look(xid) == Standing::Unknown;
+                }
+            }
+        }
+        if unknown { self.learn().await } else { Ok(()) }
+    }
+
+    /// Checks a leaf that has just been read. False if it must be read again.
+    ///
+    /// A snapshot is older than the copy, so whatever commits within it had left its last word
+    /// there. A reader of the latest versions has no such luck: a transaction that it now finds
+    /// committed may have changed its intent again after the copy was made.
+    pub async fn accept(&mut self, tree: Tree, leaf: &Leaf, entries: Range<usize>) -> Result<bool> {
+        self.transaction.check_running()?;
+        self.transaction.connection().note_data();
+        self.transaction.check_mark(tree, leaf.pruned(), self.viewpoint.as_of)?;
+        if self.viewpoint.as_of != LATEST {
+            return Ok(true);
+        }
+        let commits = self.knowledge.commits();
+        self.study(leaf, entries).await?;
+        Ok(self.knowledge.commits() == commits || self.is_current(leaf))
+    }
+
+    pub fn is_current(&self, leaf: &Leaf) -> bool {
+        let now = self.transaction.node().cache.try_read(leaf.block().id());
+        now.is_some_and(|now| now.version() == leaf.block().version())
+    }
+
+    /// Call it between leaves.
+    pub fn trim(&mut self) {
+        self.knowledge.trim();
+    }
+
+    /// The leaf that covers `key`, ready to be picked from.
+    pub async fn leaf_for(&mut self, tree: Tree, key: &[u8]) -> Result<Leaf> {
+        loop {
+            let transaction = self.transaction.clone();
+            let forest = transaction.node().forest();
+            let mut reading = pin!(forest.read(tree, key));
+            let leaf = match reading.as_mut().now_or_never() {
+                Some(leaf) => leaf?,
+                None => {
+                    self.has_waited = true;
+                    self.transaction.connection().interruptible(reading).await??
+                }
+            };
+            let entries = match self.viewpoint.as_of {
+                LATEST => leaf.search(key).map_or(0..0, |index| index..index + 1),
+                _ => 0..0,
+            };
+            if self.accept(tree, &leaf, entries).await? {
+                return Ok(leaf);
+            }
+        }
+    }
+
+    pub async fn row_in(&mut self, tree: Tree, leaf: &Leaf, key: &[u8]) -> Result<Option<Row>> {
+        let Some(stored) = leaf.get(key) else { return Ok(None) };
+        match self.pick(tree, key, stored).await? {
+            Some(picked) if picked.kind.is_live() => {
+                let committed = picked.at;
+                let value = picked.value(self.transaction.node(), tree).await?.into_owned();
+                Ok(Some(Row { value, committed }))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The common case of [`Self::pick`]: the newest version is stamped, and old enough.
+    #[inline]
+    pub fn pick_settled(&mut self, stored: &[u8]) -> Option<Settled> {
+        let settled = Settled::of(stored).filter(|settled| settled.at <= self.viewpoint.as_of)?;
+        self.depend_on(Dependency { at: settled.at, ..Dependency::default() });
+        if !settled.kind.is_live() {
+            self.saw_litter |= settled.at <= self.transaction.node().horizon.get();
+        }
+        Some(settled)
+    }
+
+    fn depend_on(&self, dependency: Dependency) {
+        self.transaction.connection().depend_on(dependency);
+    }
+
+    pub async fn pick<'a>(
+        &mut self,
+        tree: Tree,
+        key: &[u8],
+        stored: &'a [u8],
+    ) -> Result<Option<Picked<'a>>> {
+        if let Some(Settled { kind, at, value }) = self.pick_settled(stored) {
+            return Ok(Some(Picked {
+                kind,
+                at: Some(at),
+                body: Body::Whole(stored[value].into()),
+            }));
+        }
+        let cell = Cell::parse(stored)?;
+        if let Some(own) = self.pick_own(tree, key, &cell) {
+            return Ok(Some(own));
+        }
+        let as_of = self.viewpoint.as_of;
+        for (index, version) in cell.versions.iter().enumerate() {
+            let standing = match version.author {
+                Author::Stamp(at) => Standing::Committed(at),
+                Author::Intent(xid) => self.standing(xid).await?,
+            };
+            let at = match standing {
+                Standing::Committed(at) | Standing::CommittedBy(at) => Some(at),
+                Standing::Queued(_, at) => at,
+                _ => {
+                    self.saw_litter |= standing == Standing::Aborted;
+                    continue;
+                }
+            };
+            if at.unwrap_or(LATEST) <= as_of {
+                self.depend_on(standing.dependency());
+                self.saw_litter |= !version.kind.is_live() && version.intent().is_some();
+                return Ok(Some(Picked::of(&cell, index, at)));
+            } else if matches!(standing, Standing::CommittedBy(_)) {
+                return Err(Error::SnapshotTooOld);
+            }
+        }
+        let mut picked = None;
+        let node = self.transaction.node();
+        let walk = node.walk_history(cell.spill, |chunk, index| {
+            let is_seen = chunk.versions[index].stamp().is_some_and(|at| at <= as_of);
+            picked = is_seen.then(|| Picked::copy_of(chunk, index));
+            is_seen
+        });
+        self.transaction.connection().interruptible(Box::pin(walk)).await??;
+        let at = picked.as_ref().and_then(|picked| picked.at).unwrap_or_default();
+        self.depend_on(Dependency { at, ..Dependency::default() });
+        Ok(picked)
+    }
+
+    pub async fn standing(&mut self, xid: Xid) -> Result<Standing> {
+        if self.look(xid) == Standing::Unknown {
+            self.learn().await?;
+        }
+        Ok(self.look(xid))
+    }
+
+    fn pick_own<'a>(&self, tree: Tree, key: &[u8], cell: &Cell<'a>) -> Option<Picked<'a>> {
+        let own = self.transaction.xid_if_assigned()?;
+        let count = cell.writers().take_while(|&xid| xid == own).count();
+        let before = self.viewpoint.before;
+        match cell.versions[..count].iter().position(|version| version.step < before) {
+            Some(index) => Some(Picked::of(cell, index, None)),
+            None if count == 0 => None,
+            None => {
+                let shelved = self.transaction.0.shelf.borrow().get(tree, key, before)?;
+                Some(Picked { kind: shelved.kind, at: None, body: shelved.body })
+            }
+        }
+    }
+
+    /// Whether any of a cell's writers takes a question to find out about.
+    pub fn is_puzzled_by(&mut self, stored: &[u8]) -> Result<bool> {
+        Ok(Cell::parse(stored)?.writers().any(|xid| self.look(xid) == Standing::Unknown))
+    }
+}
+
+impl Node {
+    /// Shows `is_last` each spilled version, the newest first, until it returns true.
+    pub async fn walk_history(
+        &self,
+        mut next: Option<Spill>,
+        mut is_last: impl FnMut(&Cell<'_>, usize) -> bool,
+    ) -> Result<()> {
+        while let Some(spill) = next {
+            let block = self.read_spill(spill).await?;
+            let chunk = Cell::parse(chunk_at(&block, spill.offset)?)?;
+            if (0..chunk.versions.len()).any(|index| is_last(&chunk, index)) {
+                break;
+            }
+            next = chunk.spill;
+        }
+        Ok(())
+    }
+}

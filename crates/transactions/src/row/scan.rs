@@ -1,0 +1,160 @@
+//! Reading a range of keys, a leaf at a time.
+
+use std::ops::{Bound, Range};
+
+use baton_model::Timestamp;
+use baton_tree::{Leaf, Tree};
+
+use crate::row::read::Reader;
+use crate::spans::{Key, Span, successor};
+use crate::{Direction, Result, Sight, Statement};
+
+/// How many entries' writers are asked about along with the one in hand.
+const LOOK_AHEAD: usize = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Entry<'a> {
+    pub key: &'a [u8],
+    pub value: &'a [u8],
+    /// As [`Row::committed`](crate::Row::committed).
+    pub committed: Option<Timestamp>,
+}
+
+/// It holds no latch, and may be kept across writes.
+pub struct Scan {
+    statement: Statement,
+    sight: Sight,
+    direction: Direction,
+    /// What has not been read yet, apart from `leaf`.
+    rest: Span,
+    leaves: baton_tree::Scan,
+    /// Made with the first leaf, since it may take a tick.
+    reader: Option<Reader>,
+    leaf: Option<Leaf>,
+    entries: Range<usize>,
+    /// What `leaf` covers of the range.
+    covered: Option<Span>,
+    /// The current value, if it doesn't lie whole in the leaf.
+    value: Vec<u8>,
+}
+
+impl Statement {
+    /// `from` is the lower bound in either direction.
+    pub fn scan(
+        &self,
+        tree: Tree,
+        from: Bound<Vec<u8>>,
+        to: Bound<Vec<u8>>,
+        direction: Direction,
+        sight: Sight,
+    ) -> Scan {
+        let start = match from {
+            Bound::Included(key) => key.into(),
+            Bound::Excluded(key) => successor(&key),
+            Bound::Unbounded => Key::new(),
+        };
+        let end = match to {
+            Bound::Included(key) => Some(successor(&key)),
+            Bound::Excluded(key) => Some(key.into()),
+            Bound::Unbounded => None,
+        };
+        let rest = Span::new(tree, &start, end);
+        Scan {
+            leaves: self.transaction().node().forest().scan(tree, rest.bounds(), direction),
+            statement: self.clone(),
+            sight,
+            direction,
+            rest,
+            reader: None,
+            leaf: None,
+            entries: 0..0,
+            covered: None,
+            value: Vec::new(),
+        }
+    }
+}
+
+impl Scan {
+    pub async fn next(&mut self) -> Result<Option<Entry<'_>>> {
+        let (index, within, committed) = loop {
+            let next = match self.direction {
+                Direction::Forward => self.entries.next(),
+                Direction::Backward => self.entries.next_back(),
+            };
+            let (Some(index), Some(leaf), Some(reader)) = (next, &self.leaf, &mut self.reader)
+            else {
+                if Box::pin(self.next_leaf()).await? {
+                    continue;
+                }
+                return Ok(None);
+            };
+            match reader.pick_settled(leaf.value(index)) {
+                Some(row) if row.kind.is_live() => break (index, Some(row.value), Some(row.at)),
+                Some(_) => {}
+                None => {
+                    if let Some(committed) = self.assemble(index).await? {
+                        break (index, None, committed);
+                    }
+                }
+            }
+        };
+        let (key, stored) = self.leaf.as_ref().expect("a leaf").entry(index);
+        let value = within.map_or(&self.value[..], |range| &stored[range]);
+        Ok(Some(Entry { key, value, committed }))
+    }
+
+    /// Puts an entry's value in `self.value`, and returns its timestamp. `None` if it has no row.
+    async fn assemble(&mut self, index: usize) -> Result<Option<Option<Timestamp>>> {
+        let (leaf, reader) = self.leaf.as_ref().zip(self.reader.as_mut()).expect("a leaf");
+        let (key, stored) = leaf.entry(index);
+        if reader.is_puzzled_by(stored)? {
+            let Range { start, end } = self.entries;
+            let coming = match self.direction {
+                Direction::Forward => index..end.min(index + LOOK_AHEAD),
+                Direction::Backward => start.max(index.saturating_sub(LOOK_AHEAD))..index + 1,
+            };
+            reader.study(leaf, coming).await?;
+        }
+        let picked = reader.pick(self.rest.tree, key, stored).await?;
+        let Some(picked) = picked.filter(|picked| picked.kind.is_live()) else { return Ok(None) };
+        let committed = picked.at;
+        let value = picked.value(self.statement.transaction().node(), self.rest.tree).await?;
+        value[..].clone_into(&mut self.value);
+        Ok(Some(committed))
+    }
+
+    async fn next_leaf(&mut self) -> Result<bool> {
+        let transaction = self.statement.transaction();
+        let (connection, node) = (transaction.connection(), transaction.node());
+        let reader = match &mut self.reader {
+            Some(reader) => reader,
+            none => none.insert(self.statement.reader(self.sight).await?),
+        };
+        self.leaf = None;
+        let covered = self.covered.take();
+        if std::mem::take(&mut reader.saw_litter) {
+            node.sweeper.sweep_after(Timestamp(0), covered);
+        }
+        reader.trim();
+        loop {
+            connection.pace().await?;
+            let Some((leaf, entries)) = connection.interruptible(self.leaves.next()).await?? else {
+                return Ok(false);
+            };
+            if !reader.accept(self.rest.tree, &leaf, entries.clone()).await? {
+                baton_host::rare!("latest-scan-reads-leaf-again");
+                self.leaves =
+                    node.forest().scan(self.rest.tree, self.rest.bounds(), self.direction);
+                continue;
+            }
+            let covered = self.rest.within(&leaf);
+            match self.direction {
+                Direction::Forward => self.rest.start = covered.end.clone().unwrap_or_default(),
+                Direction::Backward => self.rest.end = Some(covered.start.clone()),
+            }
+            transaction.note_read(self.sight, || covered.clone());
+            (self.leaf, self.entries, self.covered) = (Some(leaf), entries, Some(covered));
+            return Ok(true);
+        }
+    }
+}

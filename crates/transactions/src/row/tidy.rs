@@ -1,0 +1,133 @@
+//! Bringing cells up to date: stamping commits, dropping aborts, and pruning old versions.
+//!
+//! None of this is needed for a right answer, so it is done by whoever has the leaf pinned anyway.
+
+use baton_model::Timestamp;
+use baton_tree::{LeafMut, OverflowId, Tree};
+
+use crate::commit::knowledge::Standing;
+use crate::database::Node;
+use crate::row::cell::{Author, Cell, Settled};
+use crate::spans::Span;
+use crate::{Result, Xid};
+
+/// What tidying a cell leaves to be done, if the cell is then stored.
+#[must_use]
+#[derive(Default)]
+pub struct Litter {
+    /// No snapshot below this can trust the cell any more (rule 21).
+    pub pruned: Timestamp,
+    pub overflows: Vec<OverflowId>,
+}
+
+impl Cell<'_> {
+    pub fn tidy(
+        &mut self,
+        mut standing: impl FnMut(Xid) -> Standing,
+        horizon: Timestamp,
+    ) -> Litter {
+        let mut litter = Litter::default();
+        self.lockers.retain(|locker| !standing(locker.xid).has_let_go());
+        // From the oldest intent up, so that no stamp ends up above an intent.
+        let mut stamped_below = true;
+        for index in (0..self.writers().count()).rev() {
+            let xid = self.versions[index].intent().expect("an intent");
+            let standing = standing(xid);
+            let overwritten = index > 0 && self.versions[index - 1].intent() == Some(xid);
+            match standing {
+                Standing::Aborted => self.discard(index, &mut litter),
+                _ if overwritten && standing.has_let_go() => self.discard(index, &mut litter),
+                Standing::Committed(at) if stamped_below => {
+                    self.versions[index].author = Author::Stamp(at);
+                }
+                Standing::CommittedBy(bound) if stamped_below => {
+                    self.versions[index].author = Author::Stamp(bound);
+                    litter.pruned = litter.pruned.max(bound);
+                }
+                _ => stamped_below = false,
+            }
+        }
+        self.prune(horizon, &mut litter);
+        litter
+    }
+
+    pub fn discard(&mut self, index: usize, litter: &mut Litter) {
+        litter.overflows.extend(self.remove(index).overflow());
+    }
+
+    /// Drops what lies below the newest version that every snapshot sees.
+    fn prune(&mut self, horizon: Timestamp, litter: &mut Litter) {
+        let stamps = self.versions.iter().map(|version| version.stamp());
+        let mut old = stamps.enumerate().filter_map(|(index, at)| Some((index, at?)));
+        let Some((index, at)) = old.find(|&(_, at)| at <= horizon) else { return };
+        let keep = index + usize::from(self.versions[index].kind.is_live());
+        if self.spill.take().is_some() | (keep < self.versions.len()) {
+            litter.pruned = litter.pruned.max(at);
+            litter.overflows.extend(self.versions.drain(keep..).filter_map(|old| old.overflow()));
+        }
+    }
+}
+
+impl Node {
+    /// Stores a cell's new form, or removes the key if that is empty. False if there is no room.
+    pub fn store(
+        &self,
+        tree: Tree,
+        leaf: &mut LeafMut<'_>,
+        key: &[u8],
+        encoded: &[u8],
+        litter: &Litter,
+    ) -> bool {
+        let stored = match leaf.search(key) {
+            Ok(index) if encoded.is_empty() => {
+                leaf.remove(index);
+                Ok(())
+            }
+            Err(_) if encoded.is_empty() => Ok(()),
+            Ok(index) if leaf.value(index) == encoded => Ok(()),
+            Ok(index) => leaf.replace(index, encoded),
+            Err(index) => leaf.insert(index, key, encoded),
+        };
+        if stored.is_ok() {
+            if !baton_host::planted!("rule-21-prune-without-mark") {
+                leaf.raise_pruned(litter.pruned);
+            }
+            self.sweeper.free_later(tree, &litter.overflows);
+        }
+        stored.is_ok()
+    }
+
+    /// Lets `edit` change each cell of a pinned leaf that lies in `span`. An edit that the leaf
+    /// has no room for is dropped.
+    pub fn revise(
+        &self,
+        leaf: &mut LeafMut<'_>,
+        span: &Span,
+        mut edit: impl FnMut(&mut Cell<'_>) -> Litter,
+    ) -> Result<()> {
+        let mut encoded = Vec::new();
+        for index in span.entries(leaf).rev() {
+            if let Some(litter) = revision(leaf.value(index), &mut edit, &mut encoded)? {
+                let key = crate::spans::Key::from_slice(leaf.key(index));
+                self.store(span.tree, leaf, &key, &encoded, &litter);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Edits a stored cell into `encoded`. `None` if that changes nothing.
+pub fn revision(
+    stored: &[u8],
+    edit: &mut impl FnMut(&mut Cell<'_>) -> Litter,
+    encoded: &mut Vec<u8>,
+) -> Result<Option<Litter>> {
+    if Settled::of(stored).is_some_and(|only| only.kind.is_live() && only.value.end == stored.len())
+    {
+        return Ok(None);
+    }
+    let mut cell = Cell::parse(stored)?;
+    let litter = edit(&mut cell);
+    cell.encode(encoded);
+    Ok((encoded != stored).then_some(litter))
+}

@@ -1,0 +1,266 @@
+//! Locking or changing one row: visits to its leaf, and the waits between them.
+//!
+//! A visit runs under the leaf's pin and so can wait for nothing (rule 10). It either finishes the
+//! job, or says what it lacks. This module gets that, and visits again. Usually one visit does.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use baton_host::Instant;
+use baton_model::Timestamp;
+use baton_tree::{OverflowId, Tree};
+use futures::FutureExt;
+
+use crate::commit::knowledge::{Knowledge, LATEST};
+use crate::commit::writers::Phase;
+use crate::database::Node;
+use crate::locks::deadlock::{Awaited, Party};
+use crate::locks::gate::Place;
+use crate::locks::mode::{Mode, Modes};
+use crate::row::cell::{Cell, Kind, Step, Version};
+use crate::row::read::Picked;
+use crate::row::tidy::Litter;
+use crate::spans::Span;
+use crate::{Error, Found, Isolation, Result, Transaction, Wait, Xid};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Expects {
+    /// With no live row, the answer is [`Found::Absent`], and an open insert is not waited for.
+    Row,
+    /// A live row is shown without waiting for its lockers.
+    NoRow,
+    Anything,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Request<'k> {
+    pub tree: Tree,
+    pub key: &'k [u8],
+    pub expects: Expects,
+    pub mode: Mode,
+    pub wait: Wait,
+    /// If given, the row must be the one that this snapshot shows, or an update of it.
+    pub snapshot: Option<Timestamp>,
+    /// If given, a row that the transaction wrote at this step or later is left alone.
+    pub fresh_from: Option<Step>,
+    /// Others' locks in these modes don't count, because they are waiting for this transaction.
+    pub overrides: Modes,
+}
+
+impl<'k> Request<'k> {
+    pub fn new(tree: Tree, key: &'k [u8], expects: Expects, mode: impl Into<Mode>) -> Self {
+        let (wait, snapshot, fresh_from, overrides) = Default::default();
+        Self { tree, key, expects, mode: mode.into(), wait, snapshot, fresh_from, overrides }
+    }
+}
+
+/// The live version that a write would go on top of.
+#[derive(Clone, Copy, Debug)]
+pub struct Base<'a> {
+    pub value: &'a [u8],
+    pub origin: Origin,
+    /// It differs from what the request's snapshot shows, in a way that the lock mode cares about.
+    pub changed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Own(Step),
+    /// [`LATEST`] if the timestamp is still to come.
+    Committed(Timestamp),
+}
+
+pub enum Edit<'v> {
+    Leave,
+    Lock,
+    Write(Kind, Cow<'v, [u8]>),
+    /// Put this version from the shelf in place of the transaction's own.
+    Restore(Version<'static>),
+}
+
+/// How a visit ended.
+pub enum Next {
+    Done(Found<()>),
+    /// The row of the snapshot is gone, and these stamped versions tell how.
+    Trace(Vec<u8>),
+    /// Wait for a turn at the row's gate.
+    Queue,
+    /// Find out about the transactions that were unknown.
+    Learn,
+    /// Wait for this transaction to let go.
+    Await(Xid),
+    /// Wait until this local transaction can be stamped.
+    AwaitRecord(Xid),
+    Fetch(OverflowId),
+    Store(Vec<u8>),
+    Split(usize),
+    ReadyHistory,
+}
+
+pub struct Attempt<'a> {
+    pub transaction: &'a Transaction,
+    pub node: &'a Arc<Node>,
+    pub request: Request<'a>,
+    pub knowledge: Knowledge,
+    pub place: Option<Place<'a>>,
+    /// It has a claim in the cell.
+    pub claimed: bool,
+    /// It has already had to ask about this row once.
+    pub has_asked: bool,
+    pub fetched: Option<(OverflowId, Vec<u8>)>,
+    /// Values that it has put in overflow, and that no cell refers to yet.
+    pub stored: Vec<(OverflowId, Vec<u8>)>,
+    awaited: Awaited,
+    /// When it first had to wait for a lock.
+    blocked: Option<Instant>,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        for (id, _) in &self.stored {
+            self.node.sweeper.free_later(self.request.tree, &[*id]);
+        }
+    }
+}
+
+impl Transaction {
+    /// Waits until the row can be locked, and does what `decide` says. `decide` gets the live row
+    /// if there is one. It may be called again, and its last answer counts.
+    pub(crate) async fn write<'v, E: From<Error>>(
+        &self,
+        request: Request<'_>,
+        mut decide: impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
+    ) -> Result<Found<()>, E> {
+        let (node, connection) = (self.node(), self.connection());
+        let mut attempt = Attempt {
+            transaction: self,
+            node,
+            request,
+            knowledge: Knowledge::new(LATEST),
+            place: None,
+            claimed: false,
+            has_asked: false,
+            fetched: None,
+            stored: Vec::new(),
+            awaited: Awaited::default(),
+            blocked: None,
+        };
+        loop {
+            connection.pace().await?;
+            connection.note_data();
+            let next = {
+                let pinning = node.forest().write(request.tree, request.key);
+                let mut leaf = connection.interruptible(pinning).await?.map_err(Error::from)?;
+                self.check_running()?;
+                attempt.visit(&mut leaf, &mut decide)?
+            };
+            match next {
+                Next::Done(found) if !attempt.claimed => return Ok(found),
+                next => {
+                    if let Some(found) = Box::pin(attempt.follow(next)).await? {
+                        return Ok(found);
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Attempt<'_> {
+    /// Gets what a visit lacked. Returns the answer if no more visits are needed.
+    async fn follow(&mut self, next: Next) -> Result<Option<Found<()>>> {
+        let (node, connection) = (self.node, self.transaction.connection());
+        let (forest, Request { tree, key, .. }) = (node.forest(), self.request);
+        match next {
+            Next::Done(found) => return self.withdraw().await.map(|()| Some(found)),
+            Next::Trace(versions) => {
+                self.withdraw().await?;
+                return connection.interruptible(self.trace(&versions)).await?.map(Some);
+            }
+            Next::Queue => {
+                let since = *self.blocked.get_or_insert_with(baton_host::now);
+                let place = self.place.as_ref().expect("it has joined the gate");
+                let party = Party::Gate(node.id, place.gate());
+                connection.wait_for(party, since, place.turn().map(Ok)).await?;
+            }
+            Next::Learn => {
+                self.has_asked = true;
+                connection.interruptible(self.knowledge.learn(node)).await??;
+            }
+            Next::Await(xid) => {
+                let since = *self.blocked.get_or_insert_with(baton_host::now);
+                let report = connection.await_release(xid, &mut self.awaited, since).await?;
+                self.knowledge.note(xid, report.into());
+            }
+            Next::AwaitRecord(xid) => {
+                baton_host::rare!("cell-full-of-queued-commits");
+                if let Some(writer) = node.writers.get(xid) {
+                    let logged = |phase| !matches!(phase, Phase::Queued(..));
+                    let logged = writer.progress.until(|now| logged(now.phase).then_some(()));
+                    connection.interruptible(logged).await?;
+                }
+            }
+            Next::Fetch(id) => {
+                // If it has been freed, the row has changed, and the next visit will see that.
+                let value = connection.interruptible(forest.read_overflow(tree, id)).await??;
+                self.fetched = value.map(|value| (id, value));
+            }
+            Next::Store(value) => {
+                let id = node.life.until_ended(forest.put_overflow(tree, &value)).await??;
+                self.stored.push((id, value));
+            }
+            Next::Split(len) => {
+                connection.interruptible(forest.make_room(tree, key, len)).await??
+            }
+            Next::ReadyHistory => connection.interruptible(node.ready_history()).await??,
+        }
+        self.knowledge.refresh(node);
+        Ok(None)
+    }
+
+    /// Gives up a claim that has led to no lock. After an error, the rollback does this.
+    async fn withdraw(&mut self) -> Result<()> {
+        if !std::mem::take(&mut self.claimed) {
+            return Ok(());
+        }
+        baton_host::rare!("claim-withdrawn");
+        let (writer, Request { tree, key, .. }) = (self.transaction.writer()?, self.request);
+        let pinning = self.node.forest().write(tree, key);
+        let mut leaf = self.transaction.connection().interruptible(pinning).await??;
+        self.node.revise(&mut leaf, &Span::point(tree, key), |cell| {
+            cell.lockers.retain(|locker| !(locker.waiting && locker.xid == writer.xid));
+            Litter::default()
+        })?;
+        drop(leaf);
+        writer.release_some();
+        Ok(())
+    }
+
+    /// Finds what first happened to the snapshot's row, given that a later version is a break.
+    async fn trace(&self, versions: &[u8]) -> Result<Found<()>> {
+        let snapshot = self.request.snapshot.expect("only a snapshot's row is traced");
+        let cell = Cell::parse(versions)?;
+        let (mut existed, mut first_break) = (false, None);
+        let mut is_last = |cell: &Cell<'_>, index: usize| {
+            let version = &cell.versions[index];
+            let is_seen = version.stamp().is_some_and(|at| at <= snapshot);
+            if is_seen {
+                existed = version.kind.is_live();
+            } else if version.kind.is_break() {
+                first_break = Some(Picked::copy_of(cell, index));
+            }
+            is_seen
+        };
+        if !(0..cell.versions.len()).any(|index| is_last(&cell, index)) {
+            self.node.walk_history(cell.spill, is_last).await?;
+        }
+        let Some(first_break) = first_break.filter(|_| existed) else { return Ok(Found::Absent) };
+        match (self.transaction.isolation(), first_break.kind) {
+            (Isolation::ReadCommitted, Kind::Delete | Kind::Insert) => Ok(Found::Absent),
+            (Isolation::ReadCommitted, Kind::Move) => Ok(Found::Moved(
+                first_break.value(self.node, self.request.tree).await?.into_owned(),
+            )),
+            _ => Err(Error::ConcurrentUpdate),
+        }
+    }
+}

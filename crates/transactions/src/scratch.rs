@@ -1,0 +1,152 @@
+//! Scratch blocks: a node's room for commit timestamps and spilled row versions, both of which
+//! matter only until the horizon passes them.
+//!
+//! They lie at computed addresses that belong to a member's slot, so nothing is allocated and a
+//! crash leaks nothing: the slot's next life reuses each block once it has expired. A block is
+//! never freed, only started again with a new *generation*, which is how a late reader finds out
+//! (rule 21). Spare blocks are locked ahead of need (rule 23).
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use baton_cache::{BlockMut, CacheError};
+use baton_model::{BlockId, LifeId, Slot, Timestamp};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::commit::outcomes;
+use crate::database::Node;
+use crate::row::history;
+use crate::watched::Watched;
+use crate::{Error, Result};
+
+/// A scratch block starts with its purpose, its generation, and the highest timestamp at which a
+/// snapshot no longer needs anything in it.
+const PURPOSE: usize = 0;
+const GENERATION: usize = 8;
+const EXPIRY: usize = 16;
+pub const HEADER: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Timestamps = 1,
+    Versions = 2,
+}
+
+pub fn get_u64(block: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(block[at..at + 8].try_into().expect("eight bytes"))
+}
+
+pub fn put_u64(block: &mut BlockMut, at: usize, number: u64) {
+    block.put(at, &number.to_le_bytes());
+}
+
+impl Purpose {
+    pub fn start(self, block: &mut BlockMut, generation: u64) {
+        block.zero(0..block.len());
+        put_u64(block, PURPOSE, self as u64);
+        put_u64(block, GENERATION, generation);
+    }
+
+    pub fn is(self, block: &[u8]) -> bool {
+        get_u64(block, PURPOSE) == self as u64
+    }
+
+    /// Whether the block has not been started again since `generation`.
+    pub fn holds(self, block: &[u8], generation: u64) -> bool {
+        self.is(block) && get_u64(block, GENERATION) == generation
+    }
+}
+
+pub fn expiry(block: &[u8]) -> Timestamp {
+    Timestamp(get_u64(block, EXPIRY))
+}
+
+pub fn keep_until(block: &mut BlockMut, at: Timestamp) {
+    put_u64(block, EXPIRY, expiry(block).max(at).0);
+}
+
+pub struct Scratch {
+    /// Slots borrow the address ranges of the highest life numbers.
+    area: LifeId,
+    wanted: usize,
+    spare: Watched<VecDeque<BlockId>>,
+    /// Full blocks, the first to expire on top.
+    retired: Mutex<BinaryHeap<Reverse<(Timestamp, BlockId)>>>,
+    low: Notify,
+}
+
+impl Scratch {
+    pub fn new(slot: Slot, wanted: usize) -> Self {
+        let (spare, retired, low) = Default::default();
+        Self { area: LifeId((1 << 24) - 1 - u32::from(slot.0)), wanted, spare, retired, low }
+    }
+
+    pub fn try_take(&self) -> Option<BlockId> {
+        self.low.notify_one();
+        self.spare.lock().pop_front()
+    }
+
+    pub async fn take(&self) -> BlockId {
+        let block = self.spare.until(VecDeque::pop_front).await;
+        self.low.notify_one();
+        block
+    }
+
+    pub fn retire(&self, block: BlockId, expiry: Timestamp) {
+        self.retired.lock().push(Reverse((expiry, block)));
+    }
+
+    fn pop_expired(&self, horizon: Timestamp) -> Option<BlockId> {
+        let mut retired = self.retired.lock();
+        let Reverse((expiry, block)) = *retired.peek()?;
+        (expiry <= horizon).then(|| retired.pop()).map(|_| block)
+    }
+}
+
+impl Node {
+    /// Keeps spare scratch blocks locked here, for as long as the life lasts.
+    pub async fn stock_scratch(&self) -> Result<()> {
+        let scratch = &self.scratch;
+        let mut untouched = 0..outcomes::BLOCKS_PER_LIFE;
+        loop {
+            let short = scratch.wanted - scratch.spare.lock().len();
+            if short == 0 {
+                scratch.low.notified().await;
+                continue;
+            }
+            let candidates = (0..short).map_while(|_| {
+                let fresh = || untouched.next().map(|n| outcomes::address(scratch.area, n));
+                scratch.pop_expired(self.horizon.get()).or_else(fresh)
+            });
+            if try_join_all(candidates.map(|block| self.restock(block))).await?.is_empty() {
+                return Err(Error::DiskFull);
+            }
+        }
+    }
+
+    async fn restock(&self, id: BlockId) -> Result<()> {
+        let block = patiently(async || self.cache.write(id).await).await?;
+        if expiry(&block) > self.horizon.get() {
+            baton_host::rare!("scratch-block-of-earlier-life-in-use");
+            self.scratch.retire(id, expiry(&block));
+        } else {
+            history::free_overflows(self, &block)?;
+            self.scratch.spare.update(|spare| spare.push_back(id));
+        }
+        Ok(())
+    }
+}
+
+/// Waits out a full disk, for work that cannot be refused.
+pub async fn patiently<T>(attempt: impl AsyncFn() -> Result<T, CacheError>) -> Result<T> {
+    loop {
+        match attempt().await {
+            Err(CacheError::DiskFull) => {}
+            result => return Ok(result?),
+        }
+        baton_host::sleep(Duration::from_millis(100)).await;
+    }
+}

@@ -1,0 +1,64 @@
+//! What other threads and nodes can see of a connection.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use baton_model::HashMap;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tokio::sync::Notify;
+
+use crate::locks::deadlock::Edge;
+use crate::locks::tables::TableUse;
+use crate::watched::Watched;
+
+/// Unique in the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
+pub struct Session {
+    pub id: SessionId,
+    pub canceled: AtomicBool,
+    /// Notified on a cancel, and when the life ends.
+    pub interrupted: Notify,
+    /// Its weak table locks. Each session has its own list, so that taking one touches nothing
+    /// that other workers use.
+    pub tables: Watched<SmallVec<[TableUse; 4]>>,
+    pub waiting: Mutex<Option<Edge>>,
+}
+
+#[derive(Default)]
+pub struct Sessions(Mutex<HashMap<SessionId, Arc<Session>>>);
+
+impl Sessions {
+    pub fn open(&self, id: SessionId) -> Arc<Session> {
+        let (canceled, interrupted, tables, waiting) = Default::default();
+        let session = Arc::new(Session { id, canceled, interrupted, tables, waiting });
+        self.0.lock().insert(id, session.clone());
+        session
+    }
+
+    pub fn close(&self, id: SessionId) {
+        self.0.lock().remove(&id);
+    }
+
+    pub fn get(&self, id: SessionId) -> Option<Arc<Session>> {
+        self.0.lock().get(&id).cloned()
+    }
+
+    pub fn all(&self) -> Vec<Arc<Session>> {
+        self.0.lock().values().cloned().collect()
+    }
+}
+
+/// Cancels what a connection is doing, from any thread.
+#[derive(Clone)]
+pub struct Canceller(pub(crate) Arc<Session>);
+
+impl Canceller {
+    pub fn cancel(&self) {
+        self.0.canceled.store(true, Ordering::Release);
+        self.0.interrupted.notify_waiters();
+    }
+}

@@ -1,0 +1,161 @@
+//! Key ranges that a transaction has written or read, in bounded memory.
+//!
+//! Past a limit, neighbouring ranges are merged. A range may thus cover keys that were never
+//! touched, which costs a longer walk or a needless `40001`, never a wrong answer.
+
+use std::ops::{Bound, Deref, Range};
+
+use baton_cache::Linger;
+use baton_model::BlockId;
+use baton_tree::{Node, Tree};
+use smallvec::SmallVec;
+
+use crate::row::cell::Step;
+
+pub type Key = SmallVec<[u8; 24]>;
+
+/// How far back a new range looks for one to join: a row and its index entries come in turns.
+const RECENT: usize = 8;
+/// A transaction of up to this many writes is stamped as part of its commit.
+const SMALL: u64 = 128;
+
+/// The keys from `start` up to but not including `end`.
+#[derive(Clone, Debug)]
+pub struct Span {
+    pub tree: Tree,
+    pub start: Key,
+    pub end: Option<Key>,
+    /// Where the keys were when they were touched.
+    pub leaf: BlockId,
+    /// The first and last steps that wrote here.
+    pub steps: (Step, Step),
+    /// Whether the writes leave something that only the sweeper would remove.
+    pub deletes: bool,
+}
+
+pub fn successor(key: &[u8]) -> Key {
+    let mut next = Key::from_slice(key);
+    next.push(0);
+    next
+}
+
+impl Span {
+    pub fn new(tree: Tree, start: &[u8], end: Option<Key>) -> Self {
+        let (leaf, steps) = Default::default();
+        Self { tree, start: Key::from_slice(start), end, leaf, steps, deletes: false }
+    }
+
+    pub fn point(tree: Tree, key: &[u8]) -> Self {
+        Self::new(tree, key, Some(successor(key)))
+    }
+
+    pub fn bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
+        (
+            Bound::Included(&self.start),
+            self.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded),
+        )
+    }
+
+    fn ends_after(&self, key: &[u8]) -> bool {
+        self.end.as_deref().is_none_or(|end| key < end)
+    }
+
+    pub fn has(&self, tree: Tree, key: &[u8]) -> bool {
+        self.tree == tree && *self.start <= *key && self.ends_after(key)
+    }
+
+    /// Which of a leaf's entries it covers.
+    pub fn entries<B: Deref<Target = [u8]>>(&self, leaf: &Node<B>) -> Range<usize> {
+        let position = |key: &[u8]| leaf.search(key).unwrap_or_else(|index| index);
+        position(&self.start)..self.end.as_deref().map_or(leaf.len(), position)
+    }
+
+    pub fn ends_within<B: Deref<Target = [u8]>>(&self, leaf: &Node<B>) -> bool {
+        leaf.high().is_none_or(|high| !self.ends_after(high))
+    }
+
+    /// The part that a leaf covers.
+    pub fn within<B: Deref<Target = [u8]>>(&self, leaf: &Node<B>) -> Self {
+        let end = if self.ends_within(leaf) {
+            self.end.clone()
+        } else {
+            leaf.high().map(Key::from_slice)
+        };
+        Self::new(self.tree, leaf.low().max(&self.start), end)
+    }
+
+    fn touches(&self, other: &Self) -> bool {
+        let reaches = |a: &Self, b: &Self| a.end.as_ref().is_none_or(|end| b.start <= *end);
+        reaches(self, other) && reaches(other, self)
+    }
+
+    fn absorb(&mut self, other: &Self) {
+        if other.start < self.start {
+            self.start.clone_from(&other.start);
+        }
+        if self.end.as_deref().is_some_and(|end| other.ends_after(end)) {
+            self.end.clone_from(&other.end);
+        }
+        self.steps = (self.steps.0.min(other.steps.0), self.steps.1.max(other.steps.1));
+        self.deletes |= other.deletes;
+    }
+
+    /// Whether one visit would serve both.
+    fn goes_with(&self, other: &Self) -> bool {
+        let same_leaf = self.leaf == other.leaf && self.leaf != BlockId::default();
+        self.tree == other.tree && (same_leaf || self.leaf == other.leaf && self.touches(other))
+    }
+}
+
+#[derive(Default)]
+pub struct Spans(pub Vec<Span>);
+
+impl Spans {
+    pub fn add(&mut self, span: Span, limit: usize) {
+        if let Some(recent) = self.0.iter_mut().rev().take(RECENT).find(|old| old.goes_with(&span))
+        {
+            return recent.absorb(&span);
+        }
+        // A transaction with very many trees can't get below the limit, and must not keep trying.
+        if self.0.len() >= limit && self.0.len().is_power_of_two() {
+            self.merge_neighbours();
+            if self.0.len() > limit / 2 {
+                baton_host::rare!("spans-merged");
+                let mut odd = false;
+                self.merge_if(|a, b| {
+                    odd = !odd && a.tree == b.tree;
+                    odd
+                });
+            }
+        }
+        self.0.push(span);
+    }
+
+    /// Sorts the spans, and joins those that one visit would serve.
+    pub fn merge_neighbours(&mut self) {
+        self.0.sort_unstable_by(|a, b| (a.tree, &a.start).cmp(&(b.tree, &b.start)));
+        self.merge_if(Span::goes_with);
+    }
+
+    fn merge_if(&mut self, mut joins: impl FnMut(&Span, &Span) -> bool) {
+        self.0.dedup_by(|next, kept| joins(kept, next).then(|| kept.absorb(next)).is_some());
+    }
+}
+
+/// Where a transaction has left intents.
+#[derive(Default)]
+pub struct Writes {
+    pub spans: Spans,
+    pub count: u64,
+    pub lingers: Vec<Linger>,
+}
+
+impl Writes {
+    pub fn is_small(&self) -> bool {
+        self.count <= SMALL
+    }
+
+    pub fn into_parts(self) -> (Vec<Span>, Vec<Linger>) {
+        (self.spans.0, self.lingers)
+    }
+}

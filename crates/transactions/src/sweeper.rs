@@ -1,0 +1,179 @@
+//! Background cleaning: late stamps, aborted intents, deleted rows, values in overflow and trees
+//! that nothing owns.
+//!
+//! Its lists are hints, and die with the life. Scans report the litter that they step over, and
+//! every writer tidies the cell that it visits.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use baton_model::Timestamp;
+use baton_tree::{OverflowId, Tree};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+
+use crate::commit::knowledge::{Knowledge, LATEST};
+use crate::database::{Node, system};
+use crate::row::cell::Cell;
+use crate::row::tidy::{Litter, revision};
+use crate::spans::{Span, Spans, Writes};
+use crate::{Direction, Error, Result};
+
+/// The leaves of a bigger transaction have probably left the cache, and stay unstamped until they
+/// are next written. Its outcome is one cached look-up for all of them.
+const WORTH_STAMPING: u64 = 100_000;
+/// How many rounds of sweeps may wait for the horizon before new ones join the last.
+const MAX_ROUNDS: usize = 8;
+const CONCURRENT_SWEEPS: usize = 16;
+
+pub struct Sweeper {
+    max_spans: usize,
+    chores: Mutex<Chores>,
+}
+
+#[derive(Default)]
+struct Chores {
+    /// Spans to be tidied once the horizon has reached a timestamp. New ones join the last round.
+    rounds: VecDeque<(Timestamp, Spans)>,
+    overflows: Vec<(Tree, OverflowId)>,
+    sequences: Vec<u64>,
+    /// Trees that may have lost their owners.
+    trees: Vec<Tree>,
+    audit: bool,
+}
+
+impl Sweeper {
+    pub fn new(max_spans: usize) -> Self {
+        Self { max_spans, chores: Mutex::default() }
+    }
+
+    pub fn sweep_after(&self, at: Timestamp, spans: impl IntoIterator<Item = Span>) {
+        let rounds = &mut self.chores.lock().rounds;
+        if rounds.is_empty() {
+            rounds.push_back(Default::default());
+        }
+        let (due, round) = rounds.back_mut().expect("a round");
+        *due = at.max(*due);
+        spans.into_iter().for_each(|span| round.add(span, self.max_spans));
+    }
+
+    pub fn after_commit(&self, writes: Writes, at: Timestamp) {
+        let stamp = writes.count <= WORTH_STAMPING;
+        self.sweep_after(at, writes.spans.0.into_iter().filter(|span| stamp || span.deletes));
+    }
+
+    #[inline]
+    pub fn free_later(&self, tree: Tree, ids: &[OverflowId]) {
+        if !ids.is_empty() {
+            self.chores.lock().overflows.extend(ids.iter().map(|&id| (tree, id)));
+        }
+    }
+
+    pub fn remove_sequence(&self, id: u64) {
+        self.chores.lock().sequences.push(id);
+    }
+
+    pub fn check_tree(&self, tree: Tree) {
+        self.chores.lock().trees.push(tree);
+    }
+
+    /// Has every tree checked, since a life may have died between making one and owning it.
+    pub fn audit_trees(&self) {
+        self.chores.lock().audit = true;
+    }
+
+    /// Takes the chores that are due.
+    fn take(&self, horizon: Timestamp) -> Chores {
+        let mut chores = self.chores.lock();
+        let mut due = std::mem::take(&mut *chores);
+        let ready = due.rounds.iter().take_while(|(at, _)| *at <= horizon).count();
+        chores.rounds = due.rounds.split_off(ready);
+        let open = chores.rounds.back().is_some_and(|(_, spans)| !spans.0.is_empty());
+        if open && chores.rounds.len() < MAX_ROUNDS {
+            chores.rounds.push_back(Default::default());
+        }
+        due
+    }
+}
+
+/// A chore that fails is left undone, and only the end of the life stops the sweeper.
+fn carry_on(result: Result<()>) -> Result<()> {
+    match result {
+        Err(Error::Evicted) => return result,
+        Ok(()) | Err(Error::TreeDropped | Error::DiskFull) => {}
+        Err(error) => tracing::warn!(%error, "could not clean up"),
+    }
+    Ok(())
+}
+
+impl Node {
+    pub async fn sweep(self: &Arc<Self>) -> Result<()> {
+        loop {
+            baton_host::sleep(self.config.gossip_period).await;
+            let chores = self.sweeper.take(self.horizon.get());
+            for (tree, id) in chores.overflows {
+                carry_on(self.forest().free_overflow(tree, id).await.map_err(Error::from))?;
+            }
+            for id in chores.sequences {
+                let removed = self.forest().remove(system::SEQUENCES, &id.to_be_bytes()).await;
+                carry_on(removed.map(drop).map_err(Error::from))?;
+            }
+            carry_on(self.drop_unowned(&chores.trees).await)?;
+            if chores.audit {
+                carry_on(self.audit_trees().await)?;
+            }
+            for (_, mut spans) in chores.rounds {
+                spans.merge_neighbours();
+                let tidy = async |span| carry_on(self.tidy_span(&span).await);
+                stream::iter(spans.0)
+                    .map(Ok)
+                    .try_for_each_concurrent(CONCURRENT_SWEEPS, tidy)
+                    .await?;
+            }
+        }
+    }
+
+    async fn tidy_span(&self, span: &Span) -> Result<()> {
+        let mut knowledge = Knowledge::new(LATEST);
+        let mut scan = self.forest().scan(span.tree, span.bounds(), Direction::Forward);
+        while let Some((leaf, entries)) = scan.next().await? {
+            knowledge.trim();
+            knowledge.refresh(self);
+            for index in entries {
+                for xid in Cell::parse(leaf.value(index))?.parties() {
+                    knowledge.look(self, None, xid);
+                }
+            }
+            knowledge.learn(self).await?;
+            let horizon = self.horizon.get();
+            let tidy =
+                |cell: &mut Cell<'_>| cell.tidy(|xid| knowledge.look(self, None, xid), horizon);
+            self.revise_copy(leaf, span, tidy).await?;
+        }
+        Ok(())
+    }
+
+    /// Edits the cells of `span` that a copy of a leaf covers, wherever they are now. It takes no
+    /// exclusive lock if the edit would change nothing in the copy.
+    pub async fn revise_copy(
+        &self,
+        copy: baton_tree::Leaf,
+        span: &Span,
+        mut edit: impl FnMut(&mut Cell<'_>) -> Litter,
+    ) -> Result<()> {
+        let mut rest = span.within(&copy);
+        let mut encoded = Vec::new();
+        let mut revisions =
+            rest.entries(&copy).map(|index| revision(copy.value(index), &mut edit, &mut encoded));
+        let mut more = revisions.find_map(Result::transpose).transpose()?.is_some();
+        drop(copy);
+        while more {
+            let mut leaf = self.forest().write(rest.tree, &rest.start).await?;
+            self.revise(&mut leaf, &rest, &mut edit)?;
+            more = !rest.ends_within(&leaf);
+            rest.start = leaf.high().unwrap_or_default().into();
+        }
+        baton_host::yield_now().await;
+        Ok(())
+    }
+}

@@ -1,0 +1,361 @@
+//! A transaction's private state, from its beginning through savepoints to its end.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_model::Timestamp;
+use baton_tree::{LeafMut, Tree};
+
+use crate::commit::pipeline::Snapshot;
+use crate::commit::writers::{Phase, Writer};
+use crate::database::Node;
+use crate::row::cell::{self, Step};
+use crate::row::own::{Boundaries, Shelf};
+use crate::row::tidy::Litter;
+use crate::row::write::{Edit, Expects, Request};
+use crate::spans::{Span, Spans, Writes};
+use crate::{CommitError, Connection, Direction, Error, Isolation, Result, RowLock, Sight, Xid};
+
+/// How many leaves a connection keeps here for its commit to stamp.
+const MAX_LINGERS: usize = 16;
+
+/// Clones share the transaction, and dropping the last one (statements included) rolls it back.
+#[derive(Clone)]
+pub struct Transaction(pub(crate) Rc<State>);
+
+pub struct State {
+    connection: Connection,
+    /// Its number among its connection's transactions.
+    pub serial: u64,
+    isolation: Cell<Isolation>,
+    ended: Cell<bool>,
+    writer: OnceCell<Arc<Writer>>,
+    /// Above read committed, the one snapshot of all its statements.
+    snapshot: RefCell<Option<Arc<Snapshot>>>,
+    has_read: Cell<bool>,
+    pub boundaries: RefCell<Boundaries>,
+    pub shelf: RefCell<Shelf>,
+    writes: RefCell<Writes>,
+    /// Kept at serializable only.
+    reads: RefCell<Spans>,
+    /// The trees that it has created or dropped, and those that it has loaded.
+    pub trees: RefCell<Vec<Tree>>,
+    pub loaded: RefCell<Vec<Tree>>,
+    dropped_sequences: RefCell<Vec<(Step, u64)>>,
+}
+
+/// Dropping it releases it.
+pub struct Savepoint {
+    transaction: Transaction,
+    step: Step,
+}
+
+impl Drop for Savepoint {
+    fn drop(&mut self) {
+        self.transaction.0.boundaries.borrow_mut().close(self.step);
+    }
+}
+
+impl State {
+    /// Lets go of everything. It aborts the transaction unless that has a place in the log.
+    fn end(&self) {
+        if self.ended.replace(true) {
+            return;
+        }
+        let (node, connection) = (self.connection.node(), &self.connection.0);
+        if let Some(writer) = self.writer.get() {
+            node.writers.abort(writer);
+            connection.lingers.borrow_mut().clear();
+            let spans = self.writes.take().spans.0;
+            if !spans.is_empty() {
+                node.sweeper.sweep_after(Timestamp(0), spans);
+            }
+            let mut shelf = self.shelf.take();
+            for (tree, key) in shelf.keys() {
+                node.sweeper.free_later(tree, &shelf.take_from(tree, &key, Step(0)));
+            }
+            self.trees.take().into_iter().for_each(|tree| node.sweeper.check_tree(tree));
+        }
+        self.snapshot.take();
+        connection
+            .session
+            .tables
+            .update(|uses| uses.retain(|used| used.transaction != self.serial));
+    }
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        self.end();
+    }
+}
+
+impl Transaction {
+    pub(crate) fn new(connection: Connection, isolation: Isolation) -> Self {
+        Self(Rc::new(State {
+            serial: connection.next_serial(),
+            connection,
+            isolation: Cell::new(isolation),
+            ended: Cell::new(false),
+            writer: OnceCell::new(),
+            snapshot: RefCell::default(),
+            has_read: Cell::new(false),
+            boundaries: RefCell::default(),
+            shelf: RefCell::default(),
+            writes: RefCell::default(),
+            reads: RefCell::default(),
+            trees: RefCell::default(),
+            loaded: RefCell::default(),
+            dropped_sequences: RefCell::default(),
+        }))
+    }
+
+    /// One that only holds a lock for its connection, beside the connection's real transaction.
+    pub(crate) fn holder(connection: Connection) -> Self {
+        let writer = connection.node().writers.begin(connection.0.session.id);
+        let holder = Self::new(connection, Isolation::ReadCommitted);
+        holder.0.writer.get_or_init(|| writer);
+        holder
+    }
+
+    /// Leaves a holder running, for the caller to abort.
+    pub(crate) fn into_writer(self) -> Arc<Writer> {
+        self.0.ended.set(true);
+        self.0.writer.get().expect("a holder has an ID").clone()
+    }
+
+    pub fn connection(&self) -> &Connection {
+        &self.0.connection
+    }
+
+    pub(crate) fn node(&self) -> &Arc<Node> {
+        self.0.connection.node()
+    }
+
+    pub fn isolation(&self) -> Isolation {
+        self.0.isolation.get()
+    }
+
+    /// False, with no change, if the level differs and the transaction has taken a snapshot or
+    /// written.
+    pub fn set_isolation(&self, isolation: Isolation) -> bool {
+        if !self.0.has_read.get() && self.0.writer.get().is_none() {
+            self.0.isolation.set(isolation);
+        }
+        self.isolation() == isolation
+    }
+
+    /// Once it has been aborted, others may remove its intents, so its reads can't be trusted.
+    pub(crate) fn check_running(&self) -> Result<()> {
+        if self.0.ended.get() {
+            return Err(Error::Ended);
+        }
+        match self.0.writer.get().map(|writer| writer.phase()) {
+            Some(Phase::Ended(_)) => Err(Error::AbortedByQuestion),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn writer(&self) -> Result<&Arc<Writer>> {
+        if let Some(writer) = self.0.writer.get() {
+            return Ok(writer);
+        }
+        self.check_running()?;
+        if self.node().life.storage().is_disk_full() {
+            return Err(Error::DiskFull);
+        }
+        let writer = self.connection().take_writer()?;
+        Ok(self.0.writer.get_or_init(|| writer))
+    }
+
+    /// `pg_current_xact_id()`.
+    pub fn xid(&self) -> Result<Xid> {
+        Ok(self.writer()?.xid)
+    }
+
+    pub fn xid_if_assigned(&self) -> Option<Xid> {
+        self.0.writer.get().map(|writer| writer.xid)
+    }
+
+    /// A snapshot for a statement: a new one at read committed, and otherwise always the first.
+    pub(crate) async fn take_snapshot(&self) -> Result<Arc<Snapshot>> {
+        self.check_running()?;
+        self.0.has_read.set(true);
+        if let Some(snapshot) = &*self.0.snapshot.borrow() {
+            return Ok(snapshot.clone());
+        }
+        let snapshot = self.connection().take_snapshot().await?;
+        Ok(match self.isolation() {
+            Isolation::ReadCommitted => snapshot,
+            _ => self.0.snapshot.borrow_mut().get_or_insert(snapshot).clone(),
+        })
+    }
+
+    pub(crate) fn snapshot_if_taken(&self) -> Option<Timestamp> {
+        self.0.snapshot.borrow().as_ref().map(|snapshot| snapshot.0)
+    }
+
+    /// Refuses a leaf that has lost versions which a reader at `as_of` may need (rule 21).
+    pub(crate) fn check_mark(&self, tree: Tree, pruned: Timestamp, as_of: Timestamp) -> Result<()> {
+        if pruned > as_of && !self.0.loaded.borrow().contains(&tree) {
+            baton_host::rare!("snapshot-too-old");
+            return Err(Error::SnapshotTooOld);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn note_read(&self, sight: Sight, span: impl FnOnce() -> Span) {
+        if self.isolation() == Isolation::Serializable && sight != Sight::Latest {
+            self.0.reads.borrow_mut().add(span(), self.node().config.max_spans);
+        }
+    }
+
+    pub(crate) fn has_read(&self, tree: Tree, key: &[u8]) -> bool {
+        self.0.reads.borrow().0.iter().any(|span| span.has(tree, key))
+    }
+
+    pub(crate) fn note_write(&self, tree: Tree, key: &[u8], leaf: &LeafMut<'_>, deletes: bool) {
+        let step = self.0.boundaries.borrow().current();
+        let span = Span {
+            leaf: leaf.block().id(),
+            steps: (step, step),
+            deletes,
+            ..Span::point(tree, key)
+        };
+        let mut writes = self.0.writes.borrow_mut();
+        writes.count += 1;
+        writes.spans.add(span, self.node().config.max_spans);
+    }
+
+    /// Asks that a leaf stay on this node until the commit has stamped it.
+    pub(crate) fn keep_here(&self, leaf: &LeafMut<'_>) {
+        let mut lingers = self.connection().0.lingers.borrow_mut();
+        if lingers.len() < MAX_LINGERS && lingers.iter().all(|kept| kept.id() != leaf.block().id())
+        {
+            lingers.push(leaf.block().linger());
+        }
+    }
+
+    /// The sequence's state is removed if this transaction commits.
+    pub async fn drop_sequence(&self, id: u64) -> Result<()> {
+        self.writer()?;
+        self.0.dropped_sequences.borrow_mut().push((self.0.boundaries.borrow().current(), id));
+        Ok(())
+    }
+
+    pub fn savepoint(&self) -> Savepoint {
+        Savepoint { transaction: self.clone(), step: self.0.boundaries.borrow_mut().open() }
+    }
+
+    /// Removes the writes and locks made since the savepoint, by logged changes (rule 22). The
+    /// savepoint stays usable, and later ones must not be used again. If this fails or is dropped
+    /// half-way, the whole transaction is aborted.
+    pub async fn rollback_to(&self, savepoint: &Savepoint) -> Result<()> {
+        struct Unfinished<'t>(&'t State);
+        impl Drop for Unfinished<'_> {
+            fn drop(&mut self) {
+                self.0.end();
+            }
+        }
+
+        self.check_running()?;
+        let (Some(writer), step) = (self.0.writer.get(), savepoint.step) else { return Ok(()) };
+        let unfinished = Unfinished(&self.0);
+        // What failed the statement must not fail its rollback.
+        self.connection().start_request(None);
+        if !baton_host::planted!("rule-22-savepoint-keeps-intents") {
+            Box::pin(self.restore_from_shelf(step)).await?;
+            self.node().life.until_ended(Box::pin(self.remove_intents(writer.xid, step))).await??;
+        }
+        self.0.dropped_sequences.borrow_mut().retain(|&(dropped, _)| dropped < step);
+        self.forget_schema_versions();
+        writer.release_some();
+        std::mem::forget(unfinished);
+        Ok(())
+    }
+
+    /// Brings back each shelved version that `step` sees in one change, so that the row is never
+    /// without its lock.
+    async fn restore_from_shelf(&self, step: Step) -> Result<()> {
+        let keys = self.0.shelf.borrow().keys();
+        for (tree, key) in keys {
+            let undone = self.0.shelf.borrow_mut().take_from(tree, &key, step);
+            self.node().sweeper.free_later(tree, &undone);
+            let Some(version) = self.0.shelf.borrow().get(tree, &key, step) else { continue };
+            if !self.has_own_version_before(tree, &key, step).await? {
+                baton_host::rare!("own-version-restored");
+                let request = Request::new(tree, &key, Expects::Anything, RowLock::NoKeyUpdate);
+                self.write(request, |_| Ok::<_, Error>(Edit::Restore(version.clone()))).await?;
+                self.0.shelf.borrow_mut().take_from(tree, &key, version.step);
+            }
+        }
+        Ok(())
+    }
+
+    async fn has_own_version_before(&self, tree: Tree, key: &[u8], step: Step) -> Result<bool> {
+        let leaf = self.connection().interruptible(self.node().forest().read(tree, key)).await??;
+        let cell = cell::Cell::parse(leaf.get(key).unwrap_or_default())?;
+        let is_own = |version: &&cell::Version<'_>| version.intent() == self.xid_if_assigned();
+        Ok(cell.versions.iter().take_while(is_own).any(|version| version.step < step))
+    }
+
+    async fn remove_intents(&self, xid: Xid, step: Step) -> Result<()> {
+        let node = self.node();
+        let undo = |cell: &mut cell::Cell<'_>| {
+            let mut litter = Litter::default();
+            cell.lockers.retain(|locker| locker.xid != xid || locker.step < step);
+            while cell
+                .versions
+                .first()
+                .is_some_and(|new| new.intent() == Some(xid) && new.step >= step)
+            {
+                cell.discard(0, &mut litter);
+            }
+            litter
+        };
+        let is_affected = |span: &&Span| span.steps.1 >= step;
+        let affected: Vec<_> =
+            self.0.writes.borrow().spans.0.iter().filter(is_affected).cloned().collect();
+        for span in affected {
+            let mut scan = node.forest().scan(span.tree, span.bounds(), Direction::Forward);
+            while let Some((leaf, _)) = scan.next().await? {
+                node.revise_copy(leaf, &span, undo).await?;
+            }
+        }
+        self.0.writes.borrow_mut().spans.0.retain_mut(|span| {
+            span.steps.1 = span.steps.1.min(Step(step.0 - 1));
+            span.steps.0 < step
+        });
+        Ok(())
+    }
+
+    /// On success it has done [`Connection::confirm`]'s job too.
+    pub async fn commit(&self) -> Result<(), CommitError> {
+        let result = self.try_commit().await;
+        self.0.end();
+        result
+    }
+
+    async fn try_commit(&self) -> Result<(), CommitError> {
+        self.check_running()?;
+        let (node, connection) = (self.node(), self.connection());
+        let Some(writer) = self.0.writer.get() else { return Ok(connection.confirm().await?) };
+        let reads = self.0.reads.take().0;
+        if !reads.is_empty() && !baton_host::planted!("serializable-reads-not-checked") {
+            Box::pin(self.certify(writer, reads)).await?;
+        }
+        let writes = Writes { lingers: connection.0.lingers.take(), ..self.0.writes.take() };
+        node.commit(writer.clone(), writes).await?;
+        connection.note_commit();
+        for (_, id) in self.0.dropped_sequences.take() {
+            node.sequences.forget(id);
+            node.sweeper.remove_sequence(id);
+        }
+        Ok(())
+    }
+
+    pub fn rollback(&self) {
+        self.0.end();
+    }
+}
