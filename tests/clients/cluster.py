@@ -1,8 +1,10 @@
 """The server under test, and running a client program against it."""
 
 import os
+import shutil
 import socket
 import subprocess
+import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -11,6 +13,7 @@ from pathlib import Path
 
 from psycopg.conninfo import conninfo_to_dict
 
+HERE = Path(__file__).parent
 NODES = 3
 
 
@@ -32,6 +35,7 @@ class Node:
             "PGUSER": self.user,
             "PGPASSWORD": self.password,
             "PGDATABASE": self.database,
+            "PGTZ": "UTC",
         }
 
     def run(self, *command: str | Path, stdin: str = "") -> str:
@@ -49,6 +53,9 @@ class Node:
 
     def psql(self, script: str, *options: str) -> str:
         return self.run("psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *options, stdin=script)
+
+    def erase(self) -> None:
+        self.psql("DROP SCHEMA IF EXISTS public, audit CASCADE; CREATE SCHEMA public;")
 
 
 def nodes_of(url: str) -> list[Node]:
@@ -92,3 +99,28 @@ def baton_up(folder: Path, *options: str) -> Iterator[list[Node]]:
         finally:
             up.terminate()
     assert "panicked" not in log.read_text(), log.read_text()
+
+
+@contextmanager
+def real_postgres() -> Iterator[Node]:
+    """A new PostgreSQL 15, from Debian's folder unless POSTGRES_BIN names another."""
+    programs = Path(os.environ.get("POSTGRES_BIN", "/usr/lib/postgresql/15/bin"))
+    # PostgreSQL refuses to run as root.
+    owner = "postgres" if os.geteuid() == 0 else None
+    node = Node("127.0.0.1", free_ports(), "baton", "for-tests", "postgres")
+    with tempfile.TemporaryDirectory() as folder:
+
+        def run(program: str, *arguments: str) -> None:
+            command = [str(programs / program), "-D", "data", *arguments]
+            subprocess.run(command, cwd=folder, user=owner, check=True, stdout=subprocess.DEVNULL)
+
+        (Path(folder) / "password").write_text(node.password)
+        if owner:
+            shutil.chown(folder, owner)
+        login = ["-U", node.user, "-A", "scram-sha-256", "--pwfile=password"]
+        run("initdb", "--no-sync", "--locale=C", "--encoding=UTF8", *login)
+        run("pg_ctl", "-l", "log", "-o", f"-p {node.port} -k {folder}", "start")
+        try:
+            yield node
+        finally:
+            run("pg_ctl", "-m", "immediate", "stop")

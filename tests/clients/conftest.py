@@ -3,7 +3,7 @@ from collections.abc import Iterator
 
 import pytest
 
-from cluster import Node, baton_up, nodes_of
+from cluster import Node, baton_up, nodes_of, real_postgres
 
 
 @pytest.fixture(scope="session")
@@ -18,7 +18,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Node]]:
 @pytest.fixture
 def nodes(cluster: list[Node]) -> list[Node]:
     """The nodes of a cluster whose database is empty."""
-    cluster[0].psql("DROP SCHEMA public CASCADE; CREATE SCHEMA public;")
+    cluster[0].erase()
     return cluster
 
 
@@ -26,3 +26,9 @@ def nodes(cluster: list[Node]) -> list[Node]:
 def node(nodes: list[Node]) -> Node:
     """One node, and not the one that emptied the database."""
     return nodes[1]
+
+
+@pytest.fixture(scope="session")
+def postgres() -> Iterator[Node]:
+    with real_postgres() as node:
+        yield node

@@ -5,9 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Node
+from cluster import HERE, Node
 
-HERE = Path(__file__).parent
 JAR = os.environ.get("JDBC_JAR", "/usr/share/java/postgresql.jar")
 
 

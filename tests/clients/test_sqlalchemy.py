@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable
 from decimal import Decimal
-from pathlib import Path
 
 import pytest
 from alembic import command
@@ -13,13 +12,13 @@ from sqlalchemy.exc import IntegrityError
 from sqlalchemy.ext.asyncio import AsyncSession, create_async_engine
 from sqlalchemy.orm import Session, joinedload
 
-from cluster import Node
+from cluster import HERE, Node
 from models import Base, Carrier, Invoice
 
 
 def alembic(node: Node, action: Callable[[Config], object]) -> None:
     config = Config()
-    config.set_main_option("script_location", str(Path(__file__).parent / "migrations"))
+    config.set_main_option("script_location", str(HERE / "migrations"))
     with create_engine(node.url("postgresql+psycopg"), poolclass=NullPool).begin() as connection:
         config.attributes["connection"] = connection
         action(config)
