@@ -17,7 +17,7 @@ SELECT conname, contype FROM pg_constraint WHERE connamespace = 'public'::regnam
 # The sequences must have moved past the loaded rows, and the constraints must be in force.
 AFTERWARDS = r"""
 INSERT INTO account (reference, name) VALUES (gen_random_uuid(), 'New') RETURNING currency;
-INSERT INTO entry (account, amount) VALUES (lastval(), 1) RETURNING kind;
+INSERT INTO entry (account, amount) SELECT max(id), 1 FROM account RETURNING kind;
 SELECT nextval('audit.ticket') > max(ticket) FROM audit."Log";
 \set ON_ERROR_STOP 0
 UPDATE account SET name = 'CARRIER 1' WHERE name = 'New';
