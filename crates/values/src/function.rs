@@ -75,7 +75,11 @@ impl Function {
     /// A prefix operator has one argument. `<>` is not spelled `!=`. LIKE is `~~`, ILIKE `~~*`,
     /// and their negations `!~~` and `!~~*`.
     pub fn operator(name: &str, args: &[Type]) -> Result<Function> {
-        REGISTRY.operators.resolve(name, args).map(Function::new)
+        let operator = Function::new(REGISTRY.operators.resolve(name, args)?);
+        if operator.comparison.is_some() {
+            operator.arg_types[0].require_order()?;
+        }
+        Ok(operator)
     }
 
     /// SQL's special forms are PostgreSQL's functions: `like_escape`, `similar_to_escape`,

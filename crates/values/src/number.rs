@@ -83,26 +83,25 @@ pub(crate) fn fit_float(value: f64, ty: Type, infinite_ok: bool, zero_ok: bool) 
     Err(sql_error!(NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: {fault}"))
 }
 
-/// The shortest digits that read back as `value`, in scientific notation.
+/// The shortest decimal that reads back as `value`, which is finite and not negative.
 ///
-/// PostgreSQL never prints a number that lies exactly halfway to the next float, where Rust may.
-fn shortest(ty: Type, value: f64) -> String {
-    let (text, bits) = match ty {
-        Type::Float4 => (format!("{:e}", value as f32), f32::MANTISSA_DIGITS),
-        _ => (format!("{value:e}"), f64::MANTISSA_DIGITS),
+/// PostgreSQL never prints a number that lies exactly halfway to the next float, where Ryu may.
+fn shortest(ty: Type, value: f64) -> Numeric {
+    let parse = |text: &str| Numeric::parse(text).expect("a float's text is also a numeric's");
+    let (found, bits) = match ty {
+        Type::Float4 => (parse(ryu::Buffer::new().format(value as f32)), f32::MANTISSA_DIGITS),
+        _ => (parse(ryu::Buffer::new().format(value)), f64::MANTISSA_DIGITS),
     };
     let exact = value as u128;
     if exact >> bits == 0 || exact >> 126 != 0 {
-        return text;
+        return found;
     }
     let half_gap = 1 << (exact.ilog2() - bits);
-    let is_inside = |text: &String| {
-        let printed = Numeric::parse(text).ok().and_then(|number| number.to_i128());
-        printed.is_some_and(|printed| (printed as u128).abs_diff(exact) < half_gap)
+    let is_inside = |printed: &Numeric| {
+        printed.to_i128().is_some_and(|printed| (printed as u128).abs_diff(exact) < half_gap)
     };
-    let decimals = text.find('e').unwrap_or(0).saturating_sub(2);
-    let longer = (decimals + 1..).map(|decimals| format!("{value:.decimals$e}"));
-    std::iter::once(text).chain(longer).find(is_inside).expect("enough digits are exact")
+    let longer = (0..).map(|decimals| parse(&format!("{value:.decimals$e}")));
+    std::iter::once(found).chain(longer).find(is_inside).expect("enough digits are exact")
 }
 
 pub(crate) fn write_float(ty: Type, value: f64, out: &mut Vec<u8>) {
@@ -115,14 +114,16 @@ pub(crate) fn write_float(ty: Type, value: f64, out: &mut Vec<u8>) {
     if value.is_infinite() {
         return out.extend(b"Infinity");
     }
-    let text = shortest(ty, value.abs());
-    let (mantissa, exponent) = text.split_once('e').expect("scientific notation");
-    let exponent: i32 = exponent.parse().expect("an exponent");
+    let decimal = shortest(ty, value.abs());
+    let exponent = decimal.magnitude() - 1;
     let plain_below = if ty == Type::Float4 { 6 } else { 15 };
     let written = if (-4..plain_below).contains(&exponent) {
-        write!(out, "{}", Numeric::parse(&text).expect("a float's text is also a numeric's"))
+        write!(out, "{}", decimal.trimmed())
     } else {
-        write!(out, "{mantissa}e{exponent:+03}")
+        decimal.with_digits(|digits| {
+            let (first, rest) = digits.trim_end_matches('0').split_at(1);
+            write!(out, "{first}{}{rest}e{exponent:+03}", if rest.is_empty() { "" } else { "." })
+        })
     };
     written.expect("a vector takes any write");
 }

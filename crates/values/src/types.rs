@@ -200,6 +200,16 @@ impl Type {
     pub fn is_ordered(self) -> bool {
         !matches!(self.element().unwrap_or(self), Type::Json | Type::Void)
     }
+
+    pub(crate) fn require_order(self) -> crate::Result<()> {
+        if self.is_ordered() {
+            return Ok(());
+        }
+        Err(crate::sql_error!(
+            UNDEFINED_FUNCTION,
+            "could not identify an equality operator for type {self}"
+        ))
+    }
 }
 
 impl fmt::Display for Type {

@@ -11,7 +11,7 @@ struct Count(i64);
 
 impl Accumulator for Count {
     fn update(&mut self, _: &dyn Context, args: &[Value]) -> Result<()> {
-        self.0 += i64::from(!args.first().is_some_and(Value::is_null));
+        self.0 += i64::from(!args.iter().any(Value::is_null));
         Ok(())
     }
 
@@ -201,6 +201,7 @@ pub fn register(r: &mut Registry) {
     extremes(r);
     r.add_aggregate("count", &[], Int8, |_| Count(0));
     r.add_aggregate("count", &[Any], Int8, |_| Count(0));
+    r.add_aggregate("regr_count", &[Float8; 2], Int8, |_| Count(0));
     for name in ["bool_and", "every"] {
         r.add_aggregate(name, &[Bool], Bool, |_| combine(|a, b| Ok(a.as_bool() & b.as_bool())));
     }

@@ -6,7 +6,7 @@ use super::printing::join;
 use crate::Type::{AnyArray, AnyCompatible, AnyCompatibleArray, AnyElement, Bool, Int4, Text};
 use crate::limits::{check_items, check_size};
 use crate::registry::{Call, Registry};
-use crate::{Array, Result, SqlError, Type, Value, sql_error, to_text};
+use crate::{Array, Result, Type, Value, sql_error, to_text};
 
 const INTEGERS: Type = Type::Array(Int4.oid());
 const LIST: Type = AnyCompatibleArray;
@@ -54,6 +54,9 @@ fn fill(c: &Call<'_>) -> Result<Value> {
         Some((false, [_, _, ..])) => Err(crate::array::multidimensional()),
         _ => Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "dimensions and bounds cannot be null")),
     };
+    if c.optional(2).is_some() && single(1)?.is_some() != single(2)?.is_some() {
+        return Err(sql_error!(ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts"));
+    }
     let count = usize::try_from(single(1)?.unwrap_or(0)).unwrap_or(usize::MAX);
     check_items(count)?;
     check_size(count * (c.args[0].memory_size() - size_of::<Value>()))?;
@@ -100,13 +103,8 @@ fn bounds(r: &mut Registry) {
 }
 
 /// Compares items, which arrays of `json` can't do.
-fn comparing<T>(c: &Call<'_>, result: T) -> Result<T, SqlError> {
-    match c.types[0] {
-        ty if ty.is_ordered() => Ok(result),
-        ty => {
-            Err(sql_error!(UNDEFINED_FUNCTION, "could not identify an equality operator for {ty}"))
-        }
-    }
+fn comparing<T>(c: &Call<'_>, result: T) -> Result<T> {
+    c.types[0].require_order().map(|()| result)
 }
 
 fn searches(r: &mut Registry) {

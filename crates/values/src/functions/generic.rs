@@ -2,7 +2,7 @@
 
 use crate::Type::{Any, AnyArray, AnyEnum, Int4, RegType};
 use crate::registry::{Call, Registry};
-use crate::{Result, Value, sql_error};
+use crate::{Cast, CastContext, Category, Result, Type, Value, Volatility, sql_error};
 
 /// The values of the first argument's enum, in order.
 fn labels(c: &Call<'_>) -> Vec<Value> {
@@ -16,7 +16,20 @@ fn end_label(label: Option<&Value>) -> Result<Value> {
         .ok_or_else(|| sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the enum has no values"))
 }
 
+/// Casts that are written as calls, such as `date(created_at)`.
+fn casts(r: &mut Registry) {
+    use crate::Type::*;
+    for to in [Bool, Int2, Int4, Int8, Float4, Float8, Text, Name, Oid, Date, Timestamptz, Uuid] {
+        let sources = Type::BUILT_IN.iter().filter(|from| from.category() != Category::Pseudo);
+        for cast in sources.filter_map(|from| Cast::find(*from, to, CastContext::Explicit)) {
+            r.add(to.name(), &[cast.from], to, move |c| c.cast(0, to))
+                .stable_if(cast.volatility() == Volatility::Stable);
+        }
+    }
+}
+
 pub fn register(r: &mut Registry) {
+    casts(r);
     r.add("pg_typeof", &[Any], RegType, |c| Ok(c.types[0].oid())).takes_nulls().stable();
     for (name, null) in [("num_nulls", true), ("num_nonnulls", false)] {
         r.add(name, &[Any], Int4, move |c| {

@@ -1,7 +1,7 @@
 //! Makes `json` and `jsonb` from SQL values. Both are written as text first, which `jsonb` reads.
 
 use crate::Type::{Any, AnyArray, AnyElement, Json, Record};
-use crate::json::convert::{to_jsonb, to_key, write_json};
+use crate::json::convert::{to_jsonb, to_key, write_json, write_separated};
 use crate::json::write_string;
 use crate::limits::check_size;
 use crate::registry::{Call, Registry};
@@ -104,7 +104,8 @@ impl Accumulator for Collector {
 }
 
 fn to_json(c: &Call<'_>) -> Result<Value> {
-    let text = crate::written(|out| write_json(c.cx, c.types[0], &c.args[0], out));
+    let comma = if c.optional(1).is_some_and(Value::is_true) { ",\n " } else { "," };
+    let text = crate::written(|out| write_separated(c.cx, c.types[0], &c.args[0], comma, out));
     check_size(text.len())?;
     parse_text(c.cx, Json, &text)
 }
@@ -114,6 +115,9 @@ pub fn register(r: &mut Registry) {
         [("to_json", AnyElement), ("array_to_json", AnyArray), ("row_to_json", Record)]
     {
         r.add(name, &[ty], Json, to_json).stable();
+        if ty != AnyElement {
+            r.add(name, &[ty, Type::Bool], Json, to_json).stable();
+        }
     }
     r.add("to_jsonb", &[AnyElement], Type::Jsonb, |c| to_jsonb(c.cx, c.types[0], &c.args[0]))
         .stable();

@@ -157,7 +157,7 @@ fn numerics(r: &mut Registry) {
     };
     r.add("scale", &[N], Int4, move |c| Ok(finite(c, Numeric::scale)));
     r.add("min_scale", &[N], Int4, move |c| Ok(finite(c, Numeric::min_scale)));
-    r.add("trim_scale", &[N], N, |c| c.numeric(0).round(c.numeric(0).min_scale()));
+    r.add("trim_scale", &[N], N, |c| Ok(c.numeric(0).trimmed()));
     r.add("sign", &[N], N, |c| {
         Ok(if c.numeric(0).is_nan() {
             Numeric::NAN
@@ -191,6 +191,16 @@ pub fn register(r: &mut Registry) {
             });
         }
     }
+    r.add("width_bucket", &[Type::AnyCompatible, Type::AnyCompatibleArray], Int4, |c| {
+        let bounds = &c.array(1).items;
+        if bounds.contains(&Value::Null) {
+            return Err(sql_error!(
+                NULL_VALUE_NOT_ALLOWED,
+                "thresholds array must not contain NULLs"
+            ));
+        }
+        Ok(bounds.partition_point(|bound| *bound <= c.args[0]) as i64)
+    });
     for ty in [Float8, N] {
         r.add("width_bucket", &[ty, ty, ty, Int4], Int4, width_bucket);
     }

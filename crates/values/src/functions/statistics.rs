@@ -75,7 +75,7 @@ struct Moments {
 
 struct FloatStatistic<F>(Moments, F);
 
-impl<F: Fn(Moments) -> Option<Value>> Accumulator for FloatStatistic<F> {
+impl<F: Fn(Moments) -> Option<f64>> Accumulator for FloatStatistic<F> {
     fn update(&mut self, _: &dyn Context, args: &[Value]) -> Result<()> {
         let (&Value::Float(y), Some(&Value::Float(x))) = (&args[0], args.last()) else {
             return Ok(());
@@ -95,7 +95,7 @@ impl<F: Fn(Moments) -> Option<Value>> Accumulator for FloatStatistic<F> {
     }
 
     fn finish(&self) -> Result<Value> {
-        Ok((self.1)(self.0).into())
+        Ok((self.1)(self.0).filter(|_| self.0.count > 0.0).into())
     }
 }
 
@@ -106,17 +106,13 @@ fn add_statistic(
     result: impl Fn(Moments) -> Option<f64> + Copy + Send + Sync + 'static,
 ) {
     r.add_aggregate(name, params, Type::Float8, move |_| {
-        FloatStatistic(Moments::default(), move |m: Moments| {
-            result(m).filter(|_| m.count > 0.0).map(Value::from)
-        })
+        FloatStatistic(Moments::default(), result)
     });
 }
 
 fn pairs(r: &mut Registry) {
     const PAIR: &[Type] = &[Type::Float8; 2];
-    r.add_aggregate("regr_count", PAIR, Type::Int8, |_| {
-        FloatStatistic(Moments::default(), |m: Moments| Some(Value::Int(m.count as i64)))
-    });
+
     let mut add = |name, result: fn(Moments) -> Option<f64>| add_statistic(r, name, PAIR, result);
     add("regr_sxx", |m| Some(m.xx));
     add("regr_syy", |m| Some(m.yy));

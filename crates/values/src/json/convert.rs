@@ -25,12 +25,17 @@ fn scalar(cx: &dyn Context, ty: Type, value: &Value) -> (String, bool) {
 }
 
 pub fn write_json(cx: &dyn Context, ty: Type, value: &Value, out: &mut Vec<u8>) {
+    write_separated(cx, ty, value, ",", out);
+}
+
+/// `comma` goes between the parts of the outermost array or record.
+pub fn write_separated(cx: &dyn Context, ty: Type, value: &Value, comma: &str, out: &mut Vec<u8>) {
     match value {
         Value::Array(array) => {
             let element = ty.element().expect("an array type");
             out.push(b'[');
             for (index, item) in array.items.iter().enumerate() {
-                out.extend((index > 0).then_some(b','));
+                out.extend(if index > 0 { comma } else { "" }.bytes());
                 write_json(cx, element, item, out);
             }
             out.push(b']');
@@ -39,7 +44,7 @@ pub fn write_json(cx: &dyn Context, ty: Type, value: &Value, out: &mut Vec<u8>) 
             out.push(b'{');
             for (index, ((name, ty), field)) in record.shape.iter().zip(&record.fields).enumerate()
             {
-                out.extend((index > 0).then_some(b','));
+                out.extend(if index > 0 { comma } else { "" }.bytes());
                 write_string(name, out);
                 out.push(b':');
                 write_json(cx, *ty, field, out);

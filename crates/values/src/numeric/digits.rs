@@ -41,6 +41,11 @@ impl Numeric {
         })
     }
 
+    /// Without the zeros that end its decimals.
+    pub(crate) fn trimmed(&self) -> Numeric {
+        self.round(self.min_scale()).expect("the value is unchanged")
+    }
+
     /// The weight of the first base-10000 digit, and the digits without trailing zeros.
     fn groups(&self) -> (i32, Vec<u16>) {
         self.with_digits(|digits| {
@@ -103,8 +108,7 @@ impl Numeric {
 
     /// Keeps `digits` significant digits, as a cast from a float does.
     pub(crate) fn from_float(value: f64, digits: usize) -> Result<Numeric> {
-        let number = Numeric::parse(&format!("{value:.*e}", digits - 1))?;
-        number.round(number.min_scale())
+        Ok(Numeric::parse(&format!("{value:.*e}", digits - 1))?.trimmed())
     }
 
     /// The nearest float, which is infinite if the number is too large.

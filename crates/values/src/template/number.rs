@@ -51,6 +51,9 @@ impl Template {
             .filter(|token| is_digit(token))
             .count();
         let digits: Vec<_> = tokens.iter().filter(|token| is_digit(token)).map(keyword).collect();
+        if digits.len() == before && (before == 0 || count(&["."]) > 0) {
+            return Err(SqlError::unsupported("a number's template that does not end in a digit"));
+        }
         let (first, last) =
             (digits.iter().position(|d| *d == "0"), digits.iter().rposition(|d| *d == "0"));
         let zeros = first.zip(last).map(|(first, last)| (first, last + 1));
@@ -65,7 +68,8 @@ impl Template {
     fn digits(&self, text: &str) -> Vec<Option<char>> {
         let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
         if whole.len() > self.before || whole == "Infinity" {
-            return vec![Some('#'); self.before + self.after];
+            let decimals = if text == "Infinity" { self.after } else { fraction.len() };
+            return vec![Some('#'); self.before + decimals];
         }
         let (first_zero, zeros_end) = self.zeros.unwrap_or((usize::MAX, 0));
         let mut shown = format!("{whole:0>0$}{fraction}", self.before);
@@ -121,10 +125,8 @@ pub fn format(ty: Type, value: &Value, template: &str) -> Result<String> {
         None if template.has("MI") || template.has("SG") => ("", ""),
         None => (sign("-", blank), ""),
     };
-    let is_cut_short = !text.contains('.')
-        && template.after > 0
-        && text.len() <= template.before
-        && text != "Infinity";
+    // When a float has no decimals to give, PostgreSQL ends the text at the point.
+    let is_cut_short = !text.contains('.') && text != "Infinity";
     let (mut digits, mut out, mut started) =
         (template.digits(text).into_iter(), String::new(), false);
     let mut in_fraction = false;
@@ -138,10 +140,11 @@ pub fn format(ty: Type, value: &Value, template: &str) -> Result<String> {
                 }
                 None => if in_fraction { "" } else { blank }.to_owned(),
             },
+            (".", _) if is_cut_short && text.len() <= template.before => break,
+            (".", _) if is_cut_short => return Ok(out + opening + "." + closing),
             (".", _) => {
                 in_fraction = true;
-                let point = if is_cut_short || template.after == 0 { "" } else { "." };
-                format!("{}{point}", std::mem::take(&mut opening))
+                format!("{}.", std::mem::take(&mut opening))
             }
             (",", _) => if started { "," } else { blank }.to_owned(),
             ("MI", _) => sign("-", blank).to_owned(),

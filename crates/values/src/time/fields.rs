@@ -100,6 +100,7 @@ pub fn extract(cx: &dyn Context, name: &str, ty: Type, value: &Value) -> Result<
     let unit = parse_unit(name, ty)?;
     let grows = matches!(unit, Year | Decade | Century | Millennium | Epoch | IsoYear | Julian);
     let field = match *value {
+        Value::Date(_) if date_field(unit, 0).is_none() => None,
         Value::Date(i32::MAX) | Value::Timestamp(i64::MAX) => {
             return Ok(grows.then_some(Numeric::INFINITY));
         }

@@ -95,9 +95,10 @@ impl Total {
 
     fn add_years_and_months(&mut self, text: &str, dash: usize) -> Result<(), Fault> {
         self.claim(&[Unit::Month])?;
-        let months: u8 = text[dash + 1..].parse().map_err(|_| Fault::Syntax)?;
-        if months >= 12 {
-            return Err(Fault::Range);
+        let (months, rest) = crate::split_while(&text[dash + 1..], |c| c.is_ascii_digit());
+        let months = months.parse::<u8>().ok().filter(|months| *months < 12).ok_or(Fault::Range)?;
+        if !rest.is_empty() {
+            return Err(Fault::Syntax);
         }
         self.months += i64::from(months) * if text.starts_with('-') { -1 } else { 1 };
         self.add(&text[..dash], Unit::Year)
@@ -111,12 +112,14 @@ impl Total {
             if word == "ago" {
                 ago = true;
             } else if word.starts_with(|c: char| c.is_ascii_alphabetic()) {
-                unit = Unit::parse(word).ok_or(Fault::Syntax)?;
+                unit = Unit::parse(word)
+                    .filter(|unit| *unit <= Unit::Millennium)
+                    .ok_or(Fault::Syntax)?;
             } else if word.contains(':') {
                 self.add_clock(word, minutes_first)?;
                 unit = Unit::Day;
-            } else if let Some(dash) = word.rfind('-').filter(|dash| *dash > 0) {
-                self.add_years_and_months(word, dash)?;
+            } else if let Some(dash) = word[1..].find('-') {
+                self.add_years_and_months(word, dash + 1)?;
                 unit = Unit::Month;
             } else {
                 self.claim(&[unit])?;

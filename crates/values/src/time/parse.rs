@@ -144,14 +144,22 @@ impl<'a> Fields<'a> {
                     if is_word && !is_month && token != "t" =>
                 {
                     let (name, after) = span(&|c| c.is_ascii_alphanumeric() || "/_+-:".contains(c));
-                    set(&mut self.zone, TimeZone::find(name).map_err(Fault::Other)?)?;
-                    after
+                    self.read_name(name).map(|()| after)?
                 }
                 _ if is_word => self.read_word(cx, token).map(|()| after)?,
                 _ => after,
             };
         }
         Ok(())
+    }
+
+    /// Reads a word with digits or punctuation in it: a Julian day, or a time zone.
+    fn read_name(&mut self, name: &str) -> Result<(), Fault> {
+        if let Some(Ok(day)) = name.strip_prefix('j').map(number) {
+            return set(&mut self.days, day - calendar::JULIAN_EPOCH);
+        }
+        let fault = |error| if name.contains('/') { Fault::Other(error) } else { Fault::Syntax };
+        set(&mut self.zone, TimeZone::find(name).map_err(fault)?)
     }
 
     fn read_offset(&mut self, token: &str) -> Result<(), Fault> {
@@ -225,6 +233,13 @@ impl<'a> Fields<'a> {
     fn days(&self) -> Result<i64, Fault> {
         let (year, month, day) = match (self.days, self.named_month, &self.numbers[..]) {
             (Some(days), None, []) => return Ok(days),
+            (None, None, &[year, day]) if year.len() == 4 && day.len() == 3 => {
+                let (first, day) = (calendar::new_year(number(year)?), number(day)?);
+                return (1..=366).contains(&day).then_some(first + day - 1).ok_or(Fault::Syntax);
+            }
+            (None, None, &[month]) if month.len() <= 2 && !(1..=12).contains(&number(month)?) => {
+                return Err(Fault::Range);
+            }
             (None, None, &[year, month, day]) if year.len() > 2 => (year, number(month)?, day),
             (None, None, &[month, day, year]) => (year, number(month)?, day),
             (None, Some(month), &[year, day]) if year.len() > 2 => (year, month, day),
