@@ -1,1 +1,71 @@
-fn main() {}
+//! The `baton` program: one command for each kind of process, and the operator's commands.
+
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod commands;
+mod folder;
+mod machine;
+mod options;
+mod supervisor;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// It asks for huge pages. The kernel frees a killed process's memory before it closes its
+/// sockets, and with small pages that would delay every failover by 120 ms for each gigabyte.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A clustered SQL database in which a node crash costs a blink.
+#[derive(Parser)]
+#[command(name = "baton", version, after_help = options::ENVIRONMENT)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run storage and several nodes on this machine, and print a URL to connect to
+    Up(commands::up::Options),
+    /// Run the storage server
+    Storage(commands::storage::Options),
+    /// Run one database node
+    Node(commands::node::Options),
+    /// Show the members of the cluster
+    Status(commands::status::Options),
+    /// Verify checksums, trees, indexes and free space on a running cluster
+    Check(options::Target),
+    /// Evict nodes without the consent of half of them, so that fewer can carry on
+    Evict(commands::evict::Options),
+    /// Print the key that opens the cluster page
+    PageKey(options::SecretSource),
+    /// Run the Ferrowing payments workload against any PostgreSQL-protocol server
+    Bench(Box<baton_bench::Options>),
+}
+
+fn main() -> ExitCode {
+    let command = Arguments::parse().command;
+    machine::raise_file_limit();
+    let result = match command {
+        Command::Up(options) => commands::up::run(&options),
+        Command::Storage(options) => commands::storage::run(options),
+        Command::Node(options) => commands::node::run(options),
+        Command::Status(options) => commands::status::run(&options),
+        Command::Check(target) => commands::check::run(&target),
+        Command::Evict(options) => commands::evict::run(&options),
+        Command::PageKey(source) => {
+            source.secret().and_then(|secret| commands::say(baton_node::page_key(&secret)))
+        }
+
+        Command::Bench(options) => baton_bench::run(*options),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("baton: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

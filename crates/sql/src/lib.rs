@@ -14,7 +14,7 @@ pub struct Config {
     pub node: baton_model::NodeId,
     pub first_password: Option<String>,
 }
-#[derive(Clone, Debug, Default, serde::Serialize)]
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Statistics {
     pub sessions: u64,
     pub commits: u64,

@@ -1,0 +1,15 @@
+//! A database node: the layers from the cache to SQL, put together for each life, and the ports
+//! that clients, operators and monitors call. See `docs/operations.md`.
+//!
+//! The SQL engine and the ports last as long as the process. Everything below them belongs to one
+//! life, and is built anew after an eviction while clients stay connected (rule 5).
+
+mod http;
+mod metrics;
+mod node;
+mod operator;
+mod ports;
+
+pub use http::page_key;
+pub use node::{Config, Node, Parts, StartError};
+pub use operator::{Findings, OperatorError, check};

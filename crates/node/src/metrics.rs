@@ -1,0 +1,71 @@
+//! A node's figures in Prometheus's text format.
+
+use std::fmt::Write;
+
+use crate::operator::Report;
+
+pub(crate) fn render(report: &Report) -> String {
+    let Report { sql, cache, .. } = report;
+    let figures = [
+        ("can_commit", "1 while this node can commit", report.can_commit.into()),
+        ("view", "The number of the newest view", report.view.0.into()),
+        ("members", "The nodes in the newest view", report.members as u64),
+        ("life", "This node's life, or 0", report.life.unwrap_or_default().0.into()),
+        ("sessions", "Connected clients", sql.sessions),
+        ("commits_total", "Transactions committed", sql.commits),
+        ("rollbacks_total", "Transactions rolled back", sql.rollbacks),
+        ("locks_mastered", "Locks whose master is this node", cache.locks_mastered),
+        ("locks_held", "Locks that this node holds", cache.locks_held),
+        ("cached_blocks", "Blocks in the cache", cache.cached_blocks),
+        ("dirty_blocks", "Cached blocks that are newer than storage", cache.dirty_blocks),
+        ("past_images", "Copies kept of blocks that were handed on", cache.past_images),
+        ("blocks_sent_total", "Blocks sent to other nodes", cache.blocks_sent),
+        ("blocks_received_total", "Blocks received from other nodes", cache.blocks_received),
+        ("blocks_read_total", "Blocks read from storage", cache.blocks_read),
+        ("blocks_written_total", "Blocks written to storage", cache.blocks_written),
+        ("log_bytes_total", "Bytes appended to the log", cache.log_bytes),
+        ("log_flushes_total", "Appends to the log", cache.log_flushes),
+    ];
+    let mut text = Exposition::default();
+    for (name, help, value) in figures {
+        text.family(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
+        text.sample(name, "", value as f64);
+    }
+
+    let name = "transaction_seconds";
+    text.family(name, "histogram", "The time from a transaction's start to its commit");
+    let mut count = 0;
+    for (bucket, &within) in sql.latency.iter().enumerate() {
+        count += within;
+        // Bucket `i` ends at 2^(i + 1) microseconds, and the last has no end.
+        let is_last = bucket + 1 == sql.latency.len();
+        let end = if is_last { "+Inf".into() } else { ((2u64 << bucket) as f64 / 1e6).to_string() };
+        text.sample(name, &format!("_bucket{{le=\"{end}\"}}"), count as f64);
+    }
+    text.sample(name, "_count", count as f64);
+
+    if let Some(last) = report.recoveries.last() {
+        let name = "last_recovery_seconds";
+        text.family(name, "gauge", "When each phase ended, from the adoption of its view");
+        let ends = [last.remaster_ms, last.scan_ms, last.replay_ms];
+        for (phase, end) in ["remaster", "scan", "replay"].into_iter().zip(ends) {
+            if let Some(millis) = end {
+                text.sample(name, &format!("{{phase=\"{phase}\"}}"), millis / 1e3);
+            }
+        }
+    }
+    text.0
+}
+
+#[derive(Default)]
+struct Exposition(String);
+
+impl Exposition {
+    fn family(&mut self, name: &str, kind: &str, help: &str) {
+        let _ = writeln!(self.0, "# HELP baton_{name} {help}.\n# TYPE baton_{name} {kind}");
+    }
+
+    fn sample(&mut self, name: &str, suffix: &str, value: f64) {
+        let _ = writeln!(self.0, "baton_{name}{suffix} {value}");
+    }
+}

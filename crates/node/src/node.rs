@@ -1,0 +1,155 @@
+//! Starts a node, and gives it one life after another.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use baton_cache::Cache;
+use baton_host::{Task, timeout};
+use baton_membership::{Life, Membership};
+use baton_sql::Engine;
+use baton_transactions::Database;
+use baton_wire::Secret;
+use parking_lot::Mutex;
+
+use crate::{http, operator, ports};
+
+/// How long a leaving node waits for open transactions, and then for its dirty blocks to be stored.
+/// What is left after that is recovered as after a crash.
+const DRAIN_TIME: Duration = Duration::from_secs(5);
+const CHECKPOINT_TIME: Duration = Duration::from_secs(3);
+
+pub struct Config {
+    /// Its `sql` is the address at which this node serves clients.
+    pub membership: baton_membership::Config,
+    pub http: Option<String>,
+    /// The superuser's password, if this node is the one to set up a new database.
+    pub first_password: Option<String>,
+    pub cache: baton_cache::Config,
+
+    pub transactions: baton_transactions::Config,
+    pub clients: baton_pgwire::Config,
+}
+
+impl Config {
+    pub fn new(membership: baton_membership::Config) -> Self {
+        let (cache, transactions, clients) = Default::default();
+        Self { membership, http: None, first_password: None, cache, transactions, clients }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot listen on {address}: {cause}; choose another {flag} address")]
+    Listen { flag: &'static str, address: String, cause: std::io::Error },
+    #[error(transparent)]
+    Membership(#[from] baton_membership::StartError),
+}
+
+/// The layers of one life.
+#[derive(Clone)]
+pub struct Parts {
+    pub life: Arc<Life>,
+    pub cache: Cache,
+    pub database: Database,
+}
+
+/// What the node's ports share.
+pub(crate) struct State {
+    pub engine: Arc<Engine>,
+    pub secret: Secret,
+    /// Set once storage has answered.
+    pub membership: OnceLock<Membership>,
+    parts: Mutex<Option<Parts>>,
+}
+
+impl State {
+    pub fn current(&self) -> Option<Parts> {
+        self.parts.lock().clone()
+    }
+
+    pub fn can_commit(&self) -> bool {
+        self.engine.is_serving() && self.membership.get().is_some_and(Membership::is_healthy)
+    }
+}
+
+/// Dropping it stops the node from taking new connections and new lives.
+pub struct Node {
+    state: Arc<State>,
+    living: Task<()>,
+    _ports: Vec<Task<()>>,
+}
+
+impl Node {
+    /// Takes the node's ports and waits for storage. The node then joins, and serves, by itself.
+    pub async fn start(mut config: Config) -> Result<Self, StartError> {
+        let (node, first_password) = (config.membership.node, config.first_password);
+        let engine = Engine::new(baton_sql::Config { node, first_password });
+        let secret = config.membership.secret.clone();
+        let (membership, parts) = Default::default();
+        let state = Arc::new(State { engine: engine.clone(), secret, membership, parts });
+
+        let listener = ports::listen("--sql", &mut config.membership.sql).await?;
+        let mut tasks =
+            vec![baton_host::spawn_task(baton_pgwire::serve(listener, engine, config.clients))];
+        if let Some(address) = &mut config.http {
+            let listener = ports::listen("--http", address).await?;
+            tasks.push(baton_host::spawn_task(http::serve(listener, state.clone())));
+        }
+
+        let membership = Membership::start(config.membership).await?;
+        state.membership.get_or_init(|| membership);
+        tasks.push(baton_host::spawn_task(operator::serve(state.clone())));
+        let living = baton_host::spawn_task(live(state.clone(), config.cache, config.transactions));
+        Ok(Self { state, living, _ports: tasks })
+    }
+
+    pub fn engine(&self) -> &Arc<Engine> {
+        &self.state.engine
+    }
+
+    /// The layers of the present life, if the node has one.
+    pub fn current(&self) -> Option<Parts> {
+        self.state.current()
+    }
+
+    /// Lets open transactions finish, stores what is dirty here, and leaves the cluster. The others
+    /// then have nothing to replay, and no client is left with an unknown outcome.
+    pub async fn leave(self) {
+        drop(self.living);
+        let Some(parts) = self.state.current() else { return };
+        if timeout(DRAIN_TIME, self.state.engine.drain()).await.is_err() {
+            tracing::warn!("some transactions did not finish in time, and will be aborted");
+        }
+        if !matches!(timeout(CHECKPOINT_TIME, parts.cache.checkpoint()).await, Ok(Ok(()))) {
+            tracing::info!("some blocks are not stored yet, and will be recovered from the log");
+        }
+        parts.life.leave().await;
+    }
+}
+
+async fn live(
+    state: Arc<State>,
+    cache: baton_cache::Config,
+    transactions: baton_transactions::Config,
+) {
+    let membership = state.membership.get().expect("storage has answered");
+    loop {
+        let life = membership.join().await;
+        let cache = Cache::start(&life, cache.clone());
+        let database = Database::start(&life, &cache, transactions.clone());
+        let attachment = state.engine.attach(&life, &cache, &database);
+        life.start();
+        *state.parts.lock() = Some(Parts { life: life.clone(), cache, database: database.clone() });
+        let open = async {
+            database.open().await.map_err(|error| error.to_string())?;
+            attachment.serve().await.map_err(|error| error.to_string())
+        };
+        match life.until_ended(open).await {
+            Ok(Ok(())) => tracing::info!(life = %life.id(), "serving clients"),
+            Ok(Err(error)) => life.end(format!("it could not open the database: {error}")),
+            Err(_evicted) => {}
+        }
+        life.ended().await;
+        state.parts.lock().take();
+    }
+}

@@ -1,0 +1,118 @@
+//! Questions put to a node over its peer port, by an operator's command or by another node's
+//! cluster page. A connection carries one question and its answer.
+
+use std::sync::Arc;
+
+use baton_cache::RecoveryReport;
+use baton_membership::connect_operator;
+use baton_model::{LifeId, ViewNumber};
+use baton_wire::{HANDSHAKE_TIME, Receiver, Secret, Sender, WireError};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::node::State;
+
+/// An answer lists at most this many problems.
+const MOST_PROBLEMS: usize = 1000;
+
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Check,
+    Report,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OperatorError {
+    #[error(transparent)]
+    Wire(#[from] WireError),
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// The result of a check of the trees, the free space and the indexes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Findings {
+    pub tree_blocks: u64,
+    pub free_blocks: u64,
+    pub entries: u64,
+    /// Empty if all is sound.
+    pub problems: Vec<String>,
+}
+
+/// A node's figures. The counts of its cache start from zero with each life.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub can_commit: bool,
+    pub life: Option<LifeId>,
+    pub view: ViewNumber,
+    pub members: usize,
+    pub sql: baton_sql::Statistics,
+    pub cache: baton_cache::Statistics,
+    pub recoveries: Vec<RecoveryReport>,
+}
+
+impl Report {
+    pub fn of(state: &State) -> Self {
+        let parts = state.current();
+        let view = state.membership.get().map(|membership| membership.view()).unwrap_or_default();
+        Self {
+            can_commit: state.can_commit(),
+            life: parts.as_ref().map(|parts| parts.life.id()),
+            view: view.number,
+            members: view.members.len(),
+            sql: state.engine.statistics(),
+            cache: parts.as_ref().map(|parts| parts.cache.statistics()).unwrap_or_default(),
+            recoveries: parts.map(|parts| parts.cache.recoveries()).unwrap_or_default(),
+        }
+    }
+}
+
+/// Has the node whose peer port is `peer` check the whole database.
+pub async fn check(peer: &str, secret: &Secret) -> Result<Findings, OperatorError> {
+    ask::<Result<_, String>>(peer, secret, Question::Check).await?.map_err(OperatorError::Refused)
+}
+
+pub(crate) async fn report(peer: &str, secret: &Secret) -> Result<Report, WireError> {
+    ask(peer, secret, Question::Report).await
+}
+
+async fn ask<T: DeserializeOwned>(
+    peer: &str,
+    secret: &Secret,
+    question: Question,
+) -> Result<T, WireError> {
+    let (sender, mut receiver) = connect_operator(peer, secret).await?;
+    sender.send(&question);
+    receiver.recv().await
+}
+
+pub(crate) async fn serve(state: Arc<State>) {
+    let membership = state.membership.get().expect("storage has answered");
+    loop {
+        let (sender, receiver) = membership.next_operator().await;
+        baton_host::spawn(answer(state.clone(), sender, receiver));
+    }
+}
+
+async fn answer(state: Arc<State>, sender: Sender, mut receiver: Receiver) {
+    match baton_host::timeout(HANDSHAKE_TIME, receiver.recv()).await {
+        Ok(Ok(Question::Check)) => sender.send(&check_here(&state).await),
+        Ok(Ok(Question::Report)) => sender.send(&Report::of(&state)),
+        Ok(Err(_)) | Err(_) => return,
+    }
+    sender.drained(0).await;
+}
+
+async fn check_here(state: &State) -> Result<Findings, String> {
+    let parts = state.current().filter(|_| state.can_commit()).ok_or("it is not serving")?;
+    let trees = parts.database.forest().check().await.map_err(|error| error.to_string())?;
+    let mut problems: Vec<_> = trees.problems.iter().map(ToString::to_string).collect();
+    problems
+        .extend(baton_sql::check_indexes(&state.engine).await.map_err(|error| error.to_string())?);
+    if parts.life.is_ended() {
+        return Err("it was evicted during the check".into());
+    }
+    problems.truncate(MOST_PROBLEMS);
+    let (tree_blocks, free_blocks) = (trees.leaves + trees.inner_blocks, trees.free_blocks);
+    Ok(Findings { tree_blocks, free_blocks, entries: trees.entries, problems })
+}

@@ -1,0 +1,101 @@
+//! `baton node`.
+
+use std::net::ToSocketAddrs;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use baton_model::NodeId;
+use baton_node::{Config, Node};
+use baton_pgwire::Tls;
+
+use crate::{machine, options};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// This node's number, which no other node may have
+    #[arg(long, value_name = "N")]
+    id: u16,
+    /// The storage server
+    #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
+    storage: String,
+    /// Where clients connect
+    #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
+    sql: String,
+    /// Where other nodes reach this one, over TCP and UDP
+    #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
+    peer: String,
+    /// Where to serve /health, /metrics and the cluster page
+    #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
+    http: Option<String>,
+    /// Memory for blocks [default: a quarter of the memory]
+    #[arg(long, value_name = "SIZE", value_parser = options::size::<1>)]
+    cache: Option<u64>,
+    /// Worker threads [default: one for each core, up to 8]
+    #[arg(long, value_name = "N", value_parser = options::threads)]
+    threads: Option<usize>,
+    /// How long a node may be silent before it is evicted. Give all nodes the same
+    #[arg(long, value_name = "MS", default_value_t = 300)]
+    #[arg(value_parser = clap::value_parser!(u64).range(60..=60_000))]
+    silence_ms: u64,
+    /// Require TLS of clients even though --sql is a loopback address
+    #[arg(long)]
+    tls: bool,
+    /// Let clients log in without TLS even though it is on offer
+    #[arg(long)]
+    allow_plain: bool,
+    /// The certificate chain shown to clients, in PEM [default: a self-signed one]
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    let threads = options.threads.unwrap_or(baton_host::cores().min(8));
+    let config = configure(options)?;
+    machine::become_server();
+    baton_host::run(threads, async {
+        let mut stop = pin!(machine::stop_signal());
+        let Some(node) = machine::unless(&mut stop, Node::start(config)).await.transpose()? else {
+            return Ok(());
+        };
+        stop.await;
+        tracing::info!("leaving the cluster; signal again to stop at once");
+        machine::unless(machine::stop_signal(), node.leave()).await;
+        Ok(())
+    })
+}
+
+fn configure(options: Options) -> Result<Config> {
+    let tls = tls(&options)?;
+    let (node, secret) = (NodeId(options.id), options::secret()?);
+    let mut membership =
+        baton_membership::Config::new(node, &options.storage, &options.peer, secret);
+    membership.sql = options.sql;
+    membership.timing.silence = Duration::from_millis(options.silence_ms);
+
+    let mut config = Config::new(membership);
+    config.http = options.http;
+    config.first_password = options::variable(options::PASSWORD);
+    config.cache.capacity_bytes = options.cache.unwrap_or_else(|| machine::memory() / 4) as usize;
+    config.clients.tls = tls;
+    config.clients.allow_plain = options.allow_plain;
+    Ok(config)
+}
+
+/// Clients must use TLS, unless they can only come from this machine.
+fn tls(options: &Options) -> Result<Option<Tls>> {
+    if let Some((certificate, key)) = options.tls_cert.as_ref().zip(options.tls_key.as_ref()) {
+        let read = |path: &PathBuf| {
+            std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        return Ok(Some(Tls::from_pem(&read(certificate)?, &read(key)?)?));
+    }
+    let addresses = options.sql.to_socket_addrs();
+    let is_local = addresses.is_ok_and(|mut all| all.all(|address| address.ip().is_loopback()));
+    let is_wanted = options.tls || !is_local;
+    Ok(is_wanted.then(Tls::self_signed).transpose()?)
+}

@@ -1,0 +1,45 @@
+//! `baton storage`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use baton_storage::{Server, ServerConfig};
+
+use crate::{machine, options};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Where the data is kept. An empty folder becomes a new database
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where nodes reach this server
+    #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
+    listen: String,
+    /// All servers of the mirror set. Only a set of one is supported so far
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    mirrors: Vec<String>,
+    /// Memory for recent blocks and log appends [default: an eighth of the memory, up to 6GiB]
+    #[arg(long, value_name = "SIZE", value_parser = options::size::<8>)]
+    cache: Option<u64>,
+    /// Worker threads [default: one for each core, up to 4]
+    #[arg(long, value_name = "N", value_parser = options::threads)]
+    threads: Option<usize>,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    ensure!(options.mirrors.len() <= 1, "mirrors are not supported yet; leave out --mirrors");
+    let memory = options.cache.unwrap_or_else(|| (machine::memory() / 8).min(6 << 30)) as usize;
+    let config = ServerConfig {
+        cache_bytes: memory / 3 * 2,
+        log_memory: memory / 3,
+        ..ServerConfig::new(options.dir, options.listen, options::secret()?)
+    };
+    machine::become_server();
+    baton_host::run(options.threads.unwrap_or(baton_host::cores().min(4)), async {
+        let stop = machine::stop_signal();
+        let server = Server::start(config).await?;
+        tracing::info!(address = %server.local_addr(), "serving nodes");
+        // Whatever it has reported is durable, so it can stop at any moment.
+        machine::unless(stop, server.run()).await.map_or(Ok(()), |error| Err(error.into()))
+    })
+}

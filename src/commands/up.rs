@@ -1,0 +1,203 @@
+//! `baton up`: a whole cluster on loopback, each part in a process of its own.
+
+use std::ffi::OsString;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_storage::Storage;
+use baton_wire::Secret;
+use futures::future::{join_all, select_all};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::say;
+use crate::folder::{DEFAULT_FOLDER, Folder};
+use crate::machine::{self, unless};
+use crate::options::{self, PASSWORD, SECRET};
+use crate::supervisor::Process;
+
+/// Where the other ports are, if they are free, counted from each node's SQL port.
+const STORAGE_OFFSET: u16 = 1000;
+const PEER_OFFSET: u16 = 2000;
+const HTTP_OFFSET: u16 = 3000;
+
+const READY_POLL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// How many nodes to run
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=baton_model::MAX_MEMBERS as i64))]
+    nodes: u16,
+    /// Where the data, the logs, the secret and the password are kept
+    #[arg(long, default_value = DEFAULT_FOLDER)]
+    dir: PathBuf,
+    /// The first node's SQL port. The other nodes take the next ones
+    #[arg(long, default_value_t = 5433, value_parser = clap::value_parser!(u16).range(1..))]
+    port: u16,
+    /// How many storage servers to run. Only 1 is supported so far
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    storage_servers: u16,
+    /// Each node's memory for blocks [default: an even share of a quarter of the memory]
+    #[arg(long, value_name = "SIZE", value_parser = options::size::<1>)]
+    cache: Option<u64>,
+    /// Each node's worker threads [default: an even share of half of the cores, up to 8]
+    #[arg(long, value_name = "N", value_parser = options::threads)]
+    threads: Option<usize>,
+}
+
+struct NodePorts {
+    sql: SocketAddr,
+    peer: SocketAddr,
+    http: SocketAddr,
+}
+
+struct Plan {
+    folder: Folder,
+    secret: String,
+    password: String,
+    storage: SocketAddr,
+    nodes: Vec<NodePorts>,
+    cache: u64,
+    threads: usize,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    ensure!(options.storage_servers == 1, "mirrors are not supported yet; use --storage-servers 1");
+    let folder = Folder::at(&options.dir);
+    let _lock = folder.take()?;
+    let plan = Plan::new(options, folder)?;
+    baton_host::run(1, async {
+        let stop = machine::stop_signal();
+        let mut processes = plan.start()?;
+        let result = unless(stop, supervise(&plan, &mut processes)).await;
+        // Storage goes last, so that the nodes can store their blocks.
+        let (storage, nodes) = processes.split_first_mut().expect("storage is first");
+        join_all(nodes.iter_mut().map(Process::stop)).await;
+        storage.stop().await;
+        result.unwrap_or(Ok(()))
+    })
+}
+
+async fn supervise(plan: &Plan, processes: &mut [Process]) -> Result<()> {
+    let deaths = select_all(processes.iter_mut().map(|process| Box::pin(process.death())));
+    let first_death = async { bail!(deaths.await.0) };
+    let ready = async { plan.await_readiness().await.and_then(|()| plan.announce()) };
+    select_all([futures::FutureExt::boxed_local(first_death), Box::pin(ready)]).await.0?;
+    join_all(processes.iter_mut().map(Process::keep_running)).await;
+    Ok(())
+}
+
+impl Plan {
+    fn new(options: &Options, folder: Folder) -> Result<Self> {
+        let last = options.port.checked_add(options.nodes - 1).context("choose a lower --port")?;
+        // Each port is held until all are chosen, so that none is chosen twice.
+        let mut held = Vec::new();
+        for port in options.port..=last {
+            let taken = || format!("cannot listen on port {port}; choose another --port");
+            held.push(TcpListener::bind((Ipv4Addr::LOCALHOST, port)).with_context(taken)?);
+        }
+        let mut spare = |port: u16, offset| {
+            let wanted = port.checked_add(offset).into_iter().chain([0; 8]);
+            let listener = wanted.filter_map(free_port).next().context("no port is free")?;
+            let address = listener.local_addr()?;
+            held.push(listener);
+            anyhow::Ok(address)
+        };
+        let storage = spare(options.port, STORAGE_OFFSET)?;
+        let nodes = (options.port..=last).map(|port| {
+            let sql = (Ipv4Addr::LOCALHOST, port).into();
+            Ok(NodePorts { sql, peer: spare(port, PEER_OFFSET)?, http: spare(port, HTTP_OFFSET)? })
+        });
+        folder.keep_storage_address(&storage.to_string())?;
+        let count = usize::from(options.nodes);
+        Ok(Self {
+            secret: folder.credential(SECRET, "secret", 32)?,
+            password: folder.credential(PASSWORD, "password", 12)?,
+            folder,
+            storage,
+            nodes: nodes.collect::<Result<_>>()?,
+            cache: options.cache.unwrap_or_else(|| machine::memory() / 4 / count as u64),
+            threads: options.threads.unwrap_or((baton_host::cores() / 2 / count).clamp(1, 8)),
+        })
+    }
+
+    /// Storage first, and then the nodes.
+    fn start(&self) -> Result<Vec<Process>> {
+        let Self { storage, cache, threads, .. } = self;
+        let environment = [(SECRET, self.secret.as_str()), (PASSWORD, &self.password)];
+        let start = |name: String, words: String, last: Option<PathBuf>| {
+            let words = words.split(' ').map(OsString::from);
+            let arguments: Vec<_> = words.chain(last.map(OsString::from)).collect();
+            let log = self.folder.path(&format!("{}.log", name.replace(' ', "")));
+            Process::start(name, log, &arguments, &environment)
+        };
+        let (words, data) =
+            (format!("storage --listen {storage} --dir"), self.folder.path("storage"));
+        let mut processes = vec![start("storage".into(), words, Some(data))?];
+        for (id, NodePorts { sql, peer, http }) in (1..).zip(&self.nodes) {
+            let words = format!(
+                "node --id {id} --storage {storage} --sql {sql} --peer {peer} --http {http} \
+                 --cache {cache} --threads {threads}"
+            );
+            processes.push(start(format!("node {id}"), words, None)?);
+        }
+        Ok(processes)
+    }
+
+    fn secret(&self) -> Secret {
+        options::secret_from(&self.secret)
+    }
+
+    async fn await_readiness(&self) -> Result<()> {
+        loop {
+            let health = join_all(self.nodes.iter().map(|node| is_healthy(node.http))).await;
+            if health.into_iter().all(|health| health.unwrap_or(false)) {
+                return Ok(());
+            }
+            self.evict_former_nodes().await;
+            baton_host::sleep(READY_POLL).await;
+        }
+    }
+
+    /// An earlier run may have had more nodes, whose consent would now never come.
+    async fn evict_former_nodes(&self) {
+        if let Ok(storage) = Storage::connect(&self.storage.to_string(), &self.secret()).await {
+            let view = storage.roster().view;
+            let nodes = view.members.iter().map(|member| member.node);
+            let former: Vec<_> = nodes.filter(|id| usize::from(id.0) > self.nodes.len()).collect();
+            if !former.is_empty() {
+                // This fails while no node is there to carry on, and is then tried again.
+                let _ = baton_membership::force_eviction(&storage, &former).await;
+            }
+        }
+    }
+
+    fn announce(&self) -> Result<()> {
+        let hosts: Vec<_> = self.nodes.iter().map(|node| node.sql.to_string()).collect();
+        let password = utf8_percent_encode(&self.password, NON_ALPHANUMERIC);
+        let key = baton_node::page_key(&self.secret());
+        say(format_args!(
+            "storage: {}\npage: http://{}/#{key}\nready: postgresql://baton:{password}@{}/baton",
+            self.storage,
+            self.nodes[0].http,
+            hosts.join(",")
+        ))
+    }
+}
+
+/// Takes `port` if it is free for both TCP and UDP. Port 0 takes any.
+fn free_port(port: u16) -> Option<TcpListener> {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+    UdpSocket::bind(listener.local_addr().ok()?).is_ok().then_some(listener)
+}
+
+async fn is_healthy(http: SocketAddr) -> std::io::Result<bool> {
+    let mut stream = baton_host::connect(http).await?;
+    stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").await?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await?;
+    Ok(response.starts_with("HTTP/1.1 200"))
+}

@@ -1,0 +1,81 @@
+//! The folder of a `baton up` cluster: its data, logs, secret and password.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use baton_wire::Secret;
+
+use crate::options;
+
+pub const DEFAULT_FOLDER: &str = "baton-data";
+
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn at(path: &Path) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.join(name)
+    }
+
+    /// Creates the folder if need be, and holds it until the returned file is closed.
+    pub fn take(&self) -> Result<File> {
+        let created = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
+        let lock = created.and_then(|()| File::create(self.path("lock")));
+        let folder = self.0.display();
+        let lock =
+            lock.with_context(|| format!("cannot write to {folder}; choose another --dir"))?;
+        if lock.try_lock().is_err() {
+            bail!("another `baton up` is using {folder}; stop it, or choose another --dir");
+        }
+        Ok(lock)
+    }
+
+    pub fn secret(&self) -> Option<Secret> {
+        self.read("secret").as_deref().map(options::secret_from)
+    }
+
+    pub fn storage_address(&self) -> Option<String> {
+        self.read("storage-address")
+    }
+
+    pub fn keep_storage_address(&self, address: &str) -> Result<()> {
+        self.write("storage-address", address)
+    }
+
+    /// The value of `variable` if it is set, or else that of the file `name`, made up on first use.
+    pub fn credential(&self, variable: &str, name: &str, bytes: usize) -> Result<String> {
+        if let Some(known) = options::variable(variable).or_else(|| self.read(name)) {
+            return Ok(known);
+        }
+        let mut random = vec![0; bytes];
+        baton_host::fill_random(&mut random);
+        let fresh: String = random.iter().map(|byte| format!("{byte:02x}")).collect();
+        self.write(name, &fresh)?;
+        Ok(fresh)
+    }
+
+    fn read(&self, name: &str) -> Option<String> {
+        let text = fs::read_to_string(self.path(name)).ok()?;
+        Some(text.trim().to_owned()).filter(|line| !line.is_empty())
+    }
+
+    /// Durably, because a database whose password was lost in a power cut could not be opened.
+    fn write(&self, name: &str, line: &str) -> Result<()> {
+        let path = self.path(name);
+        let write = || {
+            let mut options = OpenOptions::new();
+            let mut file =
+                options.write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+            writeln!(file, "{line}")?;
+            file.sync_all()?;
+            File::open(&self.0)?.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}

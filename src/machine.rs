@@ -1,0 +1,72 @@
+//! What a server process asks of the operating system: files, memory, signals and a log.
+
+use std::io::IsTerminal;
+use std::pin::pin;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::Level;
+
+use crate::options;
+
+/// Set for the processes that `baton up` starts, which must not outlive it.
+pub const SUPERVISED: &str = "BATON_SUPERVISED";
+
+/// Each client needs a file.
+const ENOUGH_FILES: u64 = 4096;
+
+pub fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // A refusal leaves the limit as it was, and a server then warns if that is low.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// The memory that this process may use: the machine's, or its container's if that is less.
+pub fn memory() -> u64 {
+    let info = rustix::system::sysinfo();
+    let machine = info.totalram * u64::from(info.mem_unit);
+    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
+    container.and_then(|text| text.trim().parse().ok()).map_or(machine, |limit| machine.min(limit))
+}
+
+/// Starts the log, and ties the process to its supervisor if it has one.
+pub fn become_server() {
+    let level = options::variable("BATON_LOG").and_then(|level| level.parse().ok());
+    let log = tracing_subscriber::fmt()
+        .with_max_level(level.unwrap_or(Level::INFO))
+        .with_target(false)
+        .log_internal_errors(false)
+        .with_writer(std::io::stderr);
+    match options::variable("BATON_LOG_FORMAT").as_deref() {
+        Some("json") => log.json().flatten_event(true).init(),
+        _ => log.with_ansi(std::io::stderr().is_terminal()).init(),
+    }
+    if options::variable(SUPERVISED).is_some() {
+        let signal = Some(rustix::process::Signal::KILL);
+        rustix::process::set_parent_process_death_signal(signal).expect("the signal is valid");
+    }
+    if let Some(limit) = getrlimit(Resource::Nofile).current.filter(|&n| n < ENOUGH_FILES) {
+        tracing::warn!(
+            "this process may open only {limit} files, and each connection needs one; raise \
+             `ulimit -Hn`, or LimitNOFILE under systemd"
+        );
+    }
+}
+
+/// Catches SIGINT and SIGTERM from now on. The future ends at the first of them.
+pub fn stop_signal() -> impl Future<Output = ()> {
+    let catch = |kind| signal(kind).expect("the event loop handles signals");
+    let (mut interrupt, mut terminate) =
+        (catch(SignalKind::interrupt()), catch(SignalKind::terminate()));
+    async move {
+        futures::future::select(pin!(interrupt.recv()), pin!(terminate.recv())).await;
+    }
+}
+
+/// Runs `work` until it ends or `stop` does.
+pub async fn unless<T>(stop: impl Future, work: impl Future<Output = T>) -> Option<T> {
+    match futures::future::select(pin!(stop), pin!(work)).await {
+        futures::future::Either::Left(_) => None,
+        futures::future::Either::Right((output, _)) => Some(output),
+    }
+}

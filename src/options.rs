@@ -1,0 +1,104 @@
+//! Options and environment variables that several commands share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use baton_storage::Storage;
+use baton_wire::Secret;
+
+use crate::folder::{DEFAULT_FOLDER, Folder};
+
+pub const SECRET: &str = "BATON_SECRET";
+pub const PASSWORD: &str = "BATON_PASSWORD";
+const ENCRYPT_LOOPBACK: &str = "BATON_ENCRYPT_LOOPBACK";
+
+pub const ENVIRONMENT: &str = "\
+Environment:
+  BATON_SECRET            What storage, nodes and commands prove to each other
+  BATON_PASSWORD          The first password of the superuser `baton`
+  BATON_ENCRYPT_LOOPBACK  Set to 1 to encrypt the cluster's traffic on loopback too
+  BATON_LOG               error, warn, info (the default) or debug
+  BATON_LOG_FORMAT        Set to json for one JSON object per line";
+
+/// How long an operator's command waits for storage.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A variable that is set and not empty.
+pub fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+pub fn secret_from(text: &str) -> Secret {
+    match variable(ENCRYPT_LOOPBACK).as_deref() {
+        None | Some("0") => Secret::new(text),
+        Some(_) => Secret::new(text).encrypting_loopback(),
+    }
+}
+
+pub fn secret() -> Result<Secret> {
+    let advice = "set BATON_SECRET to the cluster's secret; `openssl rand -hex 32` makes a new one";
+    Ok(secret_from(&variable(SECRET).context(advice)?))
+}
+
+/// Parses a size such as `256MiB`, of at least `LEAST_MIB` mebibytes.
+pub fn size<const LEAST_MIB: u64>(text: &str) -> Result<u64> {
+    let bytes =
+        parse_size::parse_size(text).map_err(|_| anyhow!("write it like 256MiB or 4GiB"))?;
+    if bytes < LEAST_MIB << 20 {
+        bail!("it must be at least {LEAST_MIB}MiB");
+    }
+    Ok(bytes)
+}
+
+pub fn threads(text: &str) -> Result<usize> {
+    text.parse().ok().filter(|count| (1..=64).contains(count)).context("give a number from 1 to 64")
+}
+
+pub fn address(text: &str) -> Result<String> {
+    if text.contains(',') {
+        bail!("storage mirrors are not supported yet, so give one address");
+    }
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        _ => bail!("write it as HOST:PORT"),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct SecretSource {
+    /// The folder of a `baton up` cluster, which supplies what is not given otherwise
+    #[arg(long, default_value = DEFAULT_FOLDER)]
+    dir: PathBuf,
+}
+
+impl SecretSource {
+    pub fn secret(&self) -> Result<Secret> {
+        secret().or_else(|advice| Folder::at(&self.dir).secret().ok_or(advice))
+    }
+}
+
+/// The cluster that an operator's command is about.
+#[derive(clap::Args)]
+pub struct Target {
+    /// The storage server
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    storage: Option<String>,
+    #[command(flatten)]
+    pub source: SecretSource,
+}
+
+impl Target {
+    pub fn address(&self) -> Result<String> {
+        let kept = || Folder::at(&self.source.dir).storage_address();
+        self.storage.clone().or_else(kept).context("give --storage HOST:PORT, or --dir DIR")
+    }
+
+    pub async fn connect(&self) -> Result<Storage> {
+        let (address, secret) = (self.address()?, self.source.secret()?);
+        match baton_host::timeout(PATIENCE, Storage::connect(&address, &secret)).await {
+            Ok(result) => Ok(result?),
+            Err(_) => bail!("storage at {address} does not answer; check that it is running"),
+        }
+    }
+}

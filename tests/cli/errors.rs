@@ -1,0 +1,55 @@
+//! A mistake gets one line that says what to do.
+
+use std::net::TcpListener;
+use std::process::Command;
+
+use crate::harness::{Cluster, baton, free_address};
+
+#[track_caller]
+fn assert_advises(command: &mut Command, advice: &str) {
+    let output = command.output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success());
+    assert!(message.lines().next().is_some_and(|line| line.contains(advice)), "{message}");
+}
+
+fn node(storage: &str, sql: &str, peer: &str) -> Command {
+    baton(&format!("node --id 9 --threads 1 --storage {storage} --sql {sql} --peer {peer}"))
+}
+
+#[test]
+fn wrong_flags() {
+    assert_advises(&mut baton("up --cache lots"), "write it like 256MiB");
+    assert_advises(&mut baton("up --cache 1KiB"), "at least 1MiB");
+    assert_advises(&mut baton("up --threads 0"), "from 1 to 64");
+    assert_advises(&mut baton("status --storage nowhere"), "HOST:PORT");
+    assert_advises(&mut baton("status --dir /nonexistent"), "give --storage");
+    assert_advises(
+        &mut node(&free_address(), &free_address(), "0.0.0.0:1"),
+        "give --peer an address",
+    );
+}
+
+#[test]
+fn taken_ports() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, dir) = (listener.local_addr().unwrap(), tempfile::tempdir().unwrap());
+    let (taken, free) = (address.to_string(), free_address());
+    assert_advises(&mut node(&free, &taken, &free_address()), "another --sql");
+    assert_advises(&mut node(&free, &free_address(), &taken), "another --peer");
+    let mut up = baton(&format!("up --port {}", address.port()));
+    assert_advises(up.arg("--dir").arg(dir.path()), "another --port");
+}
+
+#[test]
+fn wrong_secrets_and_addresses() {
+    let cluster = Cluster::start(1);
+    let stranger = || node(&cluster.storage, &free_address(), &free_address());
+    assert_advises(stranger().env_remove("BATON_SECRET"), "set BATON_SECRET");
+    assert_advises(stranger().env("BATON_SECRET", "other"), "the same BATON_SECRET");
+    let peer = cluster.status()["nodes"][0]["peer"].as_str().unwrap().to_owned();
+    assert_advises(&mut baton(&format!("status --storage {peer}")), "check the address");
+    let evict = |node| baton(&format!("evict --storage {} --nodes {node}", cluster.storage));
+    assert_advises(&mut evict(7), "node 7 is not a member");
+    assert_advises(&mut evict(0), "would leave no node");
+}

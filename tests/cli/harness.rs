@@ -1,0 +1,195 @@
+//! Starts `baton` processes, and ends them when a test does.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::{Duration, Instant};
+
+use postgres::{Client, NoTls};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PASSWORD: &str = "first password";
+/// Generous, since these tests assert no speeds.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The program, with `words` as its arguments and a secret and a password set.
+pub fn baton(words: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_baton"));
+    command.args(words.split_whitespace()).stdin(Stdio::null());
+    command.env("BATON_SECRET", "the tests' secret").env("BATON_PASSWORD", PASSWORD);
+    command
+}
+
+/// Runs a command that must succeed, and returns what it prints.
+pub fn output(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(value) = attempt() {
+            return value;
+        }
+        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// The first of `count` free ports in a row. They lie below the range that outgoing connections use,
+/// so they are still free when a process restarts.
+pub fn free_ports(count: u16) -> u16 {
+    static TAKEN: AtomicU16 = AtomicU16::new(0);
+    let is_free = |port| {
+        TcpListener::bind(("127.0.0.1", port)).is_ok()
+            && UdpSocket::bind(("127.0.0.1", port)).is_ok()
+    };
+    let base = 10_000 + (std::process::id() % 40) as u16 * 200;
+    let mut candidates =
+        std::iter::repeat_with(|| base + TAKEN.fetch_add(count, Ordering::Relaxed));
+    candidates.find(|&first| (first..first + count).all(is_free)).unwrap()
+}
+
+pub fn free_address() -> String {
+    format!("127.0.0.1:{}", free_ports(1))
+}
+
+/// The status code and the body.
+pub fn get(address: &str, path: &str, key: &str) -> Option<(u16, String)> {
+    let mut stream = TcpStream::connect(address).ok()?;
+    let request = format!("GET {path} HTTP/1.1\r\nAuthorization: Bearer {key}\r\n\r\n");
+    stream.write_all(request.as_bytes()).ok()?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response).ok()?;
+    let (head, body) = response.split_once("\r\n\r\n")?;
+    Some((head.split(' ').nth(1)?.parse().ok()?, body.into()))
+}
+
+pub fn number(client: &mut Client, query: &str) -> i64 {
+    client.query_one(query, &[]).unwrap().get(0)
+}
+
+pub struct Process(pub Child);
+
+impl Process {
+    pub fn start(command: &mut Command) -> Self {
+        Self(command.spawn().unwrap())
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    pub fn stop(mut self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
+        eventually("a process to end", || self.0.try_wait().unwrap())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+pub struct Node {
+    pub sql: String,
+    pub http: String,
+    peer: String,
+    pub process: Option<Process>,
+}
+
+/// Storage and nodes, each started by its own command. Node `i` is `nodes[i]`.
+pub struct Cluster {
+    pub storage: String,
+    pub nodes: Vec<Node>,
+    server: Option<Process>,
+    dir: TempDir,
+}
+
+impl Cluster {
+    /// With nothing running yet.
+    pub fn plan(size: usize) -> Self {
+        let node = |_| Node {
+            sql: free_address(),
+            http: free_address(),
+            peer: free_address(),
+            process: None,
+        };
+        let (nodes, dir) = ((0..size).map(node).collect(), TempDir::new().unwrap());
+        Self { storage: free_address(), nodes, server: None, dir }
+    }
+
+    pub fn start(size: usize) -> Self {
+        let mut cluster = Self::plan(size);
+        cluster.start_storage();
+        (0..size).for_each(|id| cluster.start_node(id));
+        (0..size).for_each(|id| cluster.await_health(id, 200));
+        cluster
+    }
+
+    pub fn start_storage(&mut self) {
+        let mut command = baton(&format!("storage --threads 2 --listen {}", self.storage));
+        self.server = Some(Process::start(command.arg("--dir").arg(self.dir.path())));
+    }
+
+    /// Silence is given long, so that a test machine that stalls evicts nobody.
+    pub fn start_node(&mut self, id: usize) {
+        let Node { sql, http, peer, process } = &mut self.nodes[id];
+        *process = Some(Process::start(&mut baton(&format!(
+            "node --id {id} --storage {} --sql {sql} --peer {peer} --http {http} --threads 2 \
+             --cache 16MiB --silence-ms 1500",
+            self.storage
+        ))));
+    }
+
+    pub fn stop_node(&mut self, id: usize, signal: Signal) -> ExitStatus {
+        self.nodes[id].process.take().unwrap().stop(signal)
+    }
+
+    pub fn signal_node(&self, id: usize, signal: Signal) {
+        self.nodes[id].process.as_ref().unwrap().signal(signal);
+    }
+
+    pub fn await_health(&self, id: usize, code: u16) {
+        let answer = || get(&self.nodes[id].http, "/health", "").filter(|got| got.0 == code);
+        eventually(&format!("node {id}'s health to be {code}"), answer);
+    }
+
+    pub fn try_connect(&self, id: usize) -> Result<Client, postgres::Error> {
+        let url = format!("postgresql://baton@{}/baton", self.nodes[id].sql);
+        url.parse::<postgres::Config>()?.password(PASSWORD).connect(NoTls)
+    }
+
+    pub fn connect(&self, id: usize) -> Client {
+        self.try_connect(id).unwrap()
+    }
+
+    pub fn operate(&self, words: &str) -> String {
+        output(&mut baton(&format!("{words} --storage {}", self.storage)))
+    }
+
+    pub fn status(&self) -> Value {
+        serde_json::from_str(&self.operate("status --json")).unwrap()
+    }
+
+    pub fn members(&self) -> Vec<u64> {
+        let status = self.status();
+        status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|node| node["id"].as_u64().unwrap())
+            .collect()
+    }
+
+    pub fn await_members(&self, ids: &[u64]) {
+        eventually(&format!("the members to be {ids:?}"), || (self.members() == ids).then_some(()));
+    }
+}

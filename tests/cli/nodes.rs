@@ -1,0 +1,75 @@
+//! Nodes that start, stop, die and freeze.
+
+use postgres::error::SqlState;
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, number};
+
+const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n bigint); INSERT INTO t VALUES (1, 0)";
+const ADD: &str = "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n";
+
+#[test]
+fn a_node_turns_clients_away_until_storage_is_there() {
+    let mut cluster = Cluster::plan(1);
+    cluster.start_node(0);
+    cluster.await_health(0, 503);
+    assert_eq!(cluster.try_connect(0).err().unwrap().code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+    cluster.start_storage();
+    cluster.await_health(0, 200);
+
+    let status = cluster.status();
+    assert_eq!(status["nodes"][0]["sql"], cluster.nodes[0].sql);
+    assert_eq!(status["storage"][0]["addr"], cluster.storage);
+    assert_eq!(status["storage"][0]["state"], "in sync");
+    assert!(cluster.operate("status").contains(&cluster.nodes[0].sql));
+}
+
+#[test]
+fn every_node_is_restarted_in_turn_and_then_killed_in_turn_with_no_commit_lost() {
+    let mut cluster = Cluster::start(3);
+    cluster.connect(0).batch_execute(TABLE).unwrap();
+    let mut expected = 1..;
+    for signal in [Signal::TERM, Signal::KILL] {
+        for id in 0..3 {
+            assert_eq!(Some(number(&mut cluster.connect(id), ADD)), expected.next());
+            let status = cluster.stop_node(id, signal);
+            assert_eq!(status.success(), signal == Signal::TERM);
+            assert_eq!(Some(number(&mut cluster.connect((id + 1) % 3), ADD)), expected.next());
+            cluster.start_node(id);
+            cluster.await_health(id, 200);
+        }
+    }
+    assert!(cluster.operate("check").ends_with("sound\n"));
+}
+
+#[test]
+fn a_client_stays_connected_while_its_node_is_evicted_and_rejoins() {
+    let cluster = Cluster::start(3);
+    let mut client = cluster.connect(0);
+    client.batch_execute(TABLE).unwrap();
+    client.batch_execute("BEGIN; UPDATE t SET n = 100").unwrap();
+
+    cluster.signal_node(0, Signal::STOP);
+    cluster.await_members(&[1, 2]);
+    assert_eq!(number(&mut cluster.connect(1), ADD), 1);
+    cluster.signal_node(0, Signal::CONT);
+    cluster.await_members(&[0, 1, 2]);
+
+    let refusal = client.batch_execute("COMMIT").unwrap_err();
+    assert_eq!(refusal.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+    assert_eq!(number(&mut client, ADD), 2);
+}
+
+#[test]
+fn a_lone_survivor_serves_once_an_operator_evicts_the_rest() {
+    let mut cluster = Cluster::start(3);
+    cluster.connect(1).batch_execute(TABLE).unwrap();
+    [1, 2].into_iter().for_each(|id| cluster.signal_node(id, Signal::STOP));
+    [1, 2].into_iter().for_each(|id| assert!(!cluster.stop_node(id, Signal::KILL).success()));
+    cluster.await_health(0, 503);
+    assert_eq!(cluster.members(), [0, 1, 2]);
+
+    cluster.operate("evict --nodes 1,2");
+    cluster.await_health(0, 200);
+    assert_eq!(number(&mut cluster.connect(0), ADD), 1);
+}

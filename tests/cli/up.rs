@@ -1,0 +1,81 @@
+//! `baton up`.
+
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use postgres::{Client, NoTls};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+
+use crate::harness::{Process, baton, eventually, free_ports, number, output};
+
+/// A command that has only the folder to go by.
+fn in_folder(words: &str, dir: &Path) -> Command {
+    let mut command = baton(words);
+    command.arg("--dir").arg(dir).env_remove("BATON_SECRET").env_remove("BATON_PASSWORD");
+    command
+}
+
+/// Returns the process and the URL that it prints.
+fn up(dir: &Path, nodes: u16) -> (Process, String) {
+    let words =
+        format!("up --nodes {nodes} --port {} --cache 16MiB --threads 1", free_ports(nodes));
+    let mut process = Process::start(in_folder(&words, dir).stdout(Stdio::piped()));
+    let mut lines = BufReader::new(process.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let url = lines.find_map(|line| line.strip_prefix("ready: ").map(String::from));
+    (process, url.expect("it prints a URL"))
+}
+
+/// In the order in which they were started.
+fn children(process: &Process) -> Vec<Pid> {
+    let list = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", process.0.id()));
+    list.unwrap().split_whitespace().filter_map(|id| Pid::from_raw(id.parse().ok()?)).collect()
+}
+
+#[test]
+fn it_serves_restarts_what_dies_and_keeps_the_data_for_the_next_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let (cluster, url) = up(dir.path(), 3);
+    assert_eq!(url.parse::<postgres::Config>().unwrap().get_ports().len(), 3);
+    for name in ["secret", "password"] {
+        assert_eq!(dir.path().join(name).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    let mut client = Client::connect(&url, NoTls).unwrap();
+    client.batch_execute("CREATE TABLE t (n bigint); INSERT INTO t VALUES (42)").unwrap();
+
+    let first = children(&cluster);
+    first[..2].iter().for_each(|&pid| kill_process(pid, Signal::KILL).unwrap());
+    eventually("storage and node 1 to be back", || {
+        let running = children(&cluster);
+        let is_restarted = running.len() == 4 && running[..2] == first[2..];
+        let query = "SELECT count(*) FROM baton_nodes";
+        let members = Client::connect(&url, NoTls).ok()?.query_one(query, &[]).ok()?;
+        (is_restarted && members.get::<_, i64>(0) == 3).then_some(())
+    });
+    assert!(output(&mut in_folder("check", dir.path())).ends_with("sound\n"));
+
+    let last = children(&cluster);
+    assert!(cluster.stop(Signal::INT).success());
+    assert!(last.into_iter().all(|pid| test_kill_process(pid).is_err()));
+
+    let (_smaller, url) = up(dir.path(), 1);
+    assert_eq!(number(&mut Client::connect(&url, NoTls).unwrap(), "SELECT n FROM t"), 42);
+}
+
+#[test]
+fn its_processes_die_with_it_and_the_folder_serves_one_at_a_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let (cluster, url) = up(dir.path(), 3);
+    let rival = in_folder("up", dir.path()).output().unwrap();
+    assert!(String::from_utf8_lossy(&rival.stderr).contains("another `baton up` is using"));
+
+    cluster.stop(Signal::KILL);
+    eventually("storage to end", || {
+        let status = in_folder("status", dir.path()).output().unwrap().status;
+        (!status.success() && Client::connect(&url, NoTls).is_err()).then_some(())
+    });
+    let (_smaller, url) = up(dir.path(), 1);
+    let mut client = Client::connect(&url, NoTls).unwrap();
+    assert_eq!(number(&mut client, "SELECT count(*) FROM baton_nodes"), 1);
+}
