@@ -37,7 +37,7 @@ fn decode(cluster: &Cluster, key: u64, body: &[u8]) -> Register {
 }
 
 /// Runs `work` in the node's process. `None` if the node is down, dies or is evicted.
-async fn on_node<T: 'static>(
+pub async fn on_node<T: 'static>(
     cluster: &Rc<Cluster>,
     node: usize,
     work: impl AsyncFnOnce(&Cluster, &Cache, &baton_storage::Session) -> Result<T, CacheError> + 'static,
@@ -92,10 +92,19 @@ pub async fn try_write(cluster: &Rc<Cluster>, node: usize, id: AttemptId, keys: 
 }
 
 pub async fn try_read(cluster: &Rc<Cluster>, node: usize, key: u64) -> Option<Register> {
+    read_once(cluster, node, key, false).await
+}
+
+/// Like [`try_read`], and takes the shared lock even from a node that would rather lend a copy.
+pub async fn try_share(cluster: &Rc<Cluster>, node: usize, key: u64) -> Option<Register> {
+    read_once(cluster, node, key, true).await
+}
+
+async fn read_once(cluster: &Rc<Cluster>, node: usize, key: u64, share: bool) -> Option<Register> {
     let began = now();
     let read = async move |cluster: &Cluster, cache: &Cache, storage: &baton_storage::Session| {
         storage.tick(1).await.map_err(|_| Evicted)?;
-        let block = match one_in(4) {
+        let block = match share {
             true => cache.read_shared(block_of(key)).await?,
             false => cache.read(block_of(key)).await?,
         };
@@ -113,7 +122,10 @@ pub async fn try_read(cluster: &Rc<Cluster>, node: usize, key: u64) -> Option<Re
 /// Reads through any node, however long that takes.
 pub async fn read(cluster: &Rc<Cluster>, key: u64) -> Register {
     loop {
-        if let Some(register) = try_read(cluster, below(cluster.scenario.nodes), key).await {
+        let node = below(cluster.scenario.nodes);
+        if !cluster.machine(node).is_paused()
+            && let Some(register) = try_read(cluster, node, key).await
+        {
             return register;
         }
         sleep(millis(0..20)).await;
@@ -147,7 +159,7 @@ pub(crate) async fn client(cluster: Rc<Cluster>, client: usize) {
     let mut node = client % scenario.nodes;
     while cluster.pace.turn().await {
         let served = if one_in(3) {
-            try_read(&cluster, node, scenario.pick_register()).await.is_some()
+            read_once(&cluster, node, scenario.pick_register(), one_in(4)).await.is_some()
         } else {
             let keys: Vec<_> = (0..=below(WIDEST - 1)).map(|_| scenario.pick_register()).collect();
             write(&cluster, node, &keys, client).await

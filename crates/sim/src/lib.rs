@@ -10,6 +10,7 @@ pub mod checks;
 mod cluster;
 mod faults;
 pub mod history;
+mod logs;
 pub mod marks;
 mod pace;
 mod process;
@@ -19,6 +20,7 @@ pub mod sql;
 mod sweep;
 
 pub use cluster::Cluster;
+pub use logs::print_logs;
 pub use run::{Run, random_run, simulate, simulate_seed};
 pub use scenario::{Scenario, Stack, Weather};
 pub use sweep::{Summary, Sweep};

@@ -1,14 +1,10 @@
 //! Runs seeds of the simulator. See `docs/testing.md`.
 
-use std::fmt;
 use std::process::ExitCode;
 
 use baton_sim::{Scenario, Stack, Sweep, marks};
-use baton_simhost::Machine;
 use clap::Parser;
 use tracing_subscriber::filter::Targets;
-use tracing_subscriber::fmt::format::Writer;
-use tracing_subscriber::prelude::*;
 
 #[derive(Parser)]
 #[command(about = "Runs the whole cluster under seeded faults, and checks every promise")]
@@ -37,10 +33,6 @@ struct Options {
     coverage: bool,
 }
 
-fn virtual_time(out: &mut Writer<'_>) -> fmt::Result {
-    write!(out, "{:10.6} {:7}", baton_simhost::elapsed().as_secs_f64(), Machine::current().name())
-}
-
 fn main() -> ExitCode {
     let options = Options::parse();
     if let Some(bug) = options.plant.as_ref().filter(|bug| !marks::planted_bugs().contains(*bug)) {
@@ -50,9 +42,7 @@ fn main() -> ExitCode {
     let first = options.seed.unwrap_or_else(|| baton_host::random_u64() >> 24);
     if let Some(filter) = options.log {
         println!("{:#?}", Scenario::draw(options.stack, first));
-        let timer: fn(&mut Writer<'_>) -> fmt::Result = virtual_time;
-        let layer = tracing_subscriber::fmt::layer().with_timer(timer).with_filter(filter);
-        tracing_subscriber::registry().with(layer).init();
+        baton_sim::print_logs(filter);
     }
     let sweep = Sweep {
         stack: options.stack,

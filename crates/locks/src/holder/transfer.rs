@@ -49,6 +49,7 @@ impl Holder {
                 frame.accept(cx, block, grant);
             }
             ToHolder::Lend(page) => {
+                rare!("transfer: the requester receives the block");
                 cx.tell_master(block, ToMaster::Done { mode: None, image: None });
                 frame.answered().lend(cx, &page);
             }
@@ -187,6 +188,7 @@ impl Frame {
                 cx.tell_master(block, ToMaster::Dropped { image: self.image() });
             }
             (Order::Ship { to, .. }, Stage::Lending(page, _)) => {
+                rare!("transfer: the holder sends the block");
                 self.last_lent = page.version;
                 cx.tell(to, block, ToHolder::Lend(page));
             }

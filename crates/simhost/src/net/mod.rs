@@ -33,6 +33,8 @@ struct LinkState {
     delay: Option<Delay>,
     /// One datagram in this many is lost. Zero for none.
     loss_one_in: u32,
+    /// A connection is held from its first write of this many bytes.
+    held_from: Option<usize>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -80,6 +82,11 @@ impl Link {
     /// Keeps every packet, datagrams too, until the link heals.
     pub fn hold(self) {
         self.change(|state| state.flow = Flow::Held);
+    }
+
+    /// Holds each connection that makes a write of at least `bytes`, and lets the others be.
+    pub fn hold_large_writes(self, bytes: usize) {
+        self.change(|state| state.held_from = Some(bytes));
     }
 
     pub fn set_delay(self, delay: Delay) {

@@ -58,6 +58,8 @@ pub struct End {
     incoming: VecDeque<(Instant, Segment)>,
     /// The link is keeping `incoming` from arriving.
     blocked: bool,
+    /// It has been sent a write that its link is to hold.
+    singled_out: bool,
     read_ended: bool,
     write_ended: bool,
     reader: Option<Waker>,
@@ -74,6 +76,7 @@ impl End {
             arrived: 0,
             incoming: VecDeque::new(),
             blocked: false,
+            singled_out: false,
             read_ended: false,
             write_ended: false,
             reader: None,
@@ -118,7 +121,9 @@ impl World {
     }
 
     pub fn deliver_segments(&mut self, id: EndId) {
-        if !self.carries(self.link_into(id)) {
+        let link = self.link_into(id);
+        self.end(id).singled_out &= self.network.link(link).held_from.is_some();
+        if !self.carries(link) || self.end(id).singled_out {
             return self.end(id).blocked = true;
         }
         let now = self.now;
@@ -288,6 +293,8 @@ impl Stream for Socket {
                 0 => return Err(ErrorKind::WouldBlock.into()),
                 room => world.portion(room.min(bytes.len())),
             };
+            let held_from = world.network.link(world.link_into(self.0.other())).held_from;
+            world.end(self.0.other()).singled_out |= held_from.is_some_and(|n| bytes.len() >= n);
             world.record(&bytes[..count]);
             world.end(self.0.other()).bytes.extend(&bytes[..count]);
             world.send(self.0, Segment::Data(count));

@@ -199,6 +199,9 @@ impl Driver {
             silence.set(silence.get() + interval);
             if sends_heartbeats {
                 sender.send(&<ToServer>::Heartbeat(self.link.known().life));
+            } else if !self.calls.lock().unanswered.is_empty() {
+                // A machine that lost power resets a connection only when something arrives on it.
+                sender.send(&<ToServer>::Heartbeat(None));
             }
         }
         baton_host::rare!("storage-silent");
