@@ -5,11 +5,14 @@ use std::task::Poll;
 
 use baton_locks::{Bucket, Copy, Miss, Mode, Ticket, Want};
 use baton_model::{BlockId, Evicted};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{Block, BlockMut, Cache, CacheError};
 
 /// Another thread's pin ends sooner than a sleeping task can be woken, so try again this often.
 const SPINS: usize = 12;
+/// Above the data blocks, and below the outcome blocks.
+const SPARE_BLOCKS: u64 = 1 << 52;
 
 impl Cache {
     /// A copy that was current at some moment after the call. A node that is busy changing the
@@ -89,6 +92,16 @@ impl Cache {
         });
     }
 
+    /// Takes exclusive locks on `count` blocks that nothing else uses, without reading them. It
+    /// lets a small database be measured with the lock tables of a large one.
+    pub async fn hold_spare_locks(&self, count: u32) -> Result<(), CacheError> {
+        let first = SPARE_BLOCKS + (u64::from(self.0.life.node().0) << 32);
+        let blocks = stream::iter(first..first + u64::from(count)).map(BlockId).map(Ok);
+        blocks
+            .try_for_each_concurrent(1024, async |id| self.get(id, Want::Lock).await.map(drop))
+            .await
+    }
+
     async fn read_as(&self, id: BlockId, want: Want) -> Result<Block, CacheError> {
         Ok(Block(self.get(id, want).await?.expect("a reader waits until it has the block")))
     }
@@ -107,6 +120,7 @@ impl Cache {
         match want {
             Want::Write | Want::Resume => bucket.try_pin(id, want, self.0.log.end()),
             Want::Hint | Want::Look | Want::Share => bucket.try_read(id, want),
+            Want::Lock => Err(Miss::Absent),
         }
     }
 

@@ -120,7 +120,7 @@ impl Bucket {
         self.holder.wait(&mut self.cx, block, want, ticket);
     }
 
-    /// Ends a wait if it can. A writer's copy is pinned. Only [`Want::Resume`] can get none.
+    /// Ends a wait if it can. A writer's copy is pinned. Only [`Want::Resume`] and [`Want::Lock`] can get none.
     pub fn claim(
         &mut self,
         block: BlockId,

@@ -6,7 +6,7 @@ use baton_model::{BlockId, Version};
 use baton_simhost::{run, times_reached};
 use baton_testbed::BUCKETS;
 
-use crate::{Node, add, increment, lazy_cluster, on, read, recovered, stored_version};
+use crate::{Node, add, increment, lazy_cluster, on, recovered, stored_version};
 
 /// A block whose bucket `node` masters.
 fn mastered_by(node: &Node) -> BlockId {
@@ -40,8 +40,8 @@ fn replay_builds_on_a_survivors_past_image() {
 fn only_the_dead_nodes_buckets_change_master() {
     run(1, async {
         let (_cluster, nodes) = lazy_cluster(4).await;
-        for id in 0..2000 {
-            read(&nodes[id as usize % 3], BlockId(id)).await;
+        for node in &nodes[..2] {
+            on(node, async |cache| cache.hold_spare_locks(1000).await.unwrap()).await;
         }
         let (before, dead) = (nodes[0].life.view(), &nodes[3]);
         let dead_share = dead.cache.statistics().locks_mastered;

@@ -1,7 +1,9 @@
 //! Real threads on one cache, which the simulator's single thread can't stand in for.
 
+use std::time::Duration;
+
 use baton_cache::{BlockMut, Cache, Config};
-use baton_host::{random_u64, spawn_on, yield_now};
+use baton_host::{random_u64, spawn_on, timeout, yield_now};
 use baton_model::BlockId;
 use tokio::sync::oneshot;
 
@@ -19,7 +21,7 @@ async fn work(cache: Cache) {
         let ids = [first, first + 1].map(BlockId);
         let before = cache.read(ids[0]).await.unwrap();
         let seen = counter(&before);
-        if dice % 2 == 0 {
+        if dice.is_multiple_of(2) {
             let mut blocks = cache.write_all(&ids).await.unwrap();
             assert!(increment(&mut blocks[0]) > seen);
             increment(&mut blocks[1]);
@@ -28,7 +30,7 @@ async fn work(cache: Cache) {
             assert!(increment(&mut cache.write(ids[0]).await.unwrap()) > seen);
             increment(&mut cache.write(ids[1]).await.unwrap());
         }
-        if dice % 7 == 0 {
+        if dice.is_multiple_of(7) {
             yield_now().await;
         }
         assert_eq!(counter(&before), seen, "a reader's copy changed");
@@ -50,10 +52,14 @@ fn threads_of_two_nodes_lose_no_change() {
         }
         let tasks = (0..TASKS).map(|task| {
             let (cache, (done, ended)) = (caches[task / 4 % 2].clone(), oneshot::channel());
-            spawn_on(task % 4, async move || done.send(work(cache).await).unwrap());
+            spawn_on(task % 4, async move || {
+                work(cache).await;
+                done.send(()).unwrap();
+            });
             ended
         });
-        futures::future::try_join_all(tasks).await.unwrap();
+        let all = futures::future::try_join_all(tasks);
+        timeout(Duration::from_secs(300), all).await.expect("no task is stuck").unwrap();
         let mut sum = 0;
         for id in 0..BLOCKS {
             sum += counter(&caches[0].read(BlockId(id)).await.unwrap());

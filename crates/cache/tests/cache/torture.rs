@@ -58,9 +58,11 @@ async fn step(cache: &Cache, confirmed: &Confirmed) -> Result<(), CacheError> {
         }
     };
     // Like a transaction, believe nothing until storage has heard from this life again.
-    let mut own = cache.write(BlockId(1000 + below(500))).await?;
-    increment(&mut own);
-    let lsn = lsn.max(own.finish());
+    let lsn = {
+        let mut own = cache.write(BlockId(1000 + below(500))).await?;
+        increment(&mut own);
+        lsn.max(own.finish())
+    };
     cache.durable(lsn).await?;
     for (number, value, floor) in seen {
         assert!(value >= floor, "block {number} went back from {floor} to {value}");

@@ -93,6 +93,34 @@ fn a_forgotten_linger_delays_others_only_briefly() {
 }
 
 #[test]
+fn a_linger_that_begins_after_the_request_is_limited_too() {
+    for seed in 0..20 {
+        run(seed, async {
+            let (_cluster, nodes) = lazy_cluster(3).await;
+            let first =
+                on(&nodes[0], async |cache| cache.write(BLOCK).await.unwrap().linger()).await;
+            // Both turns come with the block, and the third node's request is close behind it.
+            let turns = on(&nodes[1], async |cache| {
+                let turn = async || cache.write(BLOCK).await.unwrap().linger();
+                let (mut late, brief) = (std::pin::pin!(turn()), turn());
+                assert!(futures::poll!(&mut late).is_pending());
+                let brief = brief.await;
+                baton_host::sleep(Duration::from_millis(5)).await;
+                drop(brief);
+                late.await
+            });
+            let rival = async {
+                baton_host::sleep(Duration::from_millis(1)).await;
+                baton_host::timeout(Duration::from_secs(1), add(&nodes[2], BLOCK)).await
+            };
+            let (kept, added) = futures::future::join(turns, rival).await;
+            assert_eq!(added.ok(), Some(1));
+            drop((first, kept));
+        });
+    }
+}
+
+#[test]
 fn a_hint_outlives_its_lock_until_it_is_renewed() {
     run(6, async {
         let (_cluster, nodes) = lazy_cluster(2).await;

@@ -4,7 +4,7 @@ use baton_host::{observe, planted, rare};
 use baton_model::{BlockId, Lsn, Page};
 
 use super::Holder;
-use super::frame::{Content, Frame, Traffic};
+use super::frame::{Content, Frame, Stay, Traffic};
 use super::waiters::Want;
 use crate::effect::{Context, Effect};
 use crate::message::{Cargo, Grant, Mode, Need, Order, ToHolder, ToMaster};
@@ -18,8 +18,9 @@ pub(super) struct Pending {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Stage {
-    /// Local users who were here first are finishing.
-    Waiting { limited: bool },
+    /// Local users who were here first are finishing. A timer runs for the stay named here. A later
+    /// turn may begin another, which needs its own, or lingerers on two nodes could deadlock.
+    Waiting { limited: Option<Stay> },
     /// No more changes. The block goes once the log is durable up to this point (rule 8).
     Leaving(Lsn),
     /// This copy goes once the log is durable up to this point. Writers carry on meanwhile.
@@ -56,7 +57,7 @@ impl Holder {
             ToHolder::Refuse(cause) => frame.answered().fail(cx, &cause),
             ToHolder::Order(order) => {
                 rare!("transfer: the holder receives the order");
-                let pending = Pending { order, stage: Stage::Waiting { limited: false } };
+                let pending = Pending { order, stage: Stage::Waiting { limited: None } };
                 let earlier = frame.traffic().order.replace(pending);
                 assert_eq!(earlier, None, "block {block} has two orders");
             }
@@ -162,7 +163,7 @@ impl Frame {
         let owed = traffic.loading || traffic.has_turns();
         let Some(Pending { order, stage }) = &mut traffic.order else { return };
         let Stage::Waiting { limited } = stage else { return };
-        if self.lingerers > 0 && !std::mem::replace(limited, true) {
+        if self.lingerers > 0 && limited.replace(self.stay) != Some(self.stay) {
             cx.emit(Effect::LimitStay(block, self.stay));
         }
         if owed || self.lingerers > 0 {

@@ -28,6 +28,8 @@ pub enum Want {
     Write,
     /// Write again, ahead of other nodes, but only if the block has not started to leave.
     Resume,
+    /// The exclusive lock alone, without reading the block.
+    Lock,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -74,7 +76,7 @@ impl Traffic {
         waiting.map(move |waiter| match waiter.want {
             Want::Look if !hint => Need::Look,
             Want::Look | Want::Hint | Want::Share => Need::Lock(Mode::Shared),
-            Want::Write | Want::Resume => Need::Lock(Mode::Exclusive),
+            Want::Write | Want::Resume | Want::Lock => Need::Lock(Mode::Exclusive),
         })
     }
 
@@ -115,6 +117,8 @@ impl Frame {
             let next = match (&waiter.state, waiter.want) {
                 (State::Turn { woken: false }, _) => State::Turn { woken: true },
                 (State::Turn { .. } | State::Ended(_), _) => continue,
+                (_, Want::Lock) if self.mode == Some(Mode::Exclusive) => State::Ended(Ok(None)),
+                (_, Want::Lock) => continue,
                 (_, want @ (Want::Write | Want::Resume)) => {
                     if present && self.admits(want) || first_use && !planted!("rule-10-pass-unused")
                     {
@@ -156,7 +160,7 @@ impl Holder {
         self.advance(cx, block);
     }
 
-    /// Ends a wait if it can. A writer's copy is pinned. Only [`Want::Resume`] can get none.
+    /// Ends a wait if it can. A writer's copy is pinned. Only [`Want::Resume`] and [`Want::Lock`] can get none.
     pub(crate) fn claim(
         &mut self,
         cx: &mut Context,

@@ -33,7 +33,9 @@ pub enum Action {
     Evict(LifeId),
     /// The second life takes the bucket, if the first had it.
     Crash(LifeId, LifeId),
-    Join,
+    Join {
+        takes_bucket: bool,
+    },
     Deliver(LifeId, LifeId),
     Adopt(LifeId),
     Flush(LifeId),
@@ -75,12 +77,14 @@ pub struct World {
     writers: Vec<LifeId>,
 }
 
-fn admit(view: &mut View) -> LifeId {
+fn admit(view: &mut View, takes_bucket: bool) -> LifeId {
     let life = view.last_life.next();
     let slot = (0..).map(Slot).find(|&slot| view.members.iter().all(|m| m.slot != slot)).unwrap();
     let (node, sql, peer) = (NodeId(slot.0.into()), String::new(), String::new());
     view.members.push(Member { life, node, slot, admitted: view.number, token: 0, sql, peer });
-    view.buckets = vec![Assignment { master: life, epoch: view.number }];
+    if takes_bucket {
+        view.buckets = vec![Assignment { master: life, epoch: view.number }];
+    }
     view.last_life = life;
     life
 }
@@ -88,7 +92,7 @@ fn admit(view: &mut View) -> LifeId {
 impl World {
     pub fn new(nodes: u32, budget: Budget) -> Self {
         let mut view = View { number: ViewNumber(1), ..View::default() };
-        let lives: Vec<_> = (0..nodes).map(|_| admit(&mut view)).collect();
+        let lives: Vec<_> = (0..nodes).map(|_| admit(&mut view, true)).collect();
         let (nodes, links, logs, stored, writers) = Default::default();
         let view = Arc::new(view);
         let mut world =
@@ -153,14 +157,17 @@ impl World {
     pub fn optional(&self, actions: &mut Vec<Action>) {
         let (budget, master) = (self.budget, self.view.buckets[0].master);
         let mut offer = |left: u8, action| actions.extend((left > 0).then_some(action));
-        offer(budget.joins, Action::Join);
+        offer(budget.joins, Action::Join { takes_bucket: true });
+        offer(budget.joins, Action::Join { takes_bucket: false });
         for (&life, node) in &self.nodes {
             if node.user.is_none() {
                 offer(budget.writes, Action::Ask(life, Want::Write));
                 offer(budget.reads, Action::Ask(life, Want::Look));
             }
-            if node.bucket.has_frame(BLOCK) {
+            if node.bucket.has_frame(BLOCK) || life == master {
                 offer(budget.checkpoints, Action::Checkpoint(life));
+            }
+            if node.bucket.has_frame(BLOCK) {
                 offer(budget.evictions, Action::Evict(life));
             }
             let heirs = self.nodes.keys().filter(|&&heir| heir != life);
@@ -202,9 +209,9 @@ impl World {
                 self.on(life, |node| (0..2).for_each(|_| node.bucket.evict(0)));
             }
             Action::Crash(life, heir) => self.crash(life, heir),
-            Action::Join => {
+            Action::Join { takes_bucket } => {
                 self.budget.joins -= 1;
-                let life = admit(self.next_view());
+                let life = admit(self.next_view(), takes_bucket);
                 self.start(life);
             }
             Action::Deliver(from, to) => {
