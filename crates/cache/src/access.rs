@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::task::Poll;
 
+use baton_host::rare;
 use baton_locks::{Bucket, Copy, Miss, Mode, Ticket, Want};
 use baton_model::{BlockId, Evicted};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,6 +14,16 @@ use crate::{Block, BlockMut, Cache, CacheError};
 const SPINS: usize = 12;
 /// Above the data blocks, and below the outcome blocks.
 const SPARE_BLOCKS: u64 = 1 << 52;
+
+/// A gathered block lingers for at most 2^this times the usual stay.
+const MOST_PATIENCE: u8 = 5;
+
+/// Whether a full cache delays a fetch. One that keeps other blocks lingering must not wait for room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Room {
+    Needed,
+    Reserved,
+}
 
 impl Cache {
     /// A copy that was current at some moment after the call. A node that is busy changing the
@@ -44,11 +55,15 @@ impl Cache {
 
     /// Pins the block under the exclusive lock.
     pub async fn write(&self, id: BlockId) -> Result<BlockMut, CacheError> {
+        self.pin(id, Room::Needed).await
+    }
+
+    async fn pin(&self, id: BlockId, room: Room) -> Result<BlockMut, CacheError> {
         if let Some(lsn) = self.0.log.overdue() {
             self.refuse_on_full_disk()?;
             self.durable(lsn).await?;
         }
-        let copy = self.get(id, Want::Write).await?;
+        let copy = self.get(id, Want::Write, room).await?;
         Ok(BlockMut::new(self, copy.expect("a writer waits until it has the block")))
     }
 
@@ -60,24 +75,30 @@ impl Cache {
 
     /// Pins several different blocks at once, in the order given. None is pinned during a wait.
     pub async fn write_all(&self, ids: &[BlockId]) -> Result<Vec<BlockMut>, CacheError> {
-        let mut lingers = Vec::new();
-        let mut missing = match ids.iter().map(|&id| self.try_write(id).ok_or(id)).collect() {
-            Ok(all) => return Ok(all),
-            Err(id) => id,
+        let pin_all = |mut pinned: Option<BlockMut>| {
+            let pin = |&id| pinned.take_if(|block| block.id() == id).or_else(|| self.try_write(id));
+            ids.iter().map(pin).collect::<Option<Vec<_>>>()
         };
-        loop {
-            // The block that was waited for stays pinned while the others are tried, and lingers
-            // during the next wait, so that busy blocks don't slip away in turn.
-            let mut fetched = Some(self.write(missing).await?);
-            lingers.truncate(ids.len());
-            lingers.splice(..0, fetched.as_ref().map(BlockMut::linger));
-            let pin =
-                |&id| fetched.take_if(|_| id == missing).or_else(|| self.try_write(id)).ok_or(id);
-            match ids.iter().map(pin).collect() {
-                Ok(all) => return Ok(all),
-                Err(id) => missing = id,
-            }
+        if let Some(all) = pin_all(None) {
+            return Ok(all);
         }
+        // Blocks are gathered in ascending order, so rivals don't linger in a circle. Each lingers
+        // while the later ones are fetched, and for longer after every failure.
+        let mut sorted = ids.to_vec();
+        sorted.sort_unstable();
+        let (&last, earlier) = sorted.split_last().expect("no blocks need no wait");
+        for patience in (1..MOST_PATIENCE).chain(std::iter::repeat(MOST_PATIENCE)) {
+            self.make_room(last).await?;
+            let mut lingers = Vec::new();
+            for &id in earlier {
+                lingers.push(self.pin(id, Room::Reserved).await?.linger_for(patience));
+            }
+            if let Some(all) = pin_all(Some(self.pin(last, Room::Reserved).await?)) {
+                return Ok(all);
+            }
+            rare!("a block slips away while others are fetched");
+        }
+        unreachable!("the attempts never run out")
     }
 
     /// Starts to fetch a block and its lock, without waiting for them.
@@ -98,12 +119,16 @@ impl Cache {
         let first = SPARE_BLOCKS + (u64::from(self.0.life.node().0) << 32);
         let blocks = stream::iter(first..first + u64::from(count)).map(BlockId).map(Ok);
         blocks
-            .try_for_each_concurrent(1024, async |id| self.get(id, Want::Lock).await.map(drop))
+            .try_for_each_concurrent(1024, async |id| {
+                self.get(id, Want::Lock, Room::Needed).await.map(drop)
+            })
             .await
     }
 
     async fn read_as(&self, id: BlockId, want: Want) -> Result<Block, CacheError> {
-        Ok(Block(self.get(id, want).await?.expect("a reader waits until it has the block")))
+        Ok(Block(
+            self.get(id, want, Room::Needed).await?.expect("a reader waits until it has the block"),
+        ))
     }
 
     fn attempt(&self, id: BlockId, want: Want) -> Option<Copy> {
@@ -124,16 +149,21 @@ impl Cache {
         }
     }
 
-    pub(crate) async fn get(&self, id: BlockId, want: Want) -> Result<Option<Copy>, CacheError> {
+    pub(crate) async fn get(
+        &self,
+        id: BlockId,
+        want: Want,
+        room: Room,
+    ) -> Result<Option<Copy>, CacheError> {
         match self.attempt(id, want) {
             Some(copy) => Ok(Some(copy)),
             // Boxed so that the futures of every caller stay small.
-            None => Box::pin(self.wait(id, want)).await,
+            None => Box::pin(self.wait(id, want, room)).await,
         }
     }
 
-    async fn wait(&self, id: BlockId, want: Want) -> Result<Option<Copy>, CacheError> {
-        if want != Want::Resume {
+    async fn wait(&self, id: BlockId, want: Want, room: Room) -> Result<Option<Copy>, CacheError> {
+        if room == Room::Needed {
             self.make_room(id).await?;
         }
         let ticket = self.latch_block(id, |shard| {

@@ -9,6 +9,7 @@ use baton_model::{BlockId, Lsn, Version};
 use smallvec::SmallVec;
 
 use crate::Cache;
+use crate::access::Room;
 
 /// An unchanging copy of a block. It pins nothing, but a writer must copy the page while it lives.
 #[derive(Clone, Debug)]
@@ -92,8 +93,12 @@ impl BlockMut {
 
     /// Asks that the block stay on this node a little longer, even if another wants it.
     pub fn linger(&self) -> Linger {
+        self.linger_for(0)
+    }
+
+    pub(crate) fn linger_for(&self, patience: u8) -> Linger {
         let id = self.id();
-        let stay = self.cache.latch_block(id, |shard| shard.bucket.linger(id));
+        let stay = self.cache.latch_block(id, |shard| shard.bucket.linger(id, patience));
         Linger { cache: self.cache.clone(), id, stay }
     }
 
@@ -166,7 +171,7 @@ impl Linger {
 
     /// Pins the block if it is still here, waiting only for another thread's pin.
     pub async fn write(&self) -> Option<BlockMut> {
-        let copy = self.cache.get(self.id, Want::Resume).await.ok()??;
+        let copy = self.cache.get(self.id, Want::Resume, Room::Reserved).await.ok()??;
         Some(BlockMut::new(&self.cache, copy))
     }
 }

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use crate::Cache;
 
 /// How long a [`crate::Linger`] may keep another node waiting.
-const LONGEST_STAY: Duration = Duration::from_millis(2);
+const USUAL_STAY: Duration = Duration::from_millis(2);
 
 pub(crate) struct Buckets(Box<[Mutex<Shard>]>);
 
@@ -99,8 +99,8 @@ impl Cache {
                     cache.latch_block(block, |shard| shard.bucket.durable(block, lsn));
                 }
             }),
-            Effect::LimitStay(block, stay) => self.spawn(async move |cache| {
-                baton_host::sleep(LONGEST_STAY).await;
+            Effect::LimitStay { block, stay, patience } => self.spawn(async move |cache| {
+                baton_host::sleep(USUAL_STAY * (1 << patience)).await;
                 cache.latch_block(block, |shard| shard.bucket.end_stay(block, stay));
             }),
             Effect::Replay(replay) => self.spawn(|cache| cache.replay(replay)),

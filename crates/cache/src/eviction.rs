@@ -53,7 +53,7 @@ impl Occupancy {
         self.doomed.fetch_add(now.doomed.wrapping_sub(was.doomed), SeqCst);
         let before = self.frames.fetch_add(now.frames.wrapping_sub(was.frames), SeqCst);
         if before >= self.capacity && now.frames < was.frames {
-            self.room.notify_waiters();
+            self.room.notify_one();
         }
         if self.is_crowded() {
             self.crowded.notify_one();
@@ -76,6 +76,10 @@ impl Cache {
                     self.refuse_on_full_disk()?;
                 }
             }
+        }
+        if !occupancy.is_full() {
+            // Waiters are let in one at a time, in order, for as long as there is room.
+            occupancy.room.notify_one();
         }
         Ok(())
     }

@@ -135,8 +135,9 @@ impl Bucket {
     }
 
     /// Asks that a pinned block stay until [`Self::stop_lingering`] or [`Self::end_stay`].
-    pub fn linger(&mut self, block: BlockId) -> Stay {
-        self.holder.linger(block)
+    /// `patience` comes back in [`Effect::LimitStay`].
+    pub fn linger(&mut self, block: BlockId, patience: u8) -> Stay {
+        self.holder.linger(block, patience)
     }
 
     pub fn stop_lingering(&mut self, block: BlockId, stay: Stay) {

@@ -22,7 +22,11 @@ pub enum Effect {
     /// Call [`crate::Bucket::durable`] once the log is durable this far.
     AwaitDurable(BlockId, Lsn),
     /// Call [`crate::Bucket::end_stay`] when the block has lingered long enough.
-    LimitStay(BlockId, Stay),
+    LimitStay {
+        block: BlockId,
+        stay: Stay,
+        patience: u8,
+    },
     /// Read the stored block, replay, and call [`crate::Bucket::replayed`].
     Replay(Replay),
     Event(Event),

@@ -51,6 +51,8 @@ pub(super) struct Frame {
     pub hint: bool,
     pub stay: Stay,
     pub lingerers: u32,
+    /// The most that any lingerer of this stay has asked for. Above zero, it also stops eviction.
+    pub patience: u8,
     pub traffic: Option<Box<Traffic>>,
 }
 
@@ -108,6 +110,12 @@ impl Frame {
         self.version > self.stored
     }
 
+    /// Whether eviction must leave the frame alone for now.
+    pub(super) fn is_in_use(&self) -> bool {
+        let gathered = self.lingerers > 0 && self.patience > 0;
+        gathered || self.traffic.is_some() || self.content == Content::Pinned
+    }
+
     /// The version of the past image, if that is what this is.
     pub(super) fn image(&self) -> Option<Version> {
         (self.mode.is_none() && self.is_dirty()).then_some(self.version)
@@ -124,7 +132,7 @@ impl Frame {
     /// Recovery replays only dead logs, so it needs the copy for this node's own changes.
     pub(super) fn is_droppable(&self) -> bool {
         let kept = self.is_dirty() && !(self.mode.is_none() && planted!("rule-9-no-past-images"));
-        !kept && self.traffic.is_none() && self.content != Content::Pinned
+        !kept && !self.is_in_use()
     }
 
     pub(super) fn read(&mut self, want: Want) -> Result<Copy, Miss> {

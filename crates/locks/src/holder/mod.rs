@@ -87,13 +87,14 @@ impl Holder {
     }
 
     /// Asks that a pinned block stay for a while. Pass the result to [`Self::stop_lingering`].
-    pub(crate) fn linger(&mut self, block: BlockId) -> Stay {
+    pub(crate) fn linger(&mut self, block: BlockId, patience: u8) -> Stay {
         let frame = self.frames.get_mut(&block).expect("a pinned block has a frame");
         if frame.lingerers == 0 {
             self.last_stay.0 = self.last_stay.0.wrapping_add(1);
-            frame.stay = self.last_stay;
+            (frame.stay, frame.patience) = (self.last_stay, 0);
         }
         frame.lingerers += 1;
+        frame.patience = frame.patience.max(patience);
         frame.stay
     }
 

@@ -164,7 +164,7 @@ impl Frame {
         let Some(Pending { order, stage }) = &mut traffic.order else { return };
         let Stage::Waiting { limited } = stage else { return };
         if self.lingerers > 0 && limited.replace(self.stay) != Some(self.stay) {
-            cx.emit(Effect::LimitStay(block, self.stay));
+            cx.emit(Effect::LimitStay { block, stay: self.stay, patience: self.patience });
         }
         if owed || self.lingerers > 0 {
             return;

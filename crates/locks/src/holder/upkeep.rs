@@ -83,7 +83,7 @@ impl Holder {
     pub(crate) fn evict(&mut self, cx: &mut Context) {
         let mut victims = Vec::new();
         for (&block, frame) in self.frames.iter_mut() {
-            if frame.traffic.is_some() || frame.content == Content::Pinned {
+            if frame.is_in_use() {
                 continue;
             }
             match frame.usage {
