@@ -110,15 +110,6 @@ impl Session {
         }
         result.map(drop)
     }
-
-    async fn outcome(&mut self, id: i128) -> Result<Fate, Failure> {
-        let row = self.connection.row(&format!("SELECT baton_outcome('{id}'::xid8)")).await?;
-        match row.text(0) {
-            Some("committed") => Ok(Fate::Committed),
-            Some("aborted") => Ok(Fate::Aborted),
-            other => Err(Failure::Unexpected(format!("the outcome of {id} is {other:?}"))),
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -185,7 +176,8 @@ impl Client {
         loop {
             let step = async {
                 if let Fate::Unknown(Some(id)) = fate {
-                    fate = self.session.outcome(id).await?;
+                    let has_committed = self.session.connection.has_committed(id).await?;
+ fate = if has_committed { Fate::Committed } else { Fate::Aborted };
                     shared.looked_up.fetch_add(1, Relaxed);
                 }
                 match fate {

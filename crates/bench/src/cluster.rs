@@ -1,5 +1,6 @@
 //! A cluster of real processes on this machine, which nothing restarts unless asked to.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ use crate::postgres::Servers;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Process {
     Storage,
     /// Counted from 0.
@@ -38,6 +39,8 @@ pub struct LocalCluster {
     node_arguments: Vec<String>,
     /// Storage's port, then each node's ports for SQL and for its peers.
     ports: Vec<u16>,
+    /// Other addresses for storage, by node.
+    routes: BTreeMap<usize, String>,
     /// Storage, then each node.
     children: Vec<Option<Child>>,
 }
@@ -57,6 +60,7 @@ impl LocalCluster {
             secret: secret_in(folder).context("cannot keep the cluster's secret")?,
             node_arguments,
             ports: free_ports(1 + 2 * nodes),
+            routes: BTreeMap::new(),
             children: (0..=nodes).map(|_| None).collect(),
         };
         cluster.revive().await?;
@@ -78,6 +82,11 @@ impl LocalCluster {
 
     pub fn storage_address(&self) -> String {
         self.address(0)
+    }
+
+    /// From its next start, the node reaches storage at this address.
+    pub fn route_storage(&mut self, node: usize, address: &str) {
+        self.routes.insert(node, address.to_owned());
     }
 
     /// A URL that names the given nodes.
@@ -148,13 +157,19 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Starts every process that has been reaped, and waits until every node serves.
-    pub async fn revive(&mut self) -> Result<()> {
+    /// Starts every process that has been reaped.
+    pub fn start_missing(&mut self) -> Result<()> {
         for process in self.processes() {
             if self.child(process).is_none() {
                 *self.child(process) = Some(self.spawn(process)?);
             }
         }
+        Ok(())
+    }
+
+    /// Starts every process that has been reaped, and waits until every node serves.
+    pub async fn revive(&mut self) -> Result<()> {
+        self.start_missing()?;
         let servers = Servers::parse(&self.url(0..self.nodes()))?;
         let deadline = Instant::now() + START_TIMEOUT;
         for node in 0..self.nodes() {
@@ -197,7 +212,7 @@ impl LocalCluster {
                 .arg(self.folder.join("storage")),
             Process::Node(index) => command
                 .args(["node", "--id", &(index + 1).to_string()])
-                .args(["--storage", &self.storage_address()])
+                .args(["--storage", self.routes.get(&index).unwrap_or(&self.storage_address())])
                 .args(["--sql", &self.address(1 + 2 * index)])
                 .args(["--peer", &self.address(2 + 2 * index)])
                 .args(&self.node_arguments),

@@ -13,7 +13,7 @@ mod cluster;
 mod failover;
 mod load;
 mod options;
-mod postgres;
+pub mod postgres;
 mod schema;
 mod workload;
 

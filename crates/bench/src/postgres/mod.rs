@@ -5,6 +5,7 @@ mod login;
 mod tls;
 
 use std::io;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use fallible_iterator::FallibleIterator;
@@ -114,7 +115,13 @@ impl Connection {
     ) -> Result<u64, Failure> {
         let mut result = Ok(0);
         loop {
-            match self.receive().await? {
+            let message = match (self.receive().await, &result) {
+                (Ok(message), _) => message,
+                // The server said why it was about to close.
+                (Err(_), Err(failure)) if !failure.is_retryable() => return result,
+                (Err(lost), _) => return Err(lost.into()),
+            };
+            match message {
                 Message::DataRow(row) => {
                     result = result.and_then(|n| each_row(Row(row)).map(|()| n))
                 }
@@ -158,6 +165,23 @@ impl Connection {
         };
         self.query(sql, keep).await?;
         last.ok_or_else(|| Failure::Unexpected(format!("no row came from {sql}")))
+    }
+
+    /// Asks Baton for the final outcome of a transaction.
+    pub async fn has_committed(&mut self, id: i128) -> Result<bool, Failure> {
+        match self.row(&format!("SELECT baton_outcome('{id}'::xid8)")).await?.text(0) {
+            Some("committed") => Ok(true),
+            Some("aborted") => Ok(false),
+            other => Err(Failure::Unexpected(format!("the outcome of {id} is {other:?}"))),
+        }
+    }
+
+    /// Waits, and fails at once if the server ends the connection meanwhile.
+    pub async fn idle(&mut self, duration: Duration) -> Result<(), Failure> {
+        if duration.is_zero() {
+            return Ok(());
+        }
+        tokio::time::timeout(duration, self.finish(|_| Ok(()))).await.map_or(Ok(()), |r| r.map(drop))
     }
 
     async fn receive(&mut self) -> io::Result<Message> {

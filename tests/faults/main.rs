@@ -1,0 +1,12 @@
+//! Faults on real processes, sockets and files. Clients run a bank while a fault strikes, and the
+//! record of what they sent and were told is checked against each promise.
+//!
+//! A failed test keeps its folder, with the processes' logs and `history.txt`.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod bank;
+mod checks;
+mod history;
+mod relay;
+mod scenarios;
+mod stage;
