@@ -59,7 +59,8 @@ impl Bank {
         server.query("SELECT id FROM receipts", receipt).await?;
         for node in 0..self.servers.count() {
             let mut server = self.servers.connect(node).await?;
-            let is_asked = |write: &&Write| write.was_looked_up || fastrand::usize(..writes.len()) < 200;
+            let is_asked =
+                |write: &&Write| write.was_looked_up || fastrand::usize(..writes.len()) < 200;
             for xid in writes.iter().filter(is_asked).filter_map(|write| write.xid) {
                 ending.outcomes.push((xid, outcome(&mut server, xid).await?));
             }
@@ -71,7 +72,8 @@ impl Bank {
 async fn accounts(server: &mut Connection, sql: &str) -> Result<Vec<Account>, Failure> {
     let mut found = Vec::new();
     let account = |row: Row| {
-        let [id, changes, balance, writer] = [0, 1, 2, 3].map(|at| row.number(at).map(|n| n as i64));
+        let [id, changes, balance, writer] =
+            [0, 1, 2, 3].map(|at| row.number(at).map(|n| n as i64));
         found.push(Account { id: id?, changes: changes?, balance: balance?, writer: writer? });
         Ok(())
     };
@@ -131,7 +133,12 @@ impl Client {
             return false;
         };
         self.check_allowed(&failure);
-        let loss = Loss { client: self.id, node: self.node, at: self.bank.now(), cause: failure.to_string() };
+        let loss = Loss {
+            client: self.id,
+            node: self.node,
+            at: self.bank.now(),
+            cause: failure.to_string(),
+        };
         self.bank.history.lock().losses.push(loss);
 
         let nodes = self.bank.servers.count();
@@ -233,7 +240,9 @@ impl Client {
                  writer = {receipt} WHERE id = {id} RETURNING {COLUMNS}"
             );
             match accounts(server, &update).await?[..] {
-                [after] if (after.id, after.writer) == (id, receipt) => write.updates.push((delta, after)),
+                [after] if (after.id, after.writer) == (id, receipt) => {
+                    write.updates.push((delta, after))
+                }
                 ref rows => return Err(Failure::Unexpected(format!("{update} gave {rows:?}"))),
             }
         }

@@ -92,7 +92,9 @@ fn reads_see_whole_commits(history: &History, found: &mut Violations) {
                 continue;
             };
             is_whole &= writer.updates.iter().all(|(_, after)| {
-                read.accounts.iter().any(|seen| seen.id == after.id && seen.changes >= after.changes)
+                read.accounts
+                    .iter()
+                    .any(|seen| seen.id == after.id && seen.changes >= after.changes)
             });
         }
         if !is_whole {

@@ -29,12 +29,19 @@ impl Relay {
     }
 }
 
-async fn relay(mut near: TcpStream, target: String, cut: watch::Receiver<bool>) -> std::io::Result<()> {
+async fn relay(
+    mut near: TcpStream,
+    target: String,
+    cut: watch::Receiver<bool>,
+) -> std::io::Result<()> {
     let mut far = TcpStream::connect(target).await?;
     near.set_nodelay(true)?;
     far.set_nodelay(true)?;
     let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
-    let both = futures::future::try_join(copy(from_near, to_far, cut.clone()), copy(from_far, to_near, cut));
+    let both = futures::future::try_join(
+        copy(from_near, to_far, cut.clone()),
+        copy(from_far, to_near, cut),
+    );
     both.await.map(drop)
 }
 

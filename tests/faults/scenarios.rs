@@ -140,7 +140,8 @@ fn nodes_refuse_storage_on_an_empty_folder_and_resume_on_the_right_one() {
         stage.cluster.start_missing().unwrap();
         for node in 0..3 {
             let log = stage.cluster.log_path(Node(node));
-            let names_cause = |_: &mut Stage| std::fs::read_to_string(&log).unwrap().contains("empty folder");
+            let names_cause =
+                |_: &mut Stage| std::fs::read_to_string(&log).unwrap().contains("empty folder");
             stage.until("the node named the cause", names_cause).await;
         }
         sleep(seconds(1.0)).await;

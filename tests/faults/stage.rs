@@ -1,7 +1,7 @@
 //! A cluster with a bank on it, and the checks that every scenario ends with.
 
-use std::fmt::Write as _;
 use std::collections::BTreeMap;
+use std::fmt::Write as _;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -73,7 +73,11 @@ impl Stage {
     }
 
     /// Adds a client on each of `nodes`, and returns their IDs.
-    pub async fn add_clients(&mut self, nodes: impl IntoIterator<Item = usize>, habits: Habits) -> Range<usize> {
+    pub async fn add_clients(
+        &mut self,
+        nodes: impl IntoIterator<Item = usize>,
+        habits: Habits,
+    ) -> Range<usize> {
         let first = self.clients.len();
         let connect = |node| {
             let bank = self.bank.clone();
@@ -140,7 +144,8 @@ impl Stage {
     /// Checks, while `victims` are out, that the others have carried on since `struck`: every
     /// account can be written, nobody waited too long, and no connection was dropped.
     pub async fn others_carry_on(&mut self, victims: &[usize], struck: Duration) {
-        let survivors = Vec::from_iter((0..self.cluster.nodes()).filter(|node| !victims.contains(node)));
+        let survivors =
+            Vec::from_iter((0..self.cluster.nodes()).filter(|node| !victims.contains(node)));
         let touch_all = "UPDATE accounts SET padding = padding";
         let mut server = self.bank.servers.connect(survivors[0]).await.unwrap();
         let written = async {
@@ -158,7 +163,8 @@ impl Stage {
         let longest = waits.map(|(_, began, ended)| ended - began).max().unwrap();
         println!("the longest wait on a survivor was {longest:?}");
         assert!(longest <= LONGEST_STALL);
-        for loss in losses.iter().filter(|loss| survivors.contains(&loss.node) && loss.at > struck) {
+        for loss in losses.iter().filter(|loss| survivors.contains(&loss.node) && loss.at > struck)
+        {
             assert!(loss.cause.ends_with("timed out"), "a survivor dropped a client: {loss:?}");
         }
     }

@@ -177,7 +177,7 @@ impl Client {
             let step = async {
                 if let Fate::Unknown(Some(id)) = fate {
                     let has_committed = self.session.connection.has_committed(id).await?;
- fate = if has_committed { Fate::Committed } else { Fate::Aborted };
+                    fate = if has_committed { Fate::Committed } else { Fate::Aborted };
                     shared.looked_up.fetch_add(1, Relaxed);
                 }
                 match fate {

@@ -113,7 +113,7 @@ impl Connection {
         &mut self,
         mut each_row: impl FnMut(Row) -> Result<(), Failure>,
     ) -> Result<u64, Failure> {
-        let mut result = Ok(0);
+        let mut result: Result<u64, Failure> = Ok(0);
         loop {
             let message = match (self.receive().await, &result) {
                 (Ok(message), _) => message,
@@ -181,7 +181,9 @@ impl Connection {
         if duration.is_zero() {
             return Ok(());
         }
-        tokio::time::timeout(duration, self.finish(|_| Ok(()))).await.map_or(Ok(()), |r| r.map(drop))
+        tokio::time::timeout(duration, self.finish(|_| Ok(())))
+            .await
+            .map_or(Ok(()), |r| r.map(drop))
     }
 
     async fn receive(&mut self) -> io::Result<Message> {
