@@ -1,6 +1,6 @@
 //! Blocks in their places: sparse files, each of which covers one run of block IDs.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -23,8 +23,30 @@ pub struct BlockFiles {
     folder: PathBuf,
     pub block_size: usize,
     /// The files whose creation is durable.
-    existing: Mutex<BTreeSet<u64>>,
+    existing: Mutex<BTreeMap<u64, Occupied>>,
     open: Mutex<LruCache<u64, File, FixedState>>,
+}
+
+/// The places in one file that may hold a block.
+#[derive(Default)]
+struct Occupied {
+    /// All of those that the file covered when the server started.
+    old: u64,
+    /// A bit for each place that has been written since.
+    new: Vec<u64>,
+}
+
+impl Occupied {
+    fn has(&self, place: u64) -> bool {
+        let bits = self.new.get(place as usize / 64).unwrap_or(&0);
+        place < self.old || bits >> (place % 64) & 1 == 1
+    }
+
+    fn add(&mut self, place: u64) {
+        let word = place as usize / 64;
+        self.new.resize(self.new.len().max(word + 1), 0);
+        self.new[word] |= 1 << (place % 64);
+    }
 }
 
 /// Blocks that lie next to each other in one file.
@@ -36,7 +58,12 @@ pub struct Extent {
 
 impl BlockFiles {
     pub fn open(folder: PathBuf, block_size: usize, expected: usize) -> Result<Self, ServerError> {
-        let existing = BTreeSet::from_iter(list_numbered(&folder)?);
+        let mut existing = BTreeMap::new();
+        for number in list_numbered(&folder)? {
+            let size = File::open(numbered(&folder, number), block_size)?.size()?;
+            let old = size.div_ceil(block_size as u64);
+            existing.insert(number, Occupied { old, new: Vec::new() });
+        }
         if existing.len() < expected {
             let cause = format!("it holds {} of its {expected} files", existing.len());
             return Err(ServerError::damaged(&folder, cause));
@@ -49,8 +76,10 @@ impl BlockFiles {
         self.existing.lock().len()
     }
 
-    pub fn has_file_for(&self, id: BlockId) -> bool {
-        self.existing.lock().contains(&(id.0 / BLOCKS_PER_FILE))
+    /// False if the block has never been written. A growing table then costs no reads.
+    pub fn may_hold(&self, id: BlockId) -> bool {
+        let existing = self.existing.lock();
+        existing.get(&(id.0 / BLOCKS_PER_FILE)).is_some_and(|file| file.has(id.0 % BLOCKS_PER_FILE))
     }
 
     /// The file and offset of a block. Creates the file if it is missing.
@@ -61,9 +90,9 @@ impl BlockFiles {
             return Ok((file.clone(), offset));
         }
         let file = File::open(numbered(&self.folder, number), self.block_size)?;
-        if !self.has_file_for(id) {
+        if !self.existing.lock().contains_key(&number) {
             sync_folder(&self.folder)?;
-            self.existing.lock().insert(number);
+            self.existing.lock().entry(number).or_default();
         }
         self.open.lock().put(number, file.clone());
         Ok((file, offset))
@@ -86,7 +115,7 @@ impl BlockFiles {
         limit: u64,
     ) -> Result<Option<(BlockId, u64)>, ServerError> {
         let numbers =
-            Vec::from_iter(self.existing.lock().range(from.0 / BLOCKS_PER_FILE..).copied());
+            Vec::from_iter(self.existing.lock().range(from.0 / BLOCKS_PER_FILE..).map(|(&n, _)| n));
         for number in numbers {
             let first = from.max(BlockId(number * BLOCKS_PER_FILE));
             let (file, offset) = self.locate(first)?;
@@ -104,6 +133,9 @@ impl BlockFiles {
             |a: &Page, b: &Page| a.id.next() == b.id && !b.id.0.is_multiple_of(BLOCKS_PER_FILE);
         let extent = |pages: &[Page]| {
             let (file, offset) = self.locate(pages[0].id)?;
+            let mut existing = self.existing.lock();
+            let occupied = existing.entry(pages[0].id.0 / BLOCKS_PER_FILE).or_default();
+            pages.iter().for_each(|page| occupied.add(page.id.0 % BLOCKS_PER_FILE));
             Ok(Extent { file, offset, pages: pages.to_vec() })
         };
         pages.chunk_by(adjacent).map(extent).collect()

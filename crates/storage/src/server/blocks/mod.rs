@@ -102,7 +102,7 @@ impl Blocks {
         if let Some(page) = memory.page(id) {
             return Some(page);
         }
-        let is_blank = memory.version(id) == Some(Version(0)) || !self.files.has_file_for(id);
+        let is_blank = memory.version(id) == Some(Version(0)) || !self.files.may_hold(id);
         drop(memory);
         is_blank.then(|| Page::blank(id, self.block_size()))
     }
@@ -151,7 +151,10 @@ impl Blocks {
 
     pub async fn versions(&self, ids: &[BlockId]) -> Vec<Result<Version, Error>> {
         let version = async |&id: &BlockId| {
-            let known = self.memory.lock().version(id);
+            let known = {
+                let mut memory = self.memory.lock();
+                memory.version(id).or_else(|| (!self.files.may_hold(id)).then_some(Version(0)))
+            };
             match known {
                 Some(version) => Ok(version),
                 None => self.read(id).await.map(|page| page.version),
