@@ -26,7 +26,7 @@ pub const MAX_WRITE: usize = 64;
 /// The most blocks whose versions one request may ask for.
 pub const MAX_VERSIONS: usize = 1024;
 /// The longest range of a log that one request may read.
-pub const MAX_LOG_READ: u64 = 1 << 20;
+pub const MAX_LOG_READ: u64 = 64 << 10;
 
 /// How often the server sends [`ToClient::Beat`] on each connection.
 pub const BEAT: Duration = Duration::from_millis(500);
