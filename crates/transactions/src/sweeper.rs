@@ -4,7 +4,7 @@
 //! Its lists are hints, and die with the life. Scans report the litter that they step over, and
 //! every writer tidies the cell that it visits.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use baton_model::Timestamp;
@@ -35,7 +35,8 @@ pub struct Sweeper {
 struct Chores {
     /// Spans to be tidied once the horizon has reached a timestamp. New ones join the last round.
     rounds: VecDeque<(Timestamp, Spans)>,
-    overflows: Vec<(Tree, OverflowId)>,
+    /// Values to be freed once the horizon has reached a timestamp.
+    overflows: BTreeMap<Timestamp, Vec<(Tree, OverflowId)>>,
     sequences: Vec<u64>,
     /// Trees that may have lost their owners.
     trees: Vec<Tree>,
@@ -64,8 +65,18 @@ impl Sweeper {
 
     #[inline]
     pub fn free_later(&self, tree: Tree, ids: &[OverflowId]) {
+        self.free_after(Timestamp(0), tree, ids);
+    }
+
+    #[inline]
+    pub fn free_after(&self, at: Timestamp, tree: Tree, ids: &[OverflowId]) {
         if !ids.is_empty() {
-            self.chores.lock().overflows.extend(ids.iter().map(|&id| (tree, id)));
+            self.chores
+                .lock()
+                .overflows
+                .entry(at)
+                .or_default()
+                .extend(ids.iter().map(|&id| (tree, id)));
         }
     }
 
@@ -86,6 +97,7 @@ impl Sweeper {
     fn take(&self, horizon: Timestamp) -> Chores {
         let mut chores = self.chores.lock();
         let mut due = std::mem::take(&mut *chores);
+        chores.overflows = due.overflows.split_off(&horizon.next());
         let ready = due.rounds.iter().take_while(|(at, _)| *at <= horizon).count();
         chores.rounds = due.rounds.split_off(ready);
         let open = chores.rounds.back().is_some_and(|(_, spans)| !spans.0.is_empty());
@@ -111,7 +123,7 @@ impl Node {
         loop {
             baton_host::sleep(self.config.gossip_period).await;
             let chores = self.sweeper.take(self.horizon.get());
-            for (tree, id) in chores.overflows {
+            for (tree, id) in chores.overflows.into_values().flatten() {
                 carry_on(self.forest().free_overflow(tree, id).await.map_err(Error::from))?;
             }
             for id in chores.sequences {

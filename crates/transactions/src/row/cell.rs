@@ -296,6 +296,10 @@ impl<'a> Cell<'a> {
         }
     }
 
+    pub fn overflows(&self) -> Vec<OverflowId> {
+        self.versions.iter().filter_map(Version::overflow).collect()
+    }
+
     /// The transactions whose versions are not stamped.
     pub fn writers(&self) -> impl Iterator<Item = Xid> {
         self.versions.iter().map_while(Version::intent)

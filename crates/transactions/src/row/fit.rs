@@ -59,7 +59,7 @@ impl Attempt<'_> {
                 return Ok(Some(Next::Split(encoded.len())));
             }
         }
-        self.stored.retain(|&(id, _)| !refers_to(cell, id));
+        self.stored.retain(|&(id, _)| !cell.overflows().contains(&id));
         Ok(None)
     }
 
@@ -111,7 +111,11 @@ impl Attempt<'_> {
 
     fn move_to_overflow(&self, cell: &mut Cell<'_>, index: usize) -> Option<Next> {
         let Body::Whole(value) = cell.full_body(index) else { unreachable!("it is inline") };
-        match self.stored.iter().find(|(id, stored)| **stored == *value && !refers_to(cell, *id)) {
+        match self
+            .stored
+            .iter()
+            .find(|(id, stored)| **stored == *value && !cell.overflows().contains(id))
+        {
             Some(&(id, _)) => cell.move_to_overflow(index, id),
             None => return Some(Next::Store(value.into_owned())),
         }
@@ -128,8 +132,4 @@ impl Attempt<'_> {
         }
         Ok(())
     }
-}
-
-fn refers_to(cell: &Cell<'_>, id: OverflowId) -> bool {
-    cell.versions.iter().any(|version| version.overflow() == Some(id))
 }

@@ -41,6 +41,7 @@ impl Node {
         put_bytes(&mut chunk, &encoded);
         let Some(place) = self.append_chunk(&chunk, superseded) else { return false };
 
+        self.sweeper.free_after(superseded, tree, &older.overflows());
         let breaks = older.versions.iter().filter(|version| version.kind.is_break());
         let inherited = older.spill.map(|spill| spill.last_break);
         cell.versions.truncate(last_kept + 1);
@@ -124,14 +125,13 @@ fn next_chunk<'a>(input: &mut Input<'a>) -> Option<(Tree, &'a [u8])> {
     Some((tree, input.bytes().filter(|cell| !cell.is_empty())?))
 }
 
-/// Frees the values in overflow that an expired scratch block refers to.
+/// Frees the values in overflow that an expired scratch block refers to. The life that spilled them
+/// has done so, unless it died first.
 pub fn free_overflows(node: &Node, block: &[u8]) -> Result<()> {
     if Purpose::Versions.is(block) {
         let mut input = Input(&block[scratch::HEADER..]);
         while let Some((tree, stored)) = next_chunk(&mut input) {
-            let cell = Cell::parse(stored)?;
-            let ids: Vec<_> = cell.versions.iter().filter_map(|old| old.overflow()).collect();
-            node.sweeper.free_later(tree, &ids);
+            node.sweeper.free_later(tree, &Cell::parse(stored)?.overflows());
         }
     }
     Ok(())

@@ -1,0 +1,11 @@
+//! Transactions on simulated clusters with tiny blocks, as stories and as random runs.
+
+mod faults;
+mod harness;
+mod isolation;
+mod model;
+mod row_locks;
+mod sequences;
+mod space;
+mod table_locks;
+mod torture;

@@ -1,0 +1,259 @@
+//! Row locks and advisory locks: conflicts, queues, timeouts and deadlocks.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use baton_transactions::Isolation::{ReadCommitted, RepeatableRead};
+use baton_transactions::RowLock::{KeyShare, NoKeyUpdate, Share, Update};
+use baton_transactions::*;
+use futures::future::join_all;
+
+use crate::harness::*;
+
+fn locked(number: i64) -> Result<Found<Locked>> {
+    Ok(Found::Row(Locked { value: row(number), changed: false }))
+}
+
+#[test]
+fn modes_conflict_as_in_postgresql() {
+    let story = async |cluster: Cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        let table = [(KeyShare, "...X"), (Share, "..XX"), (NoKeyUpdate, ".XXX"), (Update, "XXXX")];
+        for (held, conflicts) in table {
+            for ((asked, _), conflict) in table.into_iter().zip(conflicts.chars()) {
+                assert_eq!(a.lock(1, held, Wait::Block).await, locked(10));
+                let expected = if conflict == 'X' { Ok(Found::Skipped) } else { locked(10) };
+                assert_eq!(
+                    b.lock(1, asked, Wait::SkipLocked).await,
+                    expected,
+                    "{held:?} {asked:?}"
+                );
+                a.commit().await.unwrap();
+                b.rollback();
+            }
+        }
+    };
+    near_and_far(story);
+    catches(&["rule-22-lock-not-in-block"], story);
+}
+
+#[test]
+fn a_key_share_lock_survives_updates_and_stops_a_delete() {
+    near_and_far(async |cluster| {
+        let [child, parent] = cluster.clients(RepeatableRead).await;
+        assert_eq!(parent.set(1, 11).await, WRITTEN);
+        assert_eq!(child.lock(1, KeyShare, Wait::Block).await, locked(10));
+        parent.commit().await.unwrap();
+        assert_eq!(child.lock(1, KeyShare, Wait::Block).await, locked(10));
+        assert_eq!(parent.lock(1, Update, Wait::NoWait).await, Err(Error::LockNotAvailable));
+        let deleting = parent.change(1, by_key(NoKeyUpdate), Change::Delete).blocks().await;
+        child.commit().await.unwrap();
+        assert_eq!(deleting.await, WRITTEN);
+    });
+}
+
+#[test]
+fn waiters_are_served_in_order_of_arrival() {
+    near_and_far(async |cluster| {
+        let clients: [_; 4] = cluster.clients(ReadCommitted).await;
+        assert_eq!(clients[0].add(1, 1).await, WRITTEN);
+        let mut waiting = Vec::new();
+        for client in &clients[1..] {
+            waiting.push(client.add(1, 1).blocks().await);
+        }
+        for (holder, next) in clients.iter().zip(waiting) {
+            holder.commit().await.unwrap();
+            assert_eq!(next.await, WRITTEN);
+        }
+    });
+}
+
+#[test]
+fn a_holder_upgrades_past_the_queue() {
+    near_and_far(async |cluster| {
+        let [holder, waiter] = cluster.clients(ReadCommitted).await;
+        assert_eq!(holder.lock(1, Share, Wait::Block).await, locked(10));
+        let waiting = waiter.add(1, 1).blocks().await;
+        assert_eq!(holder.add(1, 100).await, WRITTEN);
+        holder.commit().await.unwrap();
+        assert_eq!(waiting.await, WRITTEN);
+        assert_eq!(waiter.get(1).await, Ok(Some(111)));
+    });
+}
+
+#[test]
+fn more_sharers_than_a_cell_holds_take_turns() {
+    near_and_far(async |cluster| {
+        let clients: [_; 40] = cluster.clients(ReadCommitted).await;
+        let share = async |client: &Client| {
+            assert_eq!(client.lock(1, KeyShare, Wait::Block).await, locked(10));
+            baton_host::sleep(millis(100)).await;
+            client.commit().await.unwrap();
+        };
+        join_all(clients.iter().map(share)).await;
+        assert!(baton_simhost::times_reached("cell-full-of-lockers") > 0);
+    });
+}
+
+#[test]
+fn a_crowd_on_one_node_does_not_starve_another_node() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start(2).await;
+        let (done, crowd_commits) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(0)));
+        let mut crowd = Vec::new();
+        for _ in 0..20 {
+            let (done, commits, tree) = (done.clone(), crowd_commits.clone(), cluster.tree);
+            crowd.push(cluster.client(0).await.call(async move |connection| {
+                while !done.get() {
+                    let transaction = connection.begin(ReadCommitted);
+                    assert_eq!(
+                        add(&transaction.statement(), tree, 1, Sight::ByKey, 1).await,
+                        WRITTEN
+                    );
+                    baton_host::sleep(millis(3)).await;
+                    transaction.commit().await.unwrap();
+                    commits.update(|count| count + 1);
+                }
+            }));
+        }
+        let loner = cluster.client(1).await;
+        for _ in 0..10 {
+            let before = crowd_commits.get();
+            assert_eq!(loner.add(1, 1).await, WRITTEN);
+            assert!(crowd_commits.get() - before <= 45, "it waited for more than two turns");
+            loner.commit().await.unwrap();
+        }
+        done.set(true);
+        join_all(crowd).await;
+        assert_eq!(loner.get(1).await, Ok(Some(20 + crowd_commits.get())));
+    });
+}
+
+#[test]
+fn rolling_back_a_savepoint_frees_its_locks_only() {
+    let story = async |cluster: Cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        assert_eq!(a.lock(1, KeyShare, Wait::Block).await, locked(10));
+        let savepoint = a.transaction().savepoint();
+        assert_eq!(a.delete(1).await, WRITTEN);
+        let updating = b.add(1, 1).blocks().await;
+        a.rollback_to(savepoint).await.unwrap();
+        assert_eq!(updating.await, WRITTEN);
+        let deleting = b.delete(1).blocks().await;
+        a.commit().await.unwrap();
+        assert_eq!(deleting.await, WRITTEN);
+    };
+    near_and_far(story);
+    catches(&["rule-22-savepoint-keeps-intents"], story);
+}
+
+#[test]
+fn every_wait_ends_on_a_cancel_or_a_timeout() {
+    near_and_far(async |cluster| {
+        let [holder, waiter, last] = cluster.clients(ReadCommitted).await;
+        assert_eq!(holder.add(1, 1).await, WRITTEN);
+        let waiting = waiter.add(1, 1).blocks().await;
+        let behind = last.add(1, 1).blocks().await;
+        waiter.connection.canceller().cancel();
+        assert_eq!(waiting.await, Err(Error::Canceled));
+        waiter.rollback();
+        let limited = waiter.run(async |statement, tree| {
+            statement.transaction().connection().start_request(Some(millis(30)));
+            add(statement, tree, 1, Sight::ByKey, 1).await
+        });
+        assert_eq!(limited.await, Err(Error::StatementTimeout));
+        waiter.rollback();
+        waiter.connection.set_timeouts(Timeouts { lock: Some(millis(30)), ..Timeouts::default() });
+        assert_eq!(waiter.add(1, 1).await, Err(Error::LockTimeout));
+        waiter.rollback();
+        holder.rollback();
+        assert_eq!(behind.await, WRITTEN);
+    });
+}
+
+#[test]
+fn a_deadlock_has_exactly_one_victim() {
+    near_and_far(async |cluster| {
+        let clients: [_; 5] = cluster.clients(ReadCommitted).await;
+        for (at, client) in (10..).zip(&clients) {
+            assert_eq!(client.insert(at, 0).await, Ok(Inserted::Done));
+        }
+        let close_ring = async |(index, client): (u32, &Client)| {
+            let result = client.insert(10 + (index + 1) % 5, 0).await;
+            client.rollback();
+            result.err()
+        };
+        let errors: Vec<_> =
+            join_all((0..).zip(&clients).map(close_ring)).await.into_iter().flatten().collect();
+        assert_eq!(errors, [Error::Deadlock]);
+    });
+}
+
+#[test]
+fn a_long_wait_is_not_a_deadlock_and_its_closer_is_the_victim() {
+    near_and_far(async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        assert_eq!((a.add(1, 1).await, b.add(2, 1).await), (WRITTEN, WRITTEN));
+        let waiting = a.add(2, 1);
+        baton_host::sleep(millis(3000)).await;
+        assert_eq!(b.add(1, 1).await, Err(Error::Deadlock));
+        b.rollback();
+        assert_eq!(waiting.await, WRITTEN);
+    });
+}
+
+fn advise(client: &Client, mode: AdvisoryMode, wait: Wait) -> Step<Result<bool>> {
+    client.call(async move |connection| {
+        connection.advisory_lock(AdvisoryKey::One(5), mode, wait).await
+    })
+}
+
+#[test]
+fn an_advisory_lock_outlasts_transactions_and_counts_its_takes() {
+    use AdvisoryMode::{Exclusive, Shared};
+    near_and_far(async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        for mode in [Exclusive, Exclusive, Shared] {
+            assert_eq!(advise(&a, mode, Wait::Block).await, Ok(true));
+        }
+        a.rollback();
+        assert!(a.connection.is_tied_to_life());
+        assert_eq!(advise(&b, Shared, Wait::NoWait).await, Ok(false));
+        assert!(a.connection.advisory_unlock(AdvisoryKey::One(5), Exclusive));
+        let waiting = advise(&b, Shared, Wait::Block).blocks().await;
+        assert!(a.connection.advisory_unlock(AdvisoryKey::One(5), Exclusive));
+        assert!(!a.connection.advisory_unlock(AdvisoryKey::One(5), Exclusive));
+        assert_eq!(waiting.await, Ok(true));
+        let upgrading = advise(&b, Exclusive, Wait::Block).blocks().await;
+        drop(a);
+        assert_eq!(upgrading.await, Ok(true));
+    });
+}
+
+#[test]
+fn a_deadlock_through_an_advisory_lock_and_a_row_is_found() {
+    near_and_far(async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        assert_eq!(advise(&a, AdvisoryMode::Exclusive, Wait::Block).await, Ok(true));
+        assert_eq!(b.add(1, 1).await, WRITTEN);
+        let first = advise(&b, AdvisoryMode::Shared, Wait::Block).blocks().await;
+        let second = a.add(1, 1);
+        assert_eq!(first.await, Err(Error::Deadlock));
+        b.rollback();
+        assert_eq!(second.await, WRITTEN);
+    });
+}
+
+#[test]
+fn a_dead_nodes_locks_are_void() {
+    catches(&[], async |cluster| {
+        let [a, b, c] = cluster.clients(ReadCommitted).await;
+        assert_eq!(advise(&a, AdvisoryMode::Exclusive, Wait::Block).await, Ok(true));
+        assert_eq!(a.add(1, 1).await, WRITTEN);
+        let advising = advise(&b, AdvisoryMode::Exclusive, Wait::Block).blocks().await;
+        let adding = c.add(1, 5).blocks().await;
+        a.machine.kill();
+        assert_eq!((advising.await, adding.await), (Ok(true), WRITTEN));
+        assert_eq!(c.get(1).await, Ok(Some(15)));
+    });
+}

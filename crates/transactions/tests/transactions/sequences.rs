@@ -1,0 +1,85 @@
+//! Sequences across nodes and crashes.
+
+use std::collections::BTreeSet;
+
+use baton_transactions::Isolation::ReadCommitted;
+use baton_transactions::*;
+use futures::future::join_all;
+
+use crate::harness::*;
+
+pub const SERIAL: Sequence =
+    Sequence { id: 1, start: 1, increment: 1, min: 1, max: i64::MAX, cycle: false, ordered: false };
+
+fn draw(client: &Client, sequence: Sequence, count: usize) -> Step<Result<Vec<i64>>> {
+    client.run(async move |statement, _| {
+        let mut values = Vec::new();
+        while values.len() < count {
+            values.push(statement.transaction().connection().next_value(&sequence).await?);
+        }
+        Ok(values)
+    })
+}
+
+#[test]
+fn one_node_counts_without_gaps_and_several_never_repeat() {
+    near_and_far(async |cluster| {
+        let clients: [_; 6] = cluster.clients(ReadCommitted).await;
+        assert_eq!(draw(&clients[0], SERIAL, 100).await, Ok((1..=100).collect()));
+        let drawn = join_all(clients.iter().map(|client| draw(client, SERIAL, 100))).await;
+        let values: BTreeSet<_> = drawn.into_iter().flat_map(Result::unwrap).collect();
+        assert_eq!((values.len(), values.first()), (600, Some(&101)));
+    });
+}
+
+#[test]
+fn an_ordered_sequence_counts_across_nodes_up_to_its_limit() {
+    near_and_far(async |cluster| {
+        let clients: [_; 4] = cluster.clients(ReadCommitted).await;
+        let sequence = Sequence { ordered: true, max: 4, ..SERIAL };
+        for (expected, client) in (1..).zip(&clients) {
+            assert_eq!(draw(client, sequence, 1).await, Ok(vec![expected]));
+        }
+        assert_eq!(draw(&clients[0], sequence, 1).await, Err(Error::SequenceExhausted));
+    });
+}
+
+#[test]
+fn a_short_sequence_gives_all_its_values_before_it_fails() {
+    near_and_far(async |cluster| {
+        let [client] = cluster.clients(ReadCommitted).await;
+        let sequence = Sequence { max: 200, ..SERIAL };
+        assert_eq!(draw(&client, sequence, 200).await, Ok((1..=200).collect()));
+        assert_eq!(draw(&client, sequence, 1).await, Err(Error::SequenceExhausted));
+    });
+}
+
+#[test]
+fn setting_a_value_voids_every_nodes_range() {
+    near_and_far(async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        draw(&b, SERIAL, 1).await.unwrap();
+        let state = SequenceState { last_value: 1000, is_called: true };
+        a.call(async move |connection| connection.set_value(&SERIAL, state).await).await.unwrap();
+        assert_eq!(
+            a.call(async |connection| connection.sequence_state(&SERIAL).await).await,
+            Ok(state)
+        );
+        assert_eq!(draw(&b, SERIAL, 1).await, Ok(vec![1001]));
+    });
+}
+
+#[test]
+fn a_value_that_was_handed_out_survives_its_node() {
+    catches(&["rule-22-sequence-range-not-durable"], async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        let (sender, receiver) = futures::channel::oneshot::channel();
+        let dying = a.call(async move |connection| {
+            sender.send(connection.next_value(&SERIAL).await).unwrap();
+            baton_simhost::Machine::current().cut_power();
+        });
+        dying.or_death().await;
+        assert_eq!(receiver.await, Ok(Ok(1)));
+        assert!(draw(&b, SERIAL, 1).await.unwrap()[0] > 1);
+    });
+}

@@ -1,0 +1,118 @@
+//! Table locks and schema versions.
+
+use baton_transactions::Isolation::ReadCommitted;
+use baton_transactions::TableLock::*;
+use baton_transactions::*;
+
+use crate::harness::*;
+
+const TABLE: u64 = 7;
+
+fn change_schema(client: &Client) -> Step<Result<SchemaVersion>> {
+    client.run(async |statement, _| statement.transaction().change_schema(TABLE).await)
+}
+
+#[test]
+fn modes_conflict_as_in_postgresql() {
+    near_and_far(async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        let table = [
+            (AccessShare, ".......X"),
+            (RowShare, "......XX"),
+            (RowExclusive, "....XXXX"),
+            (ShareUpdateExclusive, "...XXXXX"),
+            (Share, "..XX.XXX"),
+            (ShareRowExclusive, "..XXXXXX"),
+            (Exclusive, ".XXXXXXX"),
+            (AccessExclusive, "XXXXXXXX"),
+        ];
+        for (held, conflicts) in table {
+            for ((asked, _), conflict) in table.into_iter().zip(conflicts.chars()) {
+                a.lock_table(TABLE, held, Wait::Block).await.unwrap();
+                let expected = (conflict == 'X').then_some(Error::LockNotAvailable);
+                let result = b.lock_table(TABLE, asked, Wait::NoWait).await;
+                assert_eq!(result.err(), expected, "{held:?} {asked:?}");
+                a.commit().await.unwrap();
+                b.rollback();
+            }
+        }
+    });
+}
+
+#[test]
+fn ddl_waits_for_users_and_later_users_see_its_version() {
+    near_and_far(async |cluster| {
+        let [user, ddl, later] = cluster.clients(ReadCommitted).await;
+        let old = user.lock_table(TABLE, AccessShare, Wait::Block).await.unwrap();
+        let locking = ddl.lock_table(TABLE, AccessExclusive, Wait::Block).blocks().await;
+        let reading = later.lock_table(TABLE, AccessShare, Wait::Block).blocks().await;
+        // It goes ahead of the lock that is waiting for it.
+        assert_eq!(user.lock_table(TABLE, RowExclusive, Wait::Block).await, Ok(old));
+        assert_eq!(user.lock_table(TABLE, Exclusive, Wait::Block).await, Ok(old));
+        user.commit().await.unwrap();
+        assert_eq!(locking.await, Ok(old));
+        let new = change_schema(&ddl).await.unwrap();
+        assert_ne!(new, old);
+        ddl.commit().await.unwrap();
+        assert_eq!(reading.await, Ok(new));
+    });
+}
+
+#[test]
+fn a_schema_change_that_is_rolled_back_leaves_the_version_and_the_table_free() {
+    near_and_far(async |cluster| {
+        let [ddl, user] = cluster.clients(ReadCommitted).await;
+        let old = ddl.lock_table(TABLE, AccessShare, Wait::Block).await.unwrap();
+        let savepoint = ddl.transaction().savepoint();
+        ddl.lock_table(TABLE, AccessExclusive, Wait::Block).await.unwrap();
+        let new = change_schema(&ddl).await.unwrap();
+        assert_eq!(ddl.lock_table(TABLE, AccessShare, Wait::Block).await, Ok(new));
+        let reading = user.lock_table(TABLE, AccessShare, Wait::Block).blocks().await;
+        ddl.rollback_to(savepoint).await.unwrap();
+        assert_eq!(reading.await, Ok(old));
+        assert_eq!(ddl.lock_table(TABLE, AccessShare, Wait::Block).await, Ok(old));
+    });
+}
+
+#[test]
+fn of_two_upgrades_the_second_is_the_victim() {
+    near_and_far(async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        for client in [&a, &b] {
+            client.lock_table(TABLE, AccessShare, Wait::Block).await.unwrap();
+        }
+        let first = a.lock_table(TABLE, AccessExclusive, Wait::Block).blocks().await;
+        assert_eq!(b.lock_table(TABLE, AccessExclusive, Wait::Block).await, Err(Error::Deadlock));
+        b.rollback();
+        first.await.unwrap();
+    });
+}
+
+#[test]
+fn a_weak_lock_needs_no_other_node() {
+    catches(&[], async |cluster| {
+        let [ddl, user] = cluster.clients(ReadCommitted).await;
+        ddl.lock_table(TABLE, AccessExclusive, Wait::Block).await.unwrap();
+        let version = change_schema(&ddl).await;
+        ddl.commit().await.unwrap();
+        assert_eq!(user.lock_table(TABLE, RowExclusive, Wait::Block).await, version);
+        user.rollback();
+        baton_host::sleep(millis(10)).await;
+        let at_once = user.run(async |statement, _| {
+            let locking = statement.transaction().lock_table(TABLE, RowExclusive, Wait::Block);
+            futures::FutureExt::now_or_never(locking).expect("it does not wait")
+        });
+        assert_eq!(at_once.await, version);
+    });
+}
+
+#[test]
+fn ddl_does_not_wait_for_a_dead_user() {
+    catches(&[], async |cluster| {
+        let [user, ddl] = cluster.clients(ReadCommitted).await;
+        user.lock_table(TABLE, RowExclusive, Wait::Block).await.unwrap();
+        let locking = ddl.lock_table(TABLE, Share, Wait::Block).blocks().await;
+        user.machine.pause();
+        assert_eq!(locking.await, Ok(SchemaVersion::default()));
+    });
+}
