@@ -1,6 +1,6 @@
 //! Keys sort as their values do, rows come back whole, and no bytes make a decoder panic.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use baton_values::*;
 use proptest::prelude::*;
@@ -63,7 +63,7 @@ proptest! {
 
     #[test]
     fn equal_values_hash_alike((a, b) in pair()) {
-        let hasher = RandomState::new();
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
         prop_assert!(a != b || hasher.hash_one(&a) == hasher.hash_one(&b));
     }
 

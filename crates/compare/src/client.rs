@@ -1,0 +1,197 @@
+//! A connection that reduces whatever a server says to a value that can be compared.
+
+use std::error::Error;
+use std::fmt;
+
+use anyhow::Context;
+use bytes::BytesMut;
+use futures::TryStreamExt;
+use tokio_postgres::types::{Format, FromSql, IsNull, ToSql, Type, to_sql_checked};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+use crate::generate::Statement;
+
+type Failure = Box<dyn Error + Sync + Send>;
+
+#[derive(clap::Args)]
+pub struct Servers {
+    /// The URL of a Baton node.
+    #[arg(long)]
+    pub baton: String,
+    /// The URL of a PostgreSQL 15 database with the C locale and UTF-8.
+    #[arg(long)]
+    pub postgres: String,
+}
+
+/// A parameter in text form, for whatever type the server infers.
+#[derive(Debug)]
+pub struct Untyped<'a>(pub &'a str);
+
+impl ToSql for Untyped<'_> {
+    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Result<IsNull, Failure> {
+        out.extend(self.0.as_bytes());
+        Ok(IsNull::No)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    fn encode_format(&self, _: &Type) -> Format {
+        Format::Text
+    }
+
+    to_sql_checked!();
+}
+
+/// A field of any type in binary form, made printable.
+struct Binary(String);
+
+impl FromSql<'_> for Binary {
+    fn from_sql(ty: &Type, raw: &[u8]) -> Result<Self, Failure> {
+        // Each server has its own OIDs for enums, and an array names its element's.
+        let skipped = if ty.name() == "_mood" { 12 } else { 0 };
+        Ok(Binary(raw[skipped..].escape_ascii().to_string()))
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+}
+
+#[derive(Default, PartialEq, Eq)]
+pub struct Success {
+    /// The parameters' types, then the columns' names and types.
+    description: Vec<String>,
+    rows: Vec<Vec<Option<String>>>,
+    /// How many rows were returned or changed.
+    pub count: u64,
+}
+
+pub enum Answer {
+    Success(Success),
+    Error { state: String, message: String },
+}
+
+impl PartialEq for Answer {
+    /// Messages may differ.
+    fn eq(&self, other: &Answer) -> bool {
+        match (self, other) {
+            (Answer::Success(a), Answer::Success(b)) => a == b,
+            (Answer::Error { state: a, .. }, Answer::Error { state: b, .. }) => a == b,
+            _ => false,
+        }
+    }
+}
+
+impl Answer {
+    /// Shows the part of this answer that sets it apart from `other`.
+    pub fn contrast(&self, other: &Answer) -> String {
+        let (Answer::Success(own), Answer::Success(other)) = (self, other) else {
+            return self.to_string();
+        };
+        if own.description != other.description {
+            return own.description.join(", ");
+        }
+        let place = own.rows.iter().zip(&other.rows).take_while(|(a, b)| a == b).count();
+        let fields = own.rows.get(place).into_iter().flatten();
+        let fields: Vec<_> = fields.map(|field| field.as_deref().unwrap_or("NULL")).collect();
+        format!("{self}; row {}: {}", place + 1, fields.join(" | "))
+    }
+}
+
+impl fmt::Display for Answer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Answer::Success(success) => write!(f, "{} rows", success.count),
+            Answer::Error { state, message } => write!(f, "ERROR {state} {message}"),
+        }
+    }
+}
+
+pub struct Connection(pub Client);
+
+impl Connection {
+    /// Connects, and makes `schema` an empty schema in which unqualified names are found.
+    pub async fn open(url: &str, schema: &str) -> anyhow::Result<Connection> {
+        let (client, connection) =
+            tokio_postgres::connect(url, NoTls).await.context("connecting")?;
+        tokio::spawn(connection);
+        for command in [
+            format!("DROP SCHEMA IF EXISTS {schema} CASCADE"),
+            format!("CREATE SCHEMA {schema}"),
+            format!("SET search_path = {schema}"),
+        ] {
+            client.batch_execute(&command).await.context(command)?;
+        }
+        Ok(Connection(client))
+    }
+
+    pub async fn close(self, schema: &str) -> anyhow::Result<()> {
+        self.0.batch_execute("ROLLBACK").await?;
+        Ok(self.0.batch_execute(&format!("DROP SCHEMA IF EXISTS {schema} CASCADE")).await?)
+    }
+
+    /// Uses the simple protocol, and so the text format.
+    async fn simple(&self, sql: &str) -> Result<Success, tokio_postgres::Error> {
+        let mut success = Success::default();
+        for message in self.0.simple_query(sql).await? {
+            match message {
+                SimpleQueryMessage::Row(row) => {
+                    success
+                        .rows
+                        .push((0..row.len()).map(|at| row.get(at).map(Into::into)).collect());
+                }
+                SimpleQueryMessage::CommandComplete(count) => success.count = count,
+                _ => {}
+            }
+        }
+        Ok(success)
+    }
+
+    /// Uses the extended protocol, with results in the binary format.
+    async fn extended(
+        &self,
+        sql: &str,
+        values: &[String],
+    ) -> Result<Success, tokio_postgres::Error> {
+        let prepared = self.0.prepare(sql).await?;
+        let parameters = prepared.params().iter().map(|ty| ty.name().to_owned());
+        let columns =
+            prepared.columns().iter().map(|c| format!("{} {}", c.name(), c.type_().name()));
+        let mut success =
+            Success { description: parameters.chain(columns).collect(), ..Success::default() };
+        let values = values.iter().map(|value| Untyped(value));
+        let mut rows = std::pin::pin!(self.0.query_raw(&prepared, values).await?);
+        while let Some(row) = rows.try_next().await? {
+            let fields =
+                (0..row.len()).map(|at| row.get::<_, Option<Binary>>(at).map(|field| field.0));
+            success.rows.push(fields.collect());
+        }
+        success.count = rows.rows_affected().unwrap_or(0);
+        Ok(success)
+    }
+
+    /// Fails only if the server gives no answer.
+    pub async fn ask(&self, statement: &Statement) -> anyhow::Result<Answer> {
+        let outcome = match &statement.parameters {
+            Some(values) => self.extended(&statement.sql, values).await,
+            None => self.simple(&statement.sql).await,
+        };
+        match outcome {
+            Ok(mut success) => {
+                if !statement.is_ordered {
+                    success.rows.sort();
+                }
+                Ok(Answer::Success(success))
+            }
+            Err(error) => match error.as_db_error() {
+                Some(said) => Ok(Answer::Error {
+                    state: said.code().code().into(),
+                    message: said.message().into(),
+                }),
+                None => Err(error).with_context(|| format!("no answer to: {statement}")),
+            },
+        }
+    }
+}
