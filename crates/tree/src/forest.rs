@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use baton_cache::{BlockMut, Cache, Mode};
-use baton_model::{BlockId, HashMap, LifeId, Slot};
+use baton_model::{BLOCK_HEADER, BlockId, HashMap, LifeId, Slot};
 use parking_lot::Mutex;
 
 use crate::chores::Chores;
@@ -131,6 +131,22 @@ impl Forest {
     pub async fn remove(&self, tree: Tree, key: &[u8]) -> Result<bool> {
         let mut leaf = self.write(tree, key).await?;
         Ok(leaf.search(key).map(|index| leaf.remove(index)).is_ok())
+    }
+
+    /// The bytes that a tree and its overflow values take, counting its leaves and their parents.
+    pub async fn size(&self, tree: Tree) -> Result<u64> {
+        let side = self.entry(tree.id.side()).await?.map(|entry| entry.tree);
+        let mut blocks = 0;
+        for tree in [tree].into_iter().chain(side) {
+            let mut next = Some(Vec::new());
+            while let Some(key) = next {
+                let read = async |id| self.cache().read(id).await;
+                let parent = self.find(tree, 1, Target::At(&key), read).await?;
+                blocks += 1 + parent.len() as u64;
+                next = parent.high().map(<[u8]>::to_vec);
+            }
+        }
+        Ok(blocks * (self.cache().body_size() + BLOCK_HEADER) as u64)
     }
 
     /// A number that no life has had or will have, even and above those of the fixed trees.
