@@ -26,7 +26,7 @@ impl Array {
             ));
         }
         let lower = if items.is_empty() { 1 } else { lower };
-        Ok(Value::Array(Arc::new(Array { items, lower })))
+        Value::Array(Arc::new(Array { items, lower })).checked()
     }
 
     /// The last item's subscript.
@@ -50,12 +50,16 @@ impl Jsonb {
     }
 }
 
-/// `base[index]` on an array or jsonb. NULL where there is no such element.
+/// `base[index]` on an array, a jsonb or a `name`, whose bytes are `"char"`s from 0.
+/// NULL where there is no such element.
 pub fn subscript(base: &Value, index: &Value) -> Value {
     match (base, index) {
         (Value::Array(array), Value::Int(index)) => {
             let place = usize::try_from(index.saturating_sub(array.lower.into())).ok();
             place.and_then(|place| array.items.get(place)).cloned().into()
+        }
+        (Value::Text(name), Value::Int(index @ 0..64)) => {
+            crate::codec::text::char_from_byte(name.bytes().nth(*index as usize).unwrap_or(0))
         }
         (Value::Jsonb(json), Value::Int(index)) => json.step(&index.to_string()).cloned().into(),
         (Value::Jsonb(json), Value::Text(key)) => json.step(key).cloned().into(),

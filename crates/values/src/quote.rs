@@ -1,26 +1,72 @@
 //! Quotes names and strings for use in SQL text.
 
-/// The keywords that can't be a name everywhere.
-const KEYWORDS: &str = "\
-    all analyse analyze and any array as asc asymmetric authorization between bigint binary \
-    bit boolean both case cast char character check coalesce collate collation column \
-    concurrently constraint create cross current_catalog current_date current_role \
-    current_schema current_time current_timestamp current_user dec decimal default deferrable \
-    desc distinct do else end except exists extract false fetch float for foreign freeze from \
-    full grant greatest group grouping having ilike in initially inner inout int integer \
-    intersect interval into is isnull join lateral leading least left like limit localtime \
-    localtimestamp national natural nchar none normalize not notnull null nullif numeric \
-    offset on only or order out outer overlaps overlay placing position precision primary real \
-    references returning right row select session_user setof similar smallint some substring \
-    symmetric table tablesample then time timestamp to trailing treat trim true union unique \
-    user using values varchar variadic verbose when where window with xmlattributes xmlconcat \
-    xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
+/// PostgreSQL's keywords, under their classes' letters. Only the unreserved can be any name.
+pub(crate) const KEYWORDS: [(&str, &str); 4] = [
+    (
+        "R",
+        "all analyse analyze and any array as asc asymmetric both case cast check collate \
+         column constraint create current_catalog current_date current_role current_time \
+         current_timestamp current_user default deferrable desc distinct do else end except \
+         false fetch for foreign from grant group having in initially intersect into lateral \
+         leading limit localtime localtimestamp not null offset on only or order placing \
+         primary references returning select session_user some symmetric table then to trailing \
+         true union unique user using variadic when where window with",
+    ),
+    (
+        "T",
+        "authorization binary collation concurrently cross current_schema freeze full ilike \
+         inner is isnull join left like natural notnull outer overlaps right similar \
+         tablesample verbose",
+    ),
+    (
+        "C",
+        "between bigint bit boolean char character coalesce dec decimal exists extract float \
+         greatest grouping inout int integer interval least national nchar none normalize \
+         nullif numeric out overlay position precision real row setof smallint substring time \
+         timestamp treat trim values varchar xmlattributes xmlconcat xmlelement xmlexists \
+         xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable",
+    ),
+    (
+        "U",
+        "abort absolute access action add admin after aggregate also alter always asensitive \
+         assertion assignment at atomic attach attribute backward before begin breadth by cache \
+         call called cascade cascaded catalog chain characteristics checkpoint class close \
+         cluster columns comment comments commit committed compression configuration conflict \
+         connection constraints content continue conversion copy cost csv cube current cursor \
+         cycle data database day deallocate declare defaults deferred definer delete delimiter \
+         delimiters depends depth detach dictionary disable discard document domain double drop \
+         each enable encoding encrypted enum escape event exclude excluding exclusive execute \
+         explain expression extension external family filter finalize first following force \
+         forward function functions generated global granted groups handler header hold hour \
+         identity if immediate immutable implicit import include including increment index \
+         indexes inherit inherits inline input insensitive insert instead invoker isolation key \
+         label language large last leakproof level listen load local location lock locked \
+         logged mapping match matched materialized maxvalue merge method minute minvalue mode \
+         month move name names new next nfc nfd nfkc nfkd no normalized nothing notify nowait \
+         nulls object of off oids old operator option options ordinality others over overriding \
+         owned owner parallel parameter parser partial partition passing password plans policy \
+         preceding prepare prepared preserve prior privileges procedural procedure procedures \
+         program publication quote range read reassign recheck recursive ref referencing \
+         refresh reindex relative release rename repeatable replace replica reset restart \
+         restrict return returns revoke role rollback rollup routine routines rows rule \
+         savepoint schema schemas scroll search second security sequence sequences serializable \
+         server session set sets share show simple skip snapshot sql stable standalone start \
+         statement statistics stdin stdout storage stored strict strip subscription support \
+         sysid system tables tablespace temp template temporary text ties transaction transform \
+         trigger truncate trusted type types uescape unbounded uncommitted unencrypted unknown \
+         unlisten unlogged until update vacuum valid validate validator value varying version \
+         view views volatile whitespace within without work wrapper write xml year yes zone",
+    ),
+];
 
 /// Quotes a name if SQL needs it to be.
 pub fn quote_ident(name: &str) -> String {
     let is_plain = name.starts_with(|c| matches!(c, 'a'..='z' | '_'))
         && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'))
-        && !KEYWORDS.split(' ').any(|keyword| keyword == name);
+        && !KEYWORDS[..3]
+            .iter()
+            .flat_map(|class| class.1.split(' '))
+            .any(|keyword| keyword == name);
     if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 

@@ -119,7 +119,11 @@ impl Accumulator for Collected {
     }
 
     fn finish(&self) -> Result<Value> {
-        Ok((!self.items.is_empty()).then(|| Value::array(self.items.clone())).into())
+        if self.items.is_empty() {
+            Ok(Value::Null)
+        } else {
+            Value::array(self.items.clone()).checked()
+        }
     }
 }
 

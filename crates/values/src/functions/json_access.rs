@@ -1,6 +1,6 @@
 //! Looks inside `json` and `jsonb`: members, paths, containment, and their parts as rows.
 
-use crate::Type::{Bool, Int4, Json, Record, Text};
+use crate::Type::{Bool, Int4, Json, Text};
 use crate::array::json_index;
 use crate::json::parse::{Outline, outline};
 use crate::registry::{Call, Registry};
@@ -197,15 +197,19 @@ pub fn register(r: &mut Registry) {
                 Ok(items(c)?.into_iter().map(|item| item.into_value(c.result)).collect::<Vec<_>>())
             })
             .columns = vec![("value", result)];
-            r.add_set(name(&format!("each{suffix}")), &[ty], Record, move |c| {
-                let shape: std::sync::Arc<[_]> =
-                    [("key".into(), Text), ("value".into(), result)].into();
-                let row = |(key, value): (crate::Text, Node<'_>)| {
-                    Ok(Value::record(shape.clone(), vec![key.into(), value.into_value(result)?]))
-                };
-                Ok(members(c)?.into_iter().map(row).collect::<Vec<_>>())
-            })
-            .columns = vec![("key", Text), ("value", result)];
+            let columns = [("key", Text), ("value", result)];
+            super::catalog::add_pairs(
+                r,
+                name(&format!("each{suffix}")),
+                &[ty],
+                columns,
+                move |c| {
+                    members(c)?
+                        .into_iter()
+                        .map(|(key, value)| Ok([key.into(), value.into_value(result)?]))
+                        .collect()
+                },
+            );
         }
         r.add_set(name("object_keys"), &[ty], Text, |c| {
             Ok(members(c)?.into_iter().map(|member| Ok(member.0.into())).collect::<Vec<_>>())

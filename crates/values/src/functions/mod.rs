@@ -4,6 +4,7 @@ mod aggregates;
 mod arithmetic;
 mod arrays;
 mod bytes;
+mod catalog;
 mod comparison;
 mod datetime;
 mod generic;
@@ -25,6 +26,7 @@ pub fn register(registry: &mut Registry) {
     arithmetic::register(registry);
     arrays::register(registry);
     bytes::register(registry);
+    catalog::register(registry);
     comparison::register(registry);
     datetime::register(registry);
     generic::register(registry);

@@ -2,6 +2,9 @@
 
 use crate::{Result, sql_error};
 
+/// A match can't be cancelled, so one that takes more steps than this is given up.
+const MAX_STEPS: usize = 4 * crate::MAX_VALUE_SIZE;
+
 /// How the bytes of a string are to be taken.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mode {
@@ -17,7 +20,10 @@ pub fn matches(text: &[u8], pattern: &[u8], mode: Mode) -> Result<bool> {
         at + 1 + text[at + 1..].iter().take_while(continues).count()
     };
     let (mut at, mut step, mut retry) = (0, 0, None);
-    while let Some(byte) = text.get(at) {
+    for _ in 0..MAX_STEPS {
+        let Some(byte) = text.get(at) else {
+            return Ok(pattern[step..].iter().all(|byte| *byte == b'%'));
+        };
         let same = |wanted: &u8| {
             wanted == byte || (mode == Mode::IgnoreCase && wanted.eq_ignore_ascii_case(byte))
         };
@@ -39,7 +45,7 @@ pub fn matches(text: &[u8], pattern: &[u8], mode: Mode) -> Result<bool> {
             },
         };
     }
-    Ok(pattern[step..].iter().all(|byte| *byte == b'%'))
+    Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "LIKE pattern is too costly to match"))
 }
 
 fn escape_character(escape: &str) -> Result<Option<char>> {

@@ -1,0 +1,71 @@
+//! The functions that clients' catalog queries call, where those need no database.
+
+use std::sync::Arc;
+
+use crate::Type::{Char, Int4, Oid, Record, RegClass, Text};
+use crate::quote::KEYWORDS;
+use crate::registry::{Call, Registry};
+use crate::{FIRST_USER_OID, NO_TYPMOD, Type, Value, format_type};
+
+fn name_type(c: &Call<'_>) -> Option<String> {
+    let oid = c.optional(0)?.as_int() as crate::Oid;
+    let exists = oid < FIRST_USER_OID || c.cx.enum_type(oid & !1).is_some();
+    Some(match (Type::from_oid(oid).filter(|_| exists), c.optional(1).map(Value::as_int)) {
+        _ if oid == 0 => "-".into(),
+        (None, _) => "???".into(),
+        // `character` alone would mean `character(1)`.
+        (Some(Type::Bpchar), Some(-1)) => "bpchar".into(),
+        (Some(ty), typmod) => format_type(c.cx, ty, typmod.map_or(NO_TYPMOD, |bits| bits as i32)),
+    })
+}
+
+/// Adds a set-returning function with two named columns.
+pub fn add_pairs(
+    r: &mut Registry,
+    name: &'static str,
+    params: &[Type],
+    columns: [(&'static str, Type); 2],
+    pairs: impl Fn(&Call<'_>) -> crate::Result<Vec<[Value; 2]>> + Send + Sync + 'static,
+) {
+    let shape: Arc<[_]> = columns.map(|(name, ty)| (name.into(), ty)).into();
+    r.add_set(name, params, Record, move |c| {
+        let shape = shape.clone();
+        Ok(pairs(c)?.into_iter().map(move |pair| Ok(Value::record(shape.clone(), pair.into()))))
+    })
+    .columns = columns.into();
+}
+
+pub fn register(r: &mut Registry) {
+    r.add("format_type", &[Oid, Int4], Text, |c| Ok(name_type(c))).takes_nulls().stable();
+    // No table is partitioned.
+    r.add_set("pg_partition_ancestors", &[RegClass], RegClass, |_| Ok([])).columns =
+        vec![("relid", RegClass)];
+    add_pairs(r, "pg_get_keywords", &[], [("word", Text), ("catcode", Char)], |_| {
+        let classes = KEYWORDS.iter();
+        let words = classes
+            .flat_map(|(class, words)| words.split(' ').map(|word| [word, class].map(Value::from)));
+        let mut words: Vec<_> = words.collect();
+        words.sort();
+        Ok(words)
+    });
+    let columns = [("option_name", Text), ("option_value", Text)];
+    add_pairs(r, "pg_options_to_table", &[Type::TEXT_ARRAY], columns, |c| {
+        let options = c.array(0).items.iter().filter(|item| !item.is_null()).map(|item| {
+            let mut parts = item.as_str().splitn(2, '=');
+            [parts.next(), parts.next()].map(Value::from)
+        });
+        Ok(options.collect())
+    });
+    let arrays = Type::BUILT_IN.iter().filter_map(|ty| ty.array());
+    for array in arrays.chain([Type::Int2Vector, Type::OidVector]) {
+        let columns = [("x", array.element().expect("an array")), ("n", Int4)];
+        add_pairs(r, "_pg_expandarray", &[array], columns, |c| {
+            Ok(c.array(0)
+                .items
+                .iter()
+                .zip(1..)
+                .map(|(item, n)| [item.clone(), Value::Int(n)])
+                .collect())
+        });
+    }
+}

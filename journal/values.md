@@ -1,0 +1,35 @@
+# Values that describe themselves
+
+**Problem.** Keys, rows, sorts, hash joins and spills all need to compare or store values. If each
+needs the value's type, then every one of them carries a schema, an `int8` parameter needs a cast
+before it can search an `int4` index (sysbench sends exactly that), and a row can't be read without
+the version of the table that wrote it.
+
+**Options.**
+
+1. PostgreSQL's way: an untagged word, with functions looked up by type. Smallest, but unsafe in
+   Rust, and every consumer needs the catalog.
+2. One variant for each SQL type. Comparisons across integer widths then multiply.
+3. One variant for each way of comparing. All integers are `Int`, both floats `Float`, both
+   timestamps `Timestamp`; `char(n)` stands apart from `text` because it ignores trailing spaces.
+
+**Choice.** The third. A `Value` is 24 bytes, as is a `Result<Value>`, and `Ord`, `Hash`, keys and
+rows need no type. Only printing and range checks do, and the binder knows it there. The cost is a
+tag byte for each stored column, which also holds a short value's length, so most columns need no
+other header. Enums are stored as positions with gaps between them, so that they too compare without
+the catalog; the cost is a limit of 40 insertions into one gap.
+
+# What is written here, and what is borrowed
+
+| Need | Choice | Why |
+| --- | --- | --- |
+| Decimals | Our own, inline in an `i64` and on `num-bigint` beyond | The scale of each result is visible to clients, and PostgreSQL picks it from base-10000 digits. Money never allocates. |
+| Calendar | Our own, with zone rules from `jiff` | Timestamps reach the year 294276 and infinity. Later years borrow the rules of the same year in the 400-year cycle. |
+| JSON | Our own reader | `json` keeps spelling, order and duplicate keys, and errors need their SQLSTATEs. |
+| Regular expressions | `regex-automata`, behind a translation | A match can't be cancelled, so it must take linear time. That rules out back references. The library prefers the first alternative where POSIX wants the longest match, so a second, anchored search finds the end. |
+| Floats | `ryu` | The standard library was tried first: it printed `2097152.25::real` with its last digit rounded up, where PostgreSQL rounds to even. |
+
+The functions were checked against PostgreSQL 15.18 on 62,798 random calls, made from the signatures
+in its `pg_proc` and `pg_operator`. After the fixes, 348 differed. Those are overloads that Baton
+lacks, templates that it refuses, and the kinds listed under "Differences" in `docs/types.md`. The
+recorded cases in the tests are a sample of the calls that agree.
