@@ -21,7 +21,7 @@ pub struct Options {
     /// Memory for recent blocks and log appends [default: an eighth of the memory, up to 6GiB]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<8>)]
     cache: Option<u64>,
-    /// Worker threads [default: one for each core, up to 4]
+    /// Worker threads [default: a quarter of the cores, from 2 to 8]
     #[arg(long, value_name = "N", value_parser = options::threads)]
     threads: Option<usize>,
 }
@@ -35,7 +35,7 @@ pub fn run(options: Options) -> Result<()> {
         ..ServerConfig::new(options.dir, options.listen, options::secret()?)
     };
     machine::become_server();
-    baton_host::run(options.threads.unwrap_or(baton_host::cores().min(4)), async {
+    baton_host::run(options.threads.unwrap_or((baton_host::cores() / 4).clamp(2, 8)), async {
         let stop = machine::stop_signal();
         let server = Server::start(config).await?;
         tracing::info!(address = %server.local_addr(), "serving nodes");

@@ -23,7 +23,7 @@ const BLOCKS: u64 = 1 << 17;
 fn main() {
     let folder = tempfile::tempdir().expect("a temporary folder");
     let secret = Secret::new("only this process knows it");
-    baton_host::run(4, async {
+    baton_host::run(8, async {
         let config = ServerConfig::new(folder.path(), "127.0.0.1:0", secret.clone());
         let server = Server::start(config).await.expect("the server starts");
         let address = server.local_addr().to_string();
@@ -59,7 +59,10 @@ fn main() {
         let read_stripe = async move |session: Session| {
             let from = start + stripe * u64::from(session.life().0 - 1);
             let started = now();
-            session.read_log(LifeId(NODES), Lsn(from)..Lsn(from + stripe)).await.expect("a log");
+            for at in (from..from + stripe).step_by(512 << 10) {
+                let part = Lsn(at)..Lsn((at + (512 << 10)).min(from + stripe));
+                session.read_log(LifeId(NODES), part).await.expect("a log");
+            }
             vec![started.elapsed()]
         };
         let slowest = nodes.run(1..=NODES - 1, read_stripe).await.into_iter().max();
