@@ -84,9 +84,11 @@ impl Scratch {
         Self { area: LifeId((1 << 24) - 1 - u32::from(slot.0)), wanted, spare, retired, low }
     }
 
+    /// It leaves some for those who can't do without, such as commits.
     pub fn try_take(&self) -> Option<BlockId> {
         self.low.notify_one();
-        self.spare.lock().pop_front()
+        let mut spare = self.spare.lock();
+        if spare.len() > self.wanted / 2 { spare.pop_front() } else { None }
     }
 
     pub async fn take(&self) -> BlockId {
