@@ -136,7 +136,7 @@ fn width_bucket(c: &Call<'_>) -> Result<i64> {
             whole.to_i128().map(|whole| whole as i64)
         }
     };
-    fit_integer(before.map(|before| before + 1), Int4)
+    fit_integer(before.and_then(|before| before.checked_add(1)), Int4)
 }
 
 fn numerics(r: &mut Registry) {

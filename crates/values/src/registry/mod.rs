@@ -2,6 +2,9 @@
 //!
 //! A definition is strict and immutable unless it says otherwise.
 
+#[cfg(test)]
+mod extremes;
+
 use std::fmt;
 use std::sync::LazyLock;
 
