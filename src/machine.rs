@@ -3,7 +3,7 @@
 use std::io::IsTerminal;
 use std::pin::pin;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 
@@ -15,12 +15,6 @@ pub const SUPERVISED: &str = "BATON_SUPERVISED";
 /// Each client needs a file.
 const ENOUGH_FILES: u64 = 4096;
 
-pub fn raise_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // A refusal leaves the limit as it was, and a server then warns if that is low.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-}
-
 /// The memory that this process may use: the machine's, or its container's if that is less.
 pub fn memory() -> u64 {
     let info = rustix::system::sysinfo();
@@ -29,7 +23,7 @@ pub fn memory() -> u64 {
     container.and_then(|text| text.trim().parse().ok()).map_or(machine, |limit| machine.min(limit))
 }
 
-/// Starts the log, and ties the process to its supervisor if it has one.
+/// Starts the log, raises the limit on files, and ties the process to its supervisor if it has one.
 pub fn become_server() {
     let level = options::variable("BATON_LOG").and_then(|level| level.parse().ok());
     let log = tracing_subscriber::fmt()
@@ -45,6 +39,7 @@ pub fn become_server() {
         let signal = Some(rustix::process::Signal::KILL);
         rustix::process::set_parent_process_death_signal(signal).expect("the signal is valid");
     }
+    baton_bench::allow_many_connections();
     if let Some(limit) = getrlimit(Resource::Nofile).current.filter(|&n| n < ENOUGH_FILES) {
         tracing::warn!(
             "this process may open only {limit} files, and each connection needs one; raise \

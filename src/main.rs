@@ -46,9 +46,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let command = Arguments::parse().command;
-    machine::raise_file_limit();
-    let result = match command {
+    let result = match Arguments::parse().command {
         Command::Up(options) => commands::up::run(&options),
         Command::Storage(options) => commands::storage::run(options),
         Command::Node(options) => commands::node::run(options),
