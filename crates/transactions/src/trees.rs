@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use baton_model::{BlockId, Timestamp};
-use baton_tree::Tree;
+use baton_model::Timestamp;
+use baton_tree::{Run, Tree};
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
@@ -38,25 +38,39 @@ impl Transaction {
     pub async fn load(&self, tree: Tree) -> Result<Loader> {
         let now = self.connection().take_snapshot().await?.0;
         self.0.loaded.borrow_mut().push(tree);
-        Ok(Loader { transaction: self.clone(), tree, now, leaf: None, encoded: Vec::new() })
+        Ok(Loader { transaction: self.clone(), tree, now, run: Run::default(), greatest: None })
     }
 }
 
+/// How much of a load is gathered before it goes into leaves.
+const RUN_BYTES: usize = 64 << 10;
+
+/// The rows are all in the tree only after [`Loader::finish`].
 pub struct Loader {
     transaction: Transaction,
     tree: Tree,
     now: Timestamp,
-    /// Where the last row went.
-    leaf: Option<BlockId>,
-    encoded: Vec<u8>,
+    run: Run,
+    /// The greatest key so far. One above it can't be a duplicate, and so can wait in the run.
+    greatest: Option<Vec<u8>>,
 }
 
 impl Loader {
     /// False, with no change, if the key is there already.
     pub async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<bool> {
-        let (tree, connection) = (self.tree, self.transaction.connection());
-        let (node, forest) = (connection.node(), connection.node().forest());
+        let (tree, transaction) = (self.tree, self.transaction.clone());
+        let (connection, forest) = (transaction.connection(), transaction.node().forest());
         connection.pace().await?;
+        if self.greatest.as_deref().is_none_or(|greatest| greatest < key) {
+            key.clone_into(self.greatest.get_or_insert_default());
+        } else {
+            if !self.run.continues_with(key) {
+                Box::pin(self.flush()).await?;
+            }
+            if connection.interruptible(forest.read(tree, key)).await??.get(key).is_some() {
+                return Ok(false);
+            }
+        }
         let body = match value.len() {
             len if len > MAX_VALUE => return Err(Error::ValueTooLong { len, max: MAX_VALUE }),
             len if len <= max_inline(forest.limits()) => Body::Whole(value.into()),
@@ -64,32 +78,35 @@ impl Loader {
                 connection.interruptible(Box::pin(forest.put_overflow(tree, value))).await??,
             ),
         };
-        let version = Version {
-            kind: Kind::Insert,
-            author: Author::Stamp(Timestamp(0)),
-            step: Step(0),
-            body,
-        };
-        self.encoded.clear();
-        version.encode(&mut self.encoded);
-        loop {
-            {
-                let mut leaf = match self.leaf.and_then(|leaf| forest.try_write(tree, leaf, key)) {
-                    Some(leaf) => leaf,
-                    None => connection.interruptible(forest.write(tree, key)).await??,
-                };
-                self.leaf = Some(leaf.block().id());
-                leaf.raise_pruned(self.now);
-                let Err(index) = leaf.search(key) else {
-                    node.sweeper.free_later(tree, version.overflow().as_slice());
-                    return Ok(false);
-                };
-                if leaf.insert(index, key, &self.encoded).is_ok() {
-                    return Ok(true);
-                }
-            }
-            connection.interruptible(forest.make_room(tree, key, self.encoded.len())).await??;
+        let author = Author::Stamp(Timestamp(0));
+        let version = Version { kind: Kind::Insert, author, step: Step(0), body };
+        self.run.push(key, |cell| version.encode(cell));
+        if self.run.size() >= RUN_BYTES {
+            Box::pin(self.flush()).await?;
         }
+        Ok(true)
+    }
+
+    pub async fn finish(mut self) -> Result<()> {
+        self.flush().await
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        let (connection, forest) =
+            (self.transaction.connection(), self.transaction.node().forest());
+        while let Some((key, cell)) = self.run.first() {
+            let inserted = {
+                let mut leaf = connection.interruptible(forest.write(self.tree, key)).await??;
+                leaf.raise_pruned(self.now);
+                let index = leaf.search(key).expect_err("a loaded key is new");
+                leaf.insert_run(index, &self.run)
+            };
+            if inserted == 0 {
+                connection.interruptible(forest.make_room(self.tree, key, cell.len())).await??;
+            }
+            self.run.advance(inserted);
+        }
+        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use baton_cache::BlockMut;
 use baton_model::{BlockId, Timestamp};
+use smallvec::{SmallVec, smallvec};
 
 use crate::TreeId;
 use crate::layout::{Kind, get_u16, link_bytes, u16_bytes};
@@ -20,6 +21,10 @@ const WORTH_A_MOVE: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the leaf is full")]
 pub struct Full;
+
+/// Keys and their values, which can be gone through more than once.
+pub trait Entries<'e>: IntoIterator<Item = (&'e [u8], &'e [u8]), IntoIter: Clone> {}
+impl<'e, T: IntoIterator<Item = (&'e [u8], &'e [u8]), IntoIter: Clone>> Entries<'e> for T {}
 
 /// Everything about a new node but its entries.
 pub struct Frame<'k> {
@@ -38,35 +43,23 @@ impl Frame<'_> {
     }
 
     /// Makes `block` a node with these entries, which must fit.
-    pub fn build<'e>(
-        &self,
-        block: &mut BlockMut,
-        entries: impl IntoIterator<Item = (&'e [u8], &'e [u8])>,
-    ) {
-        let mut image = vec![0; block.len()];
-        let (mut slots, mut heap) = (0, image.len());
-        let mut push = |key: &[u8], value: &[u8]| {
-            heap -= CELL_HEADER + key.len() + value.len();
-            assert!(slot_at(slots + 1) <= heap, "a new node overflows");
-            image[heap..][..CELL_HEADER].copy_from_slice(&cell_header(key.len(), value.len()));
-            image[heap + CELL_HEADER..][..key.len()].copy_from_slice(key);
-            image[heap + CELL_HEADER + key.len()..][..value.len()].copy_from_slice(value);
-            image[slot_at(slots)..][..2].copy_from_slice(&u16_bytes(heap));
-            slots += 1;
+    pub fn build<'e>(&self, block: &mut BlockMut, entries: impl Entries<'e>) {
+        let stored = |(index, (key, value))| {
+            (if index == 0 && self.level > 0 { &[][..] } else { key }, value)
         };
-        push(self.low, &[]);
-        push(self.right.map_or(&[], |(_, high)| high), &[]);
-        for (index, (key, value)) in entries.into_iter().enumerate() {
-            push(if index == 0 && self.level > 0 { &[] } else { key }, value);
-        }
-        image[0] = Kind::Node as u8;
-        image[LEVEL] = self.level;
-        image[COUNTS..TREE].copy_from_slice(&counts(slots, heap, 0));
-        image[TREE..RIGHT].copy_from_slice(&self.tree.0.to_le_bytes());
-        image[RIGHT..PRUNED].copy_from_slice(&link_bytes(self.right.map(|(right, _)| right)));
-        image[PRUNED..SLOTS].copy_from_slice(&self.pruned.0.to_le_bytes());
-        block.put(0, &image[..slot_at(slots)]);
-        block.put(heap, &image[heap..]);
+        let fences = [self.low, self.right.map_or(&[], |(_, high)| high)].map(|key| (key, &[][..]));
+        let cells = fences.into_iter().chain(entries.into_iter().enumerate().map(stored));
+        let (slots, len) = measure(cells.clone());
+        assert!(slot_at(slots) + len <= block.len(), "a new node overflows");
+        let (mut header, heap) = ([0; SLOTS], block.len() - len);
+        header[0] = Kind::Node as u8;
+        header[LEVEL] = self.level;
+        header[COUNTS..TREE].copy_from_slice(&counts(slots, heap, 0));
+        header[TREE..RIGHT].copy_from_slice(&self.tree.0.to_le_bytes());
+        header[RIGHT..PRUNED].copy_from_slice(&link_bytes(self.right.map(|(right, _)| right)));
+        header[PRUNED..].copy_from_slice(&self.pruned.0.to_le_bytes());
+        block.put(0, &header);
+        put_cells(block, 0, heap, cells);
     }
 
     /// Makes `block` an inner node with one child.
@@ -76,10 +69,10 @@ impl Frame<'_> {
 }
 
 impl Node<BlockMut> {
-    /// Adds an entry, which must fit.
-    pub(crate) fn add(&mut self, index: usize, key: &[u8], value: &[u8]) {
+    /// Adds adjacent entries, which must fit.
+    pub(crate) fn add_all<'e>(&mut self, index: usize, entries: impl Entries<'e>) {
         assert!(index <= self.len());
-        self.add_slot(FENCES + index, key, value);
+        self.add_slots(FENCES + index, entries);
     }
 
     pub(crate) fn cut(&mut self, entries: Range<usize>) {
@@ -125,7 +118,7 @@ impl Node<BlockMut> {
     /// Changes the right sibling and the high fence, which must fit.
     pub(crate) fn set_right(&mut self, right: Option<(BlockId, &[u8])>) {
         self.cut_slots(HIGH_SLOT..HIGH_SLOT + 1);
-        self.add_slot(HIGH_SLOT, right.map_or(&[], |(_, high)| high), &[]);
+        self.add_slots(HIGH_SLOT, [(right.map_or(&[][..], |(_, high)| high), &[][..])]);
         self.0.put(RIGHT, &link_bytes(right.map(|(right, _)| right)));
     }
 
@@ -135,26 +128,17 @@ impl Node<BlockMut> {
         }
     }
 
-    fn add_slot(&mut self, slot: usize, key: &[u8], value: &[u8]) {
-        let len = CELL_HEADER + key.len() + value.len();
-        if len + 2 > self.gap() {
+    fn add_slots<'e>(&mut self, first: usize, entries: impl Entries<'e>) {
+        let entries = entries.into_iter();
+        let (count, len) = measure(entries.clone());
+        if len + 2 * count > self.gap() {
             self.compact(None);
-            assert!(len + 2 <= self.gap(), "node {} overflows", self.0.id());
+            assert!(len + 2 * count <= self.gap(), "node {} overflows", self.0.id());
         }
-        let (slots, at) = (self.slots(), self.heap() - len);
-        self.relocate(slot_at(slot)..slot_at(slots), slot_at(slot + 1));
-        self.0.put(slot_at(slot), &u16_bytes(at));
-        self.0.put(COUNTS, &counts(slots + 1, at, self.garbage()));
-        let mut start = [0; 64];
-        if let Some(short) = start.get_mut(..CELL_HEADER + key.len()) {
-            short[..CELL_HEADER].copy_from_slice(&cell_header(key.len(), value.len()));
-            short[CELL_HEADER..].copy_from_slice(key);
-            self.0.put(at, short);
-        } else {
-            self.0.put(at, &cell_header(key.len(), value.len()));
-            self.0.put(at + CELL_HEADER, key);
-        }
-        self.0.put(at + CELL_HEADER + key.len(), value);
+        let (slots, heap) = (self.slots(), self.heap() - len);
+        self.relocate(slot_at(first)..slot_at(slots), slot_at(first + count));
+        self.0.put(COUNTS, &counts(slots + count, heap, self.garbage()));
+        put_cells(&mut self.0, first, heap, entries);
     }
 
     fn cut_slots(&mut self, cut: Range<usize>) {
@@ -202,6 +186,32 @@ impl Node<BlockMut> {
             self.0.copy_within(from, to);
         }
     }
+}
+
+/// How many cells the entries make, and their total length.
+fn measure<'e>(entries: impl Entries<'e>) -> (usize, usize) {
+    let add = |(count, len), (key, value): (&[u8], &[u8])| {
+        (count + 1, len + CELL_HEADER + key.len() + value.len())
+    };
+    entries.into_iter().fold((0, 0), add)
+}
+
+/// Writes cells that end up starting at `heap`, the last of them lowest, and their slots.
+fn put_cells<'e>(block: &mut BlockMut, first_slot: usize, heap: usize, entries: impl Entries<'e>) {
+    let entries = entries.into_iter();
+    let (count, len) = measure(entries.clone());
+    let mut image: SmallVec<[u8; 256]> = smallvec![0; 2 * count + len];
+    let (slots, cells) = image.split_at_mut(2 * count);
+    let mut at = len;
+    for (slot, (key, value)) in slots.as_chunks_mut().0.iter_mut().zip(entries) {
+        at -= CELL_HEADER + key.len() + value.len();
+        *slot = u16_bytes(heap + at);
+        cells[at..][..CELL_HEADER].copy_from_slice(&cell_header(key.len(), value.len()));
+        cells[at + CELL_HEADER..][..key.len()].copy_from_slice(key);
+        cells[at + CELL_HEADER + key.len()..][..value.len()].copy_from_slice(value);
+    }
+    block.put(slot_at(first_slot), slots);
+    block.put(heap, cells);
 }
 
 /// The length of the longest common prefix.

@@ -25,14 +25,12 @@ impl LeafMut<'_> {
     /// On [`Full`], free some room and try again, or unpin and call [`Forest::make_room`]. That
     /// call also reports an entry past the [`Limits`](crate::Limits), for which no leaf has room.
     pub fn insert(&mut self, index: usize, key: &[u8], value: &[u8]) -> Result<(), Full> {
-        let after_left = if index == 0 { self.low() <= key } else { self.key(index - 1) < key };
-        let next = if index == self.len() { self.high() } else { Some(self.key(index)) };
-        assert!(after_left && next.is_none_or(|next| key < next), "insert out of order");
+        assert!(self.is_place_for(index, key), "insert out of order");
         self.forest.limits().check(key, value.len()).map_err(|_| Full)?;
         if !self.takes_new(key.len() + value.len()) {
             return Err(Full);
         }
-        self.node.add(index, key, value);
+        self.node.add_all(index, [(key, value)]);
         Ok(())
     }
 
@@ -72,6 +70,16 @@ impl LeafMut<'_> {
         if self.is_empty() || self.is_sparse() && !was_sparse {
             self.forest.merge_later(self.tree, self.block().id(), &self.node);
         }
+    }
+
+    pub(crate) fn is_place_for(&self, index: usize, key: &[u8]) -> bool {
+        let after_left = if index == 0 { self.low() <= key } else { self.key(index - 1) < key };
+        after_left && self.key_after(index).is_none_or(|next| key < next)
+    }
+
+    /// The key that entries inserted at `index` must stay below.
+    pub(crate) fn key_after(&self, index: usize) -> Option<&[u8]> {
+        if index == self.len() { self.high() } else { Some(self.key(index)) }
     }
 
     /// Raises [`Node::pruned`] to at least `timestamp`.

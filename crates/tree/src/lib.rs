@@ -24,6 +24,7 @@ mod leaf;
 mod merge;
 mod node;
 mod overflow;
+mod run;
 mod scan;
 mod space;
 mod split;
@@ -39,6 +40,7 @@ pub use layout::{FOREIGN_BLOCKS, Limits, SYSTEM_TREES};
 pub use leaf::{Leaf, LeafMut};
 pub use node::Node;
 pub use overflow::OverflowId;
+pub use run::Run;
 pub use scan::{Direction, Scan};
 
 /// Names a tree for good: no ID is used twice.

@@ -93,9 +93,7 @@ impl Forest {
             return Ok(Attempt::Declined);
         }
         left.set_right(right.right().zip(right.high()));
-        for moved in 0..right.len() {
-            left.add(left.len(), right.full_key(moved), right.value(moved));
-        }
+        left.add_all(left.len(), (0..right.len()).map(|at| (right.full_key(at), right.value(at))));
         if !baton_host::planted!("rule-21-merge-forgets-pruned-mark") {
             left.raise_mark(right.pruned());
         }

@@ -111,7 +111,7 @@ impl Forest {
                 return Ok(());
             }
             if parent.takes_new(low.len() + value.len()) {
-                parent.add(parent.position(low), low, &value);
+                parent.add_all(parent.position(low), [(&low[..], &value[..])]);
                 return Ok(());
             }
             drop(parent);

@@ -106,7 +106,14 @@ impl<'a> TreeBuilder<'a> {
     /// Fails with `23505` if a unique key repeats.
     pub async fn finish(mut self) -> Result<()> {
         self.end_run(true).await?;
-        let Some((scratch, _)) = self.scratch.take() else { return Ok(()) };
+        if let Some((scratch, pieces)) = self.scratch.take() {
+            pieces.finish().await.or_sql()?;
+            self.merge(scratch).await?;
+        }
+        self.loader.finish().await.or_sql()
+    }
+
+    async fn merge(&mut self, scratch: Tree) -> Result<()> {
         let mut heap = BinaryHeap::new();
         for run in 0..self.runs.len() {
             let mut cursor = RunCursor { key: Vec::new(), run, piece: Vec::new(), at: 0 };

@@ -96,7 +96,8 @@ fn a_loaded_tree_refuses_snapshots_older_than_its_rows() {
             for at in 0..200 {
                 assert!(loader.push(&key(at), &row(at.into()).repeat(1 + at as usize % 9)).await?);
             }
-            loader.push(&key(50), &row(0)).await
+            let repeated = loader.push(&key(50), &row(0)).await;
+            loader.finish().await.and(repeated)
         });
         assert_eq!(loading.await, Ok(false));
         assert_eq!(loader.scan().await, Ok((0..200).map(|at| (at, at.into())).collect()));

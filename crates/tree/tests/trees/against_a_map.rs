@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use baton_model::Timestamp;
-use baton_tree::{Direction, Forest, Limits, Tree, TreeError};
+use baton_tree::{Direction, Forest, Limits, Run, Tree, TreeError};
 use proptest::prelude::*;
 
 use crate::{Entries, scan, sound, with_tree};
@@ -110,9 +110,22 @@ impl Pair {
                 self.map.get_mut(&key).unwrap()[at..][..bytes.len()].copy_from_slice(&bytes);
             }
             Step::Run(Key(first, padding), count) => {
+                let mut run = Run::default();
                 for number in first..first + u16::from(count) {
-                    let value = self.bytes(self.limits.cell / 16);
-                    self.put(self.key(Key(number, padding)), value).await;
+                    let (key, value) =
+                        (self.key(Key(number, padding)), self.bytes(self.limits.cell / 16));
+                    run.push(&key, |out| out.extend(&value));
+                    self.map.insert(key, value);
+                }
+                while let Some((key, value)) = run.first() {
+                    let inserted = {
+                        let mut leaf = self.forest.write(self.tree, key).await.unwrap();
+                        leaf.search(key).err().map_or(0, |index| leaf.insert_run(index, &run))
+                    };
+                    if inserted == 0 {
+                        self.forest.put(self.tree, key, value).await.unwrap();
+                    }
+                    run.advance(inserted.max(1));
                 }
             }
             Step::RemoveFrom(from, count) => {
