@@ -6,7 +6,6 @@
 //! uncommitted reaches other sessions.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
@@ -50,7 +49,7 @@ pub enum Named {
 pub struct Dependencies {
     locks: Vec<(Oid, TableLock, SchemaVersion)>,
     directory: Arc<Directory>,
-    viewpoint: Rc<Viewpoint>,
+    viewpoint: Arc<Viewpoint>,
     generation: Option<u64>,
 }
 
@@ -58,7 +57,7 @@ pub struct Dependencies {
 pub struct Access {
     catalog: Arc<Catalog>,
     transaction: RefCell<Option<Transaction>>,
-    viewpoint: RefCell<Rc<Viewpoint>>,
+    viewpoint: RefCell<Arc<Viewpoint>>,
     directory: RefCell<(Option<SchemaVersion>, Arc<Directory>)>,
     /// Set once the transaction has changed a definition.
     generation: Cell<Option<u64>>,
@@ -78,7 +77,7 @@ impl Access {
         &self.catalog
     }
 
-    /// Starts to serve a transaction, or stops. Call [`Access::refresh`] before each statement.
+    /// Starts to serve a transaction, or stops. Call [`Access::refresh_once`] next.
     pub fn set_transaction(&self, transaction: Option<Transaction>) {
         self.transaction.replace(transaction);
         if self.generation.take().is_some() {
@@ -91,12 +90,12 @@ impl Access {
         self.transaction.borrow().clone().expect("the catalog is used only in a transaction")
     }
 
-    pub fn viewpoint(&self) -> Rc<Viewpoint> {
+    pub fn viewpoint(&self) -> Arc<Viewpoint> {
         self.viewpoint.borrow().clone()
     }
 
-    pub fn set_viewpoint(&self, viewpoint: Viewpoint) {
-        self.viewpoint.replace(Rc::new(viewpoint));
+    pub fn set_viewpoint(&self, viewpoint: Arc<Viewpoint>) {
+        self.viewpoint.replace(viewpoint);
     }
 
     pub fn role(&self) -> Oid {
@@ -110,6 +109,12 @@ impl Access {
 
     /// Brings [`Access::directory`] up to date.
     pub async fn refresh(&self) -> Result<()> {
+        self.transaction().forget_schema_version(DIRECTORY_LOCK.into());
+        self.refresh_once().await
+    }
+
+    /// Like [`Access::refresh`], but free if the transaction has done either before.
+    pub async fn refresh_once(&self) -> Result<()> {
         let version = self.lock(DIRECTORY_LOCK, TableLock::AccessShare, Wait::Block).await?;
         if self.directory.borrow().0 == Some(version) {
             return Ok(());
@@ -256,20 +261,37 @@ impl Access {
         {
             locks.push((oid, mode, version));
         }
-        if let Some((cached, relation)) = self.cached(|cache| cache.relations.get(&oid).cloned())
-            && cached == version
+        let relation = match self.cached(|cache| cache.relations.get(&oid).cloned()) {
+            Some((cached, relation)) if cached == version => Some(relation),
+            _ => Box::pin(self.load(oid, version)).await?,
+        };
+        // The wait for the lock may have outlasted a change of an enum that the table uses.
+        if let Some(Relation::Table(table)) = &relation
+            && table.columns.iter().any(|column| column.enum_type().is_some())
         {
-            return Ok(Some(relation));
+            Box::pin(self.refresh()).await?;
         }
-        let relation: Option<Relation> =
-            Box::pin(self.store().get(&store::relation_key(oid))).await?;
+        Ok(relation)
+    }
+
+    async fn load(&self, oid: Oid, version: SchemaVersion) -> Result<Option<Relation>> {
+        let relation: Option<Relation> = self.store().get(&store::relation_key(oid)).await?;
         self.remember(|cache| match &relation {
             Some(relation) => cache.relations.insert(oid, (version, relation.clone())),
             None => cache.relations.remove(&oid),
         });
-        // The wait for the lock may have outlasted the creation of a type that the relation uses.
-        Box::pin(self.refresh()).await?;
         Ok(relation)
+    }
+
+    /// The stored relation that has this name or an index of this name, without a lock. It lets
+    /// privileges be checked before a strong lock is asked for.
+    pub async fn peek(&self, schema: Option<&str>, name: &str) -> Result<Option<Relation>> {
+        for schema in self.schemas_for(schema)? {
+            if let Some(oid) = self.store().get(&store::name_key(schema, name)).await? {
+                return self.store().get(&store::relation_key(oid)).await;
+            }
+        }
+        Ok(None)
     }
 
     /// Locks a table that another definition refers to.

@@ -30,11 +30,16 @@ pub async fn storage(dir: &Path, listen: &str, block_size: usize) -> String {
     address
 }
 
+/// A process's membership, from which it gets one life after another.
+pub async fn membership(node: u16, storage: &str, peer: &str) -> Membership {
+    let config = baton_membership::Config::new(NodeId(node), storage, peer, secret());
+    let config = baton_membership::Config { buckets: BUCKETS, ..config };
+    Membership::start(config).await.expect("membership starts")
+}
+
 /// Joins a cluster from this process. The caller adds its own handlers, and starts the life.
 pub async fn join(node: u16, storage: &str, peer: &str, config: Config) -> (Arc<Life>, Cache) {
-    let membership = baton_membership::Config::new(NodeId(node), storage, peer, secret());
-    let membership = baton_membership::Config { buckets: BUCKETS, ..membership };
-    let life = Membership::start(membership).await.expect("membership starts").join().await;
+    let life = membership(node, storage, peer).await.join().await;
     let cache = Cache::start(&life, config);
     (life, cache)
 }
@@ -70,6 +75,10 @@ impl Cluster {
         Self { storage: machine, config }
     }
 
+    pub fn storage_address(&self) -> String {
+        self.storage.address(PORT).to_string()
+    }
+
     /// Starts a node on a new machine. `build` runs there before the life starts.
     pub async fn start_node<T: 'static>(
         &self,
@@ -77,7 +86,7 @@ impl Cluster {
         build: impl FnOnce(&Arc<Life>, &Cache) -> T + 'static,
     ) -> Node<T> {
         let machine = Machine::new(&format!("node {id}"));
-        let (storage, config) = (self.storage.address(PORT).to_string(), self.config.clone());
+        let (storage, config) = (self.storage_address(), self.config.clone());
         machine.start(2, pending());
         let node = machine.call(async move {
             let (life, cache) =

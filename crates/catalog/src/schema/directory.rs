@@ -67,7 +67,7 @@ impl std::fmt::Debug for ScramVerifier {
 
 impl Directory {
     /// That of a new database, whose one role is a superuser.
-    pub fn initial(superuser: &str, password: Option<ScramVerifier>) -> Self {
+    pub fn initial(superuser: &str) -> Self {
         let schema = |(oid, name): (Oid, &str)| {
             let mut acl = Acl::default();
             acl.grant(PUBLIC_ROLE, Privileges::USAGE);
@@ -79,8 +79,7 @@ impl Directory {
             (PUBLIC_SCHEMA, "public"),
             (INFORMATION_SCHEMA, "information_schema"),
         ];
-        let role =
-            Role { superuser: true, login: true, password, ..Role::new(SUPERUSER, superuser) };
+        let role = Role { superuser: true, login: true, ..Role::new(SUPERUSER, superuser) };
         Self { schemas: schemas.map(schema).into(), enums: Vec::new(), roles: vec![role] }
     }
 

@@ -31,14 +31,11 @@ pub struct Header {
     pub owner: Oid,
     pub acl: Acl,
     pub comment: Option<String>,
-    /// The views whose queries name this relation, and the tables whose defaults do.
-    pub dependents: Vec<Oid>,
 }
 
 impl Header {
     pub fn new(oid: Oid, schema: Oid, name: &str, owner: Oid) -> Self {
-        let (acl, comment, dependents) = Default::default();
-        Self { oid, schema, name: name.to_owned(), owner, acl, comment, dependents }
+        Self { oid, schema, name: name.to_owned(), owner, acl: Acl::default(), comment: None }
     }
 }
 
@@ -60,6 +57,8 @@ pub struct View {
     pub columns: Vec<Column>,
     /// The relations that the query names.
     pub sources: Vec<Oid>,
+    /// Whether the query, or that of a view under it, reads or spells `regclass` values.
+    pub mentions_regclass: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

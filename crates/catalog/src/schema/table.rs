@@ -204,6 +204,14 @@ impl Column {
         }
     }
 
+    /// The enum that the column holds, alone or in an array.
+    pub fn enum_type(&self) -> Option<Oid> {
+        match self.ty.element().unwrap_or(self.ty) {
+            Type::Enum(oid) => Some(oid),
+            _ => None,
+        }
+    }
+
     pub fn is_generated(&self) -> bool {
         matches!(self.default, Some(ColumnDefault::Generated(_)))
     }

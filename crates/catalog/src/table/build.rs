@@ -197,7 +197,7 @@ impl<'a> TreeBuilder<'a> {
     }
 
     async fn load(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
-        self.rows.statement.transaction().connection().check().or_sql()?;
+        self.rows.statement.transaction().connection().pace().await.or_sql()?;
         match self.loader.push(key, value).await.or_sql()? {
             true => Ok(()),
             false => Err(Box::pin(self.repeated(key, value)).await?),

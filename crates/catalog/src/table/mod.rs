@@ -11,7 +11,9 @@ mod scan;
 mod verify;
 mod write;
 
-use baton_transactions::{Approach, Found, Sight, Statement};
+use std::ops::Bound;
+
+use baton_transactions::{Approach, Direction, Found, Sight, Statement};
 use baton_values::{Context, Result, Value};
 use smallvec::SmallVec;
 
@@ -96,6 +98,20 @@ impl<'a> Rows<'a> {
     ) -> Result<Option<Vec<Value>>> {
         let found = self.statement.get(self.table.tree, key, sight).await.or_sql()?;
         found.map(|found| layout::decode(self.table, &found.value, wanted)).transpose()
+    }
+
+    /// The keys of the next `count` rows, in their latest state.
+    pub async fn keys_after(&self, after: Option<&RowKey>, count: usize) -> Result<Vec<RowKey>> {
+        let from = after.map_or(Bound::Unbounded, |key| Bound::Excluded(key.to_vec()));
+        let (tree, to) = (self.table.tree, Bound::Unbounded);
+        let mut scan = self.statement.scan(tree, from, to, Direction::Forward, Sight::Latest);
+        let mut keys = Vec::new();
+        while keys.len() < count
+            && let Some(entry) = scan.next().await.or_sql()?
+        {
+            keys.push(entry.key.into());
+        }
+        Ok(keys)
     }
 
     /// Brings here the leaf of `indexes[index]` where keys with these leading values start.

@@ -32,7 +32,7 @@ impl Rows<'_> {
         let ready = table.secondary_indexes().filter(|(_, index)| index.state == IndexState::Ready);
         let mut expected: Vec<_> = ready.map(|(at, _)| (at, Digest::default())).collect();
         let mut misplaced = 0u64;
-        let mut rows = self.whole_tree(table.tree);
+        let mut rows = self.whole_tree(table.tree, Sight::Snapshot);
         while let Some(stored) = rows.next().await.or_sql()? {
             let row = layout::decode(table, stored.value, Wanted::ALL)?;
             misplaced +=
@@ -49,10 +49,7 @@ impl Rows<'_> {
         }
         for (at, expected) in expected {
             let index = &table.indexes[at];
-            let (mut entries, mut found) = (self.whole_tree(index.tree), Digest::default());
-            while let Some(entry) = entries.next().await.or_sql()? {
-                found.add(entry.key, entry.value);
-            }
+            let found = self.digest(index.tree, Sight::Snapshot).await?;
             if found != expected {
                 problems.push(format!(
                     "index {} disagrees with table {}: it has {} entries, and the rows call for {}",
@@ -63,8 +60,21 @@ impl Rows<'_> {
         Ok(problems)
     }
 
-    fn whole_tree(&self, tree: Tree) -> transactions::Scan {
-        let (from, to) = (Bound::Unbounded, Bound::Unbounded);
-        self.statement.scan(tree, from, to, Direction::Forward, Sight::Snapshot)
+    /// Whether the snapshot shows the table as it is now.
+    pub async fn snapshot_is_current(&self) -> Result<bool> {
+        let tree = self.table.tree;
+        Ok(self.digest(tree, Sight::Snapshot).await? == self.digest(tree, Sight::Latest).await?)
+    }
+
+    async fn digest(&self, tree: Tree, sight: Sight) -> Result<Digest> {
+        let (mut entries, mut digest) = (self.whole_tree(tree, sight), Digest::default());
+        while let Some(entry) = entries.next().await.or_sql()? {
+            digest.add(entry.key, entry.value);
+        }
+        Ok(digest)
+    }
+
+    fn whole_tree(&self, tree: Tree, sight: Sight) -> transactions::Scan {
+        self.statement.scan(tree, Bound::Unbounded, Bound::Unbounded, Direction::Forward, sight)
     }
 }

@@ -245,6 +245,13 @@ impl Transaction {
         Ok(version)
     }
 
+    /// A weak lock that is held already gives the version that it first saw. After this it reads
+    /// it again, and so sees a change that was made under a lock that doesn't conflict with it.
+    pub fn forget_schema_version(&self, table: u64) {
+        let mut uses = self.connection().0.session.tables.lock();
+        uses.iter_mut().filter(|used| used.table == table).for_each(|used| used.version = None);
+    }
+
     pub(crate) fn forget_schema_versions(&self) {
         self.connection().0.session.tables.lock().iter_mut().for_each(|used| used.version = None);
     }
