@@ -9,7 +9,7 @@ CREATE TABLE carrier (id serial PRIMARY KEY, name varchar(40) NOT NULL UNIQUE);
 CREATE TABLE invoice (
     id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     carrier integer NOT NULL REFERENCES carrier ON DELETE CASCADE,
-    amount numeric(12, 2) NOT NULL CHECK (amount > 0),
+    amount numeric(12, 2) NOT NULL CHECK (amount > 0.00),
     issued timestamptz DEFAULT now(),
     tags text[]
 );
@@ -44,7 +44,7 @@ def test_describes_a_table(node: Node) -> None:
         '    "invoice_pkey" PRIMARY KEY, btree (id)',
         '    "by_carrier" btree (carrier, issued DESC)',
         "Check constraints:",
-        '    "invoice_amount_check" CHECK (amount > 0::numeric)',
+        '    "invoice_amount_check" CHECK (amount > 0.00)',
         "Foreign-key constraints:",
         f'    "invoice_carrier_fkey" {foreign_key}',
         'Table "public.carrier"',
