@@ -18,6 +18,6 @@ pub use cache::Catalog;
 pub use error::{OrSqlError, to_sql_error};
 pub use schema::*;
 pub use table::{
-    Conflict, Edit, IndexExpressions, KeyRange, LockedRow, Modified, RowKey, Rows, Scan,
+    Conflict, Edit, IndexExpressions, KeyRange, LockedRow, Modified, Refused, RowKey, Rows, Scan,
     TreeBuilder, Wanted,
 };

@@ -216,15 +216,15 @@ impl Transaction {
     }
 
     pub(crate) fn note_write(&self, tree: Tree, key: &[u8], leaf: &LeafMut<'_>, deletes: bool) {
+        self.note_writes(Span { deletes, ..Span::point(tree, key) }, 1, leaf);
+    }
+
+    /// Notes `count` writes to one leaf, all within `keys`.
+    pub(crate) fn note_writes(&self, keys: Span, count: u64, leaf: &LeafMut<'_>) {
         let step = self.0.boundaries.borrow().current();
-        let span = Span {
-            leaf: leaf.block().id(),
-            steps: (step, step),
-            deletes,
-            ..Span::point(tree, key)
-        };
+        let span = Span { leaf: leaf.block().id(), steps: (step, step), ..keys };
         let mut writes = self.0.writes.borrow_mut();
-        writes.count += 1;
+        writes.count += count;
         writes.spans.add(span, self.node().config.max_spans);
     }
 

@@ -6,6 +6,7 @@
 //! of its row's lock.
 
 mod build;
+mod bulk;
 mod layout;
 mod scan;
 mod verify;
@@ -18,6 +19,7 @@ use baton_values::{Context, Result, Value};
 use smallvec::SmallVec;
 
 pub use build::TreeBuilder;
+pub use bulk::Refused;
 pub use scan::{KeyRange, Scan};
 pub use write::{Conflict, Edit, Modified};
 

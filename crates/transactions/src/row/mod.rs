@@ -1,5 +1,6 @@
 //! A row's versions in its cell, and how they are read, written and pruned.
 
+mod bulk;
 pub mod cell;
 pub mod fit;
 pub mod history;

@@ -1,0 +1,95 @@
+//! Inserts many rows at once: tree by tree, each in the order of its keys.
+
+use baton_transactions::Inserted;
+use baton_values::{SqlError, Value, encode_row};
+
+use super::{IndexExpressions, Rows, layout};
+use crate::to_sql_error;
+
+/// Why one of several rows could not be inserted.
+#[derive(Debug)]
+pub struct Refused {
+    /// Its position among them.
+    pub row: usize,
+    pub error: SqlError,
+}
+
+/// The entries for one tree, end to end in one buffer.
+#[derive(Default)]
+struct Entries {
+    bytes: Vec<u8>,
+    /// Each one's row, where its key and its value start, and where it ends.
+    bounds: Vec<[usize; 4]>,
+}
+
+impl Entries {
+    fn push(&mut self, row: usize, key: &[u8], write_value: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(key);
+        write_value(&mut self.bytes);
+        self.bounds.push([row, start, start + key.len(), self.bytes.len()]);
+    }
+
+    fn get(&self, &[_, key, value, end]: &[usize; 4]) -> (&[u8], &[u8]) {
+        (&self.bytes[key..value], &self.bytes[value..end])
+    }
+}
+
+impl Rows<'_> {
+    /// Does what [`Rows::insert`] would for each row. Of several bad rows, it may name any.
+    pub async fn insert_all(
+        &self,
+        rows: &[Vec<Value>],
+        expressions: &dyn IndexExpressions,
+    ) -> Result<(), Refused> {
+        let mut table = Entries::default();
+        for (at, row) in rows.iter().enumerate() {
+            assert_eq!(row.len(), self.table.columns.len(), "a row is as wide as its table");
+            table.push(at, &self.new_key(row), |value| encode_row(row, value));
+        }
+        self.insert_entries(None, &table, rows, expressions).await?;
+        for (index, _) in self.table.secondary_indexes() {
+            let mut entries = Entries::default();
+            for (at, (row, bounds)) in rows.iter().zip(&table.bounds).enumerate() {
+                let entry = layout::entry(self.table, index, table.get(bounds).0, row, expressions);
+                if let Some(entry) = entry.map_err(|error| Refused { row: at, error })? {
+                    entries.push(at, &entry.key, |value| value.extend(&entry.value));
+                }
+            }
+            self.insert_entries(Some(index), &entries, rows, expressions).await?;
+        }
+        Ok(())
+    }
+
+    /// Inserts into a secondary index, or else into the table itself.
+    async fn insert_entries(
+        &self,
+        index: Option<usize>,
+        entries: &Entries,
+        rows: &[Vec<Value>],
+        expressions: &dyn IndexExpressions,
+    ) -> Result<(), Refused> {
+        let mut order = entries.bounds.clone();
+        // The sort is stable, so of two rows with one key it is the later that is refused.
+        order.sort_by(|a, b| entries.get(a).0.cmp(entries.get(b).0));
+        let sorted: Vec<_> = order.iter().map(|bounds| entries.get(bounds)).collect();
+        let tree = index.map_or(self.table.tree, |at| self.table.indexes[at].tree);
+        let mut rest = &sorted[..];
+        let outcome = self.statement.insert_all(tree, &mut rest).await;
+        let Some(&[row, ..]) = order.get(sorted.len() - rest.len()) else {
+            return outcome
+                .map(drop)
+                .map_err(|error| Refused { row: 0, error: to_sql_error(error) });
+        };
+        let error = match outcome {
+            Ok(Inserted::Done) => unreachable!("a row is left over"),
+            Ok(Inserted::Duplicate(_)) => self.duplicate(
+                index.unwrap_or_else(|| self.clustered_at()),
+                &rows[row],
+                expressions,
+            ),
+            Err(error) => to_sql_error(error),
+        };
+        Err(Refused { row, error })
+    }
+}

@@ -1,0 +1,63 @@
+//! Inserting many rows at once.
+//!
+//! A key that has no cell has no rival and no history, so its insert is only an intent in a new
+//! cell. Such rows go into a leaf together. Any other row takes the ordinary path.
+
+use baton_tree::{Run, Tree};
+
+use crate::row::cell::{Author, Body, Kind, Version};
+use crate::row::fit::max_inline;
+use crate::spans::{Span, successor};
+use crate::{Inserted, Isolation, Result, Statement};
+
+impl Statement {
+    /// Does what [`Statement::insert`] would for each row in turn, fastest if the keys ascend, and
+    /// takes the inserted rows off `rows`. So after a duplicate or an error, the first is the cause.
+    pub async fn insert_all(&self, tree: Tree, rows: &mut &[(&[u8], &[u8])]) -> Result<Inserted> {
+        let transaction = self.transaction();
+        let (connection, forest) = (transaction.connection(), transaction.node().forest());
+        if transaction.isolation() != Isolation::ReadCommitted {
+            self.snapshot().await?;
+        }
+        let (author, step) =
+            (Author::Intent(transaction.xid()?), transaction.0.boundaries.borrow().current());
+        let (mut run, max_inline) = (Run::default(), max_inline(forest.limits()));
+        while let Some(&(key, value)) = rows.first() {
+            connection.pace().await?;
+            connection.note_data();
+            if run.first().is_none() {
+                for &(key, value) in *rows {
+                    if !run.continues_with(key) || value.len() > max_inline {
+                        break;
+                    }
+                    let body = Body::Whole(value.into());
+                    run.push(key, |cell| {
+                        Version { kind: Kind::Insert, author, step, body }.encode(cell)
+                    });
+                }
+            }
+            let mut count = 0;
+            if run.first().is_some() {
+                let mut leaf = connection.interruptible(forest.write(tree, key)).await??;
+                transaction.check_running()?;
+                count = leaf.search(key).err().map_or(0, |index| leaf.insert_run(index, &run));
+                if let Some((last, _)) = rows[..count].last() {
+                    let keys = Span::new(tree, key, Some(successor(last)));
+                    transaction.note_writes(keys, count as u64, &leaf);
+                    transaction.keep_here(&leaf);
+                }
+            }
+            if count == 0 {
+                if let duplicate @ Inserted::Duplicate(_) = self.insert(tree, key, value).await? {
+                    return Ok(duplicate);
+                }
+                count = 1;
+            }
+            if run.first().is_some() {
+                run.advance(count);
+            }
+            *rows = &rows[count..];
+        }
+        Ok(Inserted::Done)
+    }
+}
