@@ -96,7 +96,8 @@ impl BlockMut {
         self.linger_for(0)
     }
 
-    pub(crate) fn linger_for(&self, patience: u8) -> Linger {
+    /// As [`Self::linger`], for 2^`patience` times as long.
+    pub fn linger_for(&self, patience: u8) -> Linger {
         let id = self.id();
         let stay = self.cache.latch_block(id, |shard| shard.bucket.linger(id, patience));
         Linger { cache: self.cache.clone(), id, stay }

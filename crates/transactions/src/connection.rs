@@ -10,12 +10,12 @@ use std::sync::atomic::Ordering;
 use std::task::Poll;
 use std::time::Duration;
 
-use baton_cache::Linger;
 use baton_host::Instant;
 
 use crate::commit::pipeline::{Dependency, Snapshot};
 use crate::commit::writers::{Phase, Writer};
 use crate::database::Node;
+use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
 use crate::session::{Canceller, Session, SessionId};
 use crate::{AdvisoryKey, AdvisoryMode, Database, Error, Isolation, Result, Transaction, Xid};
@@ -55,8 +55,7 @@ pub struct State {
     pub advisory: RefCell<BTreeMap<(AdvisoryKey, AdvisoryMode), Held>>,
     /// The ID that `next_xid` has promised.
     pub reserved: RefCell<Option<Arc<Writer>>>,
-    /// Leaves that it has written since its last reply, kept here to be stamped.
-    pub lingers: RefCell<Vec<Linger>>,
+    pub leaves: RefCell<Leaves>,
     /// For encoding cells.
     pub buffer: RefCell<Vec<u8>>,
     /// Numbers its waits and its uses of tables.
@@ -86,7 +85,7 @@ impl Connection {
             timeouts: Cell::default(),
             advisory: RefCell::default(),
             reserved: RefCell::default(),
-            lingers: RefCell::default(),
+            leaves: RefCell::default(),
             buffer: RefCell::default(),
             serial: Cell::new(0),
             deadline: Cell::new(None),
@@ -135,7 +134,7 @@ impl Connection {
     /// an eviction interrupts it.
     pub async fn confirm(&self) -> Result<()> {
         // The client may now think for a long time, and others should not wait for it.
-        self.0.lingers.borrow_mut().clear();
+        self.0.leaves.borrow_mut().finish();
         self.0.operations.set(0);
         let node = self.node();
         if self.0.proof.get().owed && !baton_host::planted!("rule-17-reply-without-round-trip") {

@@ -15,6 +15,7 @@ mod commit;
 mod connection;
 mod database;
 mod error;
+mod leaves;
 mod locks;
 mod peers;
 mod row;

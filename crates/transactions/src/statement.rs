@@ -100,18 +100,6 @@ impl Statement {
         reader.row_in(tree, &leaf, key).await
     }
 
-    /// Brings the key's leaf to this node. Join several, before the first row lock is taken.
-    pub async fn prefetch(&self, tree: Tree, key: &[u8], for_write: bool) {
-        let connection = self.transaction().connection();
-        let forest = connection.node().forest();
-        // Whatever goes wrong will go wrong again for the real read or write.
-        if for_write {
-            drop(connection.interruptible(forest.write(tree, key)).await);
-        } else {
-            drop(connection.interruptible(forest.read(tree, key)).await);
-        }
-    }
-
     /// Waits for a rival that has inserted, updated or deleted the key.
     pub async fn insert(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<Inserted> {
         let transaction = self.transaction();

@@ -17,9 +17,6 @@ use crate::row::write::{Edit, Expects, Request};
 use crate::spans::{Span, Spans, Writes};
 use crate::{CommitError, Connection, Direction, Error, Isolation, Result, RowLock, Sight, Xid};
 
-/// How many leaves a connection keeps here for its commit to stamp.
-const MAX_LINGERS: usize = 16;
-
 /// Clones share the transaction, and dropping the last one (statements included) rolls it back.
 #[derive(Clone)]
 pub struct Transaction(pub(crate) Rc<State>);
@@ -66,7 +63,7 @@ impl State {
         let (node, connection) = (self.connection.node(), &self.connection.0);
         if let Some(writer) = self.writer.get() {
             node.writers.abort(writer);
-            connection.lingers.borrow_mut().clear();
+            connection.leaves.borrow_mut().finish();
             let spans = self.writes.take().spans.0;
             if !spans.is_empty() {
                 node.sweeper.sweep_after(Timestamp(0), spans);
@@ -228,15 +225,6 @@ impl Transaction {
         writes.spans.add(span, self.node().config.max_spans);
     }
 
-    /// Asks that a leaf stay on this node until the commit has stamped it.
-    pub(crate) fn keep_here(&self, leaf: &LeafMut<'_>) {
-        let mut lingers = self.connection().0.lingers.borrow_mut();
-        if lingers.len() < MAX_LINGERS && lingers.iter().all(|kept| kept.id() != leaf.block().id())
-        {
-            lingers.push(leaf.block().linger());
-        }
-    }
-
     /// The sequence's state is removed if this transaction commits.
     pub async fn drop_sequence(&self, id: u64) -> Result<()> {
         self.writer()?;
@@ -345,7 +333,8 @@ impl Transaction {
         if !reads.is_empty() && !baton_host::planted!("serializable-reads-not-checked") {
             Box::pin(self.certify(writer, reads)).await?;
         }
-        let writes = Writes { lingers: connection.0.lingers.take(), ..self.0.writes.take() };
+        let writes =
+            Writes { lingers: connection.0.leaves.borrow_mut().finish(), ..self.0.writes.take() };
         node.commit(writer.clone(), writes).await?;
         connection.note_commit();
         for (_, id) in self.0.dropped_sequences.take() {

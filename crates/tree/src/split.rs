@@ -47,7 +47,12 @@ impl Forest {
         value_len: usize,
     ) -> Result<()> {
         loop {
-            let node = self.pin(tree, level, key).await?;
+            // The caller may be keeping the block here, and must not queue behind its own linger.
+            let pin = async |id| match self.cache().try_write(id) {
+                Some(block) => Ok(block),
+                None => self.cache().write(id).await,
+            };
+            let node = self.find(tree, level, Target::At(key), pin).await?;
             if node.has_room(key, value_len) {
                 return Ok(());
             }

@@ -192,7 +192,7 @@ impl Connection {
                 return Ok(writer.progress.until(done).await);
             }
             // The other node may need the leaves that this connection is keeping here.
-            self.0.lingers.borrow_mut().clear();
+            self.0.leaves.borrow_mut().loosen();
             node.inquire(xid, Inquiry::Release(seen)).await
         };
         let report = self.wait_for(Party::Transaction(xid, seen), since, released).await?;

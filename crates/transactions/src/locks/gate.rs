@@ -22,6 +22,7 @@ pub struct Gates(Vec<Mutex<Shard>>);
 
 struct Waiter {
     session: SessionId,
+    is_dashing: bool,
     turn: Watched<Turn>,
 }
 
@@ -30,6 +31,8 @@ struct Turn {
     is_first: bool,
     /// It may go ahead of other nodes' claims.
     has_pass: bool,
+    /// It may go now, though it is not the first.
+    is_let_through: bool,
 }
 
 impl Default for Gates {
@@ -56,9 +59,9 @@ impl Gates {
         Some(self.shard(gate).get(&gate)?.front()?.session)
     }
 
-    pub fn join(&self, tree: Tree, key: &[u8], session: SessionId) -> Place<'_> {
+    pub fn join(&self, tree: Tree, key: &[u8], session: SessionId, is_dashing: bool) -> Place<'_> {
         let gate = name(tree, key);
-        let waiter = Arc::new(Waiter { session, turn: Watched::default() });
+        let waiter = Arc::new(Waiter { session, is_dashing, turn: Watched::default() });
         let mut shard = self.shard(gate);
         let queue = shard.entry(gate).or_default();
         waiter.turn.lock().is_first = queue.is_empty();
@@ -88,15 +91,22 @@ impl Place<'_> {
     }
 
     pub async fn turn(&self) {
-        self.waiter.turn.until(|turn| turn.is_first.then_some(())).await;
+        self.waiter.turn.until(|turn| (turn.is_first || turn.is_let_through).then_some(())).await;
     }
 
-    /// If this begins the node's turn at the row, those waiting now may follow within it.
-    pub fn leave_with_lock(self) {
+    /// Leaves from the head of the gate, with the row free. If this begins the node's turn at the
+    /// row, those waiting now may follow within it. Dashing waiters behind a dashing one all go at
+    /// once, since waking one takes longer than its work.
+    pub fn leave_with_turn(self) {
+        let shard = self.gates.shard(self.gate);
+        let followers = shard[&self.gate].iter().skip(1).take(MAX_PASSES);
         if !self.has_pass() {
-            let shard = self.gates.shard(self.gate);
-            let followers = shard[&self.gate].iter().skip(1).take(MAX_PASSES);
-            followers.for_each(|waiter| waiter.turn.lock().has_pass = true);
+            followers.clone().for_each(|waiter| waiter.turn.lock().has_pass = true);
+        }
+        if self.waiter.is_dashing && self.is_first() {
+            for waiter in followers.take_while(|waiter| waiter.is_dashing) {
+                waiter.turn.update(|turn| turn.is_let_through = true);
+            }
         }
     }
 }

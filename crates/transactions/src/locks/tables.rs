@@ -220,7 +220,7 @@ impl Transaction {
         since: Instant,
     ) -> Result<()> {
         let (connection, node) = (self.connection(), self.node());
-        connection.0.lingers.borrow_mut().clear();
+        connection.0.leaves.borrow_mut().loosen();
         let view = node.life.view();
         let asking =
             try_join_all(view.lives().map(|life| node.ask(life, Question::Users(table, mode))));

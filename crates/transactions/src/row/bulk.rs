@@ -44,7 +44,7 @@ impl Statement {
                 if let Some((last, _)) = rows[..count].last() {
                     let keys = Span::new(tree, key, Some(successor(last)));
                     transaction.note_writes(keys, count as u64, &leaf);
-                    transaction.keep_here(&leaf);
+                    connection.0.leaves.borrow_mut().keep(tree, &leaf);
                 }
             }
             if count == 0 {

@@ -5,11 +5,13 @@
 //! within its turn a node serves those who were already waiting, which lets them share a flush.
 
 use std::borrow::Cow;
+use std::cell::RefMut;
 
 use baton_tree::LeafMut;
 
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::database::system;
+use crate::leaves::Leaves;
 use crate::row::cell::{Author, Body, Cell, Kind, Locker, Version};
 use crate::row::tidy::Litter;
 use crate::row::write::{Attempt, Base, Edit, Expects, Next, Origin};
@@ -87,6 +89,11 @@ impl Attempt<'_> {
         loop {
             if !is_duplicate && let Some(next) = self.contend(leaf, &mut cell, &litter)? {
                 return Ok(next);
+            }
+            if self.has_waited && self.leaves().should_gather(self.node.forest(), leaf.block().id())
+            {
+                self.begin_turn();
+                return Ok(Next::Gather);
             }
             let body = live.map(|(index, _)| cell.full_body(index));
             let value = match (&body, &self.fetched) {
@@ -169,8 +176,19 @@ impl Attempt<'_> {
                 self.claim(leaf, &mut cell, litter)?;
             }
         }
-        self.transaction.keep_here(leaf);
+        self.leaves().keep(self.request.tree, leaf);
         Ok(Next::Learn)
+    }
+
+    pub fn leaves(&self) -> RefMut<'_, Leaves> {
+        self.transaction.connection().0.leaves.borrow_mut()
+    }
+
+    /// Leaves the gate, having found the row free.
+    fn begin_turn(&mut self) {
+        if let Some(place) = self.place.take() {
+            place.leave_with_turn();
+        }
     }
 
     /// Whether a locker is this transaction, or holds an advisory lock for its connection.
@@ -190,7 +208,9 @@ impl Attempt<'_> {
     /// Joins the row's gate, and says whether it is at the head.
     fn reach_gate(&mut self) -> bool {
         let session = self.transaction.connection().0.session.id;
-        let join = || self.node.gates.join(self.request.tree, self.request.key, session);
+        let is_dashing = self.leaves().is_dashing();
+        let join =
+            || self.node.gates.join(self.request.tree, self.request.key, session, is_dashing);
         self.place.get_or_insert_with(join).is_first()
     }
 
@@ -211,10 +231,11 @@ impl Attempt<'_> {
         let is_free = holders.peek().is_none();
         let holder = holders.find(|&(_, held)| mode.conflicts_with(held) && !overrides.has(held));
         let queues = self.request.wait == Wait::Block && !self.has_a_lock(cell);
+        let is_dashing = self.leaves().is_dashing();
 
         let rival = match holder {
             Some((xid, _)) => xid,
-            None if !is_free || !queues => return Ok(None),
+            None if !is_free || !queues || is_dashing => return Ok(None),
             None => {
                 let has_gate = self.place.is_some()
                     || self.node.gates.exists(self.request.tree, self.request.key);
@@ -227,6 +248,8 @@ impl Attempt<'_> {
                 }
             }
         };
+        // Those who were let through the gate together wait only moments for each other.
+        let queues = queues && !(self.let_through && rival.life() == self.node.id);
         let wait = self.request.wait;
         let next = match wait {
             Wait::Block if queues && !self.reach_gate() => Next::Queue,
@@ -322,11 +345,12 @@ impl Attempt<'_> {
         let ends_row = cell.versions.first().is_some_and(|new| !new.kind.is_live());
         let has_overflow = cell.versions.iter().skip(1).any(|old| old.overflow().is_some());
         self.transaction.note_write(tree, key, leaf, ends_row || has_overflow);
-        self.transaction.keep_here(leaf);
-        self.claimed = false;
-        if let Some(place) = self.place.take() {
-            place.leave_with_lock();
+        self.leaves().keep(tree, leaf);
+        if self.request.expects != Expects::NoRow {
+            self.leaves().note_row_lock();
         }
+        self.claimed = false;
+        self.begin_turn();
         Ok(Next::Done(Found::Row(())))
     }
 

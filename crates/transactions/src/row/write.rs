@@ -7,8 +7,8 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use baton_host::Instant;
-use baton_model::Timestamp;
-use baton_tree::{OverflowId, Tree};
+use baton_model::{BlockId, Timestamp};
+use baton_tree::{LeafMut, OverflowId, Tree};
 use futures::FutureExt;
 
 use crate::commit::knowledge::{Knowledge, LATEST};
@@ -95,6 +95,8 @@ pub enum Next {
     Store(Vec<u8>),
     Split(usize),
     ReadyHistory,
+    /// The row is free, but other leaves of the pipeline have gone meanwhile.
+    Gather,
 }
 
 pub struct Attempt<'a> {
@@ -107,6 +109,11 @@ pub struct Attempt<'a> {
     pub claimed: bool,
     /// It has already had to ask about this row once.
     pub has_asked: bool,
+    pub has_waited: bool,
+    /// It was let through the row's gate along with the first.
+    pub let_through: bool,
+    /// Where the row was at the last visit.
+    leaf: Option<BlockId>,
     pub fetched: Option<(OverflowId, Vec<u8>)>,
     /// Values that it has put in overflow, and that no cell refers to yet.
     pub stored: Vec<(OverflowId, Vec<u8>)>,
@@ -140,6 +147,9 @@ impl Transaction {
             place: None,
             claimed: false,
             has_asked: false,
+            has_waited: false,
+            let_through: false,
+            leaf: None,
             fetched: None,
             stored: Vec::new(),
             awaited: Awaited::default(),
@@ -149,8 +159,7 @@ impl Transaction {
             connection.pace().await?;
             connection.note_data();
             let next = {
-                let pinning = node.forest().write(request.tree, request.key);
-                let mut leaf = connection.interruptible(pinning).await?.map_err(Error::from)?;
+                let mut leaf = attempt.pin().await?;
                 self.check_running()?;
                 attempt.visit(&mut leaf, &mut decide)?
             };
@@ -166,7 +175,20 @@ impl Transaction {
     }
 }
 
-impl Attempt<'_> {
+impl<'a> Attempt<'a> {
+    /// Pins the row's leaf. One that has been visited or kept is taken ahead of other nodes, or a
+    /// gate would let only one waiter through each time that the leaf came by.
+    async fn pin(&mut self) -> Result<LeafMut<'a>> {
+        let (forest, Request { tree, key, .. }) = (self.node.forest(), self.request);
+        let visited = self.leaf.and_then(|leaf| forest.try_write(tree, leaf, key));
+        let leaf = match visited.or_else(|| self.leaves().resume(forest, tree, key)) {
+            Some(leaf) => leaf,
+            None => self.transaction.connection().interruptible(forest.write(tree, key)).await??,
+        };
+        self.leaf = Some(leaf.block().id());
+        Ok(leaf)
+    }
+
     /// Gets what a visit lacked. Returns the answer if no more visits are needed.
     async fn follow(&mut self, next: Next) -> Result<Option<Found<()>>> {
         let (node, connection) = (self.node, self.transaction.connection());
@@ -182,6 +204,9 @@ impl Attempt<'_> {
                 let place = self.place.as_ref().expect("it has joined the gate");
                 let party = Party::Gate(node.id, place.gate());
                 connection.wait_for(party, since, place.turn().map(Ok)).await?;
+                if !place.is_first() {
+                    (self.place, self.let_through) = (None, true);
+                }
             }
             Next::Learn => {
                 self.has_asked = true;
@@ -212,9 +237,15 @@ impl Attempt<'_> {
             Next::Split(len) => {
                 connection.interruptible(forest.make_room(tree, key, len)).await??
             }
+            Next::Gather => {
+                baton_host::rare!("gathered-again-after-a-wait");
+                self.withdraw().await?;
+                connection.gather_again().await?;
+            }
             Next::ReadyHistory => connection.interruptible(node.ready_history()).await??,
         }
         self.knowledge.refresh(node);
+        self.has_waited = true;
         Ok(None)
     }
 
@@ -225,8 +256,7 @@ impl Attempt<'_> {
         }
         baton_host::rare!("claim-withdrawn");
         let (writer, Request { tree, key, .. }) = (self.transaction.writer()?, self.request);
-        let pinning = self.node.forest().write(tree, key);
-        let mut leaf = self.transaction.connection().interruptible(pinning).await??;
+        let mut leaf = self.pin().await?;
         self.node.revise(&mut leaf, &Span::point(tree, key), |cell| {
             cell.lockers.retain(|locker| !(locker.waiting && locker.xid == writer.xid));
             Litter::default()

@@ -8,6 +8,7 @@ use baton_host::sleep;
 use baton_simhost::random::{self, below, one_in, pick};
 use baton_transactions::Isolation::{ReadCommitted, RepeatableRead, Serializable};
 use baton_transactions::*;
+use futures::future::join_all;
 
 use crate::harness::*;
 use crate::sequences::SERIAL;
@@ -58,6 +59,11 @@ async fn transfer(connection: &Connection, trees: Trees, history: &Shared) -> Re
     }
     let serial = connection.next_value(&SERIAL).await?;
     assert!(history.borrow_mut().serials.insert(serial), "{serial} was drawn twice");
+    if one_in(2) {
+        let (statement, keys) = (transaction.statement(), pair.map(|account| key(account.into())));
+        let prefetches = keys.iter().map(|key| statement.prefetch(trees.accounts, key, true));
+        connection.gather(join_all(prefetches)).await;
+    }
     for (account, amount) in pair.into_iter().zip([-1, 1]) {
         let (at, sight) = (account.into(), pick(&[Sight::ByKey, Sight::Snapshot]));
         if one_in(6) {
@@ -178,7 +184,7 @@ async fn repair(cluster: &mut Cluster, trees: Trees, history: &Shared) {
         }
         down.iter().for_each(|&at| cluster.nodes[at].machine.kill());
         let starts = down.iter().map(|&at| cluster.start_node(at as u16 + 1));
-        for (at, node) in down.iter().zip(futures::future::join_all(starts).await) {
+        for (at, node) in down.iter().zip(join_all(starts).await) {
             if let Some(node) = node {
                 start_clients(&node, trees, history);
                 cluster.nodes[*at] = node;

@@ -1,0 +1,216 @@
+//! The leaves that a connection keeps on its node, from its prefetch until its commit stamps them.
+//!
+//! A transaction that waits for a block while it holds a hot row makes every node wait with it,
+//! and the queue that forms never drains. So a pipeline that will commit without hearing from its
+//! client *gathers* its leaves before its first row lock: it waits until all are here at one
+//! moment. It then *dashes* to its commit, holding its locks for microseconds. A dashing
+//! transaction takes a free row without queueing, since the cache already gives nodes their turns.
+
+use std::pin::pin;
+
+use baton_cache::Linger;
+use baton_model::BlockId;
+use baton_tree::{Forest, LeafMut, Tree};
+use futures::FutureExt;
+
+use crate::spans::Key;
+use crate::{Connection, Result, Statement};
+
+const MAX_KEPT: usize = 16;
+/// A longer pipeline is prefetched but not gathered.
+const MAX_GATHERED: usize = 8;
+/// After this many leaves have slipped away, the transaction takes its chances.
+const MAX_FETCHES: u8 = 24;
+/// A gathered leaf may keep another node waiting 2^this times as long as a written one. It must
+/// outlast another hot leaf's round of the nodes, so it rises with each few failures.
+const PATIENCE: u8 = 2;
+const MOST_PATIENCE: u8 = 5;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Pace {
+    #[default]
+    Walking,
+    /// It has no lock yet on a row that others want, so it may gather again.
+    Gathered,
+    Dashing,
+}
+
+#[derive(Default)]
+pub struct Leaves {
+    kept: Vec<(Tree, Linger)>,
+    /// The keys that have been prefetched for writing, with their leaves as last seen.
+    wanted: Vec<(BlockId, Tree, Key)>,
+    /// How many such prefetches are waiting.
+    fetching: usize,
+    /// How many leaves have been fetched again.
+    fetches: u8,
+    pace: Pace,
+}
+
+impl Leaves {
+    /// Keeps a leaf that has been written, to be stamped.
+    pub fn keep(&mut self, tree: Tree, leaf: &LeafMut<'_>) {
+        self.keep_for(tree, leaf, 0);
+    }
+
+    fn keep_gathered(&mut self, tree: Tree, leaf: &LeafMut<'_>) {
+        self.keep_for(tree, leaf, (PATIENCE + self.fetches / 2).min(MOST_PATIENCE));
+    }
+
+    fn keep_for(&mut self, tree: Tree, leaf: &LeafMut<'_>, patience: u8) {
+        if self.kept.len() < MAX_KEPT && !self.has(leaf.block().id()) {
+            self.kept.push((tree, leaf.block().linger_for(patience)));
+        }
+    }
+
+    fn has(&self, leaf: BlockId) -> bool {
+        self.kept.iter().any(|(_, kept)| kept.id() == leaf)
+    }
+
+    /// Lets the leaves go during a wait for another node, which may need them.
+    pub fn loosen(&mut self) {
+        self.kept.clear();
+    }
+
+    /// Ends the pipeline, and returns what it was keeping.
+    pub fn finish(&mut self) -> Vec<Linger> {
+        self.wanted.clear();
+        (self.fetches, self.pace) = (0, Pace::Walking);
+        self.kept.drain(..).map(|(_, linger)| linger).collect()
+    }
+
+    pub fn is_dashing(&self) -> bool {
+        self.pace != Pace::Walking
+    }
+
+    pub fn note_row_lock(&mut self) {
+        if self.pace == Pace::Gathered {
+            self.pace = Pace::Dashing;
+        }
+    }
+
+    /// Pins the leaf of `key` if it is being kept, even if another node has asked for it.
+    pub fn resume<'f>(&self, forest: &'f Forest, tree: Tree, key: &[u8]) -> Option<LeafMut<'f>> {
+        let mut kept = self.kept.iter().filter(|(owner, _)| *owner == tree);
+        kept.find_map(|(_, linger)| forest.try_write(tree, linger.id(), key))
+    }
+
+    /// Whether a leaf other than `pinned` has gone, and it is not too late to gather again.
+    pub fn should_gather(&mut self, forest: &Forest, pinned: BlockId) -> bool {
+        let has_gone =
+            |&(id, ..): &(BlockId, _, _)| id != pinned && forest.cache().try_write(id).is_none();
+        let should = self.pace == Pace::Gathered
+            && self.fetches < MAX_FETCHES
+            && self.wanted.iter().any(has_gone);
+        if should {
+            self.fetches += 1;
+            self.loosen();
+        }
+        should
+    }
+
+    /// Keeps the wanted leaves below the first that is missing, and returns that one's key. Since
+    /// all nodes go in this one order, they never wait for each other in a circle.
+    fn keep_wanted(&mut self, forest: &Forest) -> Option<(Tree, Key)> {
+        self.wanted.sort_unstable_by_key(|&(leaf, ..)| leaf);
+        for index in 0..self.wanted.len() {
+            let (id, tree, ref key) = self.wanted[index];
+            // A leaf that was kept before a wait may have gone all the same.
+            if self.fetches == 0 && self.has(id) {
+                continue;
+            }
+            match forest.try_write(tree, id, key) {
+                Some(leaf) => self.keep_gathered(tree, &leaf),
+                None => {
+                    self.kept.retain(|(_, kept)| kept.id() < id);
+                    return Some((tree, key.clone()));
+                }
+            }
+        }
+        None
+    }
+}
+
+struct Fetching<'c>(&'c Connection);
+
+impl Drop for Fetching<'_> {
+    fn drop(&mut self) {
+        self.0.0.leaves.borrow_mut().fetching -= 1;
+    }
+}
+
+impl Connection {
+    async fn fetch_for_write(&self, tree: Tree, key: &[u8]) -> Result<()> {
+        self.0.leaves.borrow_mut().fetching += 1;
+        let _fetching = Fetching(self);
+        let mut pinning = pin!(self.node().forest().write(tree, key));
+        let leaf = match pinning.as_mut().now_or_never() {
+            Some(leaf) => leaf?,
+            None => {
+                self.0.leaves.borrow_mut().loosen();
+                self.interruptible(pinning).await??
+            }
+        };
+        let mut leaves = self.0.leaves.borrow_mut();
+        if leaves.wanted.len() == MAX_GATHERED {
+            leaves.pace = Pace::Walking;
+        }
+        if leaves.pace == Pace::Gathered {
+            leaves.wanted.push((leaf.block().id(), tree, key.into()));
+        }
+        // The last to come is probably the hottest, and would be a long time coming back.
+        match leaves.pace {
+            _ if leaves.fetching > 1 => {}
+            Pace::Gathered => leaves.keep_gathered(tree, &leaf),
+            _ => leaves.keep(tree, &leaf),
+        }
+        Ok(())
+    }
+
+    /// Runs the prefetches of a pipeline that will commit with no wait for the client, and then
+    /// waits until all the leaves that it will write are here together.
+    pub async fn gather(&self, prefetches: impl Future) {
+        {
+            let mut leaves = self.0.leaves.borrow_mut();
+            leaves.finish();
+            leaves.pace = Pace::Gathered;
+        }
+        prefetches.await;
+        drop(self.gather_again().await);
+    }
+
+    pub(crate) async fn gather_again(&self) -> Result<()> {
+        let forest = self.node().forest();
+        loop {
+            let (tree, key) = {
+                let mut leaves = self.0.leaves.borrow_mut();
+                if leaves.pace != Pace::Gathered || leaves.fetches >= MAX_FETCHES {
+                    return Ok(());
+                }
+                let Some(missing) = leaves.keep_wanted(forest) else { return Ok(()) };
+                leaves.fetches += 1;
+                missing
+            };
+            baton_host::rare!("gathered-leaf-slips-away");
+            let leaf = self.interruptible(Box::pin(forest.write(tree, &key))).await??;
+            let mut leaves = self.0.leaves.borrow_mut();
+            leaves.keep_gathered(tree, &leaf);
+            let moved =
+                leaves.wanted.iter_mut().filter(|wanted| (wanted.1, &wanted.2) == (tree, &key));
+            moved.for_each(|wanted| wanted.0 = leaf.block().id());
+        }
+    }
+}
+
+impl Statement {
+    /// Brings the key's leaf to this node. Join several, before the first row lock is taken.
+    pub async fn prefetch(&self, tree: Tree, key: &[u8], for_write: bool) {
+        let connection = self.transaction().connection();
+        // Whatever goes wrong will go wrong again for the real read or write.
+        if for_write {
+            drop(connection.fetch_for_write(tree, key).await);
+        } else {
+            drop(connection.interruptible(connection.node().forest().read(tree, key)).await);
+        }
+    }
+}
