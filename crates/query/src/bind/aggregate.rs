@@ -1,0 +1,210 @@
+//! Aggregate calls, GROUP BY, and the rule that nothing ungrouped is read after grouping.
+
+use baton_values::{Aggregate, Result, SqlError, Type, sql_error};
+use sqlparser::ast;
+
+use super::call::Call;
+use super::coerce::types_of;
+use super::compare::into_fields;
+use super::order::Targets;
+use super::scope::Source;
+use super::{Binder, Place, refuse};
+use crate::plan::{AggregateCall, Expr, Kind, Node, Operator, Slot, TableSlots};
+
+/// The keys of a grouped query, each with the slot that holds it after grouping.
+pub(super) struct Grouping {
+    pub keys: Vec<(Slot, Expr)>,
+    /// The tables whose primary keys are grouped, so that their other columns may be read too.
+    determined: Vec<TableSlots>,
+}
+
+impl Binder<'_, '_> {
+    /// Resolves an aggregate and binds its arguments, in a window or not.
+    pub(super) fn aggregate(&mut self, call: &Call) -> Result<AggregateCall> {
+        let args = self.arguments(call.args)?;
+        let function = Aggregate::resolve(&call.name, &types_of(&args))?;
+        if args.is_empty() && !call.star {
+            let name = &call.name;
+            return Err(sql_error!(
+                WRONG_OBJECT_TYPE,
+                "{name}(*) must be used to call a parameterless aggregate function"
+            ));
+        }
+        let written = args.clone();
+        let mut args = self.coerce_each(args, &function.arg_types)?;
+        let mut order = Vec::new();
+        for item in call.order {
+            let expr = self.expr(&item.expr)?;
+            if call.distinct && !written.iter().any(|arg| arg.same_as(&expr)) {
+                return Err(sql_error!(
+                    INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
+                ));
+            }
+            order.push(self.sort_key(expr, item)?);
+        }
+        if call.distinct {
+            for arg in &mut args {
+                *arg = self.comparable(arg.take())?;
+            }
+        }
+        let filter = call.filter.map(|filter| {
+            self.in_place(Place::Clause("FILTER"), |binder| binder.boolean(filter, "FILTER"))
+        });
+        self.no_set_functions(&args, "the arguments of an aggregate")?;
+        Ok(AggregateCall {
+            function,
+            args,
+            distinct: call.distinct,
+            order,
+            filter: filter.transpose()?,
+        })
+    }
+
+    /// An aggregate belongs to the innermost query whose columns it reads.
+    pub(super) fn aggregate_call(&mut self, call: &Call) -> Result<Expr> {
+        let mut call = self.aggregate(call)?;
+        let mut read = Vec::new();
+        call.exprs().for_each(|expr| expr.each_slot(|slot| read.push(self.slots[slot.0])));
+        read.retain(|slot| slot.source != Source::Other);
+        let depth = read.iter().map(|slot| slot.depth).max().unwrap_or(self.levels.len());
+        let contains =
+            |source| read.iter().any(|slot| slot.depth == depth && slot.source == source);
+        let level = &self.levels[depth - 1];
+        if !matches!(level.place, Place::Select | Place::Having | Place::WindowDefinition) {
+            let place = level.place.name();
+            return Err(sql_error!(
+                GROUPING_ERROR,
+                "aggregate functions are not allowed in {place}"
+            ));
+        }
+        if contains(Source::Aggregate) {
+            return Err(sql_error!(GROUPING_ERROR, "aggregate function calls cannot be nested"));
+        }
+        if contains(Source::Window) {
+            return Err(sql_error!(
+                GROUPING_ERROR,
+                "aggregate function calls cannot contain window function calls"
+            ));
+        }
+        let ty = call.function.result;
+        if let Some((slot, _)) = level.calls.aggregates.iter().find(|(_, other)| *other == call) {
+            return Ok(Expr::slot(*slot, ty));
+        }
+        let slot = self.new_slot(Source::Aggregate);
+        self.slots[slot.0].depth = depth;
+        self.levels[depth - 1].calls.aggregates.push((slot, call));
+        Ok(Expr::slot(slot, ty))
+    }
+
+    /// The keys of GROUP BY, or `None` if there is no such clause.
+    pub(super) fn group_by(
+        &mut self,
+        group_by: &ast::GroupByExpr,
+        targets: &mut Targets,
+    ) -> Result<Option<Vec<Expr>>> {
+        let ast::GroupByExpr::Expressions(items, modifiers) = group_by else {
+            return Err(SqlError::unsupported("GROUP BY ALL"));
+        };
+        refuse([(!modifiers.is_empty(), "GROUPING SETS")])?;
+        let mut keys = Vec::new();
+        for item in items {
+            let key =
+                self.in_place(Place::GroupBy, |binder| binder.key(item, targets, "GROUP BY"))?;
+            let is_list = matches!(item, ast::Expr::Tuple(_));
+            let parts = match &key.kind {
+                Kind::Apply(_, fields) if is_list && fields.is_empty() => Vec::new(),
+                _ if is_list => into_fields(key),
+                _ => vec![key],
+            };
+            for key in parts {
+                if self.reads_local(&key, Source::Aggregate) {
+                    return Err(sql_error!(
+                        GROUPING_ERROR,
+                        "aggregate functions are not allowed in GROUP BY"
+                    ));
+                }
+                if self.reads_local(&key, Source::Window) {
+                    return Err(sql_error!(
+                        WINDOWING_ERROR,
+                        "window functions are not allowed in GROUP BY"
+                    ));
+                }
+                keys.push(self.comparable(key)?);
+            }
+        }
+        Ok((!items.is_empty()).then_some(keys))
+    }
+
+    pub(super) fn grouping(&mut self, exprs: Vec<Expr>, input: &Node) -> Grouping {
+        let mut keys = Vec::<(Slot, Expr)>::new();
+        for expr in exprs {
+            if !keys.iter().any(|(_, key)| key.same_as(&expr)) {
+                let own = expr.as_slot().filter(|slot| self.is_local(*slot));
+                keys.push((own.unwrap_or_else(|| self.new_slot(Source::Other)), expr));
+            }
+        }
+        let items = &self.levels[self.levels.len() - 1].items;
+        let mut determined = Vec::new();
+        input.any(&mut |node| {
+            if let Operator::Scan(scan) = &node.operator
+                && let Some(columns) =
+                    scan.row.table.primary_key().and_then(|key| key.key_columns())
+                && columns.iter().all(|at| keys.iter().any(|key| key.0 == scan.row.column(*at)))
+                && items.iter().any(|item| {
+                    item.slots.start == scan.row.first.0
+                        && item.relation.is_some_and(|(oid, _)| oid == scan.row.table.oid)
+                })
+            {
+                determined.push(scan.row.clone());
+            }
+            false
+        });
+        Grouping { keys, determined }
+    }
+
+    /// Makes `expr` read the keys and aggregates of a group instead of its rows.
+    pub(super) fn regroup(&self, expr: &mut Expr, grouping: &mut Grouping) -> Result<()> {
+        let is_fixed = matches!(expr.kind, Kind::Const(_) | Kind::Param(_));
+        if let Some((slot, _)) = grouping.keys.iter().find(|(_, key)| key.same_as(expr))
+            && !is_fixed
+        {
+            expr.kind = Kind::Slot(*slot);
+            return Ok(());
+        }
+        match &mut expr.kind {
+            Kind::Slot(slot) => self.check_grouped(*slot, grouping),
+            Kind::Subquery(subquery) => {
+                subquery.outer.iter().try_for_each(|slot| self.check_grouped(*slot, grouping))
+            }
+            _ => expr.args_mut().iter_mut().try_for_each(|arg| self.regroup(arg, grouping)),
+        }
+    }
+
+    fn check_grouped(&self, slot: Slot, grouping: &mut Grouping) -> Result<()> {
+        let is_input = self.is_local(slot) && self.slots[slot.0].source == Source::Input;
+        if !is_input || grouping.keys.iter().any(|(key, _)| *key == slot) {
+            return Ok(());
+        }
+        let items = &self.levels[self.levels.len() - 1].items;
+        let marks = |table: &TableSlots| {
+            items
+                .iter()
+                .any(|item| item.presence == Some(slot) && item.slots.start == table.first.0)
+        };
+        if grouping.determined.iter().any(|table| table.position(slot).is_some() || marks(table)) {
+            grouping.keys.push((slot, Expr::slot(slot, Type::Any)));
+            return Ok(());
+        }
+        let mut columns = items.iter().flat_map(|item| item.columns.iter().map(move |c| (item, c)));
+        let column = columns.find(|(_, column)| column.expr.as_slot() == Some(slot));
+        let name = column.map_or("*".to_owned(), |(item, column)| match &item.name {
+            Some(table) => format!("{table}.{}", column.name),
+            None => column.name.to_string(),
+        });
+        Err(sql_error!(
+            GROUPING_ERROR,
+            "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
+        ))
+    }
+}

@@ -1,0 +1,164 @@
+//! Conversions between types, and the inference of the types of parameters and literals.
+
+use baton_values::{
+    Cast, CastContext, NO_TYPMOD, Result, Type, Typmod, Value, common_type, parse_literal,
+    sql_error,
+};
+
+use super::{Binder, Bound};
+use crate::plan::{Expr, Kind, Op};
+
+impl Binder<'_, '_> {
+    /// `None` if `context` allows no such conversion.
+    pub(super) fn try_coerce(
+        &mut self,
+        expr: Expr,
+        to: Type,
+        context: CastContext,
+    ) -> Result<Option<Expr>> {
+        if expr.ty == to || to == Type::Any {
+            return Ok(Some(expr));
+        }
+        let Some(cast) = Cast::find(expr.ty, to, context) else { return Ok(None) };
+        Ok(Some(match expr.kind {
+            Kind::Param(at) if expr.ty == Type::Unknown => {
+                self.infer_parameter(at, to)?;
+                Expr::new(Kind::Param(at), to)
+            }
+            Kind::Const(text) if expr.ty == Type::Unknown => {
+                Expr::constant(cast.apply(self.env, text.0)?, to)
+            }
+            kind if cast.is_identity() => Expr::new(kind, to),
+            _ => Expr::apply(Op::Cast(cast), vec![expr], to),
+        }))
+    }
+
+    fn infer_parameter(&mut self, at: usize, ty: Type) -> Result<()> {
+        let known = &mut self.parameters.as_mut().expect("a parameter was accepted")[at];
+        if *known != Type::Unknown && *known != ty {
+            let number = at + 1;
+            let error = sql_error!(
+                AMBIGUOUS_PARAMETER,
+                "inconsistent types deduced for parameter ${number}"
+            );
+            return Err(error.with_detail(format!("{known} versus {ty}")));
+        }
+        *known = ty;
+        Ok(())
+    }
+
+    fn coerce_in(&mut self, expr: Expr, to: Type, context: CastContext) -> Result<Expr> {
+        let from = expr.ty;
+        self.try_coerce(expr, to, context)?
+            .ok_or_else(|| sql_error!(CANNOT_COERCE, "cannot cast type {from} to {to}"))
+    }
+
+    /// Converts implicitly, to the type that an overload or a common type calls for.
+    pub(super) fn coerce(&mut self, expr: Expr, to: Type) -> Result<Expr> {
+        self.coerce_in(expr, to, CastContext::Implicit)
+    }
+
+    pub(super) fn coerce_each(&mut self, args: Vec<Expr>, types: &[Type]) -> Result<Vec<Expr>> {
+        assert_eq!(args.len(), types.len(), "an overload has a type for each argument");
+        args.into_iter().zip(types).map(|(arg, ty)| self.coerce(arg, *ty)).collect()
+    }
+
+    pub(super) fn cast(&mut self, expr: Expr, (ty, typmod): (Type, Typmod)) -> Result<Expr> {
+        let expr = self.interval_literal(expr, ty, typmod)?;
+        let expr = self.coerce_in(expr, ty, CastContext::Explicit)?;
+        Ok(fit(expr, typmod, CastContext::Explicit))
+    }
+
+    /// An interval's modifier steers how a literal is read: `'3'` may be days or seconds.
+    fn interval_literal(&self, expr: Expr, ty: Type, typmod: Typmod) -> Result<Expr> {
+        match (expr.as_constant(), expr.ty, ty) {
+            (Some(Value::Text(text)), Type::Unknown, Type::Interval) => {
+                let value = parse_literal(self.env, ty, typmod, text, CastContext::Explicit)?;
+                Ok(Expr::constant(value, ty).with_typmod(typmod))
+            }
+            _ => Ok(expr),
+        }
+    }
+
+    /// Converts a value that is stored in a column, which `target` describes in an error.
+    pub(super) fn assign(
+        &mut self,
+        expr: Expr,
+        (ty, typmod): (Type, Typmod),
+        target: &str,
+    ) -> Result<Expr> {
+        let expr = self.interval_literal(expr, ty, typmod)?;
+        let from = expr.ty;
+        let expr = self.try_coerce(expr, ty, CastContext::Assignment)?.ok_or_else(|| {
+            sql_error!(
+                DATATYPE_MISMATCH,
+                "column \"{target}\" is of type {ty} but expression is of type {from}"
+            )
+            .with_hint("You will need to rewrite or cast the expression.")
+        })?;
+        Ok(fit(expr, typmod, CastContext::Assignment))
+    }
+
+    /// Converts the argument of `construct`, such as WHERE or LIMIT, to the type that it takes.
+    pub(super) fn argument(&mut self, expr: Expr, ty: Type, construct: &str) -> Result<Expr> {
+        let from = expr.ty;
+        self.try_coerce(expr, ty, CastContext::Assignment)?.ok_or_else(|| {
+            sql_error!(
+                DATATYPE_MISMATCH,
+                "argument of {construct} must be type {ty}, not type {from}"
+            )
+        })
+    }
+
+    /// Converts the branches of `construct` to one type. They keep a modifier that they all have.
+    pub(super) fn unify(
+        &mut self,
+        construct: &str,
+        mut exprs: Vec<&mut Expr>,
+    ) -> Result<(Type, Typmod)> {
+        let ty = common_type(construct, &exprs.iter().map(|expr| expr.ty).collect::<Vec<_>>())?;
+        for expr in &mut exprs {
+            **expr = self.coerce(expr.take(), ty)?;
+        }
+        let is_shapeless = |expr: &&&mut Expr| ty == Type::Record && expr.as_constant().is_some();
+        let mut typmods = exprs.iter().filter(|expr| !is_shapeless(expr)).map(|expr| expr.typmod);
+        let first = typmods.next().unwrap_or(NO_TYPMOD);
+        Ok((ty, if typmods.all(|typmod| typmod == first) { first } else { NO_TYPMOD }))
+    }
+
+    /// Takes a value whose place gives it no type as text.
+    pub(super) fn known(&mut self, expr: Expr) -> Result<Expr> {
+        if expr.ty == Type::Unknown { self.coerce(expr, Type::Text) } else { Ok(expr) }
+    }
+
+    pub(super) fn resolve_unknowns(&mut self, bound: &mut Bound) -> Result<()> {
+        for column in &mut bound.columns {
+            column.expr = self.known(column.expr.take())?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Binder::known`], for a value that is sorted or grouped.
+    pub(super) fn comparable(&mut self, expr: Expr) -> Result<Expr> {
+        let (ty, is_ordered) = (expr.ty, expr.ty.is_ordered());
+        if !is_ordered {
+            return Err(sql_error!(
+                UNDEFINED_FUNCTION,
+                "could not identify an equality or ordering operator for type {ty}"
+            ));
+        }
+        self.known(expr)
+    }
+}
+
+fn fit(expr: Expr, typmod: Typmod, context: CastContext) -> Expr {
+    match expr.ty {
+        Type::Record => expr,
+        _ if typmod == NO_TYPMOD || typmod == expr.typmod => expr.with_typmod(typmod),
+        ty => Expr::apply(Op::Fit(ty, typmod, context), vec![expr], ty).with_typmod(typmod),
+    }
+}
+
+pub(super) fn types_of(exprs: &[Expr]) -> Vec<Type> {
+    exprs.iter().map(|expr| expr.ty).collect()
+}

@@ -1,0 +1,102 @@
+//! UNION, INTERSECT and EXCEPT.
+
+use baton_values::{Result, SqlError, sql_error};
+use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
+
+use super::query::Tail;
+use super::scope::Source;
+use super::{Binder, Bound, Output};
+use crate::plan::{Combine, CombineKind, Expr, Node, Operator};
+
+pub(super) fn keeps_duplicates(quantifier: SetQuantifier) -> Result<bool> {
+    match quantifier {
+        SetQuantifier::All => Ok(true),
+        SetQuantifier::Distinct | SetQuantifier::None => Ok(false),
+        SetQuantifier::ByName | SetQuantifier::AllByName | SetQuantifier::DistinctByName => {
+            Err(SqlError::unsupported("BY NAME"))
+        }
+    }
+}
+
+impl Binder<'_, '_> {
+    /// A chain of set operations, which may be too long to recurse on.
+    pub(super) fn set_operation(&mut self, mut body: &SetExpr) -> Result<Bound> {
+        let mut steps = Vec::new();
+        while let SetExpr::SetOperation { left, op, set_quantifier, right } = body {
+            let kind = match op {
+                SetOperator::Union => CombineKind::Union,
+                SetOperator::Intersect => CombineKind::Intersect,
+                SetOperator::Except => CombineKind::Except,
+                SetOperator::Minus => return Err(SqlError::unsupported("MINUS")),
+            };
+            steps.push((kind, keeps_duplicates(*set_quantifier)?, right));
+            body = left;
+        }
+        let depth = self.depth;
+        let mut bound = self.body(body, Tail::default())?;
+        for (kind, all, right) in steps.into_iter().rev() {
+            let right = self.body(right, Tail::default())?;
+            bound = self.combine(kind, all, bound, right)?;
+        }
+        self.depth = depth;
+        Ok(bound)
+    }
+
+    pub(super) fn combine(
+        &mut self,
+        kind: CombineKind,
+        all: bool,
+        mut left: Bound,
+        mut right: Bound,
+    ) -> Result<Bound> {
+        let construct = match kind {
+            CombineKind::Union | CombineKind::Recursive(_) => "UNION",
+            CombineKind::Intersect => "INTERSECT",
+            CombineKind::Except => "EXCEPT",
+        };
+        if left.columns.len() != right.columns.len() {
+            return Err(sql_error!(
+                SYNTAX_ERROR,
+                "each {construct} query must have the same number of columns"
+            ));
+        }
+        let mut types = Vec::new();
+        for (left, right) in left.columns.iter_mut().zip(&mut right.columns) {
+            let (ty, typmod) = self.unify(construct, vec![&mut left.expr, &mut right.expr])?;
+            if !all || construct != "UNION" {
+                self.comparable(Expr::null(ty))?;
+            }
+            types.push((ty, typmod));
+        }
+        let sources = |side: &mut Bound| -> Vec<_> {
+            side.columns.iter_mut().map(|column| column.expr.take()).collect()
+        };
+        let (left_sources, right_sources) = (sources(&mut left), sources(&mut right));
+        let slots = match &mut left.node.operator {
+            Operator::Combine(earlier)
+                if (kind, earlier.kind, earlier.all) == (CombineKind::Union, kind, all)
+                    && left_sources
+                        .iter()
+                        .map(Expr::as_slot)
+                        .eq(earlier.slots.iter().map(|slot| Some(*slot))) =>
+            {
+                earlier.sources.push(right_sources);
+                left.node.inputs.push(right.node);
+                earlier.slots.clone()
+            }
+            _ => {
+                self.deepen(1)?;
+                let slots: Vec<_> = types.iter().map(|_| self.new_slot(Source::Input)).collect();
+                let sources = vec![left_sources, right_sources];
+                let combine = Combine { kind, all, slots: slots.clone(), sources };
+                left.node = Node::new(Operator::Combine(combine), [left.node.take(), right.node]);
+                slots
+            }
+        };
+        for ((column, slot), (ty, typmod)) in left.columns.iter_mut().zip(slots).zip(types) {
+            let expr = Expr::slot(slot, ty).with_typmod(typmod);
+            *column = Output { name: column.name.clone(), expr, origin: None };
+        }
+        Ok(left)
+    }
+}

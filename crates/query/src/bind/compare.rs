@@ -1,0 +1,331 @@
+//! Operators, and the comparisons that are built from them: rows, IN, ANY, ALL, BETWEEN and LIKE.
+
+use std::borrow::Cow;
+
+use baton_values::{
+    Cast, CastContext, Comparison, Function, Result, SqlError, Type, common_type, sql_error,
+};
+use sqlparser::ast::{self, BinaryOperator};
+
+use super::coerce::types_of;
+use super::literal::array_of;
+use super::{Binder, refuse};
+use crate::plan::{Expr, Kind, Op};
+
+pub(super) fn operator_name(op: &BinaryOperator) -> Result<Cow<'static, str>> {
+    use BinaryOperator::*;
+    Ok(match op {
+        Eq => "=".into(),
+        Plus => "+".into(),
+        Minus => "-".into(),
+        PGCustomBinaryOperator(path) => match &path[..] {
+            [name] => standard_spelling(name),
+            [schema, name] if schema.eq_ignore_ascii_case("pg_catalog") => standard_spelling(name),
+            _ => return Err(sql_error!(UNDEFINED_FUNCTION, "operator does not exist: {op}")),
+        },
+        Overlaps => "overlaps".into(),
+        Xor | MyIntegerDivide | Match | Regexp | Glob | Assignment | Is | IsNot | And | Or => {
+            return Err(sql_error!(SYNTAX_ERROR, "syntax error at or near \"{op}\""));
+        }
+        other => other.to_string().into(),
+    })
+}
+
+fn standard_spelling(name: &str) -> Cow<'static, str> {
+    if name == "!=" { "<>".into() } else { name.to_owned().into() }
+}
+
+/// The fields of a row constructor, or else the expression alone.
+pub(super) fn into_fields(mut expr: Expr) -> Vec<Expr> {
+    if is_row(&expr) { expr.args_mut().iter_mut().map(Expr::take).collect() } else { vec![expr] }
+}
+
+/// Whether it is a row constructor, which is compared field by field.
+pub(super) fn is_row(expr: &Expr) -> bool {
+    matches!(&expr.kind, Kind::Apply(Op::Row(shape), _) if shape.first().is_some_and(|f| f.0 == "f1"))
+}
+
+pub(super) fn all_of(mut terms: Vec<Expr>, op: Op) -> Expr {
+    if terms.len() == 1 { terms.swap_remove(0) } else { Expr::test(op, terms) }
+}
+
+fn apply_operator(function: Function, args: Vec<Expr>) -> Expr {
+    let result = function.result;
+    let op = function.comparison.map_or_else(|| Op::Call(Box::new(function)), Op::Compare);
+    Expr::apply(op, args, result)
+}
+
+impl Binder<'_, '_> {
+    pub(super) fn operator(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
+        let function = Function::operator(name, &types_of(&args))?;
+        let args = self.coerce_each(args, &function.arg_types)?;
+        Ok(apply_operator(function, args))
+    }
+
+    pub(super) fn binary(&mut self, name: &str, left: Expr, right: Expr) -> Result<Expr> {
+        if name == "overlaps" {
+            let periods = [left, right].into_iter().flat_map(into_fields);
+            return self.scalar(name, periods.collect());
+        }
+        if is_row(&left) && is_row(&right) {
+            return self.compare_rows(name, into_fields(left), into_fields(right));
+        }
+        self.operator(name, vec![left, right])
+    }
+
+    /// Lets `build` use each of `values` more than once, though it is computed once.
+    pub(super) fn sharing(
+        &mut self,
+        mut values: Vec<Expr>,
+        build: impl FnOnce(&mut Self, Vec<Expr>) -> Result<Expr>,
+    ) -> Result<Expr> {
+        // A row constructor stays one, so that it is still compared field by field.
+        fn parts(values: &mut [Expr]) -> impl Iterator<Item = &mut Expr> {
+            values.iter_mut().flat_map(|value| match is_row(value) {
+                true => value.args_mut(),
+                false => std::slice::from_mut(value),
+            })
+        }
+        if parts(&mut values).all(|part| part.is_cheap_to_repeat()) {
+            return build(self, values);
+        }
+        let mut computed = Vec::new();
+        for part in parts(&mut values).filter(|part| part.ty != Type::Unknown) {
+            let subject = Expr::new(Kind::Subject, Type::Record);
+            let field = Expr::apply(Op::Field(computed.len()), vec![subject], part.ty);
+            computed.push(std::mem::replace(part, field.with_typmod(part.typmod)));
+        }
+        let (subject, body) = (self.row(computed), build(self, values)?);
+        let (ty, typmod) = (body.ty, body.typmod);
+        Ok(Expr::apply(Op::With, vec![subject, body], ty).with_typmod(typmod))
+    }
+
+    pub(super) fn compare_rows(
+        &mut self,
+        name: &str,
+        mut left: Vec<Expr>,
+        right: Vec<Expr>,
+    ) -> Result<Expr> {
+        let width = left.len();
+        if right.len() != width {
+            return Err(sql_error!(SYNTAX_ERROR, "unequal number of entries in row expressions"));
+        }
+        let (strict, loose) = match name {
+            "=" | "<>" => {
+                let pairs = left.into_iter().zip(right);
+                let terms = pairs.map(|(left, right)| self.operator(name, vec![left, right]));
+                let junction = if name == "=" { Op::And } else { Op::Or };
+                return Ok(all_of(terms.collect::<Result<_>>()?, junction));
+            }
+            "<" | "<=" => ("<", "<="),
+            ">" | ">=" => (">", ">="),
+            _ => return Err(SqlError::unsupported(format!("comparing rows with {name}"))),
+        };
+        self.deepen(2 * width)?;
+        self.depth -= 2 * width;
+        left.extend(right);
+        // `a <= x AND (a < x OR the rest)`, whose first term an index can serve.
+        self.sharing(left, |binder, fields| {
+            let mut test = |name, at: usize| {
+                binder.operator(name, vec![fields[at].clone(), fields[width + at].clone()])
+            };
+            let mut rest = test(name, width - 1)?;
+            for at in (0..width - 1).rev() {
+                let decided = Expr::test(Op::Or, [test(strict, at)?, rest]);
+                rest = Expr::test(Op::And, [test(loose, at)?, decided]);
+            }
+            Ok(rest)
+        })
+    }
+
+    /// `IS NOT DISTINCT FROM`.
+    pub(super) fn not_distinct(&mut self, left: Expr, right: Expr) -> Result<Expr> {
+        let is_null = |expr: &Expr| expr.as_constant().is_some_and(|value| value.is_null());
+        if is_null(&left) || is_null(&right) {
+            return Ok(Expr::test(Op::IsNull, [if is_null(&left) { right } else { left }]));
+        }
+        if is_row(&left) && is_row(&right) {
+            let (left, right) = (into_fields(left), into_fields(right));
+            if left.len() != right.len() {
+                return Err(sql_error!(
+                    SYNTAX_ERROR,
+                    "unequal number of entries in row expressions"
+                ));
+            }
+            let terms = left.into_iter().zip(right).map(|(a, b)| self.not_distinct(a, b));
+            return Ok(all_of(terms.collect::<Result<_>>()?, Op::And));
+        }
+        let function = Function::operator("=", &[left.ty, right.ty])?;
+        let args = self.coerce_each(vec![left, right], &function.arg_types)?;
+        self.sharing(args, |_, args| {
+            let nulls = args.iter().map(|arg| Expr::test(Op::IsNull, [arg.clone()]));
+            let both_null = Expr::test(Op::And, nulls.collect::<Vec<_>>());
+            Ok(Expr::test(Op::Coalesce, [apply_operator(function, args), both_null]))
+        })
+    }
+
+    pub(super) fn null_if(&mut self, args: Vec<Expr>) -> Result<Expr> {
+        let function = Function::operator("=", &types_of(&args))?;
+        let args = self.coerce_each(args, &function.arg_types)?;
+        self.sharing(args, |_, args| {
+            let value = args[0].clone();
+            let (ty, typmod) = (value.ty, value.typmod);
+            let branches = vec![apply_operator(function, args), Expr::null(ty), value];
+            Ok(Expr::apply(Op::Case, branches, ty).with_typmod(typmod))
+        })
+    }
+
+    pub(super) fn between(
+        &mut self,
+        value: &ast::Expr,
+        low: &ast::Expr,
+        high: &ast::Expr,
+        negated: bool,
+    ) -> Result<Expr> {
+        let (names, junction) =
+            if negated { (["<", ">"], Op::Or) } else { ([">=", "<="], Op::And) };
+        let value = self.expr(value)?;
+        self.sharing(vec![value], |binder, value| {
+            let mut terms = Vec::new();
+            for (name, bound) in names.into_iter().zip([low, high]) {
+                let (value, bound) = (binder.as_inferred(value[0].clone()), binder.expr(bound)?);
+                terms.push(binder.binary(name, value, bound)?);
+            }
+            Ok(Expr::test(junction, terms))
+        })
+    }
+
+    /// A parameter as if it were written again here, with any type that it has got since.
+    fn as_inferred(&self, mut expr: Expr) -> Expr {
+        if let (Kind::Param(at), Type::Unknown, Some(types)) =
+            (&expr.kind, expr.ty, &self.parameters)
+        {
+            expr.ty = types[*at];
+        }
+        expr
+    }
+
+    /// As in PostgreSQL, the items that read no column become one array if they share a type.
+    pub(super) fn in_list(
+        &mut self,
+        value: &ast::Expr,
+        list: &[ast::Expr],
+        negated: bool,
+    ) -> Result<Expr> {
+        let (name, junction) = if negated { ("<>", Op::And) } else { ("=", Op::Or) };
+        let (value, mut items) = (self.expr(value)?, self.exprs(list)?);
+        let is_fixed = |item: &Expr| !item.reads(|slot| self.is_local(slot));
+        let fixed_types = items.iter().filter(|item| is_fixed(item)).map(|item| item.ty);
+        let types: Vec<_> = [value.ty].into_iter().chain(fixed_types).collect();
+        let converts =
+            |to| types.iter().all(|ty| Cast::find(*ty, to, CastContext::Implicit).is_some());
+        let common = common_type("IN", &types).ok().filter(|ty| converts(*ty));
+        let mut array = None;
+        if let Some(element) = common.filter(|ty| types.len() > 2 && *ty != Type::Record)
+            && let Some(ty) = element.array()
+        {
+            let fixed: Vec<_> = items.extract_if(.., |item| is_fixed(item)).collect();
+            let fixed = fixed.into_iter().map(|item| self.coerce(item, element));
+            array = Some(Expr::apply(Op::Array, fixed.collect::<Result<_>>()?, ty));
+        }
+        if let Some(array) = array.take_if(|_| items.is_empty()) {
+            return self.compare_with_array(value, name, array, negated);
+        }
+        self.sharing(vec![value], |binder, value| {
+            let mut terms = Vec::new();
+            if let Some(array) = array {
+                terms.push(binder.compare_with_array(value[0].clone(), name, array, negated)?);
+            }
+            for item in items {
+                terms.push(binder.binary(name, value[0].clone(), item)?);
+            }
+            Ok(all_of(terms, junction))
+        })
+    }
+
+    /// `value op ANY (...)` or `value op ALL (...)`.
+    pub(super) fn quantified(
+        &mut self,
+        value: &ast::Expr,
+        name: &str,
+        right: &ast::Expr,
+        all: bool,
+    ) -> Result<Expr> {
+        if let ast::Expr::Subquery(query) = right {
+            return self.compare_with_query(value, name, query, all);
+        }
+        let (value, array) = (self.expr(value)?, self.expr(right)?);
+        self.compare_with_array(value, name, array, all)
+    }
+
+    pub(super) fn compare_with_array(
+        &mut self,
+        value: Expr,
+        name: &str,
+        array: Expr,
+        all: bool,
+    ) -> Result<Expr> {
+        let element = match array.ty {
+            Type::Unknown => Type::Unknown,
+            other => other.element().ok_or_else(|| {
+                sql_error!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side")
+            })?,
+        };
+        let function = Function::operator(name, &[value.ty, element])?;
+        if function.result != Type::Bool {
+            return Err(sql_error!(
+                WRONG_OBJECT_TYPE,
+                "op ANY/ALL (array) requires operator to yield boolean"
+            ));
+        }
+        let (left, right) = (function.arg_types[0], function.arg_types[1]);
+        let value = self.coerce(value, left)?;
+        let array = if element == right { array } else { self.coerce(array, array_of(right)?)? };
+        let operands = vec![Expr::new(Kind::Subject, left), Expr::new(Kind::Element, right)];
+        // `<> ALL` is `NOT (= ANY)`, which a sorted set can answer.
+        if all && function.comparison == Some(Comparison::Ne) {
+            let test = Expr::test(Op::Compare(Comparison::Eq), operands);
+            let any = Expr::test(Op::Quantified { all: false }, [value, array, test]);
+            return Ok(any.negated_if(true));
+        }
+        Ok(Expr::test(Op::Quantified { all }, [value, array, apply_operator(function, operands)]))
+    }
+
+    /// LIKE or ILIKE, whose operator and its negation are `names`.
+    pub(super) fn like(
+        &mut self,
+        names: [&str; 2],
+        negated: bool,
+        any: bool,
+        [text, pattern]: [&ast::Expr; 2],
+        escape: Option<&ast::Expr>,
+    ) -> Result<Expr> {
+        let name = names[usize::from(negated)];
+        if let Some((array, all)) = quantifier(pattern).or(any.then_some((pattern, false))) {
+            refuse([(escape.is_some(), "ESCAPE with ANY or ALL")])?;
+            return self.quantified(text, name, array, all);
+        }
+        let (text, mut pattern) = (self.expr(text)?, self.expr(pattern)?);
+        if let Some(escape) = escape {
+            let args = vec![pattern, self.expr(escape)?];
+            pattern = self.scalar("like_escape", args)?;
+        }
+        self.operator(name, vec![text, pattern])
+    }
+}
+
+/// After LIKE, sqlparser takes `ALL (x)` and `SOME (x)` for calls.
+fn quantifier(pattern: &ast::Expr) -> Option<(&ast::Expr, bool)> {
+    use ast::{FunctionArg::Unnamed, FunctionArgExpr, FunctionArguments};
+    let ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) =
+        pattern
+    else {
+        return None;
+    };
+    match (name.to_string().to_lowercase().as_str(), &list.args[..]) {
+        (word @ ("all" | "some"), [Unnamed(FunctionArgExpr::Expr(array))]) => {
+            Some((array, word == "all"))
+        }
+        _ => None,
+    }
+}

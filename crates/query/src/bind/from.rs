@@ -1,0 +1,285 @@
+//! The items of FROM: tables, views, subqueries and functions.
+
+use std::sync::Arc;
+
+use baton_catalog::{Column, Privileges, Relation, Sequence, Table, View};
+use baton_values::{FunctionKind, Oid, Result, SqlError, Text, Type, function_kind, sql_error};
+use sqlparser::ast::{self, TableFactor};
+
+use super::call::function_name;
+use super::scope::{Item, Source};
+use super::{Binder, Bound, Output, Place, name, qualified_name, refuse};
+use crate::parse;
+use crate::plan::{Expr, Node, Operator, Scan, Slot, TableSlots};
+
+/// Gives the first columns the names that an alias lists.
+pub(super) fn rename(columns: &mut [Output], alias: Option<&ast::TableAlias>) -> Result<()> {
+    let Some(ast::TableAlias { explicit: _, name: table, columns: names, at }) = alias else {
+        return Ok(());
+    };
+    refuse([
+        (at.is_some(), "AT in an alias"),
+        (names.iter().any(|column| column.data_type.is_some()), "a column definition list"),
+    ])?;
+    if names.len() > columns.len() {
+        let (available, specified) = (columns.len(), names.len());
+        return Err(sql_error!(
+            INVALID_COLUMN_REFERENCE,
+            "table \"{table}\" has {available} columns available but {specified} columns specified"
+        ));
+    }
+    columns.iter_mut().zip(names).for_each(|(column, new)| column.name = name(&new.name));
+    Ok(())
+}
+
+/// The columns of a relation whose rows are in the slots from `first` on.
+fn relation_columns(oid: Oid, columns: &[Column], first: Slot) -> Vec<Output> {
+    let output = |(at, column): (usize, &Column)| Output {
+        name: column.name.as_str().into(),
+        expr: Expr::slot(Slot(first.0 + at), column.ty).with_typmod(column.typmod),
+        origin: Some((oid, at)),
+    };
+    columns.iter().enumerate().filter(|(_, column)| !column.dropped).map(output).collect()
+}
+
+/// An item for a row of a table.
+pub(super) fn table_item(row: &TableSlots, name: Option<Text>) -> Item {
+    let table = &row.table;
+    let columns = relation_columns(table.oid, &table.columns, row.first);
+    let name = name.unwrap_or_else(|| table.name.as_str().into());
+    Item {
+        relation: Some((table.oid, table.schema)),
+        slots: row.range(),
+        ..Item::new(Some(name), columns)
+    }
+}
+
+/// The name and alias of a table in FROM, or of a function with its arguments.
+pub(super) struct Named<'x> {
+    pub name: &'x ast::ObjectName,
+    pub alias: Option<&'x ast::TableAlias>,
+    pub args: Option<&'x [ast::FunctionArg]>,
+    pub with_ordinality: bool,
+}
+
+pub(super) fn named(factor: &TableFactor) -> Result<Option<Named<'_>>> {
+    let TableFactor::Table {
+        name,
+        alias,
+        args,
+        with_hints,
+        version,
+        with_ordinality,
+        partitions,
+        json_path,
+        sample,
+        index_directives,
+        // No table inherits from another, so ONLY changes nothing.
+        inheritance: _,
+    } = factor
+    else {
+        return Ok(None);
+    };
+    refuse([
+        (!with_hints.is_empty() || !index_directives.is_empty(), "a table hint"),
+        (version.is_some(), "a table's version"),
+        (!partitions.is_empty(), "PARTITION"),
+        (json_path.is_some(), "a JSON path after a table"),
+        (sample.is_some(), "TABLESAMPLE"),
+        (args.as_ref().is_some_and(|args| args.settings.is_some()), "SETTINGS"),
+        (*with_ordinality && args.is_none(), "WITH ORDINALITY after a table"),
+    ])?;
+    let args = args.as_ref().map(|args| &args.args[..]);
+    Ok(Some(Named { name, alias: alias.as_ref(), args, with_ordinality: *with_ordinality }))
+}
+
+impl Binder<'_, '_> {
+    /// Binds one item, and brings its names into sight.
+    pub(super) fn factor(&mut self, factor: &TableFactor) -> Result<Node> {
+        let (first, in_function) = (self.slots.len(), Place::Clause("functions in FROM"));
+        let call = |binder: &mut Self, name, args, with_ordinality, alias| {
+            let args = binder.in_place(in_function, |binder| binder.arguments(args))?;
+            binder.function_item(function_name(name)?, args, with_ordinality, alias)
+        };
+        let ((node, mut item), alias) = match (named(factor)?, factor) {
+            (Some(Named { name, alias, args: None, .. }), _) => {
+                (self.relation_item(name, alias)?, alias)
+            }
+            (Some(Named { name, alias, args: Some(args), with_ordinality }), _) => {
+                (call(self, name, args, with_ordinality, alias.as_deref())?, alias)
+            }
+            (_, TableFactor::Function { lateral: _, name, args, with_ordinality, alias }) => {
+                (call(self, name, args, *with_ordinality, alias.as_ref())?, alias.as_ref())
+            }
+            (
+                _,
+                TableFactor::UNNEST {
+                    alias,
+                    array_exprs,
+                    with_offset,
+                    with_offset_alias: _,
+                    with_ordinality,
+                },
+            ) => {
+                refuse([(*with_offset, "WITH OFFSET")])?;
+                let args = self.in_place(in_function, |binder| binder.exprs(array_exprs))?;
+                (
+                    self.function_item("unnest".into(), args, *with_ordinality, alias.as_ref())?,
+                    alias.as_ref(),
+                )
+            }
+            (_, TableFactor::Derived { lateral, subquery, alias, sample }) => {
+                refuse([(sample.is_some(), "TABLESAMPLE")])?;
+                if alias.is_none() {
+                    return Err(sql_error!(SYNTAX_ERROR, "subquery in FROM must have an alias"));
+                }
+                let first_visible = if *lateral { 0 } else { usize::MAX };
+                let bound = self.in_place(Place::Clause("FROM"), |binder| {
+                    binder.seeing_from(first_visible, |binder| binder.query(subquery))
+                })?;
+                (self.expose(bound, first)?, alias.as_ref())
+            }
+            (_, TableFactor::NestedJoin { table_with_joins, alias }) => {
+                return self.nested(|binder| binder.nested_join(table_with_joins, alias.as_ref()));
+            }
+            (_, other) => return Err(SqlError::unsupported(format!("{other} in FROM"))),
+        };
+        rename(&mut item.columns, alias)?;
+        item.name = alias.map(|alias| name(&alias.name)).or(item.name);
+        item.slots = first..self.slots.len();
+        self.add_item(item)?;
+        Ok(node)
+    }
+
+    pub(super) fn table_slots(&mut self, table: &Arc<Table>) -> TableSlots {
+        let first = self.new_slots(table.columns.len() + 1);
+        TableSlots { table: table.clone(), first }
+    }
+
+    fn new_slots(&mut self, count: usize) -> Slot {
+        let first = Slot(self.slots.len());
+        (0..count).for_each(|_| _ = self.new_slot(Source::Input));
+        first
+    }
+
+    pub(super) fn scan(
+        &mut self,
+        row: &TableSlots,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<Node> {
+        let scan = Scan {
+            row: row.clone(),
+            alias: alias.map(|alias| parse::name(&alias.name)),
+            computed_indexes: self.computed_indexes(row)?,
+            wanted: Vec::new(),
+            path: None,
+        };
+        Ok(Node::new(Operator::Scan(Box::new(scan)), []))
+    }
+
+    fn relation_item(
+        &mut self,
+        object: &ast::ObjectName,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Node, Item)> {
+        if let (None, name) = qualified_name(object)?
+            && let Some(Bound { node, columns }) = self.cte_scan(&name)?
+        {
+            return Ok((node, Item::new(Some(name), columns)));
+        }
+        let relation = self.relation(object, self.table_lock, Privileges::SELECT)?;
+        let mut computed = |columns: &[Column]| {
+            let first = self.new_slots(columns.len());
+            let slots = (first.0..first.0 + columns.len()).map(Slot).collect();
+            let node = Node::new(Operator::Virtual { relation: relation.clone(), slots }, []);
+            (node, Item::new(None, relation_columns(relation.oid, columns, first)))
+        };
+        let (node, item) = match &relation {
+            Relation::Virtual(table) => computed(&table.columns),
+            Relation::Sequence(_) => computed(&Sequence::columns()),
+            Relation::View(view) => self.view(view)?,
+            Relation::Table(table) => {
+                let row = self.table_slots(table);
+                (self.scan(&row, alias)?, table_item(&row, None))
+            }
+        };
+        let name = Some(relation.name.as_str().into());
+        Ok((node, Item { name, relation: Some((relation.oid, relation.schema)), ..item }))
+    }
+
+    fn view(&mut self, view: &View) -> Result<(Node, Item)> {
+        let (query, first) = (parse::query(&view.query)?, self.slots.len());
+        let role = std::mem::replace(&mut self.role, view.owner);
+        let bound = self.in_stored_text(|binder| binder.query(&query));
+        self.role = role;
+        let (node, mut item) = self.expose(bound?, first)?;
+        for (at, (output, column)) in item.columns.iter_mut().zip(&view.columns).enumerate() {
+            (output.name, output.origin) = (column.name.as_str().into(), Some((view.oid, at)));
+        }
+        Ok((node, item))
+    }
+
+    /// Makes an item of a subquery whose slots start at `first`. Each column gets a slot that the
+    /// subquery fills, so that an outer join can set it to NULL.
+    fn expose(&mut self, mut bound: Bound, first: usize) -> Result<(Node, Item)> {
+        self.resolve_unknowns(&mut bound)?;
+        let (mut values, depth) = (Vec::new(), self.levels.len());
+        for Output { expr, .. } in &mut bound.columns {
+            let own =
+                expr.as_slot().filter(|slot| slot.0 >= first && self.slots[slot.0].depth > depth);
+            let slot = own.unwrap_or_else(|| {
+                let slot = self.new_slot(Source::Input);
+                values.push((slot, expr.clone()));
+                slot
+            });
+            expr.kind = crate::plan::Kind::Slot(slot);
+            let info = &mut self.slots[slot.0];
+            (info.depth, info.source) = (depth, Source::Input);
+        }
+        Ok((bound.node.extend(values), Item::new(None, bound.columns)))
+    }
+
+    fn function_item(
+        &mut self,
+        function: Text,
+        args: Vec<Expr>,
+        with_ordinality: bool,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Node, Item)> {
+        let own_name = alias.map_or(function.clone(), |alias| name(&alias.name));
+        let plain = |name: &Text, expr| Output { name: name.clone(), expr, origin: None };
+        let ordinality = with_ordinality.then(|| self.new_slot(Source::Input));
+        let (mut columns, mut values) = (Vec::new(), Vec::new());
+        let node = if function_kind(&function) == Some(FunctionKind::Set) {
+            // `unnest(a, b)` is `unnest(a)` beside `unnest(b)`.
+            let is_zip = function == "unnest" && args.len() > 1;
+            let lists =
+                if is_zip { args.into_iter().map(|arg| vec![arg]).collect() } else { vec![args] };
+            let mut calls = Vec::new();
+            for args in lists {
+                let (call, row) = self.set_call(&function, args)?;
+                let slot = self.new_slot(Source::Input);
+                let row = Expr::slot(slot, row.ty).with_typmod(row.typmod);
+                match call.function.columns {
+                    [] => columns.push(plain(if is_zip { &function } else { &own_name }, row)),
+                    [(name, _)] => columns.push(plain(&Text::from(*name), row)),
+                    _ => columns.extend(self.fields(&row)?),
+                }
+                calls.push((slot, call));
+            }
+            Node::single().then(Operator::Expand { calls, ordinality })
+        } else {
+            columns.push(plain(&own_name, self.scalar(&function, args)?));
+            values.extend(ordinality.map(|slot| (slot, Expr::constant(1, Type::Int8))));
+            Node::single()
+        };
+        for column in &mut columns {
+            self.compute(&mut column.expr, Source::Input, &mut values);
+        }
+        columns.extend(
+            ordinality.map(|slot| plain(&"ordinality".into(), Expr::slot(slot, Type::Int8))),
+        );
+        let is_scalar = columns.len() == 1;
+        Ok((node.extend(values), Item { is_scalar, ..Item::new(Some(function), columns) }))
+    }
+}

@@ -1,0 +1,185 @@
+//! Lists of FROM items, and joins.
+
+use baton_values::{Result, SqlError, Text, Type, sql_error};
+use sqlparser::ast::{self, JoinConstraint, JoinOperator};
+
+use super::from::rename;
+use super::scope::{Item, Source, column_among};
+use super::{Binder, Output, Place, name, qualified_name, refuse};
+use crate::plan::{Expr, JoinKind, Node, Op};
+
+/// Which inputs keep their rows that match nothing.
+#[derive(Clone, Copy, PartialEq)]
+struct Kept {
+    left: bool,
+    right: bool,
+}
+
+impl Binder<'_, '_> {
+    /// The product of `first` and the items.
+    pub(super) fn from(
+        &mut self,
+        mut first: Option<Node>,
+        items: &[ast::TableWithJoins],
+    ) -> Result<Node> {
+        let depth = self.depth;
+        for item in items {
+            self.deepen(1)?;
+            let right = self.joins(item)?;
+            first = Some(match first {
+                Some(left) => left.join(JoinKind::Inner, right, Vec::new()),
+                None => right,
+            });
+        }
+        self.depth = depth;
+        Ok(first.unwrap_or_else(Node::single))
+    }
+
+    /// A join in parentheses, whose alias hides the names within.
+    pub(super) fn nested_join(
+        &mut self,
+        joins: &ast::TableWithJoins,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<Node> {
+        let (first_item, first_slot) = (self.level().items.len(), self.slots.len());
+        let node = self.joins(joins)?;
+        if let Some(alias) = alias {
+            let mut columns = self.seeing_from(first_item, |binder| binder.all_columns());
+            rename(&mut columns, Some(alias))?;
+            self.level().items.truncate(first_item);
+            let slots = first_slot..self.slots.len();
+            self.add_item(Item { slots, ..Item::new(Some(name(&alias.name)), columns) })?;
+        }
+        Ok(node)
+    }
+
+    fn joins(&mut self, item: &ast::TableWithJoins) -> Result<Node> {
+        let ast::TableWithJoins { relation, joins } = item;
+        let first = self.level().items.len();
+        let mut left = self.factor(relation)?;
+        for ast::Join { relation, global, join_operator } in joins {
+            use JoinOperator::*;
+            refuse([(*global, "GLOBAL JOIN")])?;
+            self.deepen(2)?;
+            let (constraint, kept) = match join_operator {
+                Join(on) | Inner(on) | CrossJoin(on) => (on, Kept { left: false, right: false }),
+                Left(on) | LeftOuter(on) => (on, Kept { left: true, right: false }),
+                Right(on) | RightOuter(on) => (on, Kept { left: false, right: true }),
+                FullOuter(on) => (on, Kept { left: true, right: true }),
+                _ => return Err(SqlError::unsupported("this kind of join")),
+            };
+            if matches!(join_operator, CrossJoin(_)) != (*constraint == JoinConstraint::None) {
+                return Err(sql_error!(
+                    SYNTAX_ERROR,
+                    "every join but CROSS JOIN needs ON or USING"
+                ));
+            }
+            let middle = self.level().items.len();
+            let mut right = self.factor(relation)?;
+            let end = self.level().items.len();
+            let conditions = self.join_conditions(constraint, kept, first, middle)?;
+            if kept.right {
+                let mut is_lateral = false;
+                right.each_expr(&mut |expr| is_lateral |= left.feeds(expr));
+                if is_lateral {
+                    return Err(sql_error!(
+                        INVALID_COLUMN_REFERENCE,
+                        "the combining JOIN type must be INNER or LEFT for a LATERAL reference"
+                    ));
+                }
+                left = self.make_nullable(left, first..middle);
+            }
+            if kept.left {
+                right = self.make_nullable(right, middle..end);
+            }
+            left = match (kept.left, kept.right) {
+                (false, false) => left.join(JoinKind::Inner, right, conditions),
+                (true, false) => left.join(JoinKind::Left, right, conditions),
+                (false, true) => right.join(JoinKind::Left, left, conditions),
+                (true, true) => left.join(JoinKind::Full, right, conditions),
+            };
+        }
+        Ok(left)
+    }
+
+    /// Marks the real rows of one side of an outer join. The planner drops a mark that isn't read.
+    fn make_nullable(&mut self, side: Node, items: std::ops::Range<usize>) -> Node {
+        let mark = self.new_slot(Source::Input);
+        for item in &mut self.level().items[items] {
+            item.presence.get_or_insert(mark);
+        }
+        side.extend(vec![(mark, Expr::constant(true, Type::Bool))])
+    }
+
+    /// The left input's items start at `first`, and the right's at `middle`.
+    fn join_conditions(
+        &mut self,
+        constraint: &JoinConstraint,
+        kept: Kept,
+        first: usize,
+        middle: usize,
+    ) -> Result<Vec<Expr>> {
+        let (written, alias) = match constraint {
+            JoinConstraint::None => return Ok(Vec::new()),
+            JoinConstraint::On(on) => {
+                let place = Place::Clause("JOIN/ON");
+                return self.seeing_from(first, |binder| binder.conditions(Some(on), place));
+            }
+            JoinConstraint::Natural => (None, None),
+            JoinConstraint::Using(names) => (Some(names), None),
+            JoinConstraint::UsingAlias(names, alias) => (Some(names), Some(name(alias))),
+        };
+        let mut left = self.seeing_from(first, |binder| binder.all_columns());
+        let right =
+            left.split_off(left.len() - self.seeing_from(middle, |b| b.all_columns()).len());
+        let mut sides = [Item::new(None, left), Item::new(None, right)];
+        let names: Vec<Text> = match written {
+            Some(names) => {
+                names.iter().map(|name| Ok(qualified_name(name)?.1)).collect::<Result<_>>()?
+            }
+            None => {
+                let left = sides[0].columns.iter().map(|column| column.name.clone());
+                left.filter(|name| sides[1].columns.iter().any(|c| c.name == *name)).collect()
+            }
+        };
+        let (mut conditions, mut merged) = (Vec::new(), Vec::<Output>::new());
+        for name in names {
+            if merged.iter().any(|column| column.name == name) {
+                return Err(sql_error!(
+                    DUPLICATE_COLUMN,
+                    "column name \"{name}\" appears more than once in USING clause"
+                ));
+            }
+            let (mut left, mut right) =
+                (take_column(&mut sides[0], &name)?, take_column(&mut sides[1], &name)?);
+            let equal = self.operator("=", vec![left.expr.clone(), right.expr.clone()]);
+            let (ty, typmod) = self.unify("JOIN/USING", vec![&mut left.expr, &mut right.expr])?;
+            conditions.push(equal?);
+            let mut column = match (kept.left, kept.right) {
+                (true, true) => {
+                    let expr = Expr::apply(Op::Coalesce, vec![left.expr, right.expr], ty);
+                    Output { name, expr, origin: None }
+                }
+                (false, true) => right,
+                (_, false) => left,
+            };
+            column.expr.typmod = typmod;
+            merged.push(column);
+        }
+        self.level().items[first..].iter_mut().for_each(|item| item.qualified_only = true);
+        if alias.is_some() {
+            self.add_item(Item { qualified_only: true, ..Item::new(alias, merged.clone()) })?;
+        }
+        merged.extend(sides.into_iter().flat_map(|side| side.columns));
+        self.add_item(Item::new(None, merged))?;
+        Ok(conditions)
+    }
+}
+
+fn take_column(side: &mut Item, name: &Text) -> Result<Output> {
+    let column = column_among([&*side], name)?.cloned().ok_or_else(|| {
+        sql_error!(UNDEFINED_COLUMN, "column \"{name}\" specified in USING clause does not exist")
+    })?;
+    side.columns.retain(|column| column.name != *name);
+    Ok(column)
+}

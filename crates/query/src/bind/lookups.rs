@@ -1,0 +1,90 @@
+//! Lets the synchronous binder use the catalog, whose look-ups may wait for a lock or a block.
+
+use baton_catalog::{Privileges, Relation};
+use baton_transactions::TableLock;
+use baton_values::{Oid, Result, Text, sql_error};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use sqlparser::ast;
+
+use super::{Binder, qualified_name};
+use crate::Environment;
+
+#[derive(Clone, PartialEq)]
+struct Question {
+    schema: Option<Text>,
+    name: Text,
+    lock: TableLock,
+}
+
+/// The answers that outlast one attempt to bind.
+pub(crate) struct Lookups<'e> {
+    pub env: &'e dyn Environment,
+    pub(super) role: Oid,
+    answers: Vec<(Question, Relation)>,
+    waiting: Option<(Question, LocalBoxFuture<'e, Result<Relation>>)>,
+}
+
+impl<'e> Lookups<'e> {
+    pub fn new(env: &'e dyn Environment) -> Self {
+        Self { env, role: env.access().role(), answers: Vec::new(), waiting: None }
+    }
+
+    /// For a statement that runs with the rights of the owner of `relation`, and calls it `name`.
+    /// The caller has locked it.
+    pub fn as_owner(env: &'e dyn Environment, name: &str, relation: Relation) -> Self {
+        let answer = |lock| (Question { schema: None, name: name.into(), lock }, relation.clone());
+        let answers = [TableLock::RowShare, TableLock::RowExclusive].map(answer).into();
+        Self { role: relation.owner, answers, ..Self::new(env) }
+    }
+
+    fn ask(&mut self, question: Question) -> Result<Relation> {
+        if let Some((_, relation)) = self.answers.iter().find(|(asked, _)| *asked == question) {
+            return Ok(relation.clone());
+        }
+        let (access, Question { schema, name, lock }) = (self.env.access(), question.clone());
+        let mut answer =
+            async move { access.relation(schema.as_deref(), &name, lock).await }.boxed_local();
+        let Some(relation) = (&mut answer).now_or_never().transpose()? else {
+            self.waiting = Some((question, answer));
+            return Err(sql_error!(INTERNAL_ERROR, "binding stopped for a look-up"));
+        };
+        self.answers.push((question, relation.clone()));
+        Ok(relation)
+    }
+}
+
+/// Runs `bind` until none of its look-ups has to wait.
+pub(crate) async fn run<'e, T>(
+    mut lookups: Lookups<'e>,
+    bind: impl Fn(&mut Binder<'_, 'e>) -> Result<T>,
+) -> Result<T> {
+    loop {
+        let bound = bind(&mut Binder::new(&mut lookups));
+        let Some((question, answer)) = lookups.waiting.take() else { return bound };
+        lookups.answers.push((question, answer.await?));
+    }
+}
+
+impl Binder<'_, '_> {
+    /// Finds and locks a relation, on which the statement needs `privileges`.
+    pub(super) fn relation(
+        &mut self,
+        object: &ast::ObjectName,
+        lock: TableLock,
+        privileges: Privileges,
+    ) -> Result<Relation> {
+        let (schema, name) = qualified_name(object)?;
+        let relation = self.lookups.ask(Question { schema, name, lock })?;
+        self.require(privileges, &relation)?;
+        if !self.is_in_stored_text() && !self.relations.iter().any(|seen| seen.oid == relation.oid)
+        {
+            self.relations.push(relation.clone());
+        }
+        Ok(relation)
+    }
+
+    pub(super) fn require(&self, privileges: Privileges, relation: &Relation) -> Result<()> {
+        self.env.access().require(self.role, privileges, relation)
+    }
+}

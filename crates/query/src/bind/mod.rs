@@ -1,0 +1,214 @@
+//! Turns sqlparser's tree into a plan: resolves names, infers types and checks SQL's rules.
+//!
+//! sqlparser accepts many dialects, so every struct of its tree is taken apart without `..`: a
+//! clause is either implemented or refused, and a new one breaks the build. The binder is
+//! synchronous. When a look-up in the catalog has to wait, binding stops, and starts again once
+//! the answer is in.
+
+mod aggregate;
+mod call;
+mod change;
+mod coerce;
+mod combine;
+mod compare;
+mod expr;
+mod from;
+mod insert;
+mod join;
+mod literal;
+mod lock;
+mod lookups;
+mod order;
+mod query;
+mod rules;
+mod scope;
+mod select;
+mod subquery;
+mod window;
+mod with;
+
+use baton_catalog::Relation;
+use baton_transactions::TableLock;
+use baton_values::{NO_TYPMOD, Oid, Result, SqlError, Text, Type, sql_error};
+use sqlparser::ast;
+
+pub use literal::resolve_type;
+pub(crate) use lookups::{Lookups, run};
+use scope::{Level, Place, SlotInfo};
+
+use crate::plan::{Expr, Node, Plan, Shape, Subquery};
+use crate::{Column, Command, Environment};
+
+/// Levels of expressions, queries and joins within each other, views and CTEs included. Planning
+/// and execution recurse this deep.
+const MAX_DEPTH: usize = 400;
+/// Bounds the memory that a statement can take by naming views that name views.
+const MAX_SLOTS: usize = 200_000;
+const MAX_COLUMNS: usize = 1664;
+
+pub(crate) struct Binder<'a, 'e> {
+    env: &'e dyn Environment,
+    lookups: &'a mut Lookups<'e>,
+    /// Whose privileges count: the session's role, or the owner of the view being read.
+    role: Oid,
+    /// `Unknown` until inferred. `None` where no parameter may stand.
+    parameters: Option<Vec<Type>>,
+    slots: Vec<SlotInfo>,
+    /// The enclosing queries, outermost first.
+    levels: Vec<Level>,
+    subqueries: Vec<Subquery>,
+    /// The type modifier of a record is a position in this list.
+    shapes: Vec<Shape>,
+    relations: Vec<Relation>,
+    ctes: usize,
+    depth: usize,
+    /// The lock that a table in FROM gets.
+    table_lock: TableLock,
+}
+
+/// A bound query. The columns are computed from the frame after `node` emits a row.
+struct Bound {
+    node: Node,
+    columns: Vec<Output>,
+}
+
+#[derive(Clone)]
+struct Output {
+    name: Text,
+    expr: Expr,
+    origin: Option<(Oid, usize)>,
+}
+
+pub(crate) struct Statement {
+    pub plan: Plan,
+    pub command: Command,
+    pub parameters: Vec<Type>,
+    pub columns: Option<Vec<Column>>,
+    pub relations: Vec<Relation>,
+}
+
+impl<'a, 'e> Binder<'a, 'e> {
+    fn new(lookups: &'a mut Lookups<'e>) -> Self {
+        Self {
+            env: lookups.env,
+            role: lookups.role,
+            lookups,
+            parameters: None,
+            slots: Vec::new(),
+            levels: Vec::new(),
+            subqueries: Vec::new(),
+            shapes: Vec::new(),
+            relations: Vec::new(),
+            ctes: 0,
+            depth: 0,
+            table_lock: TableLock::AccessShare,
+        }
+    }
+
+    pub fn statement(
+        &mut self,
+        statement: &ast::Statement,
+        parameters: &[Option<Type>],
+    ) -> Result<Statement> {
+        self.parameters = Some(parameters.iter().map(|ty| ty.unwrap_or(Type::Unknown)).collect());
+        let mut bound = match statement {
+            ast::Statement::Query(query) => self.top_query(query)?,
+            other => self.change(other)?,
+        };
+        self.resolve_unknowns(&mut bound)?;
+        let parameters = self.parameters.take().unwrap_or_default();
+        if let Some(at) = parameters.iter().position(|ty| *ty == Type::Unknown) {
+            let number = at + 1;
+            return Err(sql_error!(
+                INDETERMINATE_DATATYPE,
+                "could not determine data type of parameter ${number}"
+            ));
+        }
+        let command = command(statement);
+        let describe = |output: &Output| Column {
+            name: output.name.clone(),
+            ty: output.expr.ty,
+            typmod: if output.expr.ty == Type::Record { NO_TYPMOD } else { output.expr.typmod },
+            origin: output.origin,
+        };
+        let has_rows = command == Command::Select || !bound.columns.is_empty();
+        let columns = has_rows.then(|| bound.columns.iter().map(describe).collect());
+        let plan = Plan {
+            root: bound.node,
+            outputs: bound.columns.into_iter().map(|output| output.expr).collect(),
+            subqueries: std::mem::take(&mut self.subqueries),
+            slots: self.slots.len(),
+        };
+        let relations = std::mem::take(&mut self.relations);
+        Ok(Statement { plan, command, parameters, columns, relations })
+    }
+
+    fn change(&mut self, statement: &ast::Statement) -> Result<Bound> {
+        match statement {
+            ast::Statement::Insert(insert) => self.in_level(|binder| binder.insert(insert)),
+            ast::Statement::Update(update) => self.in_level(|binder| binder.update(update)),
+            ast::Statement::Delete(delete) => self.in_level(|binder| binder.delete(delete)),
+            ast::Statement::Merge(_) => Err(SqlError::unsupported("MERGE")),
+            _ => Err(sql_error!(SYNTAX_ERROR, "expected SELECT, INSERT, UPDATE or DELETE")),
+        }
+    }
+
+    /// Counts a level of nesting, and gives it more stack if need be.
+    fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.deepen(1)?;
+        let bound = crate::with_stack(|| bind(self));
+        self.depth -= 1;
+        bound
+    }
+
+    fn deepen(&mut self, levels: usize) -> Result<()> {
+        self.depth += levels;
+        if self.depth > MAX_DEPTH || self.slots.len() > MAX_SLOTS {
+            return Err(crate::parse::too_deep());
+        }
+        Ok(())
+    }
+}
+
+fn command(statement: &ast::Statement) -> Command {
+    match statement {
+        ast::Statement::Insert(_) => Command::Insert,
+        ast::Statement::Update(_) => Command::Update,
+        ast::Statement::Delete(_) => Command::Delete,
+        ast::Statement::Query(query) => as_change(&query.body).map_or(Command::Select, command),
+        _ => Command::Select,
+    }
+}
+
+/// The statement after a WITH, if it changes a table.
+fn as_change(body: &ast::SetExpr) -> Option<&ast::Statement> {
+    use ast::SetExpr::{Delete, Insert, Merge, Update};
+    match body {
+        Insert(change) | Update(change) | Delete(change) | Merge(change) => Some(change),
+        _ => None,
+    }
+}
+
+/// Fails with `0A000` on the first clause that is present.
+fn refuse<const N: usize>(clauses: [(bool, &str); N]) -> Result<()> {
+    match clauses.iter().find(|(present, _)| *present) {
+        Some((_, clause)) => Err(SqlError::unsupported(clause)),
+        None => Ok(()),
+    }
+}
+
+fn name(ident: &ast::Ident) -> Text {
+    let is_folded = ident.value.len() < 32 && !ident.value.bytes().any(|b| b.is_ascii_uppercase());
+    if is_folded { ident.value.as_str().into() } else { crate::parse::name(ident).into() }
+}
+
+/// A name with its schema, if it has one.
+fn qualified_name(object: &ast::ObjectName) -> Result<(Option<Text>, Text)> {
+    use ast::ObjectNamePart::Identifier;
+    match &object.0[..] {
+        [Identifier(own)] => Ok((None, name(own))),
+        [Identifier(schema), Identifier(own)] => Ok((Some(name(schema)), name(own))),
+        [_, _, _] => Err(SqlError::unsupported(format!("the database's name in {object}"))),
+        _ => Err(sql_error!(SYNTAX_ERROR, "improper qualified name: {object}")),
+    }
+}

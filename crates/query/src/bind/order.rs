@@ -1,0 +1,290 @@
+//! The last steps of a query: DISTINCT, ORDER BY, row locks and LIMIT.
+
+use baton_values::{Result, SortOrder, SqlError, Type, sql_error};
+use sqlparser::ast;
+
+use super::expr::signed_number;
+use super::query::Tail;
+use super::scope::Source;
+use super::{Binder, Bound, Output, Place, name, refuse};
+use crate::plan::{Expr, Kind, Limit, Node, Operator, Slot, SortKey};
+
+/// A query's columns, followed by whatever else it sorts by.
+pub(super) struct Targets<'x> {
+    pub outputs: Vec<Output>,
+    pub width: usize,
+    /// How the columns that aren't from a `*` were written.
+    pub written: Vec<(usize, &'x ast::Expr)>,
+}
+
+impl Targets<'_> {
+    pub fn new(outputs: Vec<Output>) -> Self {
+        Self { width: outputs.len(), outputs, written: Vec::new() }
+    }
+}
+
+/// Positions in [`Targets`].
+pub(super) type Order = Vec<(usize, SortOrder)>;
+
+pub(super) enum Distinct {
+    All,
+    On(Vec<usize>),
+}
+
+fn sort_order(item: &ast::OrderByExpr) -> Result<SortOrder> {
+    let ast::OrderByExpr { expr: _, options: ast::OrderByOptions { sort, nulls_first }, with_fill } =
+        item;
+    refuse([(with_fill.is_some(), "WITH FILL")])?;
+    let descending = match sort {
+        None | Some(ast::OrderBySort::Asc) => false,
+        Some(ast::OrderBySort::Desc) => true,
+        Some(ast::OrderBySort::Using(operator)) => match operator.to_string().as_str() {
+            "<" => false,
+            ">" => true,
+            other => return Err(SqlError::unsupported(format!("ORDER BY USING {other}"))),
+        },
+    };
+    Ok(SortOrder { descending, nulls_first: nulls_first.unwrap_or(descending) })
+}
+
+impl Binder<'_, '_> {
+    pub(super) fn sort_key(&mut self, expr: Expr, item: &ast::OrderByExpr) -> Result<SortKey> {
+        Ok(SortKey { expr: self.comparable(expr)?, order: sort_order(item)? })
+    }
+
+    /// The column that an item of `clause` stands for by its name, its number or its very text.
+    fn named_target(
+        &mut self,
+        mut item: &ast::Expr,
+        targets: &mut Targets,
+        clause: &str,
+    ) -> Result<Option<usize>> {
+        while let ast::Expr::Nested(inner) = item {
+            item = inner;
+        }
+        let columns = &targets.outputs[..targets.width];
+        let found = match (item, signed_number(item).map(|digits| digits.parse::<i32>())) {
+            (ast::Expr::Identifier(ident), _) => {
+                let name = name(ident);
+                let input = self.unqualified_column(self.levels.len() - 1, &name);
+                if clause == "GROUP BY" && input?.is_some() {
+                    return Ok(None);
+                }
+                let mut named = (0..columns.len()).filter(|at| columns[*at].name == name);
+                let first = named.next();
+                if first
+                    .is_some_and(|first| named.any(|at| columns[at].expr != columns[first].expr))
+                {
+                    return Err(sql_error!(AMBIGUOUS_COLUMN, "{clause} \"{name}\" is ambiguous"));
+                }
+                first
+            }
+            (_, Some(Ok(number))) if (1..=columns.len() as i32).contains(&number) => {
+                Some(number as usize - 1)
+            }
+            (_, Some(Ok(number))) => {
+                return Err(sql_error!(
+                    INVALID_COLUMN_REFERENCE,
+                    "{clause} position {number} is not in select list"
+                ));
+            }
+            (ast::Expr::Value(value), _) if matches!(value.value, ast::Value::Placeholder(_)) => {
+                None
+            }
+            (ast::Expr::Value(_), _) | (_, Some(Err(_))) => {
+                return Err(sql_error!(SYNTAX_ERROR, "non-integer constant in {clause}"));
+            }
+            _ => targets.written.iter().find(|(_, text)| *text == item).map(|(at, _)| *at),
+        };
+        if let Some(at) = found {
+            let expr = &mut targets.outputs[at].expr;
+            *expr = self.known(expr.take())?;
+        }
+        Ok(found)
+    }
+
+    /// An item of GROUP BY.
+    pub(super) fn key(
+        &mut self,
+        item: &ast::Expr,
+        targets: &mut Targets,
+        clause: &str,
+    ) -> Result<Expr> {
+        match self.named_target(item, targets, clause)? {
+            Some(at) => Ok(targets.outputs[at].expr.clone()),
+            None => self.expr(item),
+        }
+    }
+
+    /// The target that an item of ORDER BY or DISTINCT ON stands for, added if need be.
+    fn key_target(
+        &mut self,
+        item: &ast::Expr,
+        targets: &mut Targets,
+        clause: &str,
+    ) -> Result<usize> {
+        let at = match self.named_target(item, targets, clause)? {
+            Some(at) => at,
+            None => {
+                let expr = self.expr(item)?;
+                let same = targets.outputs.iter().position(|output| output.expr.same_as(&expr));
+                same.unwrap_or_else(|| {
+                    targets.outputs.push(Output { name: "".into(), expr, origin: None });
+                    targets.outputs.len() - 1
+                })
+            }
+        };
+        let expr = &mut targets.outputs[at].expr;
+        *expr = self.comparable(expr.take())?;
+        Ok(at)
+    }
+
+    pub(super) fn order_by(
+        &mut self,
+        items: &[ast::OrderByExpr],
+        targets: &mut Targets,
+    ) -> Result<Order> {
+        let key = |item: &ast::OrderByExpr| {
+            Ok((self.key_target(&item.expr, targets, "ORDER BY")?, sort_order(item)?))
+        };
+        items.iter().map(key).collect()
+    }
+
+    /// DISTINCT ON adds to `order` those of its keys that are missing.
+    pub(super) fn distinct(
+        &mut self,
+        distinct: Option<&ast::Distinct>,
+        targets: &mut Targets,
+        order: &mut Order,
+    ) -> Result<Option<Distinct>> {
+        let items = match distinct {
+            None | Some(ast::Distinct::All) => return Ok(None),
+            Some(ast::Distinct::On(items)) => items,
+            Some(ast::Distinct::Distinct) => {
+                if order.iter().any(|(at, _)| *at >= targets.width) {
+                    return Err(sql_error!(
+                        INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list"
+                    ));
+                }
+                for output in &mut targets.outputs {
+                    output.expr = self.comparable(output.expr.take())?;
+                }
+                return Ok(Some(Distinct::All));
+            }
+        };
+        let keys = items.iter().map(|item| self.key_target(item, targets, "DISTINCT ON"));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        let leading = order.iter().take_while(|(at, _)| keys.contains(at)).count();
+        for key in &keys {
+            if order[..leading].iter().any(|(at, _)| at == key) {
+                continue;
+            }
+            if order.iter().any(|(at, _)| !keys.contains(at)) {
+                return Err(sql_error!(
+                    INVALID_COLUMN_REFERENCE,
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"
+                ));
+            }
+            order.push((*key, SortOrder::ASCENDING));
+        }
+        Ok(Some(Distinct::On(keys)))
+    }
+
+    /// Gives `expr` a slot of its own, unless it is one, and notes how to fill it.
+    pub(super) fn compute(
+        &mut self,
+        expr: &mut Expr,
+        source: Source,
+        values: &mut Vec<(Slot, Expr)>,
+    ) {
+        if expr.as_slot().is_none_or(|slot| !self.is_local(slot)) {
+            let slot = self.new_slot(source);
+            let stand_in = Expr::slot(slot, expr.ty).with_typmod(expr.typmod);
+            values.push((slot, std::mem::replace(expr, stand_in)));
+        }
+    }
+
+    pub(super) fn finish(
+        &mut self,
+        mut node: Node,
+        targets: Targets,
+        order: Order,
+        distinct: Option<Distinct>,
+        tail: &Tail,
+    ) -> Result<Bound> {
+        let Targets { outputs: mut columns, width, written: _ } = targets;
+        // As in PostgreSQL, only what is costly or volatile waits until after the sort.
+        let mut values = Vec::new();
+        for (at, Output { expr, .. }) in columns.iter_mut().enumerate() {
+            let is_key =
+                matches!(distinct, Some(Distinct::All)) || order.iter().any(|key| key.0 == at);
+            let is_plain =
+                matches!(expr.kind, Kind::Apply(..)) && !expr.may_wait() && !expr.is_volatile();
+            if is_key || is_plain && !order.is_empty() {
+                self.compute(expr, Source::Other, &mut values);
+            }
+        }
+        node = node.extend(values);
+        let expr = |at: usize| columns[at].expr.clone();
+        if let Some(Distinct::All) = distinct {
+            node = node
+                .then(Operator::Distinct { keys: (0..width).map(expr).collect(), sorted: false });
+        }
+        if !order.is_empty() {
+            let keys = order.iter().map(|&(at, order)| SortKey { expr: expr(at), order }).collect();
+            node = node.then(Operator::Sort(keys));
+        }
+        if let Some(Distinct::On(keys)) = distinct {
+            node = node.then(Operator::Distinct {
+                keys: keys.into_iter().map(expr).collect(),
+                sorted: true,
+            });
+        }
+        node = self.lock_rows(node, &tail.locks)?;
+        if let Some(limit) = self.limit(tail, order.iter().map(|key| expr(key.0)))? {
+            let mut values = Vec::new();
+            for column in columns.iter_mut().filter(|column| column.expr.is_volatile()) {
+                self.compute(&mut column.expr, Source::Other, &mut values);
+            }
+            node = node.extend(values).then(Operator::Limit(Box::new(limit)));
+        }
+        columns.truncate(width);
+        Ok(Bound { node, columns })
+    }
+
+    fn limit(&mut self, tail: &Tail, order: impl Iterator<Item = Expr>) -> Result<Option<Limit>> {
+        if tail.limit.is_none() && tail.offset.is_none() {
+            return Ok(None);
+        }
+        let mut number = |expr, clause| {
+            let value = self.fixed_value(expr, clause)?;
+            self.argument(value, Type::Int8, clause)
+        };
+        let offset = tail.offset.map(|offset| number(offset, "OFFSET")).transpose()?;
+        let one = || Ok(Expr::constant(1, Type::Int8));
+        let count =
+            tail.limit.map(|count| count.rows.map_or_else(one, |rows| number(rows, "LIMIT")));
+        let with_ties = tail.limit.is_some_and(|count| count.with_ties);
+        let ties: Vec<_> = order.filter(|_| with_ties).collect();
+        if with_ties && ties.is_empty() {
+            return Err(sql_error!(
+                SYNTAX_ERROR,
+                "WITH TIES cannot be specified without ORDER BY clause"
+            ));
+        }
+        Ok(Some(Limit { count: count.transpose()?, offset, ties }))
+    }
+
+    /// An expression that is the same for all of this query's rows.
+    pub(super) fn fixed_value(&mut self, expr: &ast::Expr, clause: &'static str) -> Result<Expr> {
+        let value = self.in_place(Place::Clause(clause), |binder| binder.expr(expr))?;
+        if self.reads_local(&value, Source::Input) {
+            return Err(sql_error!(
+                INVALID_COLUMN_REFERENCE,
+                "argument of {clause} must not contain variables"
+            ));
+        }
+        Ok(value)
+    }
+}

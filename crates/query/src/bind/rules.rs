@@ -1,0 +1,165 @@
+//! The expressions that the schema keeps as text: defaults, constraints and index keys.
+
+use std::sync::Arc;
+
+use baton_catalog::{ColumnDefault, Key, Table};
+use baton_values::{Result, Type, Typmod, Volatility, sql_error};
+use sqlparser::ast;
+
+use super::from::table_item;
+use super::{Binder, Place};
+use crate::plan::{Expr, IndexExprs, Op, Rules, Slot, TableSlots};
+use crate::{Purpose, parse};
+
+/// Makes an expression over `row`'s slots take the row alone as its frame.
+fn rebase(expr: &mut Expr, row: &TableSlots) {
+    expr.substitute(&|slot| Some(Expr::slot(Slot(row.position(slot)?), Type::Any)));
+}
+
+impl Binder<'_, '_> {
+    /// An expression whose frame is a row of `table`.
+    pub(crate) fn stand_alone(
+        &mut self,
+        table: Option<&Arc<Table>>,
+        expr: &ast::Expr,
+        purpose: Purpose,
+        target: Option<(Type, Typmod)>,
+    ) -> Result<Expr> {
+        let row = table.map(|table| self.table_slots(table));
+        let bound = self.schema_expr(row.as_ref(), expr, purpose).map_err(|error| {
+            match (purpose, error.state) {
+                (Purpose::Default, baton_values::SqlState::UNDEFINED_COLUMN) => {
+                    sql_error!(
+                        FEATURE_NOT_SUPPORTED,
+                        "cannot use column reference in DEFAULT expression"
+                    )
+                }
+                _ => error,
+            }
+        })?;
+        let mut bound = match target {
+            Some(target) => self.assign(bound, target, "?")?,
+            None => self.known(bound)?,
+        };
+        let is_fixed =
+            matches!(purpose, Purpose::Generated | Purpose::IndexKey | Purpose::IndexPredicate);
+        if is_fixed && (bound.volatility() != Volatility::Immutable || bound.may_wait()) {
+            return Err(sql_error!(
+                INVALID_OBJECT_DEFINITION,
+                "functions in {} must be marked IMMUTABLE",
+                place(purpose).name()
+            ));
+        }
+        row.iter().for_each(|row| rebase(&mut bound, row));
+        Ok(bound)
+    }
+
+    fn schema_expr(
+        &mut self,
+        row: Option<&TableSlots>,
+        expr: &ast::Expr,
+        purpose: Purpose,
+    ) -> Result<Expr> {
+        self.in_stored_text(|binder| {
+            if let Some(row) = row.filter(|_| purpose != Purpose::Default) {
+                binder.add_item(table_item(row, None))?;
+            }
+            binder.level().place = place(purpose);
+            let bound = match purpose {
+                Purpose::Check => binder.boolean(expr, "CHECK"),
+                Purpose::IndexPredicate => binder.boolean(expr, "WHERE"),
+                _ => binder.expr(expr),
+            }?;
+            // The schema's reading of a column needs no privilege.
+            bound.each_slot(|slot| binder.slots[slot.0].named = false);
+            Ok(bound)
+        })
+    }
+
+    fn stored(&mut self, row: &TableSlots, sql: &str, purpose: Purpose) -> Result<Expr> {
+        // The row's slots may belong to a level outside, and for now they are this text's own.
+        let depth = self.slots[row.first.0].depth;
+        let set_depth = |binder: &mut Self, depth| {
+            row.all().for_each(|slot| binder.slots[slot.0].depth = depth)
+        };
+        set_depth(self, self.levels.len() + 1);
+        let bound = self.schema_expr(Some(row), &parse::expression(sql)?, purpose);
+        set_depth(self, depth);
+        bound
+    }
+
+    /// What a column gets when it is given nothing, or DEFAULT. A generated one is computed later.
+    pub(crate) fn default_value(&mut self, table: &Table, at: usize) -> Result<Expr> {
+        let column = &table.columns[at];
+        let value = match &column.default {
+            _ if column.dropped => return Ok(Expr::null(column.ty)),
+            None | Some(ColumnDefault::Generated(_)) => return Ok(Expr::null(column.ty)),
+            Some(ColumnDefault::Sequence { sequence, .. }) => {
+                Expr::apply(Op::NextValue(*sequence), Vec::new(), Type::Int8)
+            }
+            Some(ColumnDefault::Expression(sql)) => {
+                self.schema_expr(None, &parse::expression(sql)?, Purpose::Default)?
+            }
+        };
+        self.assign(value, (column.ty, column.typmod), &column.name)
+    }
+
+    /// The indexes that have an expression or a predicate, over `row`'s slots.
+    pub(super) fn computed_indexes(&mut self, row: &TableSlots) -> Result<Vec<IndexExprs>> {
+        let mut computed = Vec::new();
+        for (at, index) in row.table.indexes.iter().enumerate() {
+            if index.predicate.is_none() && !index.has_expression() {
+                continue;
+            }
+            let mut exprs = IndexExprs { index: at, parts: Vec::new(), predicate: Vec::new() };
+            for part in &index.parts {
+                exprs.parts.push(match &part.key {
+                    Key::Column(column) => row.expr(*column),
+                    Key::Expression { sql, ty } => {
+                        let part = self.stored(row, sql, Purpose::IndexKey)?;
+                        self.coerce(part, *ty)?
+                    }
+                });
+            }
+            if let Some(sql) = &index.predicate {
+                exprs.predicate = self.stored(row, sql, Purpose::IndexPredicate)?.into_conditions();
+            }
+            computed.push(exprs);
+        }
+        Ok(computed)
+    }
+
+    pub(crate) fn rules(&mut self, table: &Arc<Table>) -> Result<Rules> {
+        let row = self.table_slots(table);
+        let (mut generated, mut checks) = (Vec::new(), Vec::new());
+        for (at, column) in table.live_columns() {
+            if let Some(ColumnDefault::Generated(sql)) = &column.default {
+                let value = self.stored(&row, sql, Purpose::Generated)?;
+                generated.push((at, self.assign(value, (column.ty, column.typmod), &column.name)?));
+            }
+        }
+        for check in &table.checks {
+            checks
+                .push((check.name.clone(), self.stored(&row, &check.expression, Purpose::Check)?));
+        }
+        checks.sort_by(|a, b| a.0.cmp(&b.0));
+        let mut computed_indexes = self.computed_indexes(&row)?;
+        let in_indexes = computed_indexes.iter_mut().flat_map(IndexExprs::exprs);
+        let in_generated = generated.iter_mut().map(|(_, expr)| expr);
+        let in_checks = checks.iter_mut().map(|(_, expr)| expr);
+        in_indexes.chain(in_generated).chain(in_checks).for_each(|expr| rebase(expr, &row));
+        Ok(Rules { row, generated, checks, computed_indexes })
+    }
+}
+
+fn place(purpose: Purpose) -> Place {
+    Place::Schema(match purpose {
+        Purpose::Default => "DEFAULT expressions",
+        Purpose::Check => "check constraints",
+        Purpose::Generated => "column generation expressions",
+        Purpose::IndexKey => "index expressions",
+        Purpose::IndexPredicate => "index predicates",
+        Purpose::Transform => "transform expressions",
+        Purpose::Argument => "EXECUTE parameters",
+    })
+}

@@ -1,0 +1,357 @@
+//! Which names are visible where, and which query each slot belongs to.
+
+use std::ops::Range;
+
+use baton_values::{Oid, Result, SqlError, Text, Type, Typmod, sql_error};
+
+use super::select::Calls;
+use super::with::VisibleCte;
+use super::{Binder, Output};
+use crate::plan::{Expr, Op, Shape, Slot};
+
+#[derive(Clone, Copy)]
+pub(super) struct SlotInfo {
+    /// How many levels were open in the query whose rows it describes.
+    pub depth: usize,
+    pub source: Source,
+    /// Whether a name has been resolved to it.
+    pub named: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    /// Something in FROM.
+    Input,
+    Aggregate,
+    Window,
+    SetFunction,
+    Other,
+}
+
+/// The clause that is being bound.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Place {
+    /// The select list, ORDER BY or DISTINCT ON.
+    #[default]
+    Select,
+    Having,
+    WindowDefinition,
+    GroupBy,
+    /// The one row of an INSERT's VALUES.
+    SingleRow,
+    /// Any other clause of a query, by its name in error messages.
+    Clause(&'static str),
+    /// An expression in the schema, likewise.
+    Schema(&'static str),
+}
+
+impl Place {
+    pub fn name(self) -> &'static str {
+        match self {
+            Place::Select => "SELECT",
+            Place::Having => "HAVING",
+            Place::WindowDefinition => "window definitions",
+            Place::GroupBy => "GROUP BY",
+            Place::SingleRow => "VALUES",
+            Place::Clause(name) | Place::Schema(name) => name,
+        }
+    }
+}
+
+/// One query, or one WITH list.
+#[derive(Default)]
+pub(super) struct Level {
+    pub items: Vec<Item>,
+    /// The items before this one are out of sight, as the tables outside a join are from its ON.
+    pub first_visible: usize,
+    pub ctes: Vec<VisibleCte>,
+    /// It starts text from the schema, such as a view, which sees nothing of the levels outside.
+    pub is_stored_text: bool,
+    pub place: Place,
+    pub calls: Calls,
+}
+
+/// A table, subquery or join in FROM.
+#[derive(Clone)]
+pub(super) struct Item {
+    pub name: Option<Text>,
+    /// The relation and its schema, if it is one.
+    pub relation: Option<(Oid, Oid)>,
+    pub columns: Vec<Output>,
+    /// Its columns can be named only with its name, as beneath a join with USING.
+    pub qualified_only: bool,
+    /// It is a function with one column, for which its own name stands too.
+    pub is_scalar: bool,
+    /// A slot that is NULL just when an outer join made up the row.
+    pub presence: Option<Slot>,
+    /// The slots that were made while it was bound.
+    pub slots: Range<usize>,
+}
+
+impl Item {
+    pub fn new(name: Option<Text>, columns: Vec<Output>) -> Self {
+        Self {
+            name,
+            relation: None,
+            columns,
+            qualified_only: false,
+            is_scalar: false,
+            presence: None,
+            slots: 0..0,
+        }
+    }
+
+    fn unless_absent(&self, expr: Expr) -> Expr {
+        let Some(presence) = self.presence else { return expr };
+        let (ty, typmod) = (expr.ty, expr.typmod);
+        let args = vec![Expr::slot(presence, Type::Bool), expr, Expr::null(ty)];
+        Expr::apply(Op::Case, args, ty).with_typmod(typmod)
+    }
+}
+
+/// The one column of this name among the items, if there is any.
+pub(super) fn column_among<'i>(
+    items: impl IntoIterator<Item = &'i Item>,
+    name: &str,
+) -> Result<Option<&'i Output>> {
+    let columns = items.into_iter().flat_map(|item| &item.columns);
+    let mut found = columns.filter(|column| column.name == name);
+    match (found.next(), found.next()) {
+        (column, None) => Ok(column),
+        _ => Err(sql_error!(AMBIGUOUS_COLUMN, "column reference \"{name}\" is ambiguous")),
+    }
+}
+
+impl Binder<'_, '_> {
+    pub(super) fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("binding happens within a level")
+    }
+
+    pub(super) fn in_level<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.levels.push(Level::default());
+        let bound = self.nested(bind);
+        self.levels.pop();
+        bound
+    }
+
+    /// Binds text from the schema, which sees no name or parameter of the statement.
+    pub(super) fn in_stored_text<T>(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let parameters = self.parameters.take();
+        let bound = self.in_level(|binder| {
+            binder.level().is_stored_text = true;
+            bind(binder)
+        });
+        self.parameters = parameters;
+        bound
+    }
+
+    pub(super) fn is_in_stored_text(&self) -> bool {
+        self.levels.iter().any(|level| level.is_stored_text)
+    }
+
+    pub(super) fn in_place<T>(&mut self, place: Place, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.level().place, place);
+        let bound = bind(self);
+        self.level().place = outer;
+        bound
+    }
+
+    /// Binds with this level's items before `first` out of sight.
+    pub(super) fn seeing_from<T>(&mut self, first: usize, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.level().first_visible, first);
+        let bound = bind(self);
+        self.level().first_visible = outer;
+        bound
+    }
+
+    /// The positions of the levels that are in sight, innermost first.
+    pub(super) fn visible_levels(&self) -> impl Iterator<Item = usize> + use<> {
+        let first = self.levels.iter().rposition(|level| level.is_stored_text).unwrap_or(0);
+        (first..self.levels.len()).rev()
+    }
+
+    fn visible_items(&self, level: usize) -> &[Item] {
+        let level = &self.levels[level];
+        level.items.get(level.first_visible..).unwrap_or_default()
+    }
+
+    pub(super) fn new_slot(&mut self, source: Source) -> Slot {
+        self.slots.push(SlotInfo { depth: self.levels.len(), source, named: false });
+        Slot(self.slots.len() - 1)
+    }
+
+    /// Whether `slot` belongs to this query, and not to one around it.
+    pub(super) fn is_local(&self, slot: Slot) -> bool {
+        self.slots[slot.0].depth >= self.levels.len()
+    }
+
+    pub(super) fn reads_local(&self, expr: &Expr, source: Source) -> bool {
+        expr.reads(|slot| self.is_local(slot) && self.slots[slot.0].source == source)
+    }
+
+    pub(super) fn add_item(&mut self, item: Item) -> Result<()> {
+        let clashes = |other: &Item| match (item.relation, other.relation) {
+            (Some(own), Some(other)) if own.1 != other.1 => false,
+            _ => item.name.is_some() && item.name == other.name,
+        };
+        if self.level().items.iter().any(clashes) {
+            let name = item.name.unwrap_or_default();
+            return Err(sql_error!(
+                DUPLICATE_ALIAS,
+                "table name \"{name}\" specified more than once"
+            ));
+        }
+        self.level().items.push(item);
+        Ok(())
+    }
+
+    fn find_item(&self, schema: Option<&str>, name: &str) -> Result<Option<&Item>> {
+        let schema = schema.map(|schema| {
+            self.env.access().directory().schema_named(schema).map(|schema| schema.oid)
+        });
+        for level in self.visible_levels() {
+            let mut found = self.visible_items(level).iter().filter(|item| {
+                item.name.as_deref() == Some(name)
+                    && schema.is_none_or(|oid| item.relation.is_some_and(|r| Some(r.1) == oid))
+            });
+            match (found.next(), found.next()) {
+                (None, _) => {}
+                (item, None) => return Ok(item),
+                _ => {
+                    return Err(sql_error!(
+                        AMBIGUOUS_ALIAS,
+                        "table reference \"{name}\" is ambiguous"
+                    ));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The item that `qualifier` (`table` or `schema.table`) names.
+    pub(super) fn item(&self, qualifier: &[Text]) -> Result<&Item> {
+        let (schema, name) = match qualifier {
+            [name] => (None, name),
+            [schema, name] => (Some(schema.as_str()), name),
+            _ => return Err(SqlError::unsupported("the database's name in a column's name")),
+        };
+        self.find_item(schema, name)?.ok_or_else(|| {
+            sql_error!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{name}\"")
+        })
+    }
+
+    /// Resolves `column`, `table.column` or `schema.table.column`.
+    pub(super) fn column(&mut self, names: &[Text]) -> Result<Output> {
+        let (name, qualifier) = names.split_last().expect("a name has a part");
+        let output = match self.find_column(qualifier, name)? {
+            Some(output) => output,
+            None => self.implicit_column(qualifier, name)?,
+        };
+        self.mark_named(&output.expr);
+        Ok(output)
+    }
+
+    pub(super) fn mark_named(&mut self, expr: &Expr) {
+        expr.each_slot(|slot| self.slots[slot.0].named = true);
+    }
+
+    fn find_column(&self, qualifier: &[Text], name: &str) -> Result<Option<Output>> {
+        if !qualifier.is_empty() {
+            return Ok(column_among([self.item(qualifier)?], name)?.cloned());
+        }
+        for level in self.visible_levels() {
+            if let Some(found) = self.unqualified_column(level, name)? {
+                return Ok(Some(found.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn unqualified_column(&self, level: usize, name: &str) -> Result<Option<&Output>> {
+        column_among(self.visible_items(level).iter().filter(|item| !item.qualified_only), name)
+    }
+
+    /// A system column, or an item's whole row.
+    fn implicit_column(&mut self, qualifier: &[Text], name: &Text) -> Result<Output> {
+        let owner = match qualifier {
+            [] => self.levels.last().and_then(|level| level.items.first()),
+            _ => Some(self.item(qualifier)?),
+        };
+        let expr = match (name.as_str(), owner) {
+            ("tableoid", Some(item @ Item { relation: Some((oid, _)), .. })) => {
+                item.unless_absent(Expr::constant(*oid, Type::Oid))
+            }
+            ("ctid" | "xmin" | "xmax" | "cmin" | "cmax", Some(Item { relation: Some(_), .. })) => {
+                return Err(SqlError::unsupported(format!("the system column {name}")));
+            }
+            _ if qualifier.is_empty() && self.find_item(None, name)?.is_some() => {
+                self.whole_row(std::slice::from_ref(name))?
+            }
+            _ => {
+                return Err(match qualifier.last() {
+                    Some(table) => {
+                        sql_error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
+                    }
+                    None => sql_error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"),
+                });
+            }
+        };
+        Ok(Output { name: name.clone(), expr, origin: None })
+    }
+
+    pub(super) fn whole_row(&mut self, qualifier: &[Text]) -> Result<Expr> {
+        let mut item = self.item(qualifier)?.clone();
+        if item.is_scalar {
+            return Ok(item.columns.swap_remove(0).expr);
+        }
+        let fields = item.columns.drain(..).map(|column| (column.name, column.expr)).collect();
+        let row = item.unless_absent(self.record(fields));
+        self.mark_named(&row);
+        Ok(row)
+    }
+
+    /// The columns that `*` stands for.
+    pub(super) fn all_columns(&self) -> Vec<Output> {
+        let items = self.visible_items(self.levels.len() - 1).iter();
+        items.filter(|item| !item.qualified_only).flat_map(|item| item.columns.clone()).collect()
+    }
+
+    pub(super) fn record(&mut self, fields: Vec<(Text, Expr)>) -> Expr {
+        let shape: Shape = fields.iter().map(|(name, expr)| (name.clone(), expr.ty)).collect();
+        let typmod = self.shape_typmod(&shape);
+        let fields = fields.into_iter().map(|(_, expr)| expr).collect();
+        Expr::apply(Op::Row(shape), fields, Type::Record).with_typmod(typmod)
+    }
+
+    /// `ROW(...)`, whose fields are called `f1`, `f2` and so on.
+    pub(super) fn row(&mut self, fields: Vec<Expr>) -> Expr {
+        let named = (1..).zip(fields).map(|(number, expr)| (format!("f{number}").into(), expr));
+        self.record(named.collect())
+    }
+
+    pub(super) fn shape_typmod(&mut self, shape: &Shape) -> Typmod {
+        let at = self.shapes.iter().position(|known| known == shape).unwrap_or_else(|| {
+            self.shapes.push(shape.clone());
+            self.shapes.len() - 1
+        });
+        at as Typmod
+    }
+
+    /// The fields of a record whose shape is known.
+    pub(super) fn fields(&self, record: &Expr) -> Result<Vec<Output>> {
+        if record.ty != Type::Record {
+            return Err(sql_error!(WRONG_OBJECT_TYPE, "type {} is not composite", record.ty));
+        }
+        let Ok(shape) = usize::try_from(record.typmod) else {
+            return Err(SqlError::unsupported("taking apart a record of unknown shape"));
+        };
+        let field = |(at, (name, ty)): (usize, &(Text, Type))| {
+            let expr = Expr::apply(Op::Field(at), vec![record.clone()], *ty);
+            Output { name: name.clone(), expr, origin: None }
+        };
+        Ok(self.shapes[shape].iter().enumerate().map(field).collect())
+    }
+}

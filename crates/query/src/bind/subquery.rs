@@ -1,0 +1,139 @@
+//! Subqueries in expressions. Each becomes one value: a scalar, a boolean, an array or a set.
+
+use baton_values::{Comparison, Function, Result, SqlError, Type, sql_error};
+use sqlparser::ast;
+
+use super::compare::into_fields;
+use super::literal::array_of;
+use super::scope::Source;
+use super::{Binder, Bound, Place};
+use crate::plan::{Expr, Kind, Node, Op, Subquery, SubqueryId, SubqueryKind, SubqueryUse};
+
+impl Binder<'_, '_> {
+    pub(super) fn subquery(&mut self, query: &ast::Query, kind: SubqueryKind) -> Result<Expr> {
+        let (node, mut outputs) = self.inner_query(query)?;
+        let output = match (kind, outputs.len()) {
+            (SubqueryKind::Exists, _) => Expr::constant(true, Type::Bool),
+            (_, 1) => outputs.swap_remove(0),
+            _ => return Err(sql_error!(SYNTAX_ERROR, "subquery must return only one column")),
+        };
+        if kind == SubqueryKind::Array {
+            array_of(output.ty)?;
+        }
+        Ok(self.add_subquery(kind, node, output))
+    }
+
+    fn inner_query(&mut self, query: &ast::Query) -> Result<(Node, Vec<Expr>)> {
+        if let Place::Schema(place) = self.level().place {
+            return Err(SqlError::unsupported(format!("a subquery in {place}")));
+        }
+        let lock = std::mem::replace(&mut self.table_lock, super::TableLock::AccessShare);
+        let mut bound = self.query(query)?;
+        self.table_lock = lock;
+        self.resolve_unknowns(&mut bound)?;
+        let Bound { node, columns } = bound;
+        Ok((node, columns.into_iter().map(|column| column.expr).collect()))
+    }
+
+    fn add_subquery(&mut self, kind: SubqueryKind, mut node: Node, mut output: Expr) -> Expr {
+        let mut outer = Vec::new();
+        let mut note = |expr: &mut Expr| {
+            expr.each_slot(|slot| {
+                if self.slots[slot.0].depth <= self.levels.len() && !outer.contains(&slot) {
+                    outer.push(slot);
+                }
+            });
+        };
+        node.each_expr(&mut note);
+        note(&mut output);
+        let volatile = node.is_volatile() || output.is_volatile();
+        let always_runs =
+            volatile && outer.iter().any(|slot| self.slots[slot.0].source != Source::Other);
+        let id = SubqueryId(self.subqueries.len());
+        let used = Expr::new(
+            Kind::Subquery(Box::new(SubqueryUse { id, outer, volatile, always_runs })),
+            output.ty,
+        );
+        let used = match kind {
+            SubqueryKind::Scalar | SubqueryKind::Exists => used.with_typmod(output.typmod),
+            _ => Expr { ty: output.ty.array().unwrap_or(Type::AnyArray), ..used },
+        };
+        self.subqueries.push(Subquery { kind, node, output });
+        used
+    }
+
+    /// The columns of a subquery's one row, of which there must be `width`.
+    pub(super) fn row_subquery(&mut self, query: &ast::Query, width: usize) -> Result<Vec<Expr>> {
+        let (node, outputs) = self.inner_query(query)?;
+        check_width(width, outputs.len())?;
+        let row = self.row(outputs);
+        let row = self.add_subquery(SubqueryKind::Scalar, node, row);
+        if matches!(&row.kind, Kind::Subquery(used) if used.always_runs) {
+            return Err(SqlError::unsupported("a volatile correlated subquery of several columns"));
+        }
+        Ok(self.fields(&row)?.into_iter().map(|field| field.expr).collect())
+    }
+
+    /// `(a, b) op (SELECT ...)`.
+    pub(super) fn compare_with_row_query(
+        &mut self,
+        row: Expr,
+        name: &str,
+        query: &ast::Query,
+    ) -> Result<Expr> {
+        let left = into_fields(row);
+        let right = self.row_subquery(query, left.len())?;
+        self.compare_rows(name, left, right)
+    }
+
+    /// `value op ANY (SELECT ...)` or `value op ALL (SELECT ...)`.
+    pub(super) fn compare_with_query(
+        &mut self,
+        value: &ast::Expr,
+        name: &str,
+        query: &ast::Query,
+        all: bool,
+    ) -> Result<Expr> {
+        let (node, mut right) = self.inner_query(query)?;
+        let mut left = into_fields(self.expr(value)?);
+        check_width(left.len(), right.len())?;
+        let sought = if all { Comparison::Ne } else { Comparison::Eq };
+        let mut is_membership = true;
+        for (left, right) in left.iter_mut().zip(&mut right) {
+            let function = Function::operator(name, &[left.ty, right.ty])?;
+            *left = self.coerce(left.take(), function.arg_types[0])?;
+            *right = self.coerce(right.take(), function.arg_types[1])?;
+            is_membership &= function.comparison == Some(sought);
+        }
+        let rows = left.len() > 1;
+        let [left, right] =
+            [left, right].map(|mut side| if rows { self.row(side) } else { side.swap_remove(0) });
+        if is_membership {
+            let set = self.add_subquery(SubqueryKind::Set { rows }, node, right);
+            return Ok(Expr::test(Op::InSet { rows }, [left, set]).negated_if(all));
+        }
+        let subject = Expr::new(Kind::Subject, left.ty).with_typmod(left.typmod);
+        let element = Expr::new(Kind::Element, right.ty).with_typmod(right.typmod);
+        let test = if rows {
+            let (subject, element) = (self.fields(&subject)?, self.fields(&element)?);
+            let [subject, element] =
+                [subject, element].map(|side| side.into_iter().map(|field| field.expr).collect());
+            self.compare_rows(name, subject, element)?
+        } else {
+            self.operator(name, vec![subject, element])?
+        };
+        let test = self.argument(test, Type::Bool, "ANY or ALL")?;
+        let array = self.add_subquery(SubqueryKind::Array, node, right);
+        Ok(Expr::test(Op::Quantified { all }, [left, array, test]))
+    }
+}
+
+fn check_width(wanted: usize, found: usize) -> Result<()> {
+    match found.cmp(&wanted) {
+        std::cmp::Ordering::Less => Err(sql_error!(SYNTAX_ERROR, "subquery has too few columns")),
+        std::cmp::Ordering::Equal => Ok(()),
+        std::cmp::Ordering::Greater => {
+            Err(sql_error!(SYNTAX_ERROR, "subquery has too many columns"))
+        }
+    }
+}

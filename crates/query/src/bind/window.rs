@@ -1,0 +1,257 @@
+//! Window functions, their windows and their frames.
+
+use baton_values::{
+    Category, FunctionKind, Result, SqlError, Text, Type, function_kind, sql_error,
+};
+use sqlparser::ast::{self, WindowFrameBound, WindowFrameUnits};
+
+use super::call::Call;
+use super::scope::Source;
+use super::{Binder, Place, name, refuse};
+use crate::plan::{
+    AggregateCall, Expr, FrameEdge, FrameOffset, Kind, Op, SortKey, Window, WindowCall,
+    WindowFunction,
+};
+
+fn window_function(name: &str) -> Option<WindowFunction> {
+    use WindowFunction::*;
+    Some(match name {
+        "row_number" => RowNumber,
+        "rank" => Rank,
+        "dense_rank" => DenseRank,
+        "percent_rank" => PercentRank,
+        "cume_dist" => CumeDist,
+        "ntile" => Ntile,
+        "lag" => Lag,
+        "lead" => Lead,
+        "first_value" => FirstValue,
+        "last_value" => LastValue,
+        "nth_value" => NthValue,
+        _ => return None,
+    })
+}
+
+pub(super) fn is_window_function(name: &str) -> bool {
+    window_function(name).is_some()
+}
+
+impl Binder<'_, '_> {
+    /// Notes the definitions of a WINDOW clause.
+    pub(super) fn name_windows(&mut self, windows: &[ast::NamedWindowDefinition]) -> Result<()> {
+        for ast::NamedWindowDefinition(ident, definition) in windows {
+            let ast::NamedWindowExpr::WindowSpec(spec) = definition else {
+                return Err(sql_error!(SYNTAX_ERROR, "a window's definition needs parentheses"));
+            };
+            let name = name(ident);
+            if self.named_window(&name).is_ok() {
+                return Err(sql_error!(WINDOWING_ERROR, "window \"{name}\" is already defined"));
+            }
+            let spec = self.complete(spec)?;
+            self.level().calls.named_windows.push((name, spec));
+        }
+        Ok(())
+    }
+
+    fn named_window(&mut self, name: &Text) -> Result<ast::WindowSpec> {
+        let found = self.level().calls.named_windows.iter().find(|(known, _)| known == name);
+        let missing = || sql_error!(UNDEFINED_OBJECT, "window \"{name}\" does not exist");
+        found.map(|(_, spec)| spec.clone()).ok_or_else(missing)
+    }
+
+    /// A window with the clauses that it takes from the one that it names.
+    fn complete(&mut self, spec: &ast::WindowSpec) -> Result<ast::WindowSpec> {
+        let ast::WindowSpec { window_name, partition_by, order_by, window_frame } = spec;
+        let Some(base_name) = window_name.as_ref().map(name) else { return Ok(spec.clone()) };
+        let mut base = self.named_window(&base_name)?;
+        let overrides = !partition_by.is_empty()
+            || !order_by.is_empty() && !base.order_by.is_empty()
+            || base.window_frame.is_some();
+        if overrides {
+            return Err(sql_error!(
+                WINDOWING_ERROR,
+                "cannot override a clause of window \"{base_name}\""
+            ));
+        }
+        base.order_by.extend(order_by.iter().cloned());
+        base.window_frame = window_frame.clone();
+        Ok(base)
+    }
+
+    pub(super) fn window_call(&mut self, call: &Call, over: &ast::WindowType) -> Result<Expr> {
+        refuse([
+            (call.distinct, "DISTINCT in a window function"),
+            (!call.order.is_empty(), "ORDER BY in the arguments of a window function"),
+        ])?;
+        let (function, args, filter, ty) = self.window_function(call)?;
+        let place = self.level().place;
+        if place != Place::Select {
+            let place = place.name();
+            return Err(sql_error!(WINDOWING_ERROR, "window functions are not allowed in {place}"));
+        }
+        if args.iter().any(|arg| self.reads_local(arg, Source::Window)) {
+            return Err(sql_error!(WINDOWING_ERROR, "window function calls cannot be nested"));
+        }
+        self.no_set_functions(&args, "the arguments of a window function")?;
+        let spec = match over {
+            ast::WindowType::NamedWindow(ident) => self.named_window(&name(ident))?,
+            ast::WindowType::WindowSpec(spec) => self.complete(spec)?,
+        };
+        let (partition, order) =
+            self.in_place(Place::WindowDefinition, |binder| binder.window_keys(&spec))?;
+        let (start, end) = self.frame(spec.window_frame.as_ref(), &order)?;
+        let call = WindowCall { function, args, filter, start, end };
+
+        let fresh = self.new_slot(Source::Window);
+        let windows = &mut self.level().calls.windows;
+        let at =
+            windows.iter().position(|other| other.partition == partition && other.order == order);
+        let at = at.unwrap_or_else(|| {
+            windows.push(Window { partition, order, calls: Vec::new() });
+            windows.len() - 1
+        });
+        let calls = &mut windows[at].calls;
+        let same = calls.iter().find(|(_, other)| *other == call).map(|(slot, _)| *slot);
+        calls.extend(same.is_none().then_some((fresh, call)));
+        Ok(Expr::slot(same.unwrap_or(fresh), ty))
+    }
+
+    fn window_keys(&mut self, spec: &ast::WindowSpec) -> Result<(Vec<Expr>, Vec<SortKey>)> {
+        let (mut partition, mut order) = (Vec::new(), Vec::new());
+        for expr in &spec.partition_by {
+            let expr = self.expr(expr)?;
+            partition.push(self.comparable(expr)?);
+        }
+        for item in &spec.order_by {
+            let expr = self.expr(&item.expr)?;
+            order.push(self.sort_key(expr, item)?);
+        }
+        Ok((partition, order))
+    }
+
+    /// The function, its arguments, its filter and the type of its result.
+    fn window_function(
+        &mut self,
+        call: &Call,
+    ) -> Result<(WindowFunction, Vec<Expr>, Option<Expr>, Type)> {
+        use WindowFunction::*;
+        let name = &call.name;
+        if function_kind(name) == Some(FunctionKind::Aggregate) {
+            let AggregateCall { function, args, filter, .. } = self.aggregate(call)?;
+            let ty = function.result;
+            return Ok((Aggregate(function), args, filter, ty));
+        }
+        let mut args = self.arguments(call.args)?;
+        let Some(function) = window_function(name) else {
+            self.scalar(name, args)?;
+            return Err(sql_error!(
+                WRONG_OBJECT_TYPE,
+                "OVER specified, but {name} is not a window function nor an aggregate function"
+            ));
+        };
+        refuse([(call.filter.is_some(), "FILTER on a window function that is no aggregate")])?;
+        let mismatch = || sql_error!(UNDEFINED_FUNCTION, "function {name} takes no such arguments");
+        let count_at = usize::from(function != Ntile);
+        if let Some(count) = args.get_mut(count_at) {
+            *count = self.coerce(count.take(), Type::Int4).map_err(|error| match error.state {
+                baton_values::SqlState::CANNOT_COERCE => mismatch(),
+                _ => error,
+            })?;
+        }
+        let ty = match (&function, &mut args[..]) {
+            (RowNumber | Rank | DenseRank, []) => Type::Int8,
+            (PercentRank | CumeDist, []) => Type::Float8,
+            (Ntile, [_]) => Type::Int4,
+            (Lag | Lead, [value, _, default]) => {
+                baton_values::common_type(name, &[value.ty, default.ty]).map_err(|_| mismatch())?;
+                self.unify(name, vec![value, default])?.0
+            }
+            (Lag | Lead | FirstValue | LastValue, [value])
+            | (Lag | Lead | NthValue, [value, _]) => {
+                if value.ty == Type::Unknown {
+                    return Err(sql_error!(
+                        DATATYPE_MISMATCH,
+                        "could not determine polymorphic type because input has type unknown"
+                    ));
+                }
+                value.ty
+            }
+            _ => return Err(mismatch()),
+        };
+        Ok((function, args, None, ty))
+    }
+
+    fn frame(
+        &mut self,
+        frame: Option<&ast::WindowFrame>,
+        order: &[SortKey],
+    ) -> Result<(FrameEdge, FrameEdge)> {
+        use WindowFrameBound::*;
+        let Some(ast::WindowFrame { units, start_bound, end_bound }) = frame else {
+            return Ok((FrameEdge::Unbounded, FrameEdge::Groups(None)));
+        };
+        let end_bound = end_bound.as_ref().unwrap_or(&CurrentRow);
+        let fault = match (start_bound, end_bound) {
+            (Following(None), _) => "frame start cannot be UNBOUNDED FOLLOWING",
+            (_, Preceding(None)) => "frame end cannot be UNBOUNDED PRECEDING",
+            (CurrentRow, Preceding(_)) | (Following(_), Preceding(_) | CurrentRow) => {
+                "frame cannot end before it starts"
+            }
+            _ if *units == WindowFrameUnits::Groups && order.is_empty() => {
+                "GROUPS mode requires an ORDER BY clause"
+            }
+            _ => {
+                return Ok((
+                    self.edge(*units, start_bound, order)?,
+                    self.edge(*units, end_bound, order)?,
+                ));
+            }
+        };
+        Err(sql_error!(WINDOWING_ERROR, "{fault}"))
+    }
+
+    fn edge(
+        &mut self,
+        units: WindowFrameUnits,
+        bound: &WindowFrameBound,
+        order: &[SortKey],
+    ) -> Result<FrameEdge> {
+        use WindowFrameBound::*;
+        let counted =
+            if units == WindowFrameUnits::Rows { FrameEdge::Rows } else { FrameEdge::Groups };
+        let offset = match bound {
+            Preceding(None) | Following(None) => return Ok(FrameEdge::Unbounded),
+            CurrentRow => return Ok(counted(None)),
+            Preceding(Some(offset)) | Following(Some(offset)) => offset,
+        };
+        let following = matches!(bound, Following(_));
+        let offset = self.fixed_value(offset, "a window frame")?;
+        if units != WindowFrameUnits::Range {
+            let count = self.argument(offset, Type::Int8, "a window frame")?;
+            return Ok(counted(Some(FrameOffset { count, following })));
+        }
+        let [key] = order else {
+            return Err(sql_error!(
+                WINDOWING_ERROR,
+                "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column"
+            ));
+        };
+        // Integers move as numerics, so that an edge beyond their range is no error.
+        let (key_type, offset_type) = match key.expr.ty {
+            ty if ty.is_integer() => (Type::Numeric, Type::Int8),
+            Type::Numeric => (Type::Numeric, Type::Numeric),
+            Type::Float4 | Type::Float8 => (Type::Float8, Type::Float8),
+            ty @ Type::Interval => (ty, ty),
+            ty if ty.category() == Category::DateTime && ty != Type::Time => (ty, Type::Interval),
+            ty => return Err(SqlError::unsupported(format!("RANGE with an offset on type {ty}"))),
+        };
+        let offset = self.try_coerce(offset, offset_type, baton_values::CastContext::Implicit)?;
+        let offset = offset.ok_or_else(|| SqlError::unsupported("RANGE with such an offset"))?;
+        let value = self.coerce(key.expr.clone(), key_type)?;
+        let sign = if following != key.order.descending { "+" } else { "-" };
+        let edge = self.operator(sign, vec![value.clone(), offset.clone()])?;
+        let key = self.coerce(value, edge.ty)?;
+        let zero = self.coerce(Expr::constant("0", Type::Unknown), offset_type)?;
+        let is_valid = Kind::Apply(Op::Compare(baton_values::Comparison::Ge), vec![offset, zero]);
+        Ok(FrameEdge::Range { is_valid: Expr::new(is_valid, Type::Bool), edge, key })
+    }
+}

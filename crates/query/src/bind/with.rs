@@ -1,0 +1,219 @@
+//! WITH: named queries, which may be recursive or change tables.
+
+use baton_transactions::TableLock;
+use baton_values::{Result, SqlError, Text, Type, sql_error};
+use sqlparser::ast::{self, SetExpr, SetOperator};
+
+use super::combine::keeps_duplicates;
+use super::from::rename;
+use super::query::Tail;
+use super::scope::Source;
+use super::{Binder, Bound, Output, as_change, name, refuse};
+use crate::plan::{CombineKind, Cte, CteId, CteScan, Expr, Node, Operator, Slot};
+
+pub(super) struct VisibleCte {
+    name: Text,
+    id: CteId,
+    generation: Slot,
+    readers: usize,
+    /// Its columns, or why it can't be read now.
+    columns: Result<Vec<Output>>,
+}
+
+impl Binder<'_, '_> {
+    /// Binds `body` with the queries of `with` in sight.
+    pub(super) fn with(
+        &mut self,
+        with: Option<&ast::With>,
+        may_write: bool,
+        body: impl FnOnce(&mut Self) -> Result<Bound>,
+    ) -> Result<Bound> {
+        let Some(ast::With { with_token: _, recursive, cte_tables }) = with else {
+            return body(self);
+        };
+        self.in_level(|binder| {
+            let generation = binder.new_slot(Source::Other);
+            let lock = std::mem::replace(&mut binder.table_lock, TableLock::AccessShare);
+            // Each may be put in place of its reader, which may be the next.
+            binder.deepen(2 * cte_tables.len())?;
+            let declare = |binder: &mut Self, cte: &ast::Cte| {
+                let name = name(&cte.alias.name);
+                if binder.level().ctes.iter().any(|other| other.name == name) {
+                    return Err(sql_error!(
+                        DUPLICATE_ALIAS,
+                        "WITH query name \"{name}\" specified more than once"
+                    ));
+                }
+                let columns = Err(SqlError::unsupported("reading a later WITH query"));
+                let id = binder.new_cte_id();
+                binder.level().ctes.push(VisibleCte { name, id, generation, readers: 0, columns });
+                Ok(())
+            };
+            if *recursive {
+                cte_tables.iter().try_for_each(|cte| declare(binder, cte))?;
+            }
+            let (mut ctes, mut inputs) = (Vec::new(), Vec::new());
+            for (at, cte) in cte_tables.iter().enumerate() {
+                let ast::Cte { alias, query, from, materialized, closing_paren_token: _ } = cte;
+                let writes = as_change(&query.body).is_some();
+                refuse([
+                    (from.is_some(), "FROM after a WITH query"),
+                    (
+                        writes && !may_write,
+                        "changing a table in a WITH that is not at the top level",
+                    ),
+                ])?;
+                let mut bound = binder.cte_query(cte, recursive.then_some(at))?;
+                binder.resolve_unknowns(&mut bound)?;
+                rename(&mut bound.columns, Some(alias))?;
+                if !recursive {
+                    declare(binder, cte)?;
+                }
+                let mut outputs: Vec<_> =
+                    bound.columns.iter().map(|column| column.expr.clone()).collect();
+                let mut is_correlated = false;
+                let mut note =
+                    |expr: &mut Expr| is_correlated |= expr.reads(|slot| !binder.is_local(slot));
+                bound.node.each_expr(&mut note);
+                outputs.iter_mut().for_each(note);
+                let inline = !is_correlated
+                    && *materialized != Some(ast::CteAsMaterialized::Materialized)
+                    && !bound.node.is_volatile()
+                    && !outputs.iter().any(Expr::is_volatile);
+                let visible = &mut binder.level().ctes[at];
+                visible.readers = 0;
+                visible.columns = match writes && outputs.is_empty() {
+                    true => {
+                        Err(SqlError::unsupported("reading a WITH query that has no RETURNING"))
+                    }
+                    false => Ok(bound.columns),
+                };
+                ctes.push(Cte {
+                    id: visible.id,
+                    name: visible.name.to_string(),
+                    outputs,
+                    inline,
+                    writes,
+                });
+                inputs.push(bound.node);
+            }
+            binder.table_lock = lock;
+            let Bound { node, columns } = body(binder)?;
+            binder.depth -= 2 * cte_tables.len();
+            for (cte, visible) in ctes.iter_mut().zip(&binder.level().ctes) {
+                cte.inline &= visible.readers == 1;
+            }
+            // The columns may have subqueries that read the CTEs, so they are computed within.
+            let (mut columns, mut values) = (columns, Vec::new());
+            for column in columns.iter_mut().filter(|column| column.expr.may_wait()) {
+                binder.compute(&mut column.expr, Source::Other, &mut values);
+            }
+            inputs.push(node.extend(values));
+            Ok(Bound { node: Node::new(Operator::With { generation, ctes }, inputs), columns })
+        })
+    }
+
+    fn new_cte_id(&mut self) -> CteId {
+        self.ctes += 1;
+        CteId(self.ctes)
+    }
+
+    /// `recursive` is the position of the CTE in this level, if it may read itself.
+    fn cte_query(&mut self, cte: &ast::Cte, recursive: Option<usize>) -> Result<Bound> {
+        let (query, name) = (&*cte.query, name(&cte.alias.name));
+        let misplaced = || {
+            sql_error!(
+                INVALID_RECURSION,
+                "query \"{name}\" may read itself only once, in the FROM of the second half of a UNION"
+            )
+        };
+        if let Some(at) = recursive {
+            self.level().ctes[at].columns = Err(misplaced());
+        }
+        if as_change(&query.body).is_some() {
+            return self.top_query(query);
+        }
+        let (
+            Some(at),
+            SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right },
+        ) = (recursive, &*query.body)
+        else {
+            return self.query(query);
+        };
+        let (level, has_tail) = (self.levels.len() - 1, !Tail::default().and(query)?.is_empty());
+        let (own_id, work_id) = (self.level().ctes[at].id, self.new_cte_id());
+        let (mut is_recursive, subqueries) = (true, self.subqueries.len());
+        let bound = self.with(query.with.as_ref(), false, |binder| {
+            let mut first = binder.body(left, Tail::default())?;
+            binder.resolve_unknowns(&mut first)?;
+            let mut columns = first.columns.clone();
+            rename(&mut columns, Some(&cte.alias))?;
+            let work = &mut binder.levels[level].ctes[at];
+            (work.id, work.columns) = (work_id, Ok(columns));
+            let step = binder.body(right, Tail::default())?;
+            let readers = binder.levels[level].ctes[at].readers;
+            is_recursive = readers > 0;
+            if !is_recursive {
+                return Ok(first);
+            }
+            if readers > 1 || !reads_plainly(&step.node, work_id) {
+                return Err(misplaced());
+            }
+            refuse([(has_tail, "ORDER BY, LIMIT or FOR UPDATE in a recursive query")])?;
+            let types: Vec<_> = first.columns.iter().map(|c| (c.expr.ty, c.expr.typmod)).collect();
+            let (all, depth) = (keeps_duplicates(*set_quantifier)?, binder.depth);
+            let bound = binder.combine(CombineKind::Recursive(work_id), all, first, step)?;
+            binder.depth = depth;
+            for (number, (column, first)) in (1..).zip(bound.columns.iter().zip(types)) {
+                let (ty, overall) = (first.0, column.expr.ty);
+                if (overall, column.expr.typmod) != first && ty != Type::Record {
+                    return Err(sql_error!(
+                        DATATYPE_MISMATCH,
+                        "recursive query \"{name}\" column {number} has type {ty} in non-recursive term but type {overall} overall"
+                    ));
+                }
+            }
+            Ok(bound)
+        })?;
+        self.level().ctes[at].id = own_id;
+        if is_recursive {
+            return Ok(bound);
+        }
+        self.subqueries.truncate(subqueries);
+        self.query(query)
+    }
+
+    /// A scan of the CTE of this name, if one is in sight.
+    pub(super) fn cte_scan(&mut self, name: &Text) -> Result<Option<Bound>> {
+        let found = self.visible_levels().find_map(|level| {
+            Some((level, self.levels[level].ctes.iter().position(|cte| cte.name == *name)?))
+        });
+        let Some((level, at)) = found else { return Ok(None) };
+        let cte = &mut self.levels[level].ctes[at];
+        cte.readers += 1;
+        let (id, generation) = (cte.id, Expr::slot(cte.generation, Type::Int8));
+        let (mut columns, mut slots) = (cte.columns.clone()?, Vec::new());
+        for column in &mut columns {
+            let slot = self.new_slot(Source::Input);
+            column.expr.kind = crate::plan::Kind::Slot(slot);
+            slots.push(slot);
+        }
+        let scan = CteScan { id, name: name.to_string(), slots, generation };
+        Ok(Some(Bound { node: Node::new(Operator::CteScan(scan), []), columns }))
+    }
+}
+
+/// Whether the recursive term reads the last round's rows in a way that allows them to come a
+/// round at a time: not in a subquery, an aggregate, or the far side of an outer join or EXCEPT.
+fn reads_plainly(node: &Node, work: CteId) -> bool {
+    use crate::plan::JoinKind;
+    let inputs = match &node.operator {
+        Operator::CteScan(scan) => return scan.id == work,
+        Operator::Aggregate { .. } => &[],
+        Operator::Join(join) if join.kind == JoinKind::Full => &[],
+        Operator::Join(join) if join.kind == JoinKind::Left => &node.inputs[..1],
+        Operator::Combine(combine) if combine.kind == CombineKind::Except => &node.inputs[..1],
+        _ => &node.inputs[..],
+    };
+    inputs.iter().any(|input| reads_plainly(input, work))
+}

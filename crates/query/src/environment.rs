@@ -1,0 +1,51 @@
+//! What a statement needs from its session.
+
+use baton_catalog::{Access, Relation};
+use baton_values::{Context, Oid, Result, Type, Value, Volatility};
+use futures::future::LocalBoxFuture;
+
+use crate::{DeferredChecks, MemoryPool};
+
+pub trait Environment: Context {
+    /// The catalog, as the current transaction sees it.
+    fn access(&self) -> &Access;
+
+    /// The overloads of a function that depends on the database or the session, if there is one
+    /// of this name. They include `current_user`, `session_user`, `current_schema` and
+    /// `current_database`, which SQL writes without parentheses.
+    fn functions(&self, name: &str) -> Vec<&'static SessionFunction>;
+
+    /// Calls one of [`Environment::functions`]. A strict one is never given NULL.
+    fn call(
+        &self,
+        function: &'static SessionFunction,
+        args: Vec<Value>,
+    ) -> LocalBoxFuture<'_, Result<Value>>;
+
+    /// A column's default from its sequence: `nextval`, without the check of privileges.
+    fn next_value(&self, sequence: Oid) -> LocalBoxFuture<'_, Result<i64>>;
+
+    /// Every row of a virtual table, or the one row of a sequence.
+    fn rows<'a>(&'a self, relation: &'a Relation) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>>;
+
+    /// The node's memory for sorts, hashes and the like.
+    fn memory(&self) -> &MemoryPool;
+
+    /// The transaction's foreign-key checks that wait for its commit.
+    fn deferred_checks(&self) -> &DeferredChecks;
+
+    /// Running totals, such as blocks received and time spent waiting, whose growth during a
+    /// statement EXPLAIN ANALYZE shows under these names.
+    fn counters(&self) -> Vec<(&'static str, u64)>;
+}
+
+/// One overload of a function that the session computes.
+#[derive(Debug, PartialEq, Eq)]
+pub struct SessionFunction {
+    pub name: &'static str,
+    pub params: &'static [Type],
+    pub result: Type,
+    pub volatility: Volatility,
+    /// Whether a NULL argument makes the result NULL.
+    pub strict: bool,
+}

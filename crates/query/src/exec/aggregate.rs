@@ -1,0 +1,130 @@
+//! Groups rows by hashing their keys. Groups come out in the order of their first rows.
+
+use std::rc::Rc;
+
+use baton_model::HashMap;
+use baton_values::{Accumulator, Aggregate, Result, SortOrder, Value};
+
+use super::memory::row_size;
+use super::simple::Seen;
+use super::sort::Sorter;
+use super::{Cx, Reservation};
+use crate::plan::{AggregateCall, Expr, Node, Slot};
+
+/// About what one aggregate's state takes in one group.
+const STATE_SIZE: usize = 96;
+
+/// Whether its result holds all its inputs, in the order in which they came.
+fn collects(function: &Aggregate) -> bool {
+    function.name.ends_with("_agg")
+}
+
+/// One aggregate's state in one group.
+struct State<'o> {
+    accumulator: Box<dyn Accumulator>,
+    /// For a call with DISTINCT or ORDER BY.
+    held: Option<Box<(Seen, Sorter<'o>)>>,
+}
+
+/// The order in which a call takes its rows, which hold its ORDER BY and then its arguments.
+fn input_order(call: &AggregateCall) -> Vec<SortOrder> {
+    let by_arguments = if call.distinct && collects(&call.function) { call.args.len() } else { 0 };
+    let written = call.order.iter().map(|key| key.order);
+    written.chain(std::iter::repeat_n(SortOrder::ASCENDING, by_arguments)).collect()
+}
+
+impl<'a> Cx<'a> {
+    pub(super) async fn aggregate(
+        self,
+        input: &'a Node,
+        keys: &'a [(Slot, Expr)],
+        calls: &'a [(Slot, AggregateCall)],
+    ) -> Result<()> {
+        let orders: Vec<_> = calls.iter().map(|(_, call)| input_order(call)).collect();
+        let start = || {
+            calls.iter().zip(&orders).map(|((_, call), order)| State {
+                accumulator: call.function.start(),
+                held: (call.distinct || !order.is_empty())
+                    .then(|| Box::new((Seen::default(), Sorter::new(order)))),
+            })
+        };
+        let (mut groups, mut states) = (Vec::<Rc<[Value]>>::new(), Vec::new());
+        let (mut positions, mut memory) =
+            (HashMap::<Rc<[Value]>, usize>::default(), Reservation::default());
+        if keys.is_empty() {
+            groups.push(Rc::new([]));
+            states.extend(start());
+        }
+        let is_plain = |call: &AggregateCall| {
+            !call.distinct && call.order.is_empty() && !collects(&call.function)
+        };
+        let plain: Vec<_> = calls.iter().map(|(_, call)| is_plain(call)).collect();
+        let (mut rows, mut row) = (self.open(input), Vec::new());
+        while rows.next().await? {
+            let mut group = 0;
+            if !keys.is_empty() {
+                row.clear();
+                self.eval_all(keys.iter().map(|(_, key)| key), &mut row).await?;
+                group = positions.get(&row[..]).copied().unwrap_or(groups.len());
+            }
+            if group == groups.len() {
+                self.reserve(&mut memory, row_size(&row) + STATE_SIZE * calls.len())?;
+                groups.push(row.drain(..).collect());
+                positions.insert(groups[group].clone(), group);
+                states.extend(start());
+            }
+            for (at, (_, call)) in calls.iter().enumerate() {
+                if call.filter.is_some() && !self.holds(call.filter.as_slice()).await? {
+                    continue;
+                }
+                row.clear();
+                self.eval_all(call.order.iter().map(|key| &key.expr).chain(&call.args), &mut row)
+                    .await?;
+                let state = &mut states[group * calls.len() + at];
+                match plain[at] {
+                    true => state.accumulator.update(self.run.env, &row)?,
+                    false => self.hold(call, state, &row, !orders[at].is_empty(), &mut memory)?,
+                }
+            }
+        }
+        drop(positions);
+        let mut states = states.into_iter();
+        for key in groups {
+            self.load(keys.iter().map(|(slot, _)| *slot), key.iter().cloned());
+            for ((slot, call), State { mut accumulator, held }) in calls.iter().zip(&mut states) {
+                for row in held.into_iter().flat_map(|held| held.1.finish()) {
+                    accumulator.update(self.run.env, &row[call.order.len()..])?;
+                    self.step().await?;
+                }
+                self.set(*slot, accumulator.finish()?);
+            }
+            self.emit().await?;
+        }
+        Ok(())
+    }
+
+    /// Takes a row for a call that keeps its rows in one way or another.
+    fn hold(
+        self,
+        call: &AggregateCall,
+        state: &mut State,
+        row: &[Value],
+        sorts: bool,
+        memory: &mut Reservation,
+    ) -> Result<()> {
+        let args = &row[call.order.len()..];
+        if let Some((seen, sorter)) = state.held.as_deref_mut() {
+            if call.distinct && !seen.insert(self, memory, args)? {
+                return Ok(());
+            }
+            if sorts {
+                sorter.push(row.into());
+                return self.reserve(memory, 2 * row_size(row));
+            }
+        }
+        if collects(&call.function) {
+            self.reserve(memory, row_size(args))?;
+        }
+        state.accumulator.update(self.run.env, args)
+    }
+}

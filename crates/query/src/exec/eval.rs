@@ -1,0 +1,291 @@
+//! Computes an expression without waiting.
+//!
+//! On meeting a part that must be waited for, such as a subquery or `nextval`, it stops and says
+//! which. `wait` computes that part and starts again, so a branch that isn't taken never runs, and
+//! the common expression costs no future. What must not be computed twice is remembered.
+
+use std::borrow::Cow;
+use std::ptr;
+
+use baton_values::{Context, Result, SqlError, Value, Volatility, apply_typmod, slice, subscript};
+use smallvec::SmallVec;
+
+use super::wait::Kept;
+use crate::plan::{Expr, Kind, Op, has_null};
+
+pub(super) enum Stop {
+    Failed(SqlError),
+    /// [`Progress::awaited`] says for what.
+    Waits,
+}
+
+impl From<SqlError> for Stop {
+    fn from(error: SqlError) -> Self {
+        Stop::Failed(error)
+    }
+}
+
+/// What one computation keeps from one start to the next.
+#[derive(Default)]
+pub(super) struct Progress<'e> {
+    pub known: SmallVec<[(&'e Expr, Value); 1]>,
+    /// The part to wait for, with its arguments.
+    pub awaited: Option<(&'e Expr, Vec<Value>)>,
+}
+
+impl<'e> Progress<'e> {
+    fn recall(&self, part: &Expr) -> Option<Value> {
+        self.known.iter().find(|(known, _)| ptr::eq(*known, part)).map(|(_, value)| value.clone())
+    }
+
+    fn wait_for(&mut self, part: &'e Expr, args: Vec<Value>) -> Result<Value, Stop> {
+        self.awaited = Some((part, args));
+        Err(Stop::Waits)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Inputs<'v> {
+    context: &'v dyn Context,
+    frame: &'v [Value],
+    parameters: &'v [Value],
+    results: &'v [Option<Kept>],
+    subject: &'v Value,
+    element: &'v Value,
+}
+
+/// Computes an expression that has no parameter and nothing to wait for.
+pub(crate) fn eval_immutable(context: &dyn Context, expr: &Expr, frame: &[Value]) -> Result<Value> {
+    Inputs::new(context, frame, &[], &[]).eval_now(expr)
+}
+
+/// Three-valued logic: `decisive` if any is, else NULL if any is, else the opposite.
+fn junction(
+    values: impl Iterator<Item = Result<Value, Stop>>,
+    decisive: bool,
+) -> Result<Value, Stop> {
+    let mut result = Value::Bool(!decisive);
+    for value in values {
+        match value? {
+            Value::Bool(value) if value == decisive => return Ok(Value::Bool(decisive)),
+            Value::Null => result = Value::Null,
+            _ => {}
+        }
+    }
+    Ok(result)
+}
+
+impl<'v> Inputs<'v> {
+    pub fn new(
+        context: &'v dyn Context,
+        frame: &'v [Value],
+        parameters: &'v [Value],
+        results: &'v [Option<Kept>],
+    ) -> Self {
+        Self { context, frame, parameters, results, subject: &Value::Null, element: &Value::Null }
+    }
+
+    /// For an expression that is known not to wait.
+    pub fn eval_now(&self, expr: &Expr) -> Result<Value> {
+        self.eval(expr, &mut Progress::default()).map_err(|stop| match stop {
+            Stop::Failed(error) => error,
+            Stop::Waits => SqlError::unsupported("a function of the session's in this place"),
+        })
+    }
+
+    #[inline]
+    pub fn eval<'e>(&self, expr: &'e Expr, progress: &mut Progress<'e>) -> Result<Value, Stop> {
+        match self.leaf(expr) {
+            Some(value) => Ok(value.clone()),
+            None => self.compute(expr, progress),
+        }
+    }
+
+    #[inline]
+    fn leaf<'r>(&'r self, expr: &'r Expr) -> Option<&'r Value> {
+        Some(match &expr.kind {
+            Kind::Slot(slot) => &self.frame[slot.0],
+            Kind::Const(constant) => &constant.0,
+            Kind::Param(at) => &self.parameters[*at],
+            Kind::Subject => self.subject,
+            Kind::Element => self.element,
+            Kind::Apply(..) | Kind::Subquery(_) => return None,
+        })
+    }
+
+    #[inline]
+    fn borrow<'r, 'e: 'r>(
+        &'r self,
+        expr: &'e Expr,
+        progress: &mut Progress<'e>,
+    ) -> Result<Cow<'r, Value>, Stop> {
+        match self.leaf(expr) {
+            Some(value) => Ok(Cow::Borrowed(value)),
+            None => self.compute(expr, progress).map(Cow::Owned),
+        }
+    }
+
+    fn each<'e, C: FromIterator<Value>>(
+        &self,
+        args: &'e [Expr],
+        progress: &mut Progress<'e>,
+    ) -> Result<C, Stop> {
+        args.iter().map(|arg| self.eval(arg, progress)).collect()
+    }
+
+    /// The operations that most rows meet. The rest are apart, to keep this frame small.
+    fn compute<'e>(&self, expr: &'e Expr, progress: &mut Progress<'e>) -> Result<Value, Stop> {
+        let (op, args) = match &expr.kind {
+            Kind::Apply(op, args) => (op, &args[..]),
+            Kind::Subquery(used) => {
+                let kept =
+                    self.results[used.id.0].as_ref().and_then(|kept| kept.value(used, self.frame));
+                return kept
+                    .or_else(|| progress.recall(expr))
+                    .map_or_else(|| progress.wait_for(expr, Vec::new()), Ok);
+            }
+            _ => return self.eval(expr, progress),
+        };
+        Ok(match (op, args) {
+            (Op::Compare(comparison), [left, right]) => {
+                let (left, right) = (self.borrow(left, progress)?, self.borrow(right, progress)?);
+                match left.is_null() || right.is_null() {
+                    true => Value::Null,
+                    false => Value::Bool(comparison.holds(left.cmp(&right))),
+                }
+            }
+            (Op::Call(function), [left, right]) if function.volatility != Volatility::Volatile => {
+                function.call(
+                    self.context,
+                    &[self.eval(left, progress)?, self.eval(right, progress)?],
+                )?
+            }
+            (Op::And | Op::Or, _) => {
+                junction(args.iter().map(|arg| self.eval(arg, progress)), matches!(op, Op::Or))?
+            }
+            (Op::Cast(cast), [arg]) => cast.apply(self.context, self.eval(arg, progress)?)?,
+            (Op::IsNull, [arg]) => Value::Bool(self.borrow(arg, progress)?.is_null()),
+            (Op::Not, [arg]) => match self.eval(arg, progress)? {
+                Value::Bool(value) => Value::Bool(!value),
+                null => null,
+            },
+            _ => return self.compute_other(expr, op, args, progress),
+        })
+    }
+
+    #[inline(never)]
+    fn compute_other<'e>(
+        &self,
+        expr: &'e Expr,
+        op: &Op,
+        args: &'e [Expr],
+        progress: &mut Progress<'e>,
+    ) -> Result<Value, Stop> {
+        if let Some(known) = progress.recall(expr) {
+            return Ok(known);
+        }
+        Ok(match op {
+            Op::Call(function) => {
+                let value =
+                    function.call(self.context, &self.each::<SmallVec<[_; 4]>>(args, progress)?)?;
+                if function.volatility == Volatility::Volatile {
+                    progress.known.push((expr, value.clone()));
+                }
+                value
+            }
+            Op::Session(_) | Op::NextValue(_) => {
+                let args: Vec<_> = self.each(args, progress)?;
+                if matches!(op, Op::Session(function) if function.strict)
+                    && args.iter().any(Value::is_null)
+                {
+                    return Ok(Value::Null);
+                }
+                return progress.wait_for(expr, args);
+            }
+            Op::Fit(ty, typmod, context) => {
+                apply_typmod(self.eval(&args[0], progress)?, *ty, *typmod, *context)?
+            }
+            Op::Is(truth) => Value::Bool(self.eval(&args[0], progress)? == Value::Bool(*truth)),
+            Op::FieldsNull(null) => Value::Bool(match self.eval(&args[0], progress)? {
+                Value::Record(record) => record.fields.iter().all(|field| field.is_null() == *null),
+                _ => *null,
+            }),
+            Op::Case => {
+                let (branches, otherwise) = args.as_chunks::<2>();
+                for [condition, result] in branches {
+                    if self.eval(condition, progress)?.is_true() {
+                        return self.eval(result, progress);
+                    }
+                }
+                self.eval(&otherwise[0], progress)?
+            }
+            Op::Coalesce => {
+                let mut values = args.iter().map(|arg| self.eval(arg, progress));
+                values
+                    .find(|value| !matches!(value, Ok(Value::Null)))
+                    .transpose()?
+                    .unwrap_or_default()
+            }
+            Op::Greatest | Op::Least => {
+                let values = self
+                    .each::<SmallVec<[_; 4]>>(args, progress)?
+                    .into_iter()
+                    .filter(|v| !v.is_null());
+                let is_better =
+                    |new: &Value, old: &Value| if *op == Op::Least { new < old } else { new > old };
+                values
+                    .reduce(|old, new| if is_better(&new, &old) { new } else { old })
+                    .unwrap_or_default()
+            }
+            Op::With => {
+                let subject = &self.eval(&args[0], progress)?;
+                Inputs { subject, ..*self }.eval(&args[1], progress)?
+            }
+            Op::Quantified { all } => {
+                let (subject, array) =
+                    (&self.eval(&args[0], progress)?, self.borrow(&args[1], progress)?);
+                let Value::Array(array) = &*array else { return Ok(Value::Null) };
+                let test = |element| Inputs { subject, element, ..*self }.eval(&args[2], progress);
+                junction(array.items.iter().map(test), !all)?
+            }
+            Op::InSet { rows } => {
+                let (value, set) =
+                    (self.borrow(&args[0], progress)?, self.borrow(&args[1], progress)?);
+                is_in_set(&value, &set.as_array().items, *rows)
+            }
+            Op::Array => Value::array(self.each(args, progress)?).checked()?,
+            Op::Row(shape) => Value::record(shape.clone(), self.each(args, progress)?).checked()?,
+            Op::Field(at) => match &*self.borrow(&args[0], progress)? {
+                Value::Record(record) => record.fields[*at].clone(),
+                _ => Value::Null,
+            },
+            Op::Subscript => {
+                subscript(&*self.borrow(&args[0], progress)?, &self.eval(&args[1], progress)?)
+            }
+            Op::Slice { from, to } => {
+                let values: Vec<_> = self.each(args, progress)?;
+                slice(&values[0], values.get(1).filter(|_| *from), values.last().filter(|_| *to))
+            }
+            Op::Compare(_) | Op::And | Op::Or | Op::Cast(_) | Op::IsNull | Op::Not => {
+                unreachable!("{op:?} has the wrong number of arguments")
+            }
+        })
+    }
+}
+
+/// SQL's IN: true on a match, else NULL if a NULL keeps a match from being ruled out.
+fn is_in_set(value: &Value, set: &[Value], rows: bool) -> Value {
+    let (whole, doubtful) = set.split_at(set.partition_point(|item| !has_null(item, rows)));
+    let doubtful = match has_null(value, rows) {
+        true => set,
+        false if whole.binary_search(value).is_ok() => return Value::Bool(true),
+        false => doubtful,
+    };
+    let may_match = |item: &Value| match (value, item) {
+        (Value::Record(a), Value::Record(b)) if rows => {
+            a.fields.iter().zip(&b.fields).all(|(a, b)| a.is_null() || b.is_null() || a == b)
+        }
+        _ => true,
+    };
+    if doubtful.iter().any(may_match) { Value::Null } else { Value::Bool(false) }
+}

@@ -1,0 +1,130 @@
+//! One run of a prepared statement, as the session sees it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_transactions::Statement;
+use baton_values::{Result, Value};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+
+use super::memory::row_size;
+use super::relay::Relay;
+use super::{Reservation, Run};
+use crate::explain::{self, Measurements};
+use crate::{Environment, Prepared};
+
+/// Nothing runs except within [`Execution::next`], so a portal is suspended by keeping this.
+pub struct Execution {
+    producer: Option<LocalBoxFuture<'static, Result<()>>>,
+    outlet: Rc<Outlet>,
+    row: Vec<Value>,
+}
+
+#[derive(Default)]
+struct Outlet {
+    relay: Relay,
+    /// The row, on its way out, and then its emptied vector on the way back.
+    row: Cell<Vec<Value>>,
+    count: Cell<u64>,
+}
+
+impl Execution {
+    /// `parameters` have the types that `prepared` names.
+    pub fn new(
+        env: Rc<dyn Environment>,
+        prepared: Arc<Prepared>,
+        parameters: Vec<Value>,
+        statement: Statement,
+    ) -> Self {
+        assert_eq!(parameters.len(), prepared.parameters.len(), "each parameter needs a value");
+        let outlet = Rc::new(Outlet::default());
+        let shared = outlet.clone();
+        let producer = async move {
+            if let Some(failure) = &prepared.failure {
+                return Err(failure.clone());
+            }
+            let mut run = Run::new(&*env, &prepared.plan, parameters, statement);
+            match prepared.explain {
+                None => shared.produce(&run, &prepared, prepared.columns.is_some()).await,
+                Some(options) => {
+                    run.measurements = options.analyze.then(Measurements::default);
+                    Box::pin(shared.explain(&run, &prepared, options)).await
+                }
+            }
+        };
+        Self { producer: Some(producer.boxed_local()), outlet, row: Vec::new() }
+    }
+
+    /// The next row of the result. A statement that changes rows runs to its end, with all its
+    /// checks, before it gives the first. After an error, the statement must be rolled back.
+    pub async fn next(&mut self) -> Result<Option<&[Value]>> {
+        self.row.clear();
+        self.outlet.row.set(std::mem::take(&mut self.row));
+        let has_row = self.outlet.relay.next(&mut self.producer).await?;
+        self.row = self.outlet.row.take();
+        Ok(has_row.then_some(&self.row))
+    }
+
+    /// How many rows have been changed, or else returned, so far.
+    pub fn count(&self) -> u64 {
+        self.outlet.count.get()
+    }
+}
+
+impl Outlet {
+    async fn send(&self, row: Vec<Value>) {
+        self.row.set(row);
+        self.relay.hand_over().await;
+    }
+
+    async fn produce(&self, run: &Run<'_>, prepared: &Prepared, sends_rows: bool) -> Result<()> {
+        let (cx, plan) = (run.context(), &prepared.plan);
+        let (mut rows, mut held, mut memory) =
+            (cx.open(&plan.root), Vec::new(), Reservation::default());
+        while rows.next().await? {
+            self.count.update(|count| count + 1);
+            let mut row = self.row.take();
+            row.reserve_exact(plan.outputs.len());
+            cx.eval_all(&plan.outputs, &mut row).await?;
+            if sends_rows && prepared.changes_rows {
+                cx.reserve(&mut memory, row_size(&row))?;
+                held.push(row);
+            } else if sends_rows {
+                self.send(row).await;
+            }
+        }
+        if !run.references.is_empty() {
+            Box::pin(cx.settle_references()).await?;
+        }
+        for row in held {
+            self.send(row).await;
+        }
+        Ok(())
+    }
+
+    async fn explain(
+        &self,
+        run: &Run<'_>,
+        prepared: &Prepared,
+        options: explain::Options,
+    ) -> Result<()> {
+        let mut totals = None;
+        if options.analyze {
+            let (start, before) = (baton_host::now(), run.env.counters());
+            self.produce(run, prepared, false).await?;
+            let after = run.env.counters().into_iter().zip(before);
+            let counters =
+                after.map(|((name, now), (_, then))| (name, now.saturating_sub(then))).collect();
+            totals = Some(explain::Totals { time: baton_host::now() - start, counters });
+        }
+        let lines =
+            explain::describe(run.env, &prepared.plan, options, run.measurements.as_ref(), totals);
+        self.count.set(lines.len() as u64);
+        for line in lines {
+            self.send(vec![Value::text(line)]).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! INSERT, with ON CONFLICT, and the same path for rows that come from COPY.
+
+use std::sync::Arc;
+
+use baton_catalog::{Edit, Modified, Table, to_sql_error};
+use baton_transactions::{Error, RowLock, Sight, Statement};
+use baton_values::{CastContext, Result, Value, apply_typmod, sql_error};
+
+use super::write::updated;
+use super::writer::Writer;
+use super::{Cx, Run};
+use crate::Environment;
+use crate::bind::{self, Binder, Lookups};
+use crate::plan::{ConflictUpdate, Expr, Insert, Node, OnConflict, Rules};
+
+impl<'a> Cx<'a> {
+    pub(super) async fn insert(self, input: &'a Node, insert: &'a Insert) -> Result<()> {
+        let writer = Writer::new(self, &insert.rules);
+        let (mut rows, mut row) = (self.open(input), Vec::with_capacity(insert.values.len()));
+        while rows.next().await? {
+            row.clear();
+            self.eval_all(&insert.values, &mut row).await?;
+            match &insert.on_conflict {
+                None => writer.insert(&mut row).await?,
+                Some(on_conflict) => {
+                    if !Box::pin(self.upsert(&writer, insert, on_conflict, &mut row)).await? {
+                        continue;
+                    }
+                }
+            }
+            self.load(insert.rules.row.all(), row.drain(..));
+            self.emit().await?;
+        }
+        Ok(())
+    }
+
+    /// True if a row was written, which is then in `row`.
+    async fn upsert(
+        self,
+        writer: &Writer<'_>,
+        insert: &Insert,
+        on_conflict: &'a OnConflict,
+        row: &mut Vec<Value>,
+    ) -> Result<bool> {
+        let table = &insert.rules.row.table;
+        let twice = || {
+            sql_error!(
+                CARDINALITY_VIOLATION,
+                "ON CONFLICT DO UPDATE command cannot affect row a second time"
+            )
+        };
+        let is_by_key = on_conflict.arbiters.iter().all(|at| table.indexes[*at].tree == table.tree);
+        let mut locked = None;
+        loop {
+            let Some(conflict) = writer.try_insert(row, &on_conflict.arbiters).await? else {
+                return Ok(true);
+            };
+            if conflict.after_snapshot {
+                return Err(to_sql_error(Error::ConcurrentUpdate));
+            }
+            let Some(update) = &on_conflict.update else { return Ok(false) };
+            if conflict.already_written {
+                return Err(twice());
+            }
+            // Until it is locked, the row may lose the values that it conflicts in.
+            let was_locked =
+                locked.replace(conflict.key.clone()).is_some_and(|key| key == conflict.key);
+            let is_key = |(column, _): &(usize, Expr)| table.is_key_column(*column);
+            let lock = if update.assignments.iter().any(is_key) {
+                RowLock::Update
+            } else {
+                RowLock::NoKeyUpdate
+            };
+            let mut still_conflicts = false;
+            let found = writer.modify(&conflict.key, Sight::ByKey, lock, |existing, changed| {
+                self.load(update.existing.all(), existing.iter().cloned());
+                still_conflicts = was_locked || is_by_key && !changed;
+                Ok(Edit::Lock)
+            });
+            match found.await? {
+                Modified::AlreadyWritten => return Err(twice()),
+                Modified::Kept if still_conflicts => {
+                    self.load(insert.rules.row.all(), row.drain(..));
+                    return self.update_existing(writer, update, &conflict.key, row).await;
+                }
+                Modified::Kept => {}
+                _ => locked = None,
+            }
+            self.step().await?;
+        }
+    }
+
+    async fn update_existing(
+        self,
+        writer: &Writer<'_>,
+        update: &'a ConflictUpdate,
+        key: &[u8],
+        row: &mut Vec<Value>,
+    ) -> Result<bool> {
+        if !self.holds(&update.conditions).await? {
+            return Ok(false);
+        }
+        let mut values = Vec::new();
+        self.eval_all(update.assignments.iter().map(|(_, value)| value), &mut values).await?;
+        let decide = |old: &[Value], _| Ok(updated(old, &update.assignments, &values));
+        let Modified::Updated { new, .. } =
+            writer.modify(key, Sight::Latest, RowLock::NoKeyUpdate, decide).await?
+        else {
+            return Ok(false);
+        };
+        *row = new;
+        Ok(true)
+    }
+}
+
+/// Inserts rows that are given one by one, with their table's defaults and constraints.
+pub struct Loader<'a> {
+    run: Run<'a>,
+    rules: Rules,
+    columns: Vec<usize>,
+    defaults: Vec<(usize, Expr)>,
+}
+
+impl<'a> Loader<'a> {
+    /// Rows will have a value for each of `columns`, which are positions in the table. The caller
+    /// has locked the table and checked privileges.
+    pub async fn new(
+        env: &'a dyn Environment,
+        table: &Arc<Table>,
+        columns: &[usize],
+        statement: Statement,
+    ) -> Result<Self> {
+        let bind = |binder: &mut Binder| {
+            let missing = table
+                .live_columns()
+                .filter(|(at, column)| column.default.is_some() && !columns.contains(at));
+            let defaults = missing.map(|(at, _)| Ok((at, binder.default_value(table, at)?)));
+            Ok((defaults.collect::<Result<_>>()?, binder.rules(table)?))
+        };
+        let (defaults, rules) = bind::run(Lookups::new(env), bind).await?;
+        let run = Run { statement: Some(statement), ..Run::bare(env) };
+        Ok(Self { run, rules, columns: columns.to_vec(), defaults })
+    }
+
+    /// The values have their columns' types, but need not fit their modifiers.
+    pub async fn insert(&self, values: Vec<Value>) -> Result<()> {
+        let (cx, columns) = (self.run.context(), &self.rules.row.table.columns);
+        let mut row = vec![Value::Null; columns.len()];
+        for (&at, value) in self.columns.iter().zip(values) {
+            row[at] =
+                apply_typmod(value, columns[at].ty, columns[at].typmod, CastContext::Assignment)?;
+        }
+        for (at, default) in &self.defaults {
+            row[*at] = cx.eval(default).await?;
+        }
+        Writer::new(cx, &self.rules).insert(&mut row).await?;
+        cx.step().await
+    }
+
+    /// Checks the foreign keys whose parents were not there yet.
+    pub async fn finish(self) -> Result<()> {
+        self.run.context().settle_references().await
+    }
+}

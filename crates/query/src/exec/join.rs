@@ -1,0 +1,183 @@
+//! Nested-loop and hash joins.
+//!
+//! Nobody knows beforehand which input of a hash join is the smaller. So both are read in turns
+//! until one ends. That one is hashed, and the other streams past it. Memory is therefore at most
+//! about twice the smaller input.
+
+use baton_model::HashMap;
+use baton_values::{Result, Value};
+
+use super::memory::row_size;
+use super::relay::Stream;
+use super::sort::Row;
+use super::{Cx, Reservation};
+use crate::plan::{Expr, Join, JoinKind, Node, Slot};
+
+/// In bytes of rows.
+const HEAD_START: usize = 32 << 10;
+
+/// One input of a hash join.
+struct Side<'a> {
+    rows: Stream<'a>,
+    keys: &'a [Expr],
+    slots: Vec<Slot>,
+    /// The rows read so far: each one's keys, and then its slots.
+    kept: Vec<Row>,
+    size: usize,
+    /// What to emit for a row of this side once it is known whether it has a match.
+    emits_matched: bool,
+    emits_unmatched: bool,
+}
+
+/// The hashed side. Rows with equal keys are chained in the order in which they came.
+struct Hashed<'r> {
+    rows: &'r [Row],
+    first: HashMap<&'r [Value], usize>,
+    next: Vec<Option<usize>>,
+    is_matched: Vec<bool>,
+}
+
+impl<'a> Cx<'a> {
+    pub(super) async fn nested_loop(self, join: &'a Join, inputs: &'a [Node]) -> Result<()> {
+        let is_outer = match join.kind {
+            JoinKind::Inner => false,
+            JoinKind::Left => true,
+            JoinKind::Full | JoinKind::Semi | JoinKind::Anti => {
+                unreachable!("{:?} joins hash", join.kind)
+            }
+        };
+        let inner_slots = if is_outer { inputs[1].row_slots() } else { Vec::new() };
+        let mut outer = self.open(&inputs[0]);
+        while outer.next().await? {
+            let (mut inner, mut is_matched) = (self.open(&inputs[1]), false);
+            while inner.next().await? {
+                if self.holds(&join.conditions).await? {
+                    is_matched = true;
+                    self.emit().await?;
+                }
+            }
+            if is_outer && !is_matched {
+                self.clear(&inner_slots);
+                self.emit().await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn hash_join(
+        self,
+        join: &'a Join,
+        keys: &'a [Vec<Expr>; 2],
+        inputs: &'a [Node],
+    ) -> Result<()> {
+        use JoinKind::*;
+        let mut sides = [0, 1].map(|at| Side {
+            rows: self.open(&inputs[at]),
+            keys: &keys[at],
+            slots: inputs[at].row_slots(),
+            kept: Vec::new(),
+            size: 0,
+            emits_matched: (join.kind, at) == (Semi, 0),
+            emits_unmatched: matches!((join.kind, at), (Left | Anti, 0) | (Full, _)),
+        });
+        let (mut memory, mut row) = (Reservation::default(), Vec::new());
+        let smaller = loop {
+            // The right side has a head start, so that small joins keep the left side's order.
+            let at = usize::from(sides[1].size <= sides[0].size + HEAD_START && sides[0].size > 0);
+            let side = &mut sides[at];
+            if !side.rows.next().await? {
+                break at;
+            }
+            self.eval_all(side.keys, &mut row).await?;
+            self.save(&side.slots, &mut row);
+            let size = row_size(&row);
+            side.size += size;
+            self.reserve(&mut memory, size)?;
+            side.kept.push(row.drain(..).collect());
+        };
+        sides.swap(0, smaller);
+        let [built, mut streamed] = sides;
+        if built.kept.is_empty() && !streamed.emits_unmatched {
+            return Ok(());
+        }
+        let width = built.keys.len();
+        let mut hashed = self.hash(&built.kept, width).await?;
+        // The kept rows come first. The last of them leaves the slots as the stream expects them.
+        let mut kept = std::mem::take(&mut streamed.kept).into_iter();
+        loop {
+            row.clear();
+            if let Some(earlier) = kept.next() {
+                self.restore(&streamed.slots, &earlier[width..]);
+                row.extend_from_slice(&earlier[..width]);
+            } else if streamed.rows.next().await? {
+                self.eval_all(streamed.keys, &mut row).await?;
+            } else {
+                break;
+            }
+            let is_matched = self.probe(join, &mut hashed, &built, &row).await?;
+            self.settle(&streamed, is_matched, &built.slots).await?;
+        }
+        if built.emits_matched || built.emits_unmatched {
+            for (row, is_matched) in built.kept.iter().zip(hashed.is_matched) {
+                self.restore(&built.slots, &row[width..]);
+                self.settle(&built, is_matched, &streamed.slots).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn hash(self, rows: &[Row], width: usize) -> Result<Hashed<'_>> {
+        let (mut first, mut next) = (HashMap::default(), vec![None; rows.len()]);
+        first.reserve(rows.len());
+        for (at, row) in rows.iter().enumerate().rev() {
+            if !row[..width].iter().any(Value::is_null) {
+                next[at] = first.insert(&row[..width], at);
+            }
+            self.step().await?;
+        }
+        Ok(Hashed { rows, first, next, is_matched: vec![false; rows.len()] })
+    }
+
+    /// Finds the matches of the streamed row that is in the frame, and says whether it has any.
+    async fn probe(
+        self,
+        join: &'a Join,
+        hashed: &mut Hashed<'_>,
+        built: &Side<'_>,
+        key: &[Value],
+    ) -> Result<bool> {
+        let emits_pairs = !matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
+        let marks_built = built.emits_matched || built.emits_unmatched;
+        let (mut candidate, mut is_matched) = (hashed.first.get(key).copied(), false);
+        while let Some(at) = candidate {
+            candidate = hashed.next[at];
+            self.step().await?;
+            if !emits_pairs && hashed.is_matched[at] && marks_built {
+                if join.conditions.is_empty() {
+                    break;
+                }
+                continue;
+            }
+            self.restore(&built.slots, &hashed.rows[at][key.len()..]);
+            if self.holds(&join.conditions).await? {
+                (is_matched, hashed.is_matched[at]) = (true, true);
+                if emits_pairs {
+                    self.emit().await?;
+                } else if !marks_built {
+                    break;
+                }
+            }
+        }
+        Ok(is_matched)
+    }
+
+    /// Emits a side's row alone, if the kind of join calls for that.
+    async fn settle(self, side: &Side<'_>, is_matched: bool, other_slots: &[Slot]) -> Result<()> {
+        let emits = if is_matched { side.emits_matched } else { side.emits_unmatched };
+        if !emits {
+            return self.step().await;
+        }
+        self.clear(other_slots);
+        self.emit().await
+    }
+}

@@ -1,0 +1,250 @@
+//! Runs a plan.
+//!
+//! Each operator is one future that lives as long as its rows are read. To emit a row, it leaves
+//! the row in its slots, raises a flag and returns `Pending`, and whoever polled it sees the flag
+//! and goes on with the row. So a row costs no allocation and no wake-up, an operator reads as a
+//! plain loop, and a portal is suspended by not polling it.
+
+mod aggregate;
+mod combine;
+mod cte;
+mod eval;
+mod execution;
+mod foreign;
+mod insert;
+mod join;
+mod link;
+mod memory;
+mod prefetch;
+mod relay;
+mod scan;
+mod simple;
+mod sort;
+mod wait;
+mod window;
+mod write;
+mod writer;
+
+use std::cell::{Cell, RefCell};
+
+use baton_catalog::OrSqlError;
+use baton_transactions::{Sight, Statement};
+use baton_values::{Result, Value};
+use futures::FutureExt;
+
+pub(crate) use eval::eval_immutable;
+pub use execution::Execution;
+pub use foreign::{DeferredChecks, check_foreign_key};
+pub use insert::Loader;
+pub use memory::MemoryPool;
+pub use prefetch::prefetch;
+
+use crate::Environment;
+use crate::explain::Measurements;
+use crate::plan::{Node, Operator, Plan, Slot, Subquery};
+use memory::Reservation;
+use relay::{Relay, Stream};
+
+/// Steps of work between two chances for the worker's other tasks, and for a cancel.
+const STEPS_PER_TURN: u32 = 1024;
+
+/// One run of a statement.
+pub(crate) struct Run<'a> {
+    env: &'a dyn Environment,
+    /// `None` for an expression that reads no table.
+    statement: Option<Statement>,
+    sight: Sight,
+    parameters: Vec<Value>,
+    subqueries: &'a [Subquery],
+    frame: RefCell<Vec<Value>>,
+    /// Each subquery's last result.
+    results: RefCell<Vec<Option<wait::Kept>>>,
+    references: foreign::References,
+    relay: Relay,
+    steps: Cell<u32>,
+    /// How many times a `With` has started.
+    starts: Cell<i64>,
+    measurements: Option<Measurements>,
+}
+
+/// What an operator runs in.
+#[derive(Clone, Copy)]
+pub(crate) struct Cx<'a> {
+    run: &'a Run<'a>,
+    ctes: Option<&'a dyn cte::Scope>,
+}
+
+impl<'a> Run<'a> {
+    pub fn bare(env: &'a dyn Environment) -> Self {
+        Self {
+            env,
+            statement: None,
+            sight: Sight::Snapshot,
+            parameters: Vec::new(),
+            subqueries: &[],
+            frame: RefCell::default(),
+            results: RefCell::default(),
+            references: foreign::References::default(),
+            relay: Relay::default(),
+            steps: Cell::new(0),
+            starts: Cell::new(0),
+            measurements: None,
+        }
+    }
+
+    fn new(
+        env: &'a dyn Environment,
+        plan: &'a Plan,
+        parameters: Vec<Value>,
+        statement: Statement,
+    ) -> Self {
+        Self {
+            statement: Some(statement),
+            parameters,
+            subqueries: &plan.subqueries,
+            frame: RefCell::new(vec![Value::Null; plan.slots]),
+            results: RefCell::new(plan.subqueries.iter().map(|_| None).collect()),
+            ..Self::bare(env)
+        }
+    }
+
+    pub fn context(&self) -> Cx<'_> {
+        Cx { run: self, ctes: None }
+    }
+}
+
+impl<'a> Cx<'a> {
+    fn open(self, node: &'a Node) -> Stream<'a> {
+        self.open_for(node, None)
+    }
+
+    /// Starts `node`, of whose rows at most `wanted` will be read.
+    fn open_for(self, node: &'a Node, wanted: Option<usize>) -> Stream<'a> {
+        let inputs = &node.inputs[..];
+        let future = match &node.operator {
+            Operator::Current(_) => self.emit().boxed_local(),
+            Operator::Scan(scan) if scan.is_by_key() => self.look_up(scan).boxed_local(),
+            Operator::Scan(scan) => self.scan(scan, wanted).boxed_local(),
+            Operator::Virtual { relation, slots } => {
+                self.virtual_rows(relation, slots).boxed_local()
+            }
+            Operator::Values { slots, rows } => self.values(slots, rows).boxed_local(),
+            Operator::Filter(conditions) => self.filter(&inputs[0], conditions).boxed_local(),
+            Operator::Extend(values) => self.extend(&inputs[0], values, wanted).boxed_local(),
+            Operator::Expand { calls, ordinality } => {
+                self.expand(&inputs[0], calls, *ordinality).boxed_local()
+            }
+            Operator::Join(join) => match &join.hash_keys {
+                None => self.nested_loop(join, inputs).boxed_local(),
+                Some(keys) => self.hash_join(join, keys, inputs).boxed_local(),
+            },
+            Operator::Aggregate { keys, calls } => {
+                self.aggregate(&inputs[0], keys, calls).boxed_local()
+            }
+            Operator::Window(window) => self.window(&inputs[0], window).boxed_local(),
+            Operator::Sort(keys) => self.sort(&inputs[0], keys, wanted).boxed_local(),
+            Operator::Distinct { keys, sorted } => {
+                self.distinct(&inputs[0], keys, *sorted).boxed_local()
+            }
+            Operator::Limit(limit) => self.limit(&inputs[0], limit).boxed_local(),
+            Operator::Combine(combine) => self.combine(combine, inputs).boxed_local(),
+            Operator::With { generation, ctes } => {
+                self.with(*generation, ctes, inputs).boxed_local()
+            }
+            Operator::CteScan(scan) => self.cte_scan(scan).boxed_local(),
+            Operator::Lock(targets) => self.lock(targets, inputs).boxed_local(),
+            Operator::Insert(insert) => self.insert(&inputs[0], insert).boxed_local(),
+            Operator::Change(change) if change.by_key => {
+                self.change_by_key(change, &inputs[0]).boxed_local()
+            }
+            Operator::Change(change) => self.change(change, inputs).boxed_local(),
+        };
+        let stream = Stream::new(future, &self.run.relay);
+        match &self.run.measurements {
+            None => stream,
+            Some(all) => {
+                Stream::new(self.measure(node, stream, all).boxed_local(), &self.run.relay)
+            }
+        }
+    }
+
+    async fn measure(
+        self,
+        node: &Node,
+        mut inner: Stream<'_>,
+        measurements: &Measurements,
+    ) -> Result<()> {
+        measurements.update(node, |measured| measured.loops += 1);
+        loop {
+            let start = baton_host::now();
+            let has_row = inner.next().await?;
+            measurements.update(node, |measured| {
+                measured.rows += u64::from(has_row);
+                measured.time += baton_host::now() - start;
+            });
+            if !has_row {
+                return Ok(());
+            }
+            self.emit().await?;
+        }
+    }
+
+    /// Hands the row in this operator's slots to the one above.
+    async fn emit(self) -> Result<()> {
+        if self.is_turn_over() {
+            self.end_turn().await?;
+        }
+        self.run.relay.hand_over().await;
+        Ok(())
+    }
+
+    /// Counts a little work. A loop that emits nothing calls this.
+    async fn step(self) -> Result<()> {
+        if self.is_turn_over() { self.end_turn().await } else { Ok(()) }
+    }
+
+    fn is_turn_over(self) -> bool {
+        self.run.steps.update(|steps| (steps + 1) % STEPS_PER_TURN);
+        self.run.steps.get() == 0
+    }
+
+    async fn end_turn(self) -> Result<()> {
+        baton_host::yield_now().await;
+        self.statement().transaction().connection().check().or_sql()
+    }
+
+    fn statement(self) -> &'a Statement {
+        self.run.statement.as_ref().expect("only expressions run outside a statement")
+    }
+
+    fn reserve(self, reservation: &mut Reservation, bytes: usize) -> Result<()> {
+        reservation.grow(self.run.env.memory(), bytes)
+    }
+
+    fn get(self, slot: Slot) -> Value {
+        self.run.frame.borrow()[slot.0].clone()
+    }
+
+    fn set(self, slot: Slot, value: Value) {
+        self.run.frame.borrow_mut()[slot.0] = value;
+    }
+
+    /// Appends the slots' values to `row`.
+    fn save(self, slots: &[Slot], row: &mut Vec<Value>) {
+        let frame = self.run.frame.borrow();
+        row.extend(slots.iter().map(|slot| frame[slot.0].clone()));
+    }
+
+    fn load(self, slots: impl IntoIterator<Item = Slot>, values: impl IntoIterator<Item = Value>) {
+        let mut frame = self.run.frame.borrow_mut();
+        slots.into_iter().zip(values).for_each(|(slot, value)| frame[slot.0] = value);
+    }
+
+    fn restore(self, slots: &[Slot], values: &[Value]) {
+        self.load(slots.iter().copied(), values.iter().cloned());
+    }
+
+    fn clear(self, slots: &[Slot]) {
+        self.load(slots.iter().copied(), std::iter::repeat(Value::Null));
+    }
+}

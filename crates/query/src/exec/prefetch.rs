@@ -1,0 +1,77 @@
+//! Brings a statement's blocks to this node before it runs, so that a pipeline's row locks are
+//! not held while its later statements wait for blocks.
+
+use baton_catalog::{Index, Rows, Table};
+use baton_transactions::Statement;
+use baton_values::Value;
+use smallvec::SmallVec;
+
+use super::eval::Inputs;
+use crate::plan::{Expr, KeyMatch, Node, Operator};
+use crate::{Environment, Prepared};
+
+type Prefix = SmallVec<[Value; 2]>;
+
+/// A place in an index: the table, the index's position in it, and the leading values of a key.
+struct Place<'p>(&'p Table, usize, Prefix);
+
+/// Fetches the leaves whose keys follow from the parameters alone. It is only a hint, so it takes
+/// no lock and no snapshot, and reports no error.
+pub async fn prefetch(
+    env: &dyn Environment,
+    prepared: &Prepared,
+    parameters: &[Value],
+    statement: &Statement,
+) {
+    let inputs = Inputs::new(env, &[], parameters, &[]);
+    let value = |expr: &Expr| {
+        let is_known = !expr.reads(|_| true) && !expr.may_wait() && !expr.is_volatile();
+        is_known.then(|| inputs.eval_now(expr).ok()).flatten()
+    };
+    let mut places = SmallVec::<[Place; 2]>::new();
+    if prepared.explain.is_none() && prepared.failure.is_none() {
+        find_places(&prepared.plan.root, &value, &mut places);
+    }
+    let is_insert = matches!(prepared.plan.root.operator, Operator::Insert(_));
+    let fetch = async |Place(table, index, prefix): &Place| {
+        let is_written = is_insert || prepared.writes() && table.indexes[*index].tree == table.tree;
+        Rows::new(table, statement).prefetch(*index, prefix, is_written).await;
+    };
+    match &places[..] {
+        [] => {}
+        [only] => fetch(only).await,
+        several => drop(Box::pin(futures::future::join_all(several.iter().map(&fetch))).await),
+    }
+}
+
+fn find_places<'p>(
+    node: &'p Node,
+    value: &impl Fn(&Expr) -> Option<Value>,
+    places: &mut SmallVec<[Place<'p>; 2]>,
+) {
+    match &node.operator {
+        Operator::Scan(scan) => {
+            let Some(path) = &scan.path else { return };
+            let known = path.equal.iter().map_while(|part| match part {
+                KeyMatch::Equal(expr) => value(expr),
+                KeyMatch::AnyOf(_) | KeyMatch::Null => None,
+            });
+            let prefix: Prefix = known.collect();
+            // A backward scan starts at the other end of the range.
+            if !prefix.is_empty() && prefix.len() == path.equal.len() && !path.backward {
+                places.push(Place(&scan.row.table, path.index, prefix));
+            }
+        }
+        Operator::Insert(insert) => {
+            let table = &*insert.rules.row.table;
+            let key = |index: &Index| -> Option<Prefix> {
+                index.parts.iter().map(|part| value(&insert.values[part.column()?])).collect()
+            };
+            let indexes =
+                table.indexes.iter().enumerate().filter(|(_, index)| index.predicate.is_none());
+            places.extend(indexes.filter_map(|(at, index)| Some(Place(table, at, key(index)?))));
+        }
+        Operator::Join(_) | Operator::With { .. } => {}
+        _ => node.inputs.iter().take(1).for_each(|input| find_places(input, value, places)),
+    }
+}

@@ -1,0 +1,162 @@
+//! Reads a table, whole or by the ranges of an index.
+
+use std::ops::Bound;
+
+use baton_catalog::{self as catalog, KeyRange, RowKey, Rows, Wanted};
+use baton_transactions::Direction;
+use baton_values::{Result, Value};
+use smallvec::SmallVec;
+
+use super::Cx;
+use crate::plan::{IndexPath, KeyLimit, KeyMatch, Scan};
+
+fn wanted_columns(scan: &Scan) -> impl Iterator<Item = usize> {
+    (0..scan.row.table.columns.len()).filter(|column| scan.wanted[*column])
+}
+
+impl<'a> Cx<'a> {
+    /// The key that a scan by key names. No row has one with a NULL in it.
+    pub(super) async fn named_key(self, scan: &'a Scan) -> Result<Option<RowKey>> {
+        let mut values = SmallVec::<[Value; 2]>::new();
+        for part in scan.path.iter().flat_map(|path| &path.equal) {
+            let KeyMatch::Equal(value) = part else { unreachable!("the scan is by key") };
+            values.push(self.eval(value).await?);
+        }
+        let rows = Rows::new(&scan.row.table, self.statement());
+        Ok((!values.iter().any(Value::is_null)).then(|| rows.key(&values)))
+    }
+
+    pub(super) async fn look_up(self, scan: &'a Scan) -> Result<()> {
+        let Some(key) = self.named_key(scan).await? else { return Ok(()) };
+        let rows = Rows::new(&scan.row.table, self.statement());
+        let Some(mut row) = rows.get(&key, self.run.sight, wanted_columns(scan).collect()).await?
+        else {
+            return Ok(());
+        };
+        self.take_row(scan, wanted_columns(scan), &mut row, &key);
+        self.emit().await
+    }
+
+    fn take_row(
+        self,
+        scan: &Scan,
+        columns: impl Iterator<Item = usize>,
+        row: &mut [Value],
+        key: &[u8],
+    ) {
+        let mut frame = self.run.frame.borrow_mut();
+        let slots = &mut frame[scan.row.first.0..];
+        columns.for_each(|column| std::mem::swap(&mut slots[column], &mut row[column]));
+        if scan.wanted[row.len()] {
+            slots[row.len()] = key.into();
+        }
+    }
+
+    pub(super) async fn scan(self, scan: &'a Scan, expected: Option<usize>) -> Result<()> {
+        let Some(path) = &scan.path else { return self.read(scan, None, expected).await };
+        let (Some(choices), Some(low), Some(high)) = (
+            self.choices(scan, path).await?,
+            self.tightest(&path.lower, true).await?,
+            self.tightest(&path.upper, false).await?,
+        ) else {
+            return Ok(());
+        };
+        // Counts through the combinations, with the last part moving fastest.
+        let mut picked = vec![0; choices.len()];
+        loop {
+            let prefix: Vec<_> =
+                choices.iter().zip(&picked).map(|(values, at)| values[*at].clone()).collect();
+            let range = KeyRange {
+                index: path.index,
+                prefix: &prefix,
+                low: low.as_ref(),
+                high: high.as_ref(),
+            };
+            self.read(scan, Some(range), expected).await?;
+            let Some(part) =
+                (0..picked.len()).rfind(|part| picked[*part] + 1 < choices[*part].len())
+            else {
+                return Ok(());
+            };
+            picked[part] += 1;
+            picked[part + 1..].fill(0);
+            self.step().await?;
+        }
+    }
+
+    /// The values of each leading part, in the order of the scan. `None` if a part has none.
+    async fn choices(self, scan: &Scan, path: &'a IndexPath) -> Result<Option<Vec<Vec<Value>>>> {
+        let mut choices = Vec::with_capacity(path.equal.len());
+        for (wanted, part) in path.equal.iter().zip(&scan.row.table.indexes[path.index].parts) {
+            let mut values = match wanted {
+                KeyMatch::Null => {
+                    choices.push(vec![Value::Null]);
+                    continue;
+                }
+                KeyMatch::Equal(value) => vec![self.eval(value).await?],
+                KeyMatch::AnyOf(array) => match self.eval(array).await? {
+                    Value::Array(array) => array.items.clone(),
+                    _ => Vec::new(),
+                },
+            };
+            values.retain(|value| !value.is_null());
+            values.sort_unstable();
+            values.dedup();
+            if values.is_empty() {
+                return Ok(None);
+            }
+            if part.order.descending != path.backward {
+                values.reverse();
+            }
+            choices.push(values);
+        }
+        Ok(Some(choices))
+    }
+
+    /// `None` if a limit is NULL, which no value is within.
+    async fn tightest(
+        self,
+        limits: &'a [KeyLimit],
+        is_lower: bool,
+    ) -> Result<Option<Bound<Value>>> {
+        let mut tightest = Bound::Unbounded;
+        for limit in limits {
+            let value = self.eval(&limit.value).await?;
+            let is_tighter = match &tightest {
+                _ if value.is_null() => return Ok(None),
+                Bound::Unbounded => true,
+                Bound::Included(old) | Bound::Excluded(old) if value == *old => !limit.inclusive,
+                Bound::Included(old) | Bound::Excluded(old) => (value > *old) == is_lower,
+            };
+            if is_tighter {
+                tightest =
+                    if limit.inclusive { Bound::Included(value) } else { Bound::Excluded(value) };
+            }
+        }
+        Ok(Some(tightest))
+    }
+
+    async fn read(
+        self,
+        scan: &Scan,
+        range: Option<KeyRange<'_>>,
+        expected: Option<usize>,
+    ) -> Result<()> {
+        let is_backward = scan.path.as_ref().is_some_and(|path| path.backward);
+        let direction = if is_backward { Direction::Backward } else { Direction::Forward };
+        let (table, columns) =
+            (&scan.row.table, wanted_columns(scan).collect::<SmallVec<[_; 8]>>());
+        let wanted: Wanted = columns.iter().copied().collect();
+        let mut rows =
+            catalog::Scan::new(table, self.statement(), range, direction, self.run.sight, wanted);
+        if let Some(expected) = expected {
+            rows.expect_rows(expected);
+        }
+        let mut row = vec![Value::Null; table.columns.len()];
+        while rows.next_into(&mut row).await? {
+            self.take_row(scan, columns.iter().copied(), &mut row, rows.key());
+            self.emit().await?;
+        }
+        Ok(())
+    }
+}

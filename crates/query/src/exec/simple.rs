@@ -1,0 +1,171 @@
+//! The operators that keep no rows, or only their keys.
+
+use baton_catalog::Relation;
+use baton_model::HashSet;
+use baton_values::{Result, Value, sql_error};
+
+use super::memory::row_size;
+use super::{Cx, Reservation};
+use crate::plan::{Expr, Limit, Node, SetCall, Slot};
+
+/// The rows that have been met.
+#[derive(Default)]
+pub(super) struct Seen(HashSet<Box<[Value]>>);
+
+impl Seen {
+    /// True the first time.
+    pub fn insert(&mut self, cx: Cx, memory: &mut Reservation, row: &[Value]) -> Result<bool> {
+        if self.0.contains(row) {
+            return Ok(false);
+        }
+        cx.reserve(memory, row_size(row))?;
+        Ok(self.0.insert(row.into()))
+    }
+}
+
+impl<'a> Cx<'a> {
+    pub(super) async fn virtual_rows(self, relation: &Relation, slots: &[Slot]) -> Result<()> {
+        for row in self.run.env.rows(relation).await? {
+            assert_eq!(row.len(), slots.len(), "a row of {} has the wrong width", relation.name);
+            self.load(slots.iter().copied(), row);
+            self.emit().await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn values(self, slots: &[Slot], rows: &'a [Vec<Expr>]) -> Result<()> {
+        for row in rows {
+            self.assign(slots.iter().copied().zip(row)).await?;
+            self.emit().await?;
+        }
+        Ok(())
+    }
+
+    async fn assign(self, values: impl Iterator<Item = (Slot, &'a Expr)>) -> Result<()> {
+        for (slot, expr) in values {
+            self.set(slot, self.eval(expr).await?);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn filter(self, input: &'a Node, conditions: &'a [Expr]) -> Result<()> {
+        let mut rows = self.open(input);
+        while rows.next().await? {
+            if self.holds(conditions).await? {
+                self.emit().await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn extend(
+        self,
+        input: &'a Node,
+        values: &'a [(Slot, Expr)],
+        wanted: Option<usize>,
+    ) -> Result<()> {
+        let mut rows = self.open_for(input, wanted);
+        while rows.next().await? {
+            self.assign(values.iter().map(|(slot, expr)| (*slot, expr))).await?;
+            self.emit().await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn expand(
+        self,
+        input: &'a Node,
+        calls: &'a [(Slot, SetCall)],
+        ordinality: Option<Slot>,
+    ) -> Result<()> {
+        let (mut rows, mut args) = (self.open(input), Vec::new());
+        while rows.next().await? {
+            let mut sets = Vec::with_capacity(calls.len());
+            for (slot, call) in calls {
+                args.clear();
+                self.eval_all(&call.args, &mut args).await?;
+                sets.push((*slot, call.function.call(self.run.env, &args)?.fuse()));
+            }
+            for number in 1.. {
+                let mut has_row = false;
+                for (slot, set) in &mut sets {
+                    let value = set.next().transpose()?;
+                    has_row |= value.is_some();
+                    self.set(*slot, value.unwrap_or_default());
+                }
+                if !has_row {
+                    break;
+                }
+                self.load(ordinality, [Value::Int(number)]);
+                self.emit().await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn distinct(
+        self,
+        input: &'a Node,
+        keys: &'a [Expr],
+        sorted: bool,
+    ) -> Result<()> {
+        let (mut rows, mut key, mut last) = (self.open(input), Vec::new(), None);
+        let (mut seen, mut memory) = (Seen::default(), Reservation::default());
+        while rows.next().await? {
+            key.clear();
+            self.eval_all(keys, &mut key).await?;
+            let is_new = match sorted {
+                true => last.as_ref() != Some(&key),
+                false => seen.insert(self, &mut memory, &key)?,
+            };
+            if is_new {
+                last = sorted.then(|| key.clone());
+                self.emit().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The value of LIMIT or OFFSET, or `None` if it is missing or NULL.
+    async fn row_count(self, expr: Option<&'a Expr>) -> Result<Option<i64>> {
+        let Some(expr) = expr else { return Ok(None) };
+        let value = self.eval(expr).await?;
+        Ok((!value.is_null()).then(|| value.as_int()))
+    }
+
+    pub(super) async fn limit(self, input: &'a Node, limit: &'a Limit) -> Result<()> {
+        let offset = usize::try_from(self.row_count(limit.offset.as_ref()).await?.unwrap_or(0))
+            .map_err(|_| {
+                sql_error!(INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, "OFFSET must not be negative")
+            })?;
+        let count =
+            usize::try_from(self.row_count(limit.count.as_ref()).await?.unwrap_or(i64::MAX))
+                .map_err(|_| {
+                    sql_error!(INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "LIMIT must not be negative")
+                })?;
+        if count == 0 {
+            return Ok(());
+        }
+        let end = offset + count;
+        let mut rows = self.open_for(input, limit.ties.is_empty().then_some(end));
+        for position in 0..end {
+            if !rows.next().await? {
+                return Ok(());
+            }
+            if position >= offset {
+                self.emit().await?;
+            }
+        }
+        let (mut last, mut key) = (Vec::new(), Vec::new());
+        self.eval_all(&limit.ties, &mut last).await?;
+        while !last.is_empty() && rows.next().await? {
+            key.clear();
+            self.eval_all(&limit.ties, &mut key).await?;
+            if key != last {
+                break;
+            }
+            self.emit().await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! Computes expressions within a statement, waiting for subqueries and the session's functions.
+
+use baton_values::{Result, Value, sql_error};
+
+use super::eval::{Inputs, Progress, Stop};
+use super::{Cx, Reservation};
+use crate::plan::{Expr, Kind, Op, Subquery, SubqueryKind, SubqueryUse, identical, make_set};
+
+/// A subquery's result, which holds as long as the outer slots that it read don't change.
+pub(super) struct Kept {
+    outer: Vec<Value>,
+    value: Value,
+    _memory: Reservation,
+}
+
+impl Kept {
+    pub fn value(&self, used: &SubqueryUse, frame: &[Value]) -> Option<Value> {
+        let holds =
+            used.outer.iter().zip(&self.outer).all(|(slot, then)| identical(&frame[slot.0], then));
+        (holds && !used.always_runs).then(|| self.value.clone())
+    }
+}
+
+impl<'a> Cx<'a> {
+    /// `row` takes the place of the statement's frame.
+    fn with_inputs<T>(self, row: Option<&[Value]>, compute: impl FnOnce(&Inputs) -> T) -> T {
+        let (frame, results) = (self.run.frame.borrow(), self.run.results.borrow());
+        compute(&Inputs::new(self.run.env, row.unwrap_or(&frame), &self.run.parameters, &results))
+    }
+
+    /// For an expression that is known not to wait.
+    pub(super) fn eval_now(self, expr: &Expr) -> Result<Value> {
+        self.with_inputs(None, |inputs| inputs.eval_now(expr))
+    }
+
+    pub(super) fn eval(self, expr: &'a Expr) -> impl Future<Output = Result<Value>> {
+        self.eval_in(expr, None)
+    }
+
+    pub(crate) fn eval_on(
+        self,
+        expr: &'a Expr,
+        row: &[Value],
+    ) -> impl Future<Output = Result<Value>> {
+        self.eval_in(expr, Some(row))
+    }
+
+    async fn eval_in(self, expr: &'a Expr, row: Option<&[Value]>) -> Result<Value> {
+        let mut progress = Progress::default();
+        loop {
+            match self.with_inputs(row, |inputs| inputs.eval(expr, &mut progress)) {
+                Ok(value) => return Ok(value),
+                Err(Stop::Failed(error)) => return Err(error),
+                Err(Stop::Waits) => {}
+            }
+            let (part, args) = progress.awaited.take().expect("a stop says what it waits for");
+            let env = self.run.env;
+            let value = match &part.kind {
+                Kind::Apply(Op::Session(function), _) => env.call(function, args).await?,
+                Kind::Apply(Op::NextValue(sequence), _) => env.next_value(*sequence).await?.into(),
+                Kind::Subquery(used) => Box::pin(self.subquery(used)).await?,
+                other => unreachable!("{other:?} doesn't wait"),
+            };
+            progress.known.push((part, value));
+        }
+    }
+
+    /// Appends each expression's value to `row`.
+    pub(super) async fn eval_all(
+        self,
+        exprs: impl IntoIterator<Item = &'a Expr>,
+        row: &mut Vec<Value>,
+    ) -> Result<()> {
+        for expr in exprs {
+            row.push(match expr.as_slot() {
+                Some(slot) => self.get(slot),
+                None => self.eval(expr).await?,
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) async fn holds(self, conditions: &'a [Expr]) -> Result<bool> {
+        for condition in conditions {
+            if !self.eval(condition).await?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn subquery(self, used: &'a SubqueryUse) -> Result<Value> {
+        let Subquery { kind, node, output } = &self.run.subqueries[used.id.0];
+        self.run.results.borrow_mut()[used.id.0] = None;
+        let (mut rows, mut memory, mut items) =
+            (self.open(node), Reservation::default(), Vec::new());
+        let value = loop {
+            match (kind, rows.next().await?) {
+                (SubqueryKind::Exists, found) => break Value::Bool(found),
+                (SubqueryKind::Scalar, true) if !items.is_empty() => {
+                    return Err(sql_error!(
+                        CARDINALITY_VIOLATION,
+                        "more than one row returned by a subquery used as an expression"
+                    ));
+                }
+                (_, true) => {
+                    let item = self.eval(output).await?;
+                    self.reserve(&mut memory, item.memory_size() + size_of::<Value>())?;
+                    items.push(item);
+                }
+                (SubqueryKind::Scalar, false) => break items.pop().unwrap_or_default(),
+                (SubqueryKind::Array, false) => break Value::array(items).checked()?,
+                (SubqueryKind::Set { rows }, false) => break make_set(items, *rows),
+            }
+        };
+        let mut outer = Vec::new();
+        self.save(&used.outer, &mut outer);
+        self.run.results.borrow_mut()[used.id.0] =
+            Some(Kept { outer, value: value.clone(), _memory: memory });
+        Ok(value)
+    }
+}

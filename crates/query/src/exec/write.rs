@@ -1,0 +1,179 @@
+//! The operators that lock, update and delete rows.
+//!
+//! At read committed, a row may have been updated between the snapshot and the lock. As in
+//! PostgreSQL, the newest version then takes its place if it still passes the statement's
+//! conditions, with the rows that it was joined to left as they are.
+
+use baton_catalog::{Edit, LockedRow, Modified, Rows, Wanted};
+use baton_transactions::{Approach, Isolation, RowLock, Sight, Wait};
+use baton_values::{Result, Value};
+
+use super::Cx;
+use super::writer::Writer;
+use crate::plan::{Change, Expr, LockTarget, Node, Slot, TableSlots};
+
+/// `old` with the assigned columns set to `values`.
+pub(super) fn updated(old: &[Value], assignments: &[(usize, Expr)], values: &[Value]) -> Edit {
+    let mut new = old.to_vec();
+    assignments.iter().zip(values).for_each(|((column, _), value)| new[*column] = value.clone());
+    Edit::Update(new)
+}
+
+fn weakest_lock(change: &Change) -> RowLock {
+    if change.assignments.is_some() { RowLock::NoKeyUpdate } else { RowLock::Update }
+}
+
+/// The row that an input emitted, to be put back before the input goes on.
+struct Displaced(Vec<Slot>, Vec<Value>);
+
+impl<'a> Cx<'a> {
+    fn displace(self, input: &Node) -> Displaced {
+        let mut displaced = Displaced(input.row_slots(), Vec::new());
+        self.save(&displaced.0, &mut displaced.1);
+        displaced
+    }
+
+    fn load_locked(self, slots: &TableSlots, locked: LockedRow) {
+        self.load(slots.all(), locked.row.into_iter().chain([Value::from(&locked.key[..])]));
+    }
+
+    async fn recheck(self, recheck: &'a Node) -> Result<bool> {
+        self.open(recheck).next().await
+    }
+
+    pub(super) async fn lock(self, targets: &'a [LockTarget], inputs: &'a [Node]) -> Result<()> {
+        let mut rows = self.open(&inputs[0]);
+        while rows.next().await? {
+            let (mut displaced, mut is_locked) = (None, true);
+            for LockTarget { row, lock, wait } in targets {
+                let approach = Approach { sight: self.run.sight, lock: *lock, wait: *wait };
+                let (table, key) = (Rows::new(&row.table, self.statement()), self.get(row.key()));
+                let Some(locked) = table.lock(key.as_bytes(), approach).await? else {
+                    is_locked = false;
+                    break;
+                };
+                // Without a snapshot, nothing says whether the row has changed since it was read.
+                if locked.changed || self.run.sight == Sight::Latest {
+                    displaced.get_or_insert_with(|| self.displace(&inputs[0]));
+                    self.load_locked(row, locked);
+                }
+            }
+            if is_locked && (displaced.is_none() || self.recheck(&inputs[1]).await?) {
+                self.emit().await?;
+            }
+            if let Some(Displaced(slots, values)) = displaced {
+                self.load(slots, values);
+            }
+        }
+        Ok(())
+    }
+
+    /// Changes the one row of a key in one visit to its leaf, with no snapshot at read committed.
+    pub(super) async fn change_by_key(self, change: &'a Change, input: &'a Node) -> Result<()> {
+        let (scan, conditions) = input.as_lookup().expect("the planner found a look-up");
+        let Some(key) = self.named_key(scan).await? else { return Ok(()) };
+        let writer = Writer::new(self, &change.rules);
+        let passes = |row: &[Value]| -> Result<bool> {
+            let read = (0..row.len()).filter(|column| scan.wanted[*column]);
+            read.for_each(|column| self.set(scan.row.column(column), row[column].clone()));
+            let mut outcomes = conditions.iter().map(|condition| self.eval_now(condition));
+            let failed = outcomes.find(|outcome| !matches!(outcome, Ok(Value::Bool(true))));
+            Ok(failed.transpose()?.is_none())
+        };
+        // A row that fails the other conditions is not waited for, and is no cause for `40001`.
+        if !conditions.is_empty() {
+            let seen = Box::pin(self.unlocked_version(&writer, change, &key)).await?;
+            if !seen.map_or(Ok(false), |row| passes(&row))? {
+                return Ok(());
+            }
+        }
+        let sight = if self.run.sight == Sight::Snapshot { Sight::ByKey } else { self.run.sight };
+        let modify = writer.modify(&key, sight, weakest_lock(change), |old, _| {
+            if !passes(old)? {
+                return Ok(Edit::Lock);
+            }
+            let Some(assignments) = &change.assignments else { return Ok(Edit::Delete) };
+            let mut new = old.to_vec();
+            for (column, value) in assignments {
+                new[*column] = self.eval_now(value)?;
+            }
+            Ok(Edit::Update(new))
+        });
+        writer.emit(modify.await?).await
+    }
+
+    /// The row as a snapshot taken now would show it.
+    async fn unlocked_version(
+        self,
+        writer: &Writer<'_>,
+        change: &Change,
+        key: &[u8],
+    ) -> Result<Option<Vec<Value>>> {
+        self.statement().prefetch(change.old.table.tree, key, true).await;
+        let is_fresh = self.statement().transaction().isolation() == Isolation::ReadCommitted;
+        writer
+            .rows
+            .get(key, if is_fresh { Sight::Latest } else { self.run.sight }, Wanted::ALL)
+            .await
+    }
+
+    pub(super) async fn change(self, change: &'a Change, inputs: &'a [Node]) -> Result<()> {
+        let (writer, mut rows) = (Writer::new(self, &change.rules), self.open(&inputs[0]));
+        while rows.next().await? {
+            if self.run.sight != Sight::Latest {
+                match self.change_row(&writer, change, self.run.sight).await? {
+                    Modified::Kept => {}
+                    modified => {
+                        writer.emit(modified).await?;
+                        continue;
+                    }
+                }
+            }
+            Box::pin(self.change_newest(&writer, change, inputs)).await?;
+        }
+        Ok(())
+    }
+
+    /// Changes the row in the frame. If it has a newer version, that is only locked.
+    async fn change_row(
+        self,
+        writer: &Writer<'_>,
+        change: &'a Change,
+        sight: Sight,
+    ) -> Result<Modified> {
+        let mut values = Vec::new();
+        self.eval_all(change.assignments.iter().flatten().map(|(_, value)| value), &mut values)
+            .await?;
+        let key = self.get(change.old.key());
+        let decide = |old: &[Value], changed: bool| {
+            Ok(match &change.assignments {
+                _ if changed && sight != Sight::Latest => Edit::Lock,
+                Some(assignments) => updated(old, assignments, &values),
+                None => Edit::Delete,
+            })
+        };
+        writer.modify(key.as_bytes(), sight, weakest_lock(change), decide).await
+    }
+
+    async fn change_newest(
+        self,
+        writer: &Writer<'_>,
+        change: &'a Change,
+        inputs: &'a [Node],
+    ) -> Result<()> {
+        let approach =
+            Approach { sight: self.run.sight, lock: weakest_lock(change), wait: Wait::Block };
+        let Some(locked) =
+            writer.rows.lock(self.get(change.old.key()).as_bytes(), approach).await?
+        else {
+            return Ok(());
+        };
+        let Displaced(slots, values) = self.displace(&inputs[0]);
+        self.load_locked(&change.old, locked);
+        if self.recheck(&inputs[1]).await? {
+            writer.emit(self.change_row(writer, change, Sight::Latest).await?).await?;
+        }
+        self.load(slots, values);
+        Ok(())
+    }
+}

@@ -1,0 +1,167 @@
+//! Writes single rows of one table under its rules: generated columns, NOT NULL, CHECK and
+//! foreign keys.
+
+use baton_catalog::{Column, Conflict, Edit, Modified, Privileges, Rows, Table};
+use baton_transactions::{Approach, RowLock, Sight, Wait};
+use baton_values::{Result, SqlError, Value, sql_error, to_text};
+
+use super::{Cx, eval_immutable};
+use crate::plan::Rules;
+use crate::{Environment, TableExpressions};
+
+pub(super) struct Writer<'a> {
+    cx: Cx<'a>,
+    rules: &'a Rules,
+    table: &'a Table,
+    pub rows: Rows<'a>,
+    expressions: TableExpressions<'a>,
+}
+
+/// Values of `table` for an error's detail, unless the role may not read them.
+pub(super) fn show<'v>(
+    env: &dyn Environment,
+    table: &Table,
+    values: impl Iterator<Item = (&'v Column, &'v Value)>,
+) -> Option<String> {
+    let show = |(column, value): (&Column, &Value)| {
+        let text = if value.is_null() { "null".to_owned() } else { to_text(env, column.ty, value) };
+        if text.len() > 64 { format!("{}...", &text[..text.floor_char_boundary(64)]) } else { text }
+    };
+    let may_read =
+        env.access().directory().allows_on(env.access().role(), Privileges::SELECT, table);
+    may_read.then(|| values.map(show).collect::<Vec<_>>().join(", "))
+}
+
+pub(super) fn naming(env: &dyn Environment, table: &Table, error: SqlError) -> SqlError {
+    error.with_schema(env.access().directory().schema_name(table.schema)).with_table(&table.name)
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(cx: Cx<'a>, rules: &'a Rules) -> Self {
+        let table = &*rules.row.table;
+        let expressions = TableExpressions::new(cx.run.env, &rules.computed_indexes);
+        Self { cx, rules, table, rows: Rows::new(table, cx.statement()), expressions }
+    }
+
+    /// Computes the generated columns, and applies the constraints that need no waiting.
+    fn complete(&self, row: &mut [Value]) -> Result<()> {
+        let (context, table) = (self.cx.run.env, &self.table.name);
+        for (column, value) in &self.rules.generated {
+            row[*column] = eval_immutable(context, value, row)?;
+        }
+        if let Some((_, column)) =
+            self.table.live_columns().find(|(at, column)| column.not_null && row[*at].is_null())
+        {
+            let name = &column.name;
+            let error = sql_error!(
+                NOT_NULL_VIOLATION,
+                "null value in column \"{name}\" of relation \"{table}\" violates not-null constraint"
+            );
+            return Err(self.about(row, error).with_column(name));
+        }
+        for (name, check) in self.rules.checks.iter().filter(|(_, check)| !check.may_wait()) {
+            self.judge(name, &eval_immutable(context, check, row)?, row)?;
+        }
+        Ok(())
+    }
+
+    fn judge(&self, check: &str, outcome: &Value, row: &[Value]) -> Result<()> {
+        if *outcome != Value::Bool(false) {
+            return Ok(());
+        }
+        let table = &self.table.name;
+        let error = sql_error!(
+            CHECK_VIOLATION,
+            "new row for relation \"{table}\" violates check constraint \"{check}\""
+        );
+        Err(self.about(row, error).with_constraint(check))
+    }
+
+    fn about(&self, row: &[Value], mut error: SqlError) -> SqlError {
+        let values = self.table.live_columns().map(|(at, column)| (column, &row[at]));
+        error.detail = show(self.cx.run.env, self.table, values)
+            .map(|row| format!("Failing row contains ({row})."));
+        naming(self.cx.run.env, self.table, error)
+    }
+
+    /// What is left to do once a row is written. An error takes the write back with the statement.
+    async fn follow_up(&self, old: Option<&[Value]>, new: Option<&[Value]>) -> Result<()> {
+        for (name, check) in self.rules.checks.iter().filter(|(_, check)| check.may_wait()) {
+            if let Some(new) = new {
+                self.judge(name, &Box::pin(self.cx.eval_on(check, new)).await?, new)?;
+            }
+        }
+        if !self.table.foreign_keys.is_empty() || !self.table.referenced_by.is_empty() {
+            Box::pin(self.cx.note_write(self.table, old, new)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn insert(&self, row: &mut [Value]) -> Result<()> {
+        self.complete(row)?;
+        self.rows.insert(row, &self.expressions).await?;
+        self.follow_up(None, Some(row)).await
+    }
+
+    /// Inserts the row unless it has a duplicate in one of `arbiters`.
+    pub async fn try_insert(
+        &self,
+        row: &mut [Value],
+        arbiters: &[usize],
+    ) -> Result<Option<Conflict>> {
+        self.complete(row)?;
+        let conflict = self.rows.try_insert(row, arbiters, &self.expressions).await?;
+        if conflict.is_none() {
+            self.follow_up(None, Some(row)).await?;
+        }
+        Ok(conflict)
+    }
+
+    /// Like `Rows::modify`, starting with `lock`. It takes the strongest lock if a key's value does
+    /// change, and not just because a key is assigned, which ORMs do at every update.
+    pub async fn modify(
+        &self,
+        key: &[u8],
+        sight: Sight,
+        mut lock: RowLock,
+        mut decide: impl FnMut(&[Value], bool) -> Result<Edit>,
+    ) -> Result<Modified> {
+        loop {
+            let mut is_too_weak = false;
+            let approach = Approach { sight, lock, wait: Wait::Block };
+            let modify = self.rows.modify(key, approach, &self.expressions, |old, changed| {
+                let mut edit = decide(old, changed)?;
+                is_too_weak = false;
+                if let Edit::Update(new) = &mut edit {
+                    self.complete(new)?;
+                    let changes_key =
+                        |at: usize| old[at] != new[at] && self.table.is_key_column(at);
+                    is_too_weak = lock < RowLock::Update && (0..old.len()).any(changes_key);
+                }
+                Ok(if is_too_weak { Edit::Leave } else { edit })
+            });
+            let modified = modify.await?;
+            match &modified {
+                Modified::Kept if is_too_weak => {
+                    lock = RowLock::Update;
+                    continue;
+                }
+                Modified::Updated { old, new } => self.follow_up(Some(old), Some(new)).await?,
+                Modified::Deleted { old } => self.follow_up(Some(old), None).await?,
+                Modified::Kept | Modified::Absent | Modified::AlreadyWritten => {}
+            }
+            return Ok(modified);
+        }
+    }
+
+    /// Emits the row that was written or deleted, if one was, for RETURNING and the count.
+    pub async fn emit(&self, modified: Modified) -> Result<()> {
+        match modified {
+            Modified::Updated { new: row, .. } | Modified::Deleted { old: row } => {
+                self.cx.load(self.rules.row.all(), row);
+                self.cx.emit().await
+            }
+            Modified::Kept | Modified::Absent | Modified::AlreadyWritten => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! EXPLAIN, in the layout of PostgreSQL's text format. It shows no costs, as there are no
+//! statistics behind them.
+
+mod names;
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use baton_model::HashMap;
+use baton_values::{Context, NO_TYPMOD, Result, SqlError, Type, quote_ident, sql_error};
+use sqlparser::ast;
+
+use crate::Column;
+use crate::plan::*;
+use names::Names;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Options {
+    pub analyze: bool,
+    timing: bool,
+    summary: bool,
+}
+
+impl Options {
+    /// Takes EXPLAIN and its options off a statement, if it has them.
+    pub fn split(whole: &ast::Statement) -> Result<(&ast::Statement, Option<Self>)> {
+        let ast::Statement::Explain {
+            describe_alias,
+            analyze,
+            verbose: _,
+            query_plan,
+            estimate,
+            statement,
+            format,
+            options,
+        } = whole
+        else {
+            return Ok((whole, None));
+        };
+        if *describe_alias != ast::DescribeAlias::Explain
+            || *query_plan
+            || *estimate
+            || format.is_some()
+        {
+            return Err(sql_error!(SYNTAX_ERROR, "syntax error in EXPLAIN"));
+        }
+        let mut chosen = Self { analyze: *analyze, timing: true, summary: true };
+        for ast::UtilityOption { name, arg } in options.iter().flatten() {
+            let value = arg.as_ref().map_or("on".to_owned(), |arg| arg.to_string().to_lowercase());
+            let (name, value) = (crate::parse::name(name), value.trim_matches('\''));
+            let flag = || match value {
+                "on" | "true" | "1" => Ok(true),
+                "off" | "false" | "0" => Ok(false),
+                _ => Err(sql_error!(SYNTAX_ERROR, "{name} requires a Boolean value")),
+            };
+            match name.as_str() {
+                "analyze" => chosen.analyze = flag()?,
+                "timing" => chosen.timing = flag()?,
+                "summary" => chosen.summary = flag()?,
+                "verbose" | "costs" | "buffers" | "settings" | "wal" => drop(flag()?),
+                "format" if value == "text" => {}
+                "format" => {
+                    return Err(SqlError::unsupported(format!("EXPLAIN in format {value}")));
+                }
+                _ => {
+                    return Err(sql_error!(SYNTAX_ERROR, "unrecognized EXPLAIN option \"{name}\""));
+                }
+            }
+        }
+        Ok((statement, Some(chosen)))
+    }
+
+    pub fn column(self) -> Column {
+        Column { name: "QUERY PLAN".into(), ty: Type::Text, typmod: NO_TYPMOD, origin: None }
+    }
+}
+
+/// What one operator did, over all the times that it was started.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Measured {
+    pub rows: u64,
+    pub loops: u64,
+    pub time: Duration,
+}
+
+/// Keyed by the address of the node.
+#[derive(Default)]
+pub(crate) struct Measurements(RefCell<HashMap<usize, Measured>>);
+
+impl Measurements {
+    pub fn update<T>(&self, node: &Node, update: impl FnOnce(&mut Measured) -> T) -> T {
+        update(self.0.borrow_mut().entry(std::ptr::from_ref(node).addr()).or_default())
+    }
+}
+
+pub(crate) struct Totals {
+    pub time: Duration,
+    pub counters: Vec<(&'static str, u64)>,
+}
+
+pub(crate) fn describe(
+    context: &dyn Context,
+    plan: &Plan,
+    options: Options,
+    measurements: Option<&Measurements>,
+    totals: Option<Totals>,
+) -> Vec<String> {
+    let mut printer =
+        Printer { names: Names::new(context, plan), options, measurements, lines: Vec::new() };
+    printer.node(&plan.root, None);
+    for (at, subquery) in plan.subqueries.iter().enumerate() {
+        if !subquery.node.is_single() {
+            printer.lines.push(format!("  SubPlan {}", at + 1));
+            printer.node(&subquery.node, Some(4));
+        }
+    }
+    if let Some(Totals { time, counters }) = totals.filter(|_| options.summary) {
+        printer.lines.extend(counters.iter().map(|(name, count)| format!("{name}: {count}")));
+        printer.lines.push(format!("Execution Time: {:.3} ms", time.as_secs_f64() * 1e3));
+    }
+    printer.lines
+}
+
+struct Printer<'a> {
+    names: Names<'a>,
+    options: Options,
+    measurements: Option<&'a Measurements>,
+    lines: Vec<String>,
+}
+
+impl Printer<'_> {
+    /// `indent` is where the node's arrow goes. The root has none.
+    fn node(&mut self, top: &Node, indent: Option<usize>) {
+        // Filters and computed values are shown with the operator that they follow.
+        let (mut node, mut filters, mut is_direct) = (top, Vec::new(), false);
+        while let Operator::Filter(_) | Operator::Extend(_) = &node.operator {
+            if let Operator::Filter(conditions) = &node.operator {
+                filters.splice(0..0, conditions);
+            }
+            node = &node.inputs[0];
+        }
+        let (title, mut details) = self.heading(node);
+        details.push(("Filter", self.names.list(filters, " AND ")));
+        let arrow = indent.map_or(String::new(), |indent| format!("{:indent$}->  ", ""));
+        self.lines.push(format!("{arrow}{title}{}", self.actual(top)));
+        let inner = arrow.len() + 2;
+        for (label, text) in details.into_iter().filter(|(_, text)| !text.is_empty()) {
+            self.lines.push(format!("{:inner$}{label}: {text}", ""));
+        }
+        let mut inputs = &node.inputs[..];
+        match &node.operator {
+            Operator::Lock(_) => inputs = &inputs[..1],
+            Operator::Change(change) => (inputs, is_direct) = (&inputs[..1], change.by_key),
+            Operator::Expand { .. } if inputs[0].is_single() => inputs = &[],
+            Operator::With { ctes, .. } => {
+                for (cte, query) in ctes.iter().zip(inputs) {
+                    self.lines.push(format!("{:inner$}CTE {}", "", quote_ident(&cte.name)));
+                    self.node(query, Some(inner + 2));
+                }
+                inputs = &inputs[ctes.len()..];
+            }
+            _ => {}
+        }
+        // A change by key does its scan's work itself.
+        let measurements = self.measurements.take_if(|_| is_direct);
+        inputs.iter().for_each(|input| self.node(input, Some(inner)));
+        self.measurements = self.measurements.or(measurements);
+    }
+
+    fn actual(&self, node: &Node) -> String {
+        match self.measurements.map(|all| all.update(node, |measured| *measured)) {
+            None => String::new(),
+            Some(Measured { loops: 0, .. }) => " (never executed)".to_owned(),
+            Some(Measured { rows, loops, time }) => {
+                let time = format!("time={:.3} ", time.as_secs_f64() * 1e3 / loops as f64);
+                let time = if self.options.timing { &time } else { "" };
+                format!(" (actual {time}rows={} loops={loops})", (rows + loops / 2) / loops)
+            }
+        }
+    }
+
+    fn heading(&self, node: &Node) -> (String, Vec<(&'static str, String)>) {
+        let names = &self.names;
+        let on =
+            |verb: &str, row: &TableSlots| format!("{verb} on {}", quote_ident(&row.table.name));
+        let mut details = Vec::new();
+        let title = match &node.operator {
+            Operator::Current(_) | Operator::Filter(_) | Operator::Extend(_) => "Result".to_owned(),
+            Operator::Scan(scan) => {
+                let alias = scan
+                    .alias
+                    .as_ref()
+                    .map_or(String::new(), |alias| format!(" {}", quote_ident(alias)));
+                let method = scan.path.as_ref().map_or("Seq Scan".to_owned(), |path| {
+                    details.push(("Index Cond", names.list(&path.conditions, " AND ")));
+                    let index = quote_ident(&scan.row.table.indexes[path.index].name);
+                    format!(
+                        "Index Scan{} using {index}",
+                        if path.backward { " Backward" } else { "" }
+                    )
+                });
+                on(&method, &scan.row) + &alias
+            }
+            Operator::Virtual { relation, .. } => {
+                format!("Catalog Scan on {}", quote_ident(&relation.name))
+            }
+            Operator::Values { .. } => "Values Scan".to_owned(),
+            Operator::Expand { calls, .. } if node.inputs[0].is_single() => {
+                format!("Function Scan on {}", calls[0].1.function.name)
+            }
+            Operator::Expand { .. } => "ProjectSet".to_owned(),
+            Operator::Join(Join { kind, conditions, hash_keys }) => {
+                let pairs = hash_keys.iter().flat_map(|[left, right]| left.iter().zip(right));
+                let pairs = pairs
+                    .map(|(left, right)| format!("({} = {})", names.expr(left), names.expr(right)));
+                details.push(("Hash Cond", pairs.collect::<Vec<_>>().join(" AND ")));
+                details.push(("Join Filter", names.list(conditions, " AND ")));
+                match (hash_keys, kind) {
+                    (None, JoinKind::Inner) => "Nested Loop".to_owned(),
+                    (None, _) => format!("Nested Loop {kind:?} Join"),
+                    (Some(_), JoinKind::Inner) => "Hash Join".to_owned(),
+                    (Some(_), _) => format!("Hash {kind:?} Join"),
+                }
+            }
+            Operator::Aggregate { keys, .. } => {
+                details.push(("Group Key", names.list(keys.iter().map(|(_, key)| key), ", ")));
+                if keys.is_empty() { "Aggregate" } else { "HashAggregate" }.to_owned()
+            }
+            Operator::Window(window) => {
+                details.push(("Partition Key", names.list(&window.partition, ", ")));
+                details.push(("Sort Key", names.sort_keys(&window.order)));
+                "WindowAgg".to_owned()
+            }
+            Operator::Sort(keys) => {
+                details.push(("Sort Key", names.sort_keys(keys)));
+                "Sort".to_owned()
+            }
+            Operator::Distinct { .. } => "Unique".to_owned(),
+            Operator::Limit(_) => "Limit".to_owned(),
+            Operator::Combine(Combine { kind: CombineKind::Union, all: true, .. }) => {
+                "Append".to_owned()
+            }
+            Operator::Combine(Combine { kind: CombineKind::Recursive(_), .. }) => {
+                "Recursive Union".to_owned()
+            }
+            Operator::Combine(Combine { kind, all, .. }) => {
+                format!("{kind:?}{}", if *all { " All" } else { "" })
+            }
+            Operator::With { .. } => "With".to_owned(),
+            Operator::CteScan(scan) => format!("CTE Scan on {}", quote_ident(&scan.name)),
+            Operator::Lock(_) => "LockRows".to_owned(),
+            Operator::Insert(insert) => {
+                let resolution = |on: &OnConflict| {
+                    if on.update.is_some() { "UPDATE" } else { "NOTHING" }.to_owned()
+                };
+                details.extend(
+                    insert.on_conflict.iter().map(|on| ("Conflict Resolution", resolution(on))),
+                );
+                on("Insert", &insert.rules.row)
+            }
+            Operator::Change(change) => {
+                let verb = if change.assignments.is_some() { "Update" } else { "Delete" };
+                on(verb, &change.old) + if change.by_key { " by key" } else { "" }
+            }
+        };
+        (title, details)
+    }
+}

@@ -1,0 +1,118 @@
+//! Expressions that stand outside any query: defaults, constraints, index keys and the like.
+
+use std::sync::Arc;
+
+use baton_catalog::{IndexExpressions, Table};
+use baton_values::{Context, Result, Type, Typmod, Value, Volatility};
+use sqlparser::ast;
+
+use crate::Environment;
+use crate::bind::{self, Binder, Lookups};
+use crate::exec::{self, Run};
+use crate::plan::{Expr, IndexExprs};
+
+/// Where an expression stands, which decides what it may contain. None may have a subquery, an
+/// aggregate or a parameter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// It may name no column.
+    Default,
+    /// Boolean.
+    Check,
+    /// Immutable.
+    Generated,
+    /// Immutable.
+    IndexKey,
+    /// Boolean and immutable.
+    IndexPredicate,
+    /// The `USING` of `ALTER COLUMN ... TYPE`.
+    Transform,
+    /// An argument of `EXECUTE`.
+    Argument,
+}
+
+/// An expression over one row of a table.
+#[derive(Clone, Debug)]
+pub struct Expression(Expr);
+
+impl Expression {
+    /// With a `target`, the value is converted as if it were assigned to such a column.
+    pub async fn bind(
+        env: &dyn Environment,
+        table: Option<&Arc<Table>>,
+        expr: &ast::Expr,
+        purpose: Purpose,
+        target: Option<(Type, Typmod)>,
+    ) -> Result<Self> {
+        let bind = |binder: &mut Binder| binder.stand_alone(table, expr, purpose, target);
+        bind::run(Lookups::new(env), bind).await.map(Self)
+    }
+
+    pub fn ty(&self) -> Type {
+        self.0.ty
+    }
+
+    pub fn typmod(&self) -> Typmod {
+        self.0.typmod
+    }
+
+    pub fn volatility(&self) -> Volatility {
+        self.0.volatility()
+    }
+
+    /// The positions of the columns that it reads, in rising order.
+    pub fn columns(&self) -> Vec<usize> {
+        let mut columns = Vec::new();
+        self.0.each_slot(|slot| columns.push(slot.0));
+        columns.sort_unstable();
+        columns.dedup();
+        columns
+    }
+
+    /// `row` is as wide as the table, or empty if there is none.
+    pub async fn eval(&self, env: &dyn Environment, row: &[Value]) -> Result<Value> {
+        Run::bare(env).context().eval_on(&self.0, row).await
+    }
+}
+
+/// The expressions and predicates of a table's indexes, for building and checking those.
+pub struct TableExpressions<'a> {
+    context: &'a dyn Context,
+    indexes: std::borrow::Cow<'a, [IndexExprs]>,
+}
+
+impl<'a> TableExpressions<'a> {
+    pub async fn bind(env: &'a dyn Environment, table: &Arc<Table>) -> Result<Self> {
+        let bind = |binder: &mut Binder| binder.rules(table);
+        let rules = bind::run(Lookups::new(env), bind).await?;
+        Ok(Self { context: env, indexes: rules.computed_indexes.into() })
+    }
+
+    pub(crate) fn new(context: &'a dyn Context, indexes: &'a [IndexExprs]) -> Self {
+        Self { context, indexes: indexes.into() }
+    }
+
+    fn index(&self, index: usize) -> &IndexExprs {
+        let found = self.indexes.iter().find(|exprs| exprs.index == index);
+        found.expect("every index with an expression or a predicate is bound")
+    }
+}
+
+impl IndexExpressions for TableExpressions<'_> {
+    fn context(&self) -> &dyn Context {
+        self.context
+    }
+
+    fn part(&self, index: usize, part: usize, row: &[Value]) -> Result<Value> {
+        exec::eval_immutable(self.context, &self.index(index).parts[part], row)
+    }
+
+    fn predicate(&self, index: usize, row: &[Value]) -> Result<bool> {
+        for condition in &self.index(index).predicate {
+            if !exec::eval_immutable(self.context, condition, row)?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,26 @@
+//! SELECT, VALUES, INSERT, UPDATE, DELETE and EXPLAIN, with PostgreSQL 15's meaning.
+//!
+//! A statement goes through `parse`, `bind` (names and types), `planner` (indexes and joins) and
+//! `exec`, and the last three share the tree in `plan`. [`prepare`] does the middle two, and
+//! [`Execution`] the last. The session supplies what they need through [`Environment`].
+
+mod bind;
+mod environment;
+mod exec;
+mod explain;
+mod expression;
+pub mod parse;
+mod plan;
+mod planner;
+mod prepared;
+
+pub use bind::resolve_type;
+pub use environment::{Environment, SessionFunction};
+pub use exec::{DeferredChecks, Execution, Loader, MemoryPool, check_foreign_key, prefetch};
+pub use expression::{Expression, Purpose, TableExpressions};
+pub use prepared::{Column, Command, Prepared, prepare};
+
+/// Runs one level of a recursion whose frames are large, on a new stack if this one is low.
+fn with_stack<T>(level: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(256 << 10, 2 << 20, level)
+}

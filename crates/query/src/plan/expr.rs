@@ -1,0 +1,298 @@
+//! Bound expressions: typed, with every name resolved to a slot of the statement's frame.
+
+use std::sync::Arc;
+
+use baton_values::{
+    Cast, CastContext, Comparison, Function, NO_TYPMOD, Oid, Text, Type, Typmod, Value, Volatility,
+};
+
+use crate::SessionFunction;
+
+/// A place in the frame, the one array in which a running statement keeps its current values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Slot(pub usize);
+
+/// A position in the statement's list of subqueries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SubqueryId(pub usize);
+
+/// The names and types of a record's fields.
+pub type Shape = Arc<[(Text, Type)]>;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Expr {
+    pub kind: Kind,
+    pub ty: Type,
+    pub typmod: Typmod,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Kind {
+    Const(Constant),
+    Param(usize),
+    Slot(Slot),
+    /// The value that the nearest [`Op::With`] or [`Op::Quantified`] computed once.
+    Subject,
+    /// The element that the nearest [`Op::Quantified`] is testing.
+    Element,
+    Apply(Op, Vec<Expr>),
+    Subquery(Box<SubqueryUse>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Op {
+    Cast(Cast),
+    /// Fits the argument to a type modifier.
+    Fit(Type, Typmod, CastContext),
+    Call(Box<Function>),
+    /// A comparison that follows the order of values, so an index or a hash can serve it.
+    Compare(Comparison),
+    /// A function that the session computes. It may wait.
+    Session(&'static SessionFunction),
+    /// A column's default from this sequence.
+    NextValue(Oid),
+    And,
+    Or,
+    Not,
+    IsNull,
+    /// `IS TRUE` or `IS FALSE`.
+    Is(bool),
+    /// `IS NULL` (true) or `IS NOT NULL` (false) on a record, which tests every field.
+    FieldsNull(bool),
+    /// Pairs of condition and result, and then the `ELSE` result.
+    Case,
+    Coalesce,
+    Greatest,
+    Least,
+    /// Computes the first argument as the [`Kind::Subject`] of the second.
+    With,
+    /// `ANY` or `ALL`: a subject, an array, and a test of the subject against an element.
+    Quantified {
+        all: bool,
+    },
+    /// Whether the first argument equals an element of the second, which [`make_set`] made.
+    /// With `rows`, both are records that compare field by field.
+    InSet {
+        rows: bool,
+    },
+    Array,
+    Row(Shape),
+    Field(usize),
+    Subscript,
+    /// The array, and then whichever bounds are given.
+    Slice {
+        from: bool,
+        to: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct SubqueryUse {
+    pub id: SubqueryId,
+    /// The slots of enclosing queries that it reads.
+    pub outer: Vec<Slot>,
+    pub volatile: bool,
+    /// It is volatile and correlated, so no result of it may be used twice.
+    pub always_runs: bool,
+}
+
+/// A value that equals another only if nothing can tell them apart, unlike `1.0` and `1.00`.
+#[derive(Clone, Debug)]
+pub struct Constant(pub Value);
+
+impl PartialEq for Constant {
+    fn eq(&self, other: &Self) -> bool {
+        identical(&self.0, &other.0)
+    }
+}
+
+pub fn identical(a: &Value, b: &Value) -> bool {
+    use Value::*;
+    let has_one_form = matches!(
+        a,
+        Null | Bool(_) | Int(_) | Text(_) | Bytea(_) | Uuid(_) | Date(_) | Timestamp(_) | Enum(_)
+    );
+    a == b && (has_one_form || format!("{a:?}") == format!("{b:?}"))
+}
+
+/// Whether a value is NULL or, with `rows`, has a NULL field.
+pub fn has_null(value: &Value, rows: bool) -> bool {
+    match value {
+        Value::Record(record) if rows => record.fields.iter().any(Value::is_null),
+        other => other.is_null(),
+    }
+}
+
+/// An array without duplicates and in order, except that whatever has a NULL comes last.
+pub fn make_set(mut items: Vec<Value>, rows: bool) -> Value {
+    items.sort_unstable_by(|a, b| (has_null(a, rows), a).cmp(&(has_null(b, rows), b)));
+    items.dedup();
+    Value::array(items)
+}
+
+impl Expr {
+    pub fn new(kind: Kind, ty: Type) -> Self {
+        Self { kind, ty, typmod: NO_TYPMOD }
+    }
+
+    pub fn constant(value: impl Into<Value>, ty: Type) -> Self {
+        Self::new(Kind::Const(Constant(value.into())), ty)
+    }
+
+    pub fn null(ty: Type) -> Self {
+        Self::constant(Value::Null, ty)
+    }
+
+    pub fn slot(slot: Slot, ty: Type) -> Self {
+        Self::new(Kind::Slot(slot), ty)
+    }
+
+    pub fn apply(op: Op, args: Vec<Expr>, ty: Type) -> Self {
+        Self::new(Kind::Apply(op, args), ty)
+    }
+
+    /// An operation whose result is boolean.
+    pub fn test(op: Op, args: impl Into<Vec<Expr>>) -> Self {
+        Self::apply(op, args.into(), Type::Bool)
+    }
+
+    pub fn negated_if(self, negated: bool) -> Self {
+        if negated { Self::test(Op::Not, [self]) } else { self }
+    }
+
+    pub fn is_not_null(self) -> Self {
+        Self::test(Op::IsNull, [self]).negated_if(true)
+    }
+
+    #[must_use]
+    pub fn with_typmod(self, typmod: Typmod) -> Self {
+        Self { typmod, ..self }
+    }
+
+    /// Moves the expression out, leaving NULL.
+    pub fn take(&mut self) -> Self {
+        std::mem::replace(self, Self::null(self.ty))
+    }
+
+    pub fn as_slot(&self) -> Option<Slot> {
+        match self.kind {
+            Kind::Slot(slot) => Some(slot),
+            _ => None,
+        }
+    }
+
+    pub fn as_constant(&self) -> Option<&Value> {
+        match &self.kind {
+            Kind::Const(constant) => Some(&constant.0),
+            _ => None,
+        }
+    }
+
+    pub fn args(&self) -> &[Expr] {
+        match &self.kind {
+            Kind::Apply(_, args) => args,
+            _ => &[],
+        }
+    }
+
+    pub fn args_mut(&mut self) -> &mut [Expr] {
+        match &mut self.kind {
+            Kind::Apply(_, args) => args,
+            _ => &mut [],
+        }
+    }
+
+    /// Whether it is the test of a plain `= ANY`.
+    pub fn is_element_equality(&self) -> bool {
+        matches!(&self.kind, Kind::Apply(Op::Compare(Comparison::Eq), operands)
+            if operands[0].kind == Kind::Subject && operands[1].kind == Kind::Element)
+    }
+
+    /// Whether both compute the same value, whatever type it is labelled with.
+    pub fn same_as(&self, other: &Expr) -> bool {
+        self.kind == other.kind
+    }
+
+    /// Whether `test` holds for this expression or any part of it, outside subqueries.
+    pub fn any(&self, test: &mut impl FnMut(&Expr) -> bool) -> bool {
+        test(self) || self.args().iter().any(|arg| arg.any(test))
+    }
+
+    /// Whether `test` holds for any slot that it reads, those that subqueries read included.
+    pub fn reads(&self, mut test: impl FnMut(Slot) -> bool) -> bool {
+        self.any(&mut |part| match &part.kind {
+            Kind::Slot(slot) => test(*slot),
+            Kind::Subquery(subquery) => subquery.outer.iter().any(|slot| test(*slot)),
+            _ => false,
+        })
+    }
+
+    pub fn each_slot(&self, mut visit: impl FnMut(Slot)) {
+        self.reads(|slot| {
+            visit(slot);
+            false
+        });
+    }
+
+    pub fn volatility(&self) -> Volatility {
+        let own = match &self.kind {
+            Kind::Apply(Op::Call(function), _) => function.volatility,
+            Kind::Apply(Op::Session(function), _) => function.volatility,
+            Kind::Apply(Op::Cast(cast), _) => cast.volatility(),
+            Kind::Apply(Op::NextValue(_), _) => Volatility::Volatile,
+            Kind::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
+            Kind::Subquery(_) => Volatility::Stable,
+            _ => Volatility::Immutable,
+        };
+        self.args().iter().map(Expr::volatility).fold(own, Ord::max)
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.volatility() == Volatility::Volatile
+    }
+
+    /// Whether computing it may have to wait for a subquery or the session.
+    pub fn may_wait(&self) -> bool {
+        self.any(&mut |part| {
+            matches!(
+                part.kind,
+                Kind::Subquery(_) | Kind::Apply(Op::Session(_) | Op::NextValue(_), _)
+            )
+        })
+    }
+
+    /// Whether it is small, and gives the same value if it is written out twice.
+    pub fn is_cheap_to_repeat(&self) -> bool {
+        let mut parts = 0;
+        let large = self.any(&mut |part| {
+            parts += 1;
+            parts > 12 || matches!(part.kind, Kind::Subquery(_))
+        });
+        !large && !self.is_volatile()
+    }
+
+    /// Replaces the slots for which `with` has an expression. Subqueries are left as they are.
+    pub fn substitute(&mut self, with: &impl Fn(Slot) -> Option<Expr>) {
+        match self.as_slot().and_then(with) {
+            Some(replacement) => self.kind = replacement.kind,
+            None => self.args_mut().iter_mut().for_each(|arg| arg.substitute(with)),
+        }
+    }
+
+    /// Appends the conditions that this one joins with AND, leaving out TRUE.
+    pub fn split_into(self, conditions: &mut Vec<Expr>) {
+        match self.kind {
+            Kind::Apply(Op::And, args) => {
+                args.into_iter().for_each(|arg| arg.split_into(conditions));
+            }
+            Kind::Const(Constant(Value::Bool(true))) => {}
+            _ => conditions.push(self),
+        }
+    }
+
+    pub fn into_conditions(self) -> Vec<Expr> {
+        let mut conditions = Vec::new();
+        self.split_into(&mut conditions);
+        conditions
+    }
+}

@@ -1,0 +1,46 @@
+//! The tree that the binder builds, the planner rewrites and the executor runs.
+//!
+//! Rows are not passed from operator to operator. Every column and computed value of a statement
+//! has its own [`Slot`] in one frame, and an operator emits a row by leaving it in its slots. So a
+//! condition can move anywhere without being renumbered, and a correlated subquery or the inner
+//! side of a nested loop just reads the slots of the row around it.
+
+mod expr;
+mod node;
+mod read;
+mod write;
+
+pub use expr::*;
+pub use node::*;
+pub use read::*;
+pub use write::*;
+
+/// A whole statement.
+#[derive(Debug)]
+pub struct Plan {
+    pub root: Node,
+    /// Computed for each row that `root` emits.
+    pub outputs: Vec<Expr>,
+    /// A subquery comes before those that contain it.
+    pub subqueries: Vec<Subquery>,
+    pub slots: usize,
+}
+
+#[derive(Debug)]
+pub struct Subquery {
+    pub kind: SubqueryKind,
+    pub node: Node,
+    pub output: Expr,
+}
+
+/// How a subquery's rows become one value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SubqueryKind {
+    Scalar,
+    Exists,
+    Array,
+    /// The second argument of [`Op::InSet`].
+    Set {
+        rows: bool,
+    },
+}

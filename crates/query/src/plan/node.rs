@@ -1,0 +1,323 @@
+//! Operators, and the walks over a tree of them.
+
+use baton_catalog::Relation;
+use baton_values::Type;
+
+use super::*;
+
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub operator: Operator,
+    pub inputs: Vec<Node>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Operator {
+    /// One row: whatever these slots hold now.
+    Current(Vec<Slot>),
+    Scan(Box<Scan>),
+    /// The rows that the session computes for a catalog table or a sequence.
+    Virtual {
+        relation: Relation,
+        slots: Vec<Slot>,
+    },
+    Values {
+        slots: Vec<Slot>,
+        rows: Vec<Vec<Expr>>,
+    },
+    Filter(Vec<Expr>),
+    /// Computes more slots for each row, in order.
+    Extend(Vec<(Slot, Expr)>),
+    /// Repeats each row for the values of set-returning functions, which advance together.
+    Expand {
+        calls: Vec<(Slot, SetCall)>,
+        ordinality: Option<Slot>,
+    },
+    Join(Join),
+    /// A key that is a plain column keeps its slot.
+    Aggregate {
+        keys: Vec<(Slot, Expr)>,
+        calls: Vec<(Slot, AggregateCall)>,
+    },
+    Window(Window),
+    Sort(Vec<SortKey>),
+    /// The first row for each value of the keys. If `sorted`, equal keys arrive together.
+    Distinct {
+        keys: Vec<Expr>,
+        sorted: bool,
+    },
+    Limit(Box<Limit>),
+    Combine(Combine),
+    /// The inputs are each CTE's query, and last the query that uses them.
+    With {
+        generation: Slot,
+        ctes: Vec<Cte>,
+    },
+    CteScan(CteScan),
+    /// `FOR UPDATE` and its kin. The second input is the re-check: see [`Node::recheck`].
+    Lock(Vec<LockTarget>),
+    Insert(Box<Insert>),
+    /// UPDATE or DELETE. The second input is the re-check.
+    Change(Box<Change>),
+}
+
+impl Node {
+    pub fn new(operator: Operator, inputs: impl Into<Vec<Node>>) -> Self {
+        Self { operator, inputs: inputs.into() }
+    }
+
+    /// One row with no columns.
+    pub fn single() -> Self {
+        Self::new(Operator::Current(Vec::new()), [])
+    }
+
+    pub fn is_single(&self) -> bool {
+        matches!(&self.operator, Operator::Current(slots) if slots.is_empty())
+    }
+
+    pub fn take(&mut self) -> Self {
+        std::mem::replace(self, Self::single())
+    }
+
+    /// Makes this the only input of `operator`.
+    pub fn then(self, operator: Operator) -> Self {
+        Self::new(operator, [self])
+    }
+
+    pub fn filter(mut self, conditions: Vec<Expr>) -> Self {
+        match &mut self.operator {
+            _ if conditions.is_empty() => {}
+            Operator::Filter(earlier) => earlier.extend(conditions),
+            _ => return self.then(Operator::Filter(conditions)),
+        }
+        self
+    }
+
+    pub fn extend(self, values: Vec<(Slot, Expr)>) -> Self {
+        if values.is_empty() { self } else { self.then(Operator::Extend(values)) }
+    }
+
+    pub fn join(self, kind: JoinKind, right: Node, conditions: Vec<Expr>) -> Self {
+        Self::new(Operator::Join(Join { kind, conditions, hash_keys: None }), [self, right])
+    }
+
+    /// The rows of each input in turn, all of which fill the same `slots`.
+    pub fn concatenate(mut inputs: Vec<Node>, slots: Vec<Slot>) -> Self {
+        if inputs.len() == 1 {
+            return inputs.swap_remove(0);
+        }
+        let sources =
+            vec![slots.iter().map(|slot| Expr::slot(*slot, Type::Any)).collect(); inputs.len()];
+        Self::new(
+            Operator::Combine(Combine { kind: CombineKind::Union, all: true, slots, sources }),
+            inputs,
+        )
+    }
+
+    /// The position of the one input that its rows come from, if there is just one.
+    pub fn main_input(&self) -> Option<usize> {
+        match &self.operator {
+            Operator::With { ctes, .. } => Some(ctes.len()),
+            Operator::Join(_) | Operator::Combine(_) => None,
+            _ => (!self.inputs.is_empty()).then_some(0),
+        }
+    }
+
+    /// The scan and the conditions above it, if it reads at most the one row of a given key.
+    pub fn as_lookup(&self) -> Option<(&Scan, &[Expr])> {
+        let (source, conditions) = match &self.operator {
+            Operator::Filter(conditions) => (&self.inputs[0].operator, &conditions[..]),
+            other => (other, &[][..]),
+        };
+        match source {
+            Operator::Scan(scan) if scan.is_by_key() => Some((scan, conditions)),
+            _ => None,
+        }
+    }
+
+    /// Whether `test` holds for this node or any below it.
+    pub fn any(&self, test: &mut impl FnMut(&Node) -> bool) -> bool {
+        test(self) || self.inputs.iter().any(|input| input.any(test))
+    }
+
+    /// Whether it or a node below it writes `slot`. Other slots are constants to it.
+    pub fn defines(&self, slot: Slot) -> bool {
+        self.any(&mut |node| match &node.operator {
+            Operator::Scan(scan) => (scan.row.first..=scan.row.key()).contains(&slot),
+            other => {
+                let mut found = false;
+                other.each_own_slot(&mut |own| found |= own == slot);
+                found
+            }
+        })
+    }
+
+    /// Whether `expr` depends on this node's rows.
+    pub fn feeds(&self, expr: &Expr) -> bool {
+        expr.reads(|slot| self.defines(slot))
+    }
+
+    /// The slots that make up a row of this node: what must be kept to emit the row later.
+    pub fn row_slots(&self) -> Vec<Slot> {
+        let mut slots = Vec::new();
+        self.push_row_slots(&mut slots);
+        slots
+    }
+
+    fn push_row_slots(&self, slots: &mut Vec<Slot>) {
+        let carried = match &self.operator {
+            Operator::Aggregate { .. } | Operator::Combine(_) | Operator::Insert(_) => &[],
+            Operator::With { ctes, .. } => return self.inputs[ctes.len()].push_row_slots(slots),
+            Operator::Join(Join { kind: JoinKind::Semi | JoinKind::Anti, .. })
+            | Operator::Lock(_)
+            | Operator::Change(_) => &self.inputs[..1],
+            _ => &self.inputs[..],
+        };
+        carried.iter().for_each(|input| input.push_row_slots(slots));
+        self.operator.each_own_slot(&mut |slot| slots.push(slot));
+    }
+
+    /// Visits every expression in the tree.
+    pub fn each_expr(&mut self, visit: &mut dyn FnMut(&mut Expr)) {
+        self.operator.each_expr(visit);
+        self.inputs.iter_mut().for_each(|input| input.each_expr(visit));
+    }
+
+    /// Whether running it twice may differ from running it once.
+    pub fn is_volatile(&mut self) -> bool {
+        let mut volatile = self.any(&mut |node| {
+            matches!(node.operator, Operator::Lock(_) | Operator::Insert(_) | Operator::Change(_))
+        });
+        self.each_expr(&mut |expr| volatile |= expr.is_volatile());
+        volatile
+    }
+
+    /// Read committed's re-check, for when a row that this tree emitted turns out to have been
+    /// updated. It is the tree with each table fixed at the row now in the frame, so it emits a
+    /// row only if the conditions still hold, and computes again what depends on `locked`.
+    pub fn recheck(&self, locked: &[Slot]) -> Node {
+        let below = |input: &Node| input.recheck(locked);
+        let is_affected = locked.iter().any(|slot| self.defines(*slot));
+        match &self.operator {
+            Operator::Filter(_) | Operator::Extend(_) | Operator::Join(_) if is_affected => {
+                Node::new(self.operator.clone(), self.inputs.iter().map(below).collect::<Vec<_>>())
+            }
+            Operator::Sort(_)
+            | Operator::Limit(_)
+            | Operator::Expand { .. }
+            | Operator::Lock(_)
+                if is_affected =>
+            {
+                below(&self.inputs[0])
+            }
+            Operator::With { ctes, .. } if is_affected => below(&self.inputs[ctes.len()]),
+            _ => Node::new(Operator::Current(self.row_slots()), []),
+        }
+    }
+}
+
+impl Operator {
+    fn each_own_slot(&self, visit: &mut impl FnMut(Slot)) {
+        fn firsts<T>(pairs: &[(Slot, T)], visit: &mut impl FnMut(Slot)) {
+            pairs.iter().for_each(|pair| visit(pair.0));
+        }
+        match self {
+            Operator::Current(slots)
+            | Operator::Virtual { slots, .. }
+            | Operator::Values { slots, .. }
+            | Operator::Combine(Combine { slots, .. })
+            | Operator::CteScan(CteScan { slots, .. }) => slots.iter().copied().for_each(visit),
+            Operator::Scan(scan) => {
+                let wanted = scan.row.all().zip(&scan.wanted).filter(|(_, wanted)| **wanted);
+                wanted.for_each(|(slot, _)| visit(slot));
+            }
+            Operator::Extend(values) => firsts(values, visit),
+            Operator::Expand { calls, ordinality } => {
+                firsts(calls, visit);
+                ordinality.iter().copied().for_each(visit);
+            }
+            Operator::Aggregate { keys, calls } => {
+                firsts(keys, visit);
+                firsts(calls, visit);
+            }
+            Operator::Window(window) => firsts(&window.calls, visit),
+            Operator::With { generation, .. } => visit(*generation),
+            Operator::Insert(insert) => insert.rules.row.all().for_each(visit),
+            Operator::Change(change) => {
+                change.rules.row.all().for_each(visit);
+            }
+            Operator::Filter(_)
+            | Operator::Join(_)
+            | Operator::Sort(_)
+            | Operator::Distinct { .. }
+            | Operator::Limit(_)
+            | Operator::Lock(_) => {}
+        }
+    }
+
+    /// Visits this operator's own expressions.
+    pub fn each_expr(&mut self, visit: &mut dyn FnMut(&mut Expr)) {
+        match self {
+            Operator::Current(_) | Operator::Virtual { .. } | Operator::Lock(_) => {}
+            Operator::Scan(scan) => {
+                scan.path.iter_mut().flat_map(|path| &mut path.conditions).for_each(visit);
+            }
+            Operator::Values { rows, .. } | Operator::Combine(Combine { sources: rows, .. }) => {
+                rows.iter_mut().flatten().for_each(visit);
+            }
+            Operator::Filter(exprs) | Operator::Distinct { keys: exprs, .. } => {
+                exprs.iter_mut().for_each(visit);
+            }
+            Operator::Extend(values) => values.iter_mut().for_each(|(_, expr)| visit(expr)),
+            Operator::Expand { calls, .. } => {
+                calls.iter_mut().flat_map(|(_, call)| &mut call.args).for_each(visit);
+            }
+            Operator::Join(join) => {
+                let keys = join.hash_keys.iter_mut().flatten().flatten();
+                keys.chain(&mut join.conditions).for_each(visit);
+            }
+            Operator::Aggregate { keys, calls } => {
+                keys.iter_mut().for_each(|(_, expr)| visit(expr));
+                calls.iter_mut().flat_map(|(_, call)| call.exprs()).for_each(visit);
+            }
+            Operator::Window(window) => window.exprs().for_each(visit),
+            Operator::Sort(keys) => keys.iter_mut().for_each(|key| visit(&mut key.expr)),
+            Operator::Limit(limit) => {
+                let Limit { count, offset, ties } = &mut **limit;
+                count.iter_mut().chain(offset).chain(ties).for_each(visit);
+            }
+            Operator::With { ctes, .. } => {
+                ctes.iter_mut().flat_map(|cte| &mut cte.outputs).for_each(visit);
+            }
+            Operator::CteScan(scan) => visit(&mut scan.generation),
+            Operator::Insert(insert) => insert.each_expr(visit),
+            Operator::Change(change) => {
+                change.assignments.iter_mut().flatten().for_each(|(_, expr)| visit(expr));
+            }
+        }
+    }
+}
+
+impl AggregateCall {
+    pub fn exprs(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let order = self.order.iter_mut().map(|key| &mut key.expr);
+        self.args.iter_mut().chain(order).chain(&mut self.filter)
+    }
+}
+
+impl Window {
+    pub fn exprs(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let order = self.order.iter_mut().map(|key| &mut key.expr);
+        let calls = self.calls.iter_mut().flat_map(|(_, call)| {
+            let edges = [&mut call.start, &mut call.end].into_iter().flat_map(|edge| match edge {
+                FrameEdge::Unbounded => Vec::new(),
+                FrameEdge::Rows(offset) | FrameEdge::Groups(offset) => {
+                    offset.iter_mut().map(|offset| &mut offset.count).collect()
+                }
+                FrameEdge::Range { is_valid, edge, key } => vec![is_valid, edge, key],
+            });
+            call.args.iter_mut().chain(&mut call.filter).chain(edges)
+        });
+        self.partition.iter_mut().chain(order).chain(calls)
+    }
+}

@@ -1,0 +1,259 @@
+//! The parameters of the operators that only read.
+
+use std::sync::Arc;
+
+use baton_catalog::Table;
+use baton_values::{Aggregate, SetFunction, SortOrder};
+
+use super::{Expr, Slot};
+
+/// A table's columns in consecutive slots, followed by the row's key.
+#[derive(Clone, Debug)]
+pub struct TableSlots {
+    pub table: Arc<Table>,
+    pub first: Slot,
+}
+
+impl TableSlots {
+    pub fn column(&self, column: usize) -> Slot {
+        Slot(self.first.0 + column)
+    }
+
+    /// The column that `slot` holds, if it is one of these.
+    pub fn position(&self, slot: Slot) -> Option<usize> {
+        self.range().contains(&slot.0).then(|| slot.0 - self.first.0)
+    }
+
+    pub fn range(&self) -> std::ops::Range<usize> {
+        self.first.0..self.key().0
+    }
+
+    pub fn key(&self) -> Slot {
+        self.column(self.table.columns.len())
+    }
+
+    /// The columns' slots and the key's.
+    pub fn all(&self) -> impl Iterator<Item = Slot> + use<> {
+        (self.first.0..=self.key().0).map(Slot)
+    }
+
+    pub fn expr(&self, column: usize) -> Expr {
+        let definition = &self.table.columns[column];
+        Expr::slot(self.column(column), definition.ty).with_typmod(definition.typmod)
+    }
+}
+
+/// An index's parts and predicate, bound to a [`TableSlots`].
+#[derive(Clone, Debug)]
+pub struct IndexExprs {
+    /// The position in `Table::indexes`.
+    pub index: usize,
+    pub parts: Vec<Expr>,
+    pub predicate: Vec<Expr>,
+}
+
+impl IndexExprs {
+    pub fn exprs(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.parts.iter_mut().chain(&mut self.predicate)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Scan {
+    pub row: TableSlots,
+    pub alias: Option<String>,
+    /// The indexes that have an expression or a predicate.
+    pub computed_indexes: Vec<IndexExprs>,
+    /// For each column and then the key, whether anything reads it.
+    pub wanted: Vec<bool>,
+    /// `None` reads the whole table.
+    pub path: Option<IndexPath>,
+}
+
+/// Which entries of an index to read. The expressions don't depend on the table.
+#[derive(Clone, Debug, Default)]
+pub struct IndexPath {
+    /// The position in `Table::indexes`.
+    pub index: usize,
+    /// One for each leading part.
+    pub equal: Vec<KeyMatch>,
+    /// Limits on the next part's value. The tightest of each side counts.
+    pub lower: Vec<KeyLimit>,
+    pub upper: Vec<KeyLimit>,
+    pub backward: bool,
+    /// The conditions that the path stands for, which EXPLAIN shows.
+    pub conditions: Vec<Expr>,
+}
+
+#[derive(Clone, Debug)]
+pub enum KeyMatch {
+    Equal(Expr),
+    /// Any element of this array.
+    AnyOf(Expr),
+    Null,
+}
+
+#[derive(Clone, Debug)]
+pub struct KeyLimit {
+    pub value: Expr,
+    pub inclusive: bool,
+}
+
+impl Scan {
+    /// Whether it names one row by the key under which the table stores it.
+    pub fn is_by_key(&self) -> bool {
+        self.path.as_ref().is_some_and(|path| {
+            let index = &self.row.table.indexes[path.index];
+            index.tree == self.row.table.tree
+                && path.equal.len() == index.parts.len()
+                && path.equal.iter().all(|part| matches!(part, KeyMatch::Equal(_)))
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+    /// Each left row that has a match.
+    Semi,
+    /// Each left row that has none.
+    Anti,
+}
+
+#[derive(Clone, Debug)]
+pub struct Join {
+    pub kind: JoinKind,
+    pub conditions: Vec<Expr>,
+    /// `None` runs the right input anew for each left row. Otherwise rows match when these
+    /// expressions of the left and the right are equal, and each input runs once.
+    pub hash_keys: Option<[Vec<Expr>; 2]>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct SortKey {
+    pub expr: Expr,
+    pub order: SortOrder,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct AggregateCall {
+    pub function: Aggregate,
+    pub args: Vec<Expr>,
+    pub distinct: bool,
+    pub order: Vec<SortKey>,
+    pub filter: Option<Expr>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct SetCall {
+    pub function: SetFunction,
+    pub args: Vec<Expr>,
+}
+
+/// The calls that share a partitioning and an order.
+#[derive(Clone, Debug)]
+pub struct Window {
+    pub partition: Vec<Expr>,
+    pub order: Vec<SortKey>,
+    pub calls: Vec<(Slot, WindowCall)>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct WindowCall {
+    pub function: WindowFunction,
+    pub args: Vec<Expr>,
+    pub filter: Option<Expr>,
+    pub start: FrameEdge,
+    pub end: FrameEdge,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile,
+    Lag,
+    Lead,
+    FirstValue,
+    LastValue,
+    NthValue,
+    Aggregate(Aggregate),
+}
+
+/// One end of a window frame. Without an offset, `Rows` and `Groups` mean `CURRENT ROW`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum FrameEdge {
+    Unbounded,
+    Rows(Option<FrameOffset>),
+    Groups(Option<FrameOffset>),
+    /// `edge` is the sort key moved by the offset, and `key` is the key in the same type.
+    Range {
+        /// Whether the offset is not negative.
+        is_valid: Expr,
+        edge: Expr,
+        key: Expr,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct FrameOffset {
+    pub count: Expr,
+    pub following: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Limit {
+    pub count: Option<Expr>,
+    pub offset: Option<Expr>,
+    /// `WITH TIES`: rows that equal the last one in these come too.
+    pub ties: Vec<Expr>,
+}
+
+/// UNION, INTERSECT or EXCEPT.
+#[derive(Clone, Debug)]
+pub struct Combine {
+    pub kind: CombineKind,
+    pub all: bool,
+    pub slots: Vec<Slot>,
+    /// For each input, what goes in each slot.
+    pub sources: Vec<Vec<Expr>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CombineKind {
+    Union,
+    Intersect,
+    Except,
+    /// A union whose second input runs again and again on the rows of the last round, which it
+    /// reads under this ID.
+    Recursive(CteId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CteId(pub usize);
+
+#[derive(Clone, Debug)]
+pub struct Cte {
+    pub id: CteId,
+    pub name: String,
+    pub outputs: Vec<Expr>,
+    /// It is read once, and is neither correlated nor volatile, so the planner may put it in its reader's place.
+    pub inline: bool,
+    /// It changes a table, so it runs to its end whether or not it is read.
+    pub writes: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct CteScan {
+    pub id: CteId,
+    pub name: String,
+    pub slots: Vec<Slot>,
+    /// Reads the slot that the `With` changes each time it starts, so that no subquery keeps a
+    /// result from an earlier start.
+    pub generation: Expr,
+}

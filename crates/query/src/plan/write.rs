@@ -1,0 +1,68 @@
+//! The parameters of the operators that lock and change rows.
+
+use baton_transactions::{RowLock, Wait};
+
+use super::{Expr, IndexExprs, TableSlots};
+
+#[derive(Clone, Debug)]
+pub struct LockTarget {
+    pub row: TableSlots,
+    pub lock: RowLock,
+    pub wait: Wait,
+}
+
+/// What the schema asks of each row that is written. The expressions take the row as their frame.
+#[derive(Clone, Debug)]
+pub struct Rules {
+    /// Where a row is left once it is written.
+    pub row: TableSlots,
+    pub generated: Vec<(usize, Expr)>,
+    /// Each constraint's name and condition, in order of name.
+    pub checks: Vec<(String, Expr)>,
+    pub computed_indexes: Vec<IndexExprs>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Insert {
+    pub rules: Rules,
+    /// One for each column of the table.
+    pub values: Vec<Expr>,
+    pub on_conflict: Option<OnConflict>,
+}
+
+#[derive(Clone, Debug)]
+pub struct OnConflict {
+    /// The unique indexes whose conflicts are handled, as positions in `Table::indexes`.
+    pub arbiters: Vec<usize>,
+    /// `None` for `DO NOTHING`.
+    pub update: Option<ConflictUpdate>,
+}
+
+/// `DO UPDATE`. `excluded` is the insert's own row, whose slots then take the updated row.
+#[derive(Clone, Debug)]
+pub struct ConflictUpdate {
+    pub existing: TableSlots,
+    pub conditions: Vec<Expr>,
+    pub assignments: Vec<(usize, Expr)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Change {
+    /// The slots of the scan that finds the rows.
+    pub old: TableSlots,
+    pub rules: Rules,
+    /// `None` deletes.
+    pub assignments: Option<Vec<(usize, Expr)>>,
+    /// The statement reads nothing but the one row that it names by key, so it needs no scan.
+    pub by_key: bool,
+}
+
+impl Insert {
+    pub(super) fn each_expr(&mut self, visit: &mut dyn FnMut(&mut Expr)) {
+        self.values.iter_mut().for_each(&mut *visit);
+        if let Some(OnConflict { update: Some(update), .. }) = &mut self.on_conflict {
+            let assigned = update.assignments.iter_mut().map(|(_, expr)| expr);
+            assigned.chain(&mut update.conditions).for_each(visit);
+        }
+    }
+}

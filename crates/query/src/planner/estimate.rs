@@ -1,0 +1,100 @@
+//! Guesses at how many rows a tree gives and what they cost, taking every table to be large.
+
+use super::{Goal, path, push};
+use crate::plan::*;
+
+pub(super) const TABLE_ROWS: f64 = 100_000.0;
+/// A catalog table, a function's rows or a CTE's.
+const OTHER_ROWS: f64 = 100.0;
+/// What sorting costs for each row.
+const SORT_COST: f64 = 3.0;
+/// The share of its rows that a query with a LIMIT is taken to read.
+const LIMITED_SHARE: f64 = 0.01;
+
+#[derive(Clone, Copy)]
+pub(super) struct Estimate {
+    /// 1 only where there can be no more.
+    pub rows: f64,
+    /// In rows read.
+    pub cost: f64,
+    pub is_ordered: bool,
+}
+
+impl Estimate {
+    pub fn new(rows: f64, cost: f64) -> Self {
+        Self { rows, cost, is_ordered: false }
+    }
+
+    pub fn filtered(self, conditions: usize) -> Self {
+        let rows = self.rows * 0.2f64.powi(conditions.min(3) as i32);
+        Self { rows: rows.max(self.rows.min(2.0)), ..self }
+    }
+
+    /// The cost of meeting `goal` with these rows.
+    pub fn total(&self, goal: &Goal) -> f64 {
+        match (self.is_ordered, goal.is_limited) {
+            _ if goal.order.is_empty() => self.cost,
+            (true, true) => self.cost * LIMITED_SHARE + self.cost.min(10.0),
+            (true, false) => self.cost,
+            (false, _) => self.cost + self.rows * SORT_COST,
+        }
+    }
+}
+
+/// For `node`, not yet planned, with a filter of `conditions` above it.
+pub(super) fn estimate(node: &Node, conditions: Vec<Expr>, goal: &Goal) -> Estimate {
+    let fixed = |rows: f64| Estimate::new(rows, rows).filtered(conditions.len());
+    crate::with_stack(|| match &node.operator {
+        Operator::Current(_) => fixed(1.0),
+        Operator::Values { rows, .. } => fixed(rows.len() as f64),
+        Operator::Virtual { .. } | Operator::CteScan(_) => fixed(OTHER_ROWS),
+        Operator::Scan(scan) => {
+            let one = path::choose(scan, &conditions, goal).estimate;
+            let either = path::alternatives(scan, &conditions).map(|(_, either)| either);
+            either.filter(|either| either.total(goal) < one.total(goal)).unwrap_or(one)
+        }
+        Operator::Filter(own) => estimate(&node.inputs[0], [&conditions[..], own].concat(), goal),
+        Operator::Join(join) => of_join(node, join.kind, &conditions, goal),
+        _ => of_other(node, conditions.clone(), goal),
+    })
+}
+
+/// The cheaper input leads, and the other is taken to cost a look-up for each of its rows.
+fn of_join(node: &Node, kind: JoinKind, conditions: &[Expr], goal: &Goal) -> Estimate {
+    let side = |own: usize| {
+        let is_own =
+            |condition: &&Expr| kind != JoinKind::Full && !node.inputs[1 - own].feeds(condition);
+        estimate(&node.inputs[own], conditions.iter().filter(is_own).cloned().collect(), goal)
+    };
+    let mut leader = side(0);
+    if kind == JoinKind::Inner {
+        let right = side(1);
+        leader = if right.total(goal) < leader.total(goal) { right } else { leader };
+    }
+    Estimate { rows: leader.rows.max(2.0), cost: leader.cost + 2.0 * leader.rows, ..leader }
+}
+
+fn of_other(node: &Node, conditions: Vec<Expr>, goal: &Goal) -> Estimate {
+    let (passed, kept) = push::through(node, conditions);
+    let (inner_goal, main) = (push::goal_below(node, goal, kept.is_empty()), node.main_input());
+    let mut sum = Estimate::new(0.0, 0.0);
+    for (at, passed) in
+        passed.into_iter().enumerate().filter(|(at, _)| main.is_none_or(|main| main == *at))
+    {
+        let input = estimate(&node.inputs[at], passed, &inner_goal);
+        sum = Estimate { rows: sum.rows + input.rows, cost: sum.cost + input.cost, ..input };
+    }
+    sum.is_ordered &= !inner_goal.order.is_empty() && !matches!(node.operator, Operator::Sort(_));
+    sum.rows = match &node.operator {
+        Operator::Aggregate { keys, .. } if keys.is_empty() => 1.0,
+        Operator::Aggregate { .. } | Operator::Distinct { .. } => sum.filtered(1).rows,
+        Operator::Limit(limit) if limit.count.is_some() => sum.rows.min(10.0),
+        Operator::Expand { .. }
+        | Operator::Combine(Combine { kind: CombineKind::Recursive(_), .. }) => {
+            sum.cost += sum.rows * OTHER_ROWS;
+            sum.rows * OTHER_ROWS
+        }
+        _ => sum.rows,
+    };
+    sum.filtered(kept.len())
+}

@@ -1,0 +1,310 @@
+//! Orders joins, and chooses for each between a nested loop and a hash.
+//!
+//! A loop is used where the inner side depends on the outer, has an index for the join, or is tiny.
+
+use baton_values::Comparison;
+
+use super::estimate::{Estimate, estimate};
+use super::term::rejects_null;
+use super::{Goal, Planned, Planner, filter};
+use crate::plan::*;
+
+/// Up to this many inputs, each is tried as the first. The rest of an order is always greedy.
+const MAX_TRIED: usize = 10;
+/// With fewer rows to filter, EXISTS runs its subquery for each instead of hashing it.
+const MIN_SEMI_JOIN_ROWS: f64 = 10.0;
+
+/// An input of a join, not yet planned.
+struct Input {
+    node: Node,
+    /// The slots that it reads.
+    reads: Vec<Slot>,
+    is_volatile: bool,
+    /// The conditions that read no other input.
+    conditions: Vec<Expr>,
+    alone: Estimate,
+}
+
+/// One way to join an input to what comes before.
+#[derive(Clone, Copy)]
+struct Step {
+    input: usize,
+    is_loop: bool,
+    result: Estimate,
+}
+
+impl Input {
+    fn new(mut node: Node, conditions: Vec<Expr>) -> Self {
+        let mut reads = Vec::new();
+        node.each_expr(&mut |expr| expr.each_slot(|slot| reads.push(slot)));
+        let alone = estimate(&node, conditions.clone(), &Goal::default());
+        Self { is_volatile: node.is_volatile(), node, reads, conditions, alone }
+    }
+
+    fn depends_on(&self, other: &Node) -> bool {
+        self.reads.iter().any(|slot| other.defines(*slot))
+    }
+
+    /// Whether to loop, and the outcome of joining it to `outer` by `links`.
+    fn join_to(&self, outer: Estimate, links: &[Expr], is_lateral: bool) -> (bool, Estimate) {
+        let probe = match links {
+            [] => self.alone,
+            _ => estimate(&self.node, [&self.conditions, links].concat(), &Goal::default()),
+        };
+        let is_cheap = probe.cost * 4.0 < self.alone.cost || probe.cost <= 6.0 || outer.rows <= 1.0;
+        if is_lateral || is_cheap && !self.is_volatile {
+            let rows = outer.rows * probe.rows;
+            return (true, Estimate { rows, cost: outer.cost + outer.rows * probe.cost, ..outer });
+        }
+        let is_equality =
+            |link: &Expr| matches!(link.kind, Kind::Apply(Op::Compare(Comparison::Eq), _));
+        let pairs = match links.iter().any(is_equality) {
+            true => outer.rows.max(self.alone.rows),
+            false => outer.rows * self.alone.rows,
+        };
+        (
+            false,
+            Estimate::new(
+                pairs,
+                outer.cost + self.alone.cost + outer.rows + self.alone.rows + pairs,
+            ),
+        )
+    }
+}
+
+/// Inputs that may be joined in any order.
+struct InnerJoin {
+    inputs: Vec<Input>,
+    /// Each condition that reads several inputs, with their positions.
+    links: Vec<(Expr, Vec<usize>)>,
+    /// For each input, the ones that it reads through LATERAL.
+    needs: Vec<Vec<usize>>,
+}
+
+impl InnerJoin {
+    fn new(nodes: Vec<Node>, conditions: Vec<Expr>) -> Self {
+        let (mut own, mut links) = (vec![Vec::new(); nodes.len()], Vec::new());
+        for condition in conditions {
+            let read: Vec<_> = (0..nodes.len()).filter(|at| nodes[*at].feeds(&condition)).collect();
+            match read[..] {
+                [only] => own[only].push(condition),
+                _ => links.push((condition, read)),
+            }
+        }
+        let inputs: Vec<_> =
+            nodes.into_iter().zip(own).map(|(node, own)| Input::new(node, own)).collect();
+        let needs = |at: usize| {
+            (0..at).filter(|other| inputs[at].depends_on(&inputs[*other].node)).collect()
+        };
+        Self { needs: (0..inputs.len()).map(needs).collect(), inputs, links }
+    }
+
+    /// The conditions that can be tested once `next` is joined to `steps`.
+    fn links_to(&self, next: usize, steps: &[Step]) -> Vec<Expr> {
+        let is_there = |at: &usize| *at == next || steps.iter().any(|step| step.input == *at);
+        let ready =
+            self.links.iter().filter(|(_, read)| read.contains(&next) && read.iter().all(is_there));
+        ready.map(|(link, _)| link.clone()).collect()
+    }
+
+    fn order(&self, goal: &Goal) -> Vec<Step> {
+        let start = |input: usize| {
+            let Input { node, conditions, .. } = &self.inputs[input];
+            Step { input, is_loop: true, result: estimate(node, conditions.clone(), goal) }
+        };
+        let independent = (0..self.inputs.len()).filter(|at| self.needs[*at].is_empty());
+        let mut starts: Vec<_> = independent.map(start).collect();
+        if self.inputs.len() > MAX_TRIED {
+            starts.sort_by(|a, b| a.result.total(goal).total_cmp(&b.result.total(goal)));
+            starts.truncate(1);
+        }
+        let total = |steps: &Vec<Step>| steps[steps.len() - 1].result.total(goal);
+        let orders = starts.into_iter().map(|first| self.complete(first));
+        orders.min_by(|a, b| total(a).total_cmp(&total(b))).expect("the first input needs no other")
+    }
+
+    fn complete(&self, first: Step) -> Vec<Step> {
+        let mut steps = vec![first];
+        loop {
+            let is_there = |at: &usize| steps.iter().any(|step| step.input == *at);
+            let ready = (0..self.inputs.len())
+                .filter(|at| !is_there(at) && self.needs[*at].iter().all(is_there));
+            let step = |input: usize| {
+                let (so_far, links) = (steps[steps.len() - 1].result, self.links_to(input, &steps));
+                let (is_loop, result) =
+                    self.inputs[input].join_to(so_far, &links, !self.needs[input].is_empty());
+                Step { input, is_loop, result }
+            };
+            let burden = |step: &Step| step.result.cost + step.result.rows;
+            match ready.map(step).min_by(|a, b| burden(a).total_cmp(&burden(b))) {
+                Some(step) => steps.push(step),
+                None => return steps,
+            }
+        }
+    }
+}
+
+/// Collects the inputs and conditions of the inner joins at the top of `node`. A left join counts
+/// as one if a condition would throw away its rows without a match.
+fn flatten(mut node: Node, nodes: &mut Vec<Node>, conditions: &mut Vec<Expr>) {
+    let is_inner = |kind, right: &Node| {
+        let is_null = |expr: &Expr| expr.as_slot().is_some_and(|slot| right.defines(slot));
+        kind == JoinKind::Inner
+            || kind == JoinKind::Left && conditions.iter().any(|c| rejects_null(c, &is_null))
+    };
+    let own = match &mut node.operator {
+        Operator::Join(join) if is_inner(join.kind, &node.inputs[1]) => {
+            std::mem::take(&mut join.conditions)
+        }
+        Operator::Filter(own) if !own.iter().any(Expr::is_volatile) => std::mem::take(own),
+        _ => return nodes.push(node),
+    };
+    conditions.splice(0..0, own);
+    node.inputs.into_iter().for_each(|input| flatten(input, nodes, conditions));
+}
+
+/// Joins two planned nodes by hashing whichever conditions equate a value of each.
+fn hash_join(kind: JoinKind, left: Node, right: Node, mut conditions: Vec<Expr>) -> Node {
+    let mut keys = [Vec::new(), Vec::new()];
+    conditions.retain_mut(|condition| {
+        let Some(left_side) = equated_side(condition, &left, &right) else { return true };
+        keys[0].push(condition.args_mut()[left_side].take());
+        keys[1].push(condition.args_mut()[1 - left_side].take());
+        false
+    });
+    Node::new(Operator::Join(Join { kind, conditions, hash_keys: Some(keys) }), [left, right])
+}
+
+/// If `condition` equates a value of `left` with one of `right`, which operand is the former.
+fn equated_side(condition: &Expr, left: &Node, right: &Node) -> Option<usize> {
+    let Kind::Apply(Op::Compare(Comparison::Eq), operands) = &condition.kind else { return None };
+    let reads = |at: usize| (left.feeds(&operands[at]), right.feeds(&operands[at]));
+    (0..2).find(|&at| {
+        reads(at) == (true, false) && reads(1 - at) == (false, true) && !condition.is_volatile()
+    })
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_join(
+        &mut self,
+        node: Node,
+        mut conditions: Vec<Expr>,
+        goal: &Goal,
+    ) -> Planned {
+        let mut nodes = Vec::new();
+        flatten(node, &mut nodes, &mut conditions);
+        let stays = |c: &mut Expr| c.is_volatile() || !nodes.iter().any(|node| node.feeds(c));
+        let above: Vec<_> = conditions.extract_if(.., stays).collect();
+        let Planned { node, is_ordered } = match nodes.len() {
+            1 => self.plan_outer_join(nodes.swap_remove(0), conditions, goal),
+            _ => self.plan_inner_join(InnerJoin::new(nodes, conditions), goal),
+        };
+        Planned { node: filter(node, above), is_ordered }
+    }
+
+    fn plan_inner_join(&mut self, mut join: InnerJoin, goal: &Goal) -> Planned {
+        let steps = join.order(goal);
+        let keeps_order = steps.iter().all(|step| step.is_loop);
+        let first = &mut join.inputs[steps[0].input];
+        let first_goal = if keeps_order { goal.clone() } else { Goal::default() };
+        let mut planned =
+            self.plan(first.node.take(), std::mem::take(&mut first.conditions), &first_goal);
+        for (at, step) in steps.iter().enumerate().skip(1) {
+            let links = join.links_to(step.input, &steps[..at]);
+            let input = &mut join.inputs[step.input];
+            planned.node = self.attach(planned.node, JoinKind::Inner, input, links, step.is_loop);
+        }
+        planned
+    }
+
+    fn attach(
+        &mut self,
+        left: Node,
+        kind: JoinKind,
+        right: &mut Input,
+        links: Vec<Expr>,
+        is_loop: bool,
+    ) -> Node {
+        let (node, mut conditions) = (right.node.take(), std::mem::take(&mut right.conditions));
+        if !is_loop {
+            return hash_join(
+                kind,
+                left,
+                self.plan(node, conditions, &Goal::default()).node,
+                links,
+            );
+        }
+        conditions.extend(links);
+        left.join(kind, self.plan(node, conditions, &Goal::default()).node, Vec::new())
+    }
+
+    fn plan_outer_join(&mut self, mut node: Node, mut above: Vec<Expr>, goal: &Goal) -> Planned {
+        let (Operator::Join(Join { kind, conditions: mut links, .. }), [left, right]) =
+            (node.operator, &mut node.inputs[..])
+        else {
+            unreachable!("a join flattens to several inputs or to itself");
+        };
+        let (left, right) = (left.take(), right.take());
+        if kind == JoinKind::Full {
+            let node = hash_join(kind, self.plan_whole(left), self.plan_whole(right), links);
+            return Planned { node: filter(node, above), is_ordered: false };
+        }
+        let on_left: Vec<_> = above.extract_if(.., |condition| !right.feeds(condition)).collect();
+        let on_right =
+            links.extract_if(.., |link| !left.feeds(link) && !link.is_volatile()).collect();
+        let mut right = Input::new(right, on_right);
+        let outer = estimate(&left, on_left.clone(), goal);
+        let (is_loop, _) = right.join_to(outer, &links, right.depends_on(&left));
+        let left_goal = if is_loop { goal.clone() } else { Goal::default() };
+        let left = self.plan(left, on_left, &left_goal);
+        let node = self.attach(left.node, kind, &mut right, links, is_loop);
+        Planned { node: filter(node, above), is_ordered: left.is_ordered }
+    }
+
+    /// Like [`filter`], but an EXISTS that has no index to use becomes a hash join.
+    pub(super) fn filter_with_semi_joins(
+        &mut self,
+        node: Node,
+        mut conditions: Vec<Expr>,
+        rows: f64,
+    ) -> Node {
+        let mut joins = Vec::new();
+        if rows >= MIN_SEMI_JOIN_ROWS {
+            conditions.retain(|condition| {
+                let join = self.as_semi_join(&node, condition, rows);
+                join.map(|join| joins.push(join)).is_none()
+            });
+        }
+        let node = filter(node, conditions);
+        joins.into_iter().fold(node, |node, (kind, mut inner, links)| {
+            self.attach(node, kind, &mut inner, links, false)
+        })
+    }
+
+    fn as_semi_join(
+        &self,
+        outer: &Node,
+        condition: &Expr,
+        rows: f64,
+    ) -> Option<(JoinKind, Input, Vec<Expr>)> {
+        let (kind, exists) = match &condition.kind {
+            Kind::Apply(Op::Not, negated) => (JoinKind::Anti, &negated[0]),
+            _ => (JoinKind::Semi, condition),
+        };
+        let Kind::Subquery(used) = &exists.kind else { return None };
+        let Subquery {
+            kind: SubqueryKind::Exists,
+            node: Node { operator: Operator::Filter(filter), inputs },
+            ..
+        } = &self.subqueries[used.id.0]
+        else {
+            return None;
+        };
+        let (links, own): (Vec<_>, _) = filter.iter().cloned().partition(|link| outer.feeds(link));
+        let inner = Input::new(inputs[0].clone(), own);
+        let has_key = links.iter().any(|link| equated_side(link, outer, &inner.node).is_some());
+        let (is_loop, _) =
+            inner.join_to(Estimate::new(rows, rows), &links, inner.depends_on(outer));
+        (has_key && !is_loop && !used.volatile).then_some((kind, inner, links))
+    }
+}

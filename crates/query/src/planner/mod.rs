@@ -1,0 +1,159 @@
+//! Rewrites a bound tree into one that is quick to run.
+//!
+//! There are no statistics, so a plan depends on the schema alone and never has to be made again.
+//! Where sizes would decide, the planner takes the choice whose worst case is mild: an index
+//! wherever one applies, and otherwise a hash join, which finds its smaller input as it runs.
+//!
+//! The first pass (`prune`) folds constants and drops what nothing reads. The second moves
+//! conditions down to the scans, and picks their indexes (`path`) and the joins (`join`).
+
+mod estimate;
+mod fold;
+mod join;
+mod path;
+mod prune;
+mod push;
+mod term;
+
+use baton_values::{Context, Result, SortOrder, Type};
+
+use crate::plan::*;
+
+/// What the operators above would like of a node's rows.
+#[derive(Clone, Default)]
+struct Goal {
+    order: Vec<SortKey>,
+    /// Only the first few will be read.
+    is_limited: bool,
+}
+
+struct Planned {
+    node: Node,
+    /// Whether the rows come in the goal's order.
+    is_ordered: bool,
+}
+
+struct Planner<'a> {
+    /// Those that the tree may use, not yet planned.
+    subqueries: &'a [Subquery],
+}
+
+/// Fails if a constant can't be computed.
+pub(crate) fn plan(context: &dyn Context, plan: &mut Plan) -> Result<()> {
+    prune::prune(context, plan)?;
+    let mut planner = Planner { subqueries: &plan.subqueries };
+    plan.root = planner.plan_whole(plan.root.take());
+    for at in (0..plan.subqueries.len()).rev() {
+        let (inner, rest) = plan.subqueries.split_at_mut(at);
+        rest[0].node = Planner { subqueries: inner }.plan_whole(rest[0].node.take());
+    }
+    if let Operator::Change(change) = &mut plan.root.operator {
+        let assigned = change.assignments.iter().flatten().map(|(_, value)| value);
+        change.by_key = plan.subqueries.is_empty()
+            && plan.root.inputs[0].as_lookup().is_some_and(|(_, conditions)| {
+                !assigned.chain(conditions).any(|expr| expr.may_wait() || expr.is_volatile())
+            });
+    }
+    Ok(())
+}
+
+impl Planner<'_> {
+    fn plan_whole(&mut self, node: Node) -> Node {
+        self.plan(node, Vec::new(), &Goal::default()).node
+    }
+
+    /// Plans `node` with a filter of `conditions` above it.
+    fn plan(&mut self, node: Node, conditions: Vec<Expr>, goal: &Goal) -> Planned {
+        crate::with_stack(|| self.plan_operator(node, conditions, goal))
+    }
+
+    fn plan_operator(&mut self, mut node: Node, conditions: Vec<Expr>, goal: &Goal) -> Planned {
+        match &mut node.operator {
+            Operator::Filter(own) => {
+                let mut all = std::mem::take(own);
+                all.extend(conditions);
+                return self.plan(node.inputs.swap_remove(0), all, goal);
+            }
+            Operator::Scan(_) => return self.plan_scan(node, conditions, goal),
+            Operator::Join(_) => return self.plan_join(node, conditions, goal),
+            Operator::Lock(targets) => {
+                let keys: Vec<_> = targets.iter().map(|target| target.row.key()).collect();
+                node.inputs.push(node.inputs[0].recheck(&keys));
+            }
+            Operator::Change(change) => {
+                node.inputs.push(node.inputs[0].recheck(&[change.old.key()]))
+            }
+            Operator::Aggregate { keys, calls } if keys.is_empty() => {
+                if let Some(extremes) = extremes(&node.inputs[0], calls) {
+                    node.inputs[0] = extremes;
+                }
+            }
+            _ => {}
+        }
+        let (passed, kept) = push::through(&node, conditions);
+        let inner_goal = push::goal_below(&node, goal, kept.is_empty());
+        let (main, mut is_ordered) = (node.main_input(), false);
+        for (at, passed) in passed.into_iter().enumerate() {
+            let goal = if Some(at) == main { &inner_goal } else { &Goal::default() };
+            let input = self.plan(node.inputs[at].take(), passed, goal);
+            is_ordered = input.is_ordered && !goal.order.is_empty();
+            node.inputs[at] = input.node;
+        }
+        if let Operator::Sort(_) = node.operator {
+            if is_ordered {
+                node = node.inputs.swap_remove(0);
+            }
+            is_ordered = false;
+        }
+        Planned { node: filter(node, kept), is_ordered }
+    }
+}
+
+/// Puts conditions above a planned node. Those that don't depend on it are tested just once.
+fn filter(node: Node, mut conditions: Vec<Expr>) -> Node {
+    if node.is_single() {
+        return node.filter(conditions);
+    }
+    let gates: Vec<_> = conditions.extract_if(.., |c| !node.feeds(c) && !c.is_volatile()).collect();
+    // As in PostgreSQL, subqueries come after the conditions that may spare them.
+    conditions.sort_by_key(Expr::may_wait);
+    let node = node.filter(conditions);
+    match gates.is_empty() {
+        true => node,
+        false => Node::single().filter(gates).join(JoinKind::Inner, node, Vec::new()),
+    }
+}
+
+/// If every aggregate is the `min` or `max` of an indexed column, just the rows at the index's ends.
+fn extremes(input: &Node, calls: &[(Slot, AggregateCall)]) -> Option<Node> {
+    let (mut inputs, mut column) = (Vec::new(), None::<&Expr>);
+    for (_, call) in calls {
+        let order = match call.function.name {
+            "min" => SortOrder::ASCENDING,
+            "max" => SortOrder::DESCENDING,
+            _ => return None,
+        };
+        let value = &call.args[0];
+        let is_another = column.replace(value).is_some_and(|other| !other.same_as(value));
+        if is_another
+            || call.filter.is_some()
+            || !call.order.is_empty()
+            || value.as_slot().is_none()
+        {
+            return None;
+        }
+        // NULLs are filtered out, so they may be at either end.
+        let orders = [order, SortOrder { nulls_first: !order.nulls_first, ..order }];
+        let keys = orders.map(|order| vec![SortKey { expr: value.clone(), order }]);
+        let keys = keys.into_iter().find(|keys| {
+            let goal = Goal { order: keys.clone(), is_limited: true };
+            estimate::estimate(input, Vec::new(), &goal).is_ordered
+        })?;
+        let first =
+            Limit { count: Some(Expr::constant(1, Type::Int8)), offset: None, ties: Vec::new() };
+        let present = input.clone().filter(vec![value.clone().is_not_null()]);
+        inputs.push(present.then(Operator::Sort(keys)).then(Operator::Limit(Box::new(first))));
+    }
+    let slot = column?.as_slot().filter(|slot| input.defines(*slot))?;
+    (!inputs[0].is_volatile()).then(|| Node::concatenate(inputs, vec![slot]))
+}

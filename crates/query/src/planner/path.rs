@@ -1,0 +1,246 @@
+//! Chooses how to read one table.
+
+use baton_catalog::{Index, IndexPart, IndexState};
+use baton_values::SortOrder;
+
+use super::estimate::{Estimate, TABLE_ROWS};
+use super::term::{Term, implies, term};
+use super::{Goal, Planned, Planner, filter};
+use crate::plan::*;
+
+/// What a row costs when it is fetched through a secondary index, against 1 in a scan.
+const LOOKUP_COST: f64 = 3.0;
+const MAX_ALTERNATIVES: usize = 8;
+
+pub(super) struct Choice {
+    path: Option<IndexPath>,
+    /// The positions of the conditions that the path makes sure of.
+    served: Vec<usize>,
+    pub estimate: Estimate,
+}
+
+/// The best way to read the rows that pass `conditions`.
+pub(super) fn choose(scan: &Scan, conditions: &[Expr], goal: &Goal) -> Choice {
+    let whole = Estimate::new(TABLE_ROWS, TABLE_ROWS).filtered(conditions.len());
+    let mut best = Choice { path: None, served: Vec::new(), estimate: whole };
+    for (at, index) in scan.row.table.indexes.iter().enumerate() {
+        let computed = scan.computed_indexes.iter().find(|exprs| exprs.index == at);
+        let predicate = computed.map_or(&[][..], |exprs| &exprs.predicate);
+        if index.state == IndexState::Ready
+            && predicate.iter().all(|term| implies(conditions, term))
+            && let Some(choice) = (Candidate { scan, at, index, computed }).fit(conditions, goal)
+            && choice.estimate.total(goal) < best.estimate.total(goal)
+        {
+            best = choice;
+        }
+    }
+    best
+}
+
+/// A condition `a OR b` whose alternatives each have an index, and what reading them all takes.
+pub(super) fn alternatives(scan: &Scan, conditions: &[Expr]) -> Option<(usize, Estimate)> {
+    conditions.iter().enumerate().find_map(|(at, condition)| {
+        let Kind::Apply(Op::Or, alternatives) = &condition.kind else { return None };
+        if alternatives.len() > MAX_ALTERNATIVES || condition.is_volatile() {
+            return None;
+        }
+        // A little more, so that one scan for a list of values is preferred.
+        let mut sum = Estimate::new(0.0, 20.0);
+        for alternative in alternatives {
+            let choice = choose(scan, &alternative.clone().into_conditions(), &Goal::default());
+            choice.path?;
+            sum = Estimate::new(sum.rows + choice.estimate.rows, sum.cost + choice.estimate.cost);
+        }
+        Some((at, sum))
+    })
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_scan(
+        &mut self,
+        mut node: Node,
+        mut conditions: Vec<Expr>,
+        goal: &Goal,
+    ) -> Planned {
+        let Operator::Scan(scan) = &mut node.operator else { unreachable!("called on a scan") };
+        let Choice { mut path, served, estimate } = choose(scan, &conditions, goal);
+        if let Some((at, either)) = alternatives(scan, &conditions)
+            && either.total(goal) < estimate.total(goal)
+        {
+            let node = self.plan_alternatives(&node, &conditions.remove(at));
+            return Planned { node: filter(node, conditions), is_ordered: false };
+        }
+        if let Some(path) = &mut path {
+            let mut positions = 0..;
+            let is_served = |_: &mut Expr| positions.next().is_some_and(|at| served.contains(&at));
+            path.conditions = conditions.extract_if(.., is_served).collect();
+        }
+        scan.path = path;
+        let node = match estimate.is_ordered {
+            true => filter(node, conditions),
+            false => self.filter_with_semi_joins(node, conditions, estimate.rows),
+        };
+        Planned { node, is_ordered: estimate.is_ordered }
+    }
+
+    /// A scan for each alternative, which leaves out the rows that an earlier one has found.
+    fn plan_alternatives(&mut self, scan: &Node, either: &Expr) -> Node {
+        let (mut inputs, mut excluded) = (Vec::new(), Vec::new());
+        for alternative in either.args() {
+            let found =
+                self.plan(scan.clone(), alternative.clone().into_conditions(), &Goal::default());
+            inputs.push(found.node.filter(excluded.clone()));
+            excluded.push(Expr::test(Op::Is(true), [alternative.clone()]).negated_if(true));
+        }
+        Node::concatenate(inputs, scan.row_slots())
+    }
+}
+
+struct Candidate<'a> {
+    scan: &'a Scan,
+    at: usize,
+    index: &'a Index,
+    computed: Option<&'a IndexExprs>,
+}
+
+impl Candidate<'_> {
+    fn is_part(&self, at: usize, part: &IndexPart, expr: &Expr) -> bool {
+        match (part.column(), self.computed) {
+            (Some(column), _) => expr.as_slot() == Some(self.scan.row.column(column)),
+            (None, computed) => computed.is_some_and(|exprs| exprs.parts[at].same_as(expr)),
+        }
+    }
+
+    /// The range that the conditions allow, and the positions of those that it makes sure of.
+    fn narrow(&self, conditions: &[Expr]) -> (IndexPath, Vec<usize>) {
+        let row = &self.scan.row;
+        let is_fixed = |value: &Expr| {
+            !value.reads(|slot| row.position(slot).is_some()) && !value.is_volatile()
+        };
+        let (mut path, mut served) =
+            (IndexPath { index: self.at, ..IndexPath::default() }, Vec::new());
+        for (at, part) in self.index.parts.iter().enumerate() {
+            let is_part = |expr: &Expr| self.is_part(at, part, expr);
+            let terms = || {
+                conditions
+                    .iter()
+                    .enumerate()
+                    .filter_map(|(i, c)| Some((i, term(c, &is_part, &is_fixed)?)))
+            };
+            let matches = terms().filter_map(|(position, term)| match term {
+                Term::Equal(value) => Some((position, KeyMatch::Equal(value.into_owned()))),
+                Term::AnyOf(values) => Some((position, KeyMatch::AnyOf(values.into_owned()))),
+                Term::Null => Some((position, KeyMatch::Null)),
+                _ => None,
+            });
+            if let Some((position, found)) =
+                matches.min_by_key(|found| matches!(found.1, KeyMatch::AnyOf(_)))
+            {
+                served.push(position);
+                path.equal.push(found);
+                continue;
+            }
+            for (position, term) in terms() {
+                let limit = |value, inclusive| KeyLimit { value, inclusive };
+                match term {
+                    Term::Lower(value, inclusive) => {
+                        path.lower.push(limit(value.into_owned(), inclusive))
+                    }
+                    Term::Upper(value, inclusive) => {
+                        path.upper.push(limit(value.into_owned(), inclusive))
+                    }
+                    Term::Prefix(from, below) => {
+                        path.lower.push(limit(from, true));
+                        path.upper.extend(below.map(|below| limit(below, false)));
+                        continue;
+                    }
+                    _ => continue,
+                }
+                served.push(position);
+            }
+            break;
+        }
+        (path, served)
+    }
+
+    /// `None` if the index is of no use.
+    fn fit(&self, conditions: &[Expr], goal: &Goal) -> Option<Choice> {
+        let (mut path, served) = self.narrow(conditions);
+        let direction = self.direction(&path, &goal.order);
+        let is_narrowed =
+            !path.equal.is_empty() || !path.lower.is_empty() || !path.upper.is_empty();
+        if !is_narrowed && direction.is_none() && self.index.predicate.is_none() {
+            return None;
+        }
+        path.backward = direction == Some(true);
+        let rows = self.rows(&path);
+        let row_cost = if self.index.tree == self.scan.row.table.tree { 1.0 } else { LOOKUP_COST };
+        let estimate =
+            Estimate { rows, cost: (rows + 1.0) * row_cost, is_ordered: direction.is_some() };
+        let estimate = estimate.filtered(conditions.len().saturating_sub(served.len()));
+        Some(Choice { path: Some(path), served, estimate })
+    }
+
+    fn rows(&self, path: &IndexPath) -> f64 {
+        let lists = path.equal.iter().filter(|part| matches!(part, KeyMatch::AnyOf(_))).count();
+        let lists = 2f64.powi(lists as i32);
+        if self.is_unique(path) && path.equal.len() == self.index.parts.len() {
+            return lists;
+        }
+        let equal = match path.equal.len() as i32 {
+            0 => 1.0,
+            parts => 0.001 * 0.3f64.powi(parts - 1),
+        };
+        let side = |limits: &[KeyLimit]| if limits.is_empty() { 1.0 } else { 0.1 };
+        let partial = if self.index.predicate.is_some() { 0.1 } else { 1.0 };
+        2.0 + TABLE_ROWS * equal * lists * side(&path.lower) * side(&path.upper) * partial
+    }
+
+    /// Whether no two entries on the path have the same values, unless a later part is NULL.
+    fn is_unique(&self, path: &IndexPath) -> bool {
+        self.index.is_unique() && !path.equal.iter().any(|part| matches!(part, KeyMatch::Null))
+    }
+
+    /// Whether reading backward gives `order`, if either way does.
+    fn direction(&self, path: &IndexPath, order: &[SortKey]) -> Option<bool> {
+        let table = &self.scan.row.table;
+        let is_pinned =
+            |at| matches!(path.equal.get(at), Some(KeyMatch::Equal(_) | KeyMatch::Null));
+        let is_never_null = |at, part: &IndexPart| {
+            let is_limited = at == path.equal.len() && path.lower.len() + path.upper.len() > 0;
+            is_limited
+                || at < path.equal.len()
+                || part.column().is_some_and(|c| table.columns[c].not_null)
+        };
+        // The entries of an index that is not unique end in the row's key.
+        let tie_breaker = table.clustered().filter(|_| !self.index.is_unique());
+        let parts = self
+            .index
+            .parts
+            .iter()
+            .chain(tie_breaker.into_iter().flat_map(|key| &key.parts))
+            .enumerate();
+        let (mut rest, mut backward) = (parts.clone().filter(|(at, _)| !is_pinned(*at)), None);
+        for key in order {
+            if parts.clone().any(|(at, part)| is_pinned(at) && self.is_part(at, part, &key.expr)) {
+                continue;
+            }
+            let Some((at, part)) = rest.next() else {
+                let is_total =
+                    self.is_unique(path) && parts.clone().all(|(at, part)| is_never_null(at, part));
+                return (is_total || tie_breaker.is_some()).then_some(backward == Some(true));
+            };
+            let SortOrder { descending, nulls_first } = key.order;
+            let flipped = descending != part.order.descending;
+            let nulls_fit =
+                is_never_null(at, part) || (nulls_first != part.order.nulls_first) == flipped;
+            if !self.is_part(at, part, &key.expr)
+                || !nulls_fit
+                || *backward.get_or_insert(flipped) != flipped
+            {
+                return None;
+            }
+        }
+        (!order.is_empty()).then_some(backward == Some(true))
+    }
+}

@@ -1,0 +1,118 @@
+//! The first pass: folds constants, puts CTEs that are read once in their readers' places, and
+//! drops the columns, values and subqueries that nothing reads.
+//!
+//! A slot is read only above, or to the right of, the operator that writes it. So one walk from
+//! the top and the right knows all the readers of a slot by the time it meets the writer.
+
+use baton_values::{Context, Result, Type};
+
+use super::fold::fold;
+use crate::plan::*;
+
+struct Pruner<'a> {
+    context: &'a dyn Context,
+    is_read: Vec<bool>,
+    is_used: Vec<bool>,
+    inlined: Vec<(Cte, Node)>,
+}
+
+pub(super) fn prune(context: &dyn Context, plan: &mut Plan) -> Result<()> {
+    let (is_read, is_used) = (vec![false; plan.slots], vec![false; plan.subqueries.len()]);
+    let mut pruner = Pruner { context, is_read, is_used, inlined: Vec::new() };
+    plan.outputs.iter_mut().try_for_each(|output| pruner.expr(output))?;
+    pruner.node(&mut plan.root)?;
+    for (at, subquery) in plan.subqueries.iter_mut().enumerate().rev() {
+        if pruner.is_used[at] {
+            pruner.expr(&mut subquery.output)?;
+            pruner.node(&mut subquery.node)?;
+        } else {
+            subquery.node = Node::single();
+        }
+    }
+    Ok(())
+}
+
+impl Pruner<'_> {
+    fn expr(&mut self, expr: &mut Expr) -> Result<()> {
+        fold(self.context, expr)?;
+        expr.each_slot(|slot| self.is_read[slot.0] = true);
+        if !self.is_used.is_empty() {
+            expr.any(&mut |part| {
+                if let Kind::Subquery(subquery) = &part.kind {
+                    self.is_used[subquery.id.0] = true;
+                }
+                false
+            });
+        }
+        Ok(())
+    }
+
+    fn node(&mut self, node: &mut Node) -> Result<()> {
+        while self.simplify(node)? {}
+        let mut folded = Ok(());
+        node.operator.each_expr(&mut |expr| {
+            if folded.is_ok() {
+                folded = self.expr(expr);
+            }
+        });
+        folded?;
+        if let Operator::Filter(conditions) | Operator::Join(Join { conditions, .. }) =
+            &mut node.operator
+        {
+            for condition in std::mem::take(conditions) {
+                condition.split_into(conditions);
+            }
+        }
+        crate::with_stack(|| node.inputs.iter_mut().rev().try_for_each(|input| self.node(input)))
+    }
+
+    /// True if `node` has been replaced by another.
+    fn simplify(&mut self, node: &mut Node) -> Result<bool> {
+        match &mut node.operator {
+            Operator::Scan(scan) => {
+                scan.wanted = scan.row.all().map(|slot| self.is_read[slot.0]).collect();
+                for expr in scan.computed_indexes.iter_mut().flat_map(IndexExprs::exprs) {
+                    fold(self.context, expr)?;
+                }
+            }
+            Operator::Lock(targets) => {
+                targets.iter().for_each(|target| self.is_read[target.row.key().0] = true);
+            }
+            Operator::Change(change) => self.is_read[change.old.key().0] = true,
+            Operator::Extend(values) => {
+                values.retain(|(slot, value)| self.is_read[slot.0] || value.is_volatile());
+                if values.is_empty() {
+                    *node = node.inputs.swap_remove(0);
+                    return Ok(true);
+                }
+            }
+            Operator::With { ctes, .. } => {
+                for at in (0..ctes.len()).rev() {
+                    if ctes[at].inline {
+                        self.inlined.push((ctes.remove(at), node.inputs.remove(at)));
+                    }
+                }
+                if ctes.is_empty() {
+                    *node = node.inputs.swap_remove(0);
+                    return Ok(true);
+                }
+            }
+            Operator::CteScan(scan) => {
+                if let Some(at) = self.inlined.iter().position(|(cte, _)| cte.id == scan.id) {
+                    let (cte, query) = self.inlined.swap_remove(at);
+                    *node = query.extend(scan.slots.iter().copied().zip(cte.outputs).collect());
+                    return Ok(true);
+                }
+            }
+            Operator::Combine(Combine { kind: CombineKind::Union, all: true, slots, sources }) => {
+                for (slot, source) in sources.iter_mut().flat_map(|row| slots.iter().zip(row)) {
+                    if !self.is_read[slot.0] && !source.is_volatile() {
+                        *source = Expr::null(Type::Any);
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,109 @@
+//! Which conditions and orders may move below an operator that is not a join.
+
+use super::Goal;
+use crate::plan::*;
+
+/// Splits conditions into those for each input that is planned, and those that stay above.
+pub(super) fn through(node: &Node, conditions: Vec<Expr>) -> (Vec<Vec<Expr>>, Vec<Expr>) {
+    let inputs = match node.operator {
+        Operator::Lock(_) | Operator::Change(_) => 1,
+        _ => node.inputs.len(),
+    };
+    let (mut passed, mut kept) = (vec![Vec::new(); inputs], Vec::new());
+    for condition in conditions {
+        if condition.is_volatile() {
+            kept.push(condition);
+        } else if let Operator::Combine(Combine {
+            kind: CombineKind::Union, slots, sources, ..
+        }) = &node.operator
+        {
+            let for_input = |row: &Vec<Expr>| {
+                in_terms_of(&condition, |slot| {
+                    Some(&row[slots.iter().position(|own| *own == slot)?])
+                })
+            };
+            match sources.iter().map(for_input).collect::<Option<Vec<_>>>() {
+                Some(each) => passed.iter_mut().zip(each).for_each(|(all, one)| all.push(one)),
+                None => kept.push(condition),
+            }
+        } else {
+            match node.main_input().zip(below(node, &condition)) {
+                Some((input, condition)) => passed[input].push(condition),
+                None => kept.push(condition),
+            }
+        }
+    }
+    (passed, kept)
+}
+
+/// `expr` as the node's main input can compute it, if filtering by it there loses no row.
+fn below(node: &Node, expr: &Expr) -> Option<Expr> {
+    let reads_only = |keys: &[Expr]| {
+        let is_key = |slot| keys.iter().any(|key| key.as_slot() == Some(slot));
+        !expr.reads(|slot| !is_key(slot) && node.defines(slot))
+    };
+    let passes = match &node.operator {
+        Operator::Extend(values) => return in_terms_of(expr, |slot| value_of(values, slot)),
+        Operator::Aggregate { keys, calls } => {
+            let reads_call = expr.reads(|slot| calls.iter().any(|call| call.0 == slot));
+            let key = |slot| value_of(keys, slot).filter(|key| key.as_slot() != Some(slot));
+            return in_terms_of(expr, key).filter(|_| !keys.is_empty() && !reads_call);
+        }
+        Operator::Sort(_) | Operator::With { .. } => true,
+        Operator::Expand { .. } => {
+            !expr.reads(|slot| node.defines(slot) && !node.inputs[0].defines(slot))
+        }
+        Operator::Distinct { keys, .. } => reads_only(keys),
+        Operator::Window(window) => reads_only(&window.partition),
+        _ => false,
+    };
+    passes.then(|| expr.clone())
+}
+
+fn value_of(values: &[(Slot, Expr)], slot: Slot) -> Option<&Expr> {
+    values.iter().find(|value| value.0 == slot).map(|value| &value.1)
+}
+
+/// `expr` with the slots that have a `definition` written out, unless that would repeat much work.
+fn in_terms_of<'e>(expr: &Expr, definition: impl Fn(Slot) -> Option<&'e Expr>) -> Option<Expr> {
+    let mut parts = 0;
+    let is_stuck = expr.any(&mut |part| {
+        parts += 1;
+        match &part.kind {
+            Kind::Slot(slot) => definition(*slot).is_some_and(|value| {
+                value.as_slot().is_none() && (parts > 50 || !value.is_cheap_to_repeat())
+            }),
+            Kind::Subquery(subquery) => {
+                subquery.outer.iter().any(|slot| definition(*slot).is_some())
+            }
+            _ => false,
+        }
+    });
+    (!is_stuck).then(|| {
+        let mut expr = expr.clone();
+        expr.substitute(&|slot| definition(slot).cloned());
+        expr
+    })
+}
+
+/// What to ask of the node's main input. If that comes in order, so do the node's rows, unless it
+/// is a sort.
+pub(super) fn goal_below(node: &Node, goal: &Goal, is_unfiltered: bool) -> Goal {
+    let is_limited = goal.is_limited && is_unfiltered;
+    match &node.operator {
+        Operator::Sort(keys) => Goal { order: keys.clone(), is_limited },
+        Operator::Limit(limit) => Goal { order: Vec::new(), is_limited: limit.count.is_some() },
+        Operator::Lock(_) | Operator::Distinct { sorted: true, .. } => {
+            Goal { order: Vec::new(), is_limited }
+        }
+        Operator::Extend(_) | Operator::With { .. } | Operator::Distinct { sorted: false, .. } => {
+            let key =
+                |key: &SortKey| Some(SortKey { expr: below(node, &key.expr)?, order: key.order });
+            Goal {
+                order: goal.order.iter().map(key).collect::<Option<_>>().unwrap_or_default(),
+                is_limited,
+            }
+        }
+        _ => Goal::default(),
+    }
+}

@@ -1,0 +1,137 @@
+//! What one condition says about one part of an index, and about NULLs.
+
+use baton_values::{Comparison, Type, Value};
+
+use crate::plan::{Expr, Kind, Op};
+
+/// A restriction, by values that don't depend on the row.
+pub(super) enum Term<'e> {
+    Equal(Operand<'e>),
+    AnyOf(Operand<'e>),
+    Null,
+    Lower(Operand<'e>, bool),
+    Upper(Operand<'e>, bool),
+    /// The part is within these, from and below, but the condition must still be tested.
+    Prefix(Expr, Option<Expr>),
+}
+
+pub(super) type Operand<'e> = std::borrow::Cow<'e, Expr>;
+
+/// `is_part` knows the part, and `is_fixed` the values that are the same for every row.
+pub(super) fn term<'e>(
+    condition: &'e Expr,
+    is_part: &impl Fn(&Expr) -> bool,
+    is_fixed: &impl Fn(&Expr) -> bool,
+) -> Option<Term<'e>> {
+    let truth = |value| Term::Equal(Operand::Owned(Expr::constant(value, Type::Bool)));
+    if is_part(condition) {
+        return Some(truth(true));
+    }
+    let Kind::Apply(op, args) = &condition.kind else { return None };
+    let restricts = |part, value| is_part(part) && is_fixed(value);
+    match (op, &args[..]) {
+        (Op::Compare(comparison), [left, right]) => {
+            let (value, flipped) = match restricts(left, right) {
+                true => (Operand::Borrowed(right), false),
+                false => (restricts(right, left).then_some(Operand::Borrowed(left))?, true),
+            };
+            let inclusive = matches!(comparison, Comparison::Le | Comparison::Ge);
+            match comparison {
+                Comparison::Ne => None,
+                Comparison::Eq => Some(Term::Equal(value)),
+                _ if matches!(comparison, Comparison::Lt | Comparison::Le) == flipped => {
+                    Some(Term::Lower(value, inclusive))
+                }
+                _ => Some(Term::Upper(value, inclusive)),
+            }
+        }
+        (Op::IsNull, [part]) if is_part(part) => Some(Term::Null),
+        (Op::Not, [part]) if is_part(part) => Some(truth(false)),
+        (Op::Is(value), [part]) if is_part(part) => Some(truth(*value)),
+        (Op::InSet { rows: false }, [part, set]) if restricts(part, set) => {
+            Some(Term::AnyOf(Operand::Borrowed(set)))
+        }
+        (Op::Quantified { all: false }, [part, array, test]) if restricts(part, array) => {
+            test.is_element_equality().then_some(Term::AnyOf(Operand::Borrowed(array)))
+        }
+        (Op::Or, _) => {
+            let value = |alternative| match term(alternative, is_part, is_fixed)? {
+                Term::Equal(value) => Some(value.into_owned()),
+                _ => None,
+            };
+            let values = args.iter().map(value).collect::<Option<_>>()?;
+            Some(Term::AnyOf(Operand::Owned(Expr::apply(Op::Array, values, Type::AnyArray))))
+        }
+        (Op::Call(like), [part, pattern])
+            if like.name == "~~" && part.ty == Type::Text && is_part(part) =>
+        {
+            let Some(Value::Text(pattern)) = pattern.as_constant() else { return None };
+            let prefix = pattern.split(['%', '_', '\\']).next()?;
+            let last = prefix.chars().next_back()?;
+            let head = &prefix[..prefix.len() - last.len_utf8()];
+            let beyond = char::from_u32(u32::from(last) + 1).map(|next| format!("{head}{next}"));
+            let text = |text: &str| Expr::constant(text, Type::Text);
+            Some(Term::Prefix(text(prefix), beyond.as_deref().map(text)))
+        }
+        _ => None,
+    }
+}
+
+/// Whether `condition` can't be true while the values that `is_null` knows are NULL.
+pub(super) fn rejects_null(condition: &Expr, is_null: &impl Fn(&Expr) -> bool) -> bool {
+    let Kind::Apply(op, args) = &condition.kind else { return is_null(condition) };
+    match (op, &args[..]) {
+        (Op::And, _) => args.iter().any(|arg| rejects_null(arg, is_null)),
+        (Op::Or, _) => args.iter().all(|arg| rejects_null(arg, is_null)),
+        (Op::Not, [Expr { kind: Kind::Apply(Op::IsNull, tested), .. }]) => {
+            gives_null(&tested[0], is_null)
+        }
+        (Op::InSet { rows: false }, [value, _]) => gives_null(value, is_null),
+        (Op::Quantified { all: false }, [value, _, test]) if test.is_element_equality() => {
+            gives_null(value, is_null)
+        }
+        _ => gives_null(condition, is_null),
+    }
+}
+
+fn gives_null(expr: &Expr, is_null: &impl Fn(&Expr) -> bool) -> bool {
+    let is_strict = match &expr.kind {
+        Kind::Apply(Op::Call(function), _) => function.strict,
+        Kind::Apply(op, _) => matches!(op, Op::Cast(_) | Op::Fit(..) | Op::Compare(_) | Op::Not),
+        _ => false,
+    };
+    is_null(expr) || is_strict && expr.args().iter().any(|arg| gives_null(arg, is_null))
+}
+
+/// Whether every row that passes `conditions` passes `predicate`. It may fail to notice.
+pub(super) fn implies(conditions: &[Expr], predicate: &Expr) -> bool {
+    if conditions.iter().any(|condition| condition.same_as(predicate)) {
+        return true;
+    }
+    let Kind::Apply(op, args) = &predicate.kind else { return false };
+    match (op, &args[..]) {
+        (Op::Or, _) => args.iter().any(|alternative| implies(conditions, alternative)),
+        (Op::Not, [Expr { kind: Kind::Apply(Op::IsNull, tested), .. }]) => conditions
+            .iter()
+            .any(|condition| rejects_null(condition, &|expr| expr.same_as(&tested[0]))),
+        (_, [subject, other]) => conditions.iter().any(|condition| {
+            let is_constant = |expr: &Expr| expr.as_constant().is_some();
+            let Some(Term::Equal(value)) =
+                term(condition, &|expr| expr.same_as(subject), &is_constant)
+            else {
+                return false;
+            };
+            match (op, value.as_constant(), other.as_constant()) {
+                (_, Some(Value::Null), _) | (_, _, Some(Value::Null)) => false,
+                (Op::Compare(comparison), Some(value), Some(other)) => {
+                    comparison.holds(value.cmp(other))
+                }
+                (Op::InSet { rows: false }, Some(value), Some(set)) => {
+                    set.as_array().items.contains(value)
+                }
+                _ => false,
+            }
+        }),
+        _ => false,
+    }
+}

@@ -1,0 +1,114 @@
+//! A statement that is bound and planned, and can be run any number of times.
+
+use baton_catalog::Relation;
+use baton_values::{Oid, Result, SqlError, Text, Type, Typmod};
+use sqlparser::ast;
+
+use crate::bind::{self, Binder, Lookups};
+use crate::plan::{Operator, Plan};
+use crate::{Environment, explain, planner};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Command {
+    Select,
+    Insert,
+    Update,
+    Delete,
+    Explain,
+}
+
+/// A column of a result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Column {
+    pub name: Text,
+    pub ty: Type,
+    pub typmod: Typmod,
+    /// The relation and the position in it, if the column is taken straight from one.
+    pub origin: Option<(Oid, usize)>,
+}
+
+/// It holds no lock. Before each run, the session checks that what it took from the catalog still
+/// holds (see `Access::still_hold`).
+#[derive(Debug)]
+pub struct Prepared {
+    pub(crate) command: Command,
+    pub(crate) parameters: Vec<Type>,
+    pub(crate) columns: Option<Vec<Column>>,
+    pub(crate) relations: Vec<Relation>,
+    pub(crate) plan: Plan,
+    pub(crate) explain: Option<explain::Options>,
+    pub(crate) changes_rows: bool,
+    pub(crate) locks_rows: bool,
+    /// An error in a constant, such as `1/0`. As in PostgreSQL, it is raised by running the
+    /// statement, even if no row is read, and not by preparing it.
+    pub(crate) failure: Option<SqlError>,
+}
+
+/// Binds and plans a statement, locking the relations that it names and checking privileges.
+/// A parameter that is `None` or beyond `parameters` gets its type from where it stands.
+pub async fn prepare(
+    env: &dyn Environment,
+    statement: &ast::Statement,
+    parameters: &[Option<Type>],
+) -> Result<Prepared> {
+    prepare_with(Lookups::new(env), statement, parameters).await
+}
+
+pub(crate) async fn prepare_with(
+    lookups: Lookups<'_>,
+    statement: &ast::Statement,
+    parameters: &[Option<Type>],
+) -> Result<Prepared> {
+    let env = lookups.env;
+    let (statement, explain) = explain::Options::split(statement)?;
+    let bound = bind::run(lookups, |binder: &mut Binder| binder.statement(statement, parameters));
+    let bind::Statement { mut plan, command, parameters, columns, relations } = bound.await?;
+    let uses = |test: fn(&Operator) -> bool| {
+        let mut trees = plan.subqueries.iter().map(|subquery| &subquery.node).chain([&plan.root]);
+        trees.any(|tree| tree.any(&mut |node| test(&node.operator)))
+    };
+    let runs = explain.is_none_or(|options| options.analyze);
+    let changes_rows = runs && uses(|op| matches!(op, Operator::Insert(_) | Operator::Change(_)));
+    let locks_rows = runs && uses(|op| matches!(op, Operator::Lock(_)));
+    let failure = planner::plan(env, &mut plan).err();
+    let (command, columns) = match explain {
+        Some(options) => (Command::Explain, Some(vec![options.column()])),
+        None => (command, columns),
+    };
+    Ok(Prepared {
+        command,
+        parameters,
+        columns,
+        relations,
+        plan,
+        explain,
+        changes_rows,
+        locks_rows,
+        failure,
+    })
+}
+
+impl Prepared {
+    pub fn command(&self) -> Command {
+        self.command
+    }
+
+    pub fn parameters(&self) -> &[Type] {
+        &self.parameters
+    }
+
+    /// `None` for a change without `RETURNING`.
+    pub fn columns(&self) -> Option<&[Column]> {
+        self.columns.as_deref()
+    }
+
+    /// The relations that the statement's own text names, each once.
+    pub fn relations(&self) -> &[Relation] {
+        &self.relations
+    }
+
+    /// Whether it changes or locks rows, which a read-only transaction may not.
+    pub fn writes(&self) -> bool {
+        self.changes_rows || self.locks_rows
+    }
+}
