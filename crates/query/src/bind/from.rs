@@ -106,7 +106,7 @@ impl Binder<'_, '_> {
                 (self.relation_item(name, alias)?, alias)
             }
             (Some(Named { name, alias, args: Some(args), with_ordinality }), _) => {
-                (call(self, name, args, with_ordinality, alias.as_deref())?, alias)
+                (call(self, name, args, with_ordinality, alias)?, alias)
             }
             (_, TableFactor::Function { lateral: _, name, args, with_ordinality, alias }) => {
                 (call(self, name, args, *with_ordinality, alias.as_ref())?, alias.as_ref())

@@ -79,6 +79,10 @@ pub struct DeferredChecks {
 }
 
 impl DeferredChecks {
+    pub fn is_empty(&self) -> bool {
+        self.queue.borrow().events.is_empty()
+    }
+
     /// Call this when the transaction ends.
     pub fn clear(&self) {
         self.queue.take();
@@ -87,7 +91,7 @@ impl DeferredChecks {
 
     /// Call this before the transaction commits.
     pub async fn run(&self, env: &dyn Environment) -> Result<()> {
-        if self.queue.borrow().events.is_empty() {
+        if self.is_empty() {
             return Ok(());
         }
         Box::pin(self.set(env, None, false)).await

@@ -160,7 +160,7 @@ impl Expr {
         if negated { Self::test(Op::Not, [self]) } else { self }
     }
 
-    pub fn is_not_null(self) -> Self {
+    pub fn into_not_null_test(self) -> Self {
         Self::test(Op::IsNull, [self]).negated_if(true)
     }
 

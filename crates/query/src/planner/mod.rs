@@ -151,7 +151,7 @@ fn extremes(input: &Node, calls: &[(Slot, AggregateCall)]) -> Option<Node> {
         })?;
         let first =
             Limit { count: Some(Expr::constant(1, Type::Int8)), offset: None, ties: Vec::new() };
-        let present = input.clone().filter(vec![value.clone().is_not_null()]);
+        let present = input.clone().filter(vec![value.clone().into_not_null_test()]);
         inputs.push(present.then(Operator::Sort(keys)).then(Operator::Limit(Box::new(first))));
     }
     let slot = column?.as_slot().filter(|slot| input.defines(*slot))?;
