@@ -25,12 +25,19 @@ pub type Formats = SmallVec<[Format; 8]>;
 pub enum Request {
     Query(Bytes),
     /// A parameter type of 0 is to be inferred.
-    Parse { statement: Bytes, sql: Bytes, param_types: Vec<u32> },
+    Parse {
+        statement: Bytes,
+        sql: Bytes,
+        param_types: Vec<u32>,
+    },
     Bind(Bind),
     DescribeStatement(Bytes),
     DescribePortal(Bytes),
     /// A `max_rows` of 0 means all.
-    Execute { portal: Bytes, max_rows: u32 },
+    Execute {
+        portal: Bytes,
+        max_rows: u32,
+    },
     CloseStatement(Bytes),
     ClosePortal(Bytes),
     Sync,
@@ -84,14 +91,26 @@ pub enum Reply<'a> {
     CommandComplete(&'a str),
     EmptyQuery,
     PortalSuspended,
-    CopyIn { format: Format, columns: usize },
-    CopyOut { format: Format, columns: usize },
+    CopyIn {
+        format: Format,
+        columns: usize,
+    },
+    CopyOut {
+        format: Format,
+        columns: usize,
+    },
     CopyData(&'a [u8]),
     CopyDone,
-    ParameterStatus { name: &'a str, value: &'a str },
+    ParameterStatus {
+        name: &'a str,
+        value: &'a str,
+    },
     BackendKey(CancelKey),
     /// `severity` is `NOTICE` or `WARNING`.
-    Notice { severity: &'a str, notice: &'a SqlError },
+    Notice {
+        severity: &'a str,
+        notice: &'a SqlError,
+    },
     Error(&'a SqlError),
     /// An error of severity `FATAL`. The session ends after flushing it.
     Fatal(&'a SqlError),

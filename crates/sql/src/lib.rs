@@ -1,72 +1,32 @@
-//! SQL sessions. The public API, ahead of its bodies.
-#![allow(unused_variables)]
+//! SQL sessions: everything between a client's messages and the planner.
+//!
+//! An [`Engine`] lasts as long as its process, and is attached to each of the node's lives in
+//! turn. A [`Session`] converses with one [`Client`], and outlasts a change of life too (rule 5).
+//! Queries are planned and run by the query crate. Transaction control, settings, prepared
+//! statements, DDL, `COPY` and the system tables are here. `docs/sql.md` says what works.
 
+mod check;
 mod client;
-
-use std::sync::Arc;
+mod copy;
+mod ddl;
+mod engine;
+mod environment;
+mod password;
+mod session;
+mod settings;
+mod syntax;
+mod system;
 
 pub use baton_catalog::ScramVerifier;
-use baton_values::Result;
 pub use baton_values::SqlError;
-pub use client::*;
+pub use check::check_indexes;
+pub use client::{
+    Bind, CancelKey, Client, Disconnected, Field, Format, Formats, Reply, Request,
+    TransactionStatus,
+};
+pub use engine::{Attached, Config, Engine, Statistics};
+pub use session::Session;
 
-pub struct Config {
-    pub node: baton_model::NodeId,
-    pub first_password: Option<String>,
-}
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct Statistics {
-    pub sessions: u64,
-    pub commits: u64,
-    pub rollbacks: u64,
-    pub latency: [u64; 24],
-}
-pub struct Engine;
-pub struct Attached;
-pub struct Session;
-
-impl Engine {
-    pub fn new(config: Config) -> Arc<Self> {
-        unimplemented!()
-    }
-    pub fn attach(
-        self: &Arc<Self>,
-        life: &Arc<baton_membership::Life>,
-        cache: &baton_cache::Cache,
-        database: &baton_transactions::Database,
-    ) -> Attached {
-        unimplemented!()
-    }
-    pub fn is_serving(&self) -> bool {
-        unimplemented!()
-    }
-    pub fn statistics(&self) -> Statistics {
-        unimplemented!()
-    }
-    pub async fn drain(&self) {
-        unimplemented!()
-    }
-    pub async fn verifier(&self, user: &str) -> Result<Option<ScramVerifier>> {
-        unimplemented!()
-    }
-    pub async fn connect(self: &Arc<Self>, parameters: &[(String, String)]) -> Result<Session> {
-        unimplemented!()
-    }
-    pub fn cancel(&self, key: CancelKey) {
-        unimplemented!()
-    }
-}
-impl Attached {
-    /// Call after `Life::start` and `Database::open`. Returns once sessions are admitted.
-    pub async fn serve(self) -> Result<()> {
-        unimplemented!()
-    }
-}
-impl Session {
-    pub async fn serve(self, client: &mut dyn Client) {
-        unimplemented!()
-    }
-}
-pub async fn check_indexes(engine: &Arc<Engine>) -> Result<Vec<String>> {
-    unimplemented!()
-}
+/// A cluster has one database.
+const DATABASE: &str = "baton";
+const FIRST_SUPERUSER: &str = "baton";

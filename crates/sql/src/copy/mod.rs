@@ -1,0 +1,270 @@
+//! `COPY` from and to the client, in text, CSV and binary. It holds one record at a time.
+
+mod decode;
+mod encode;
+mod options;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_catalog::{OrSqlError, Privileges, Relation, Table};
+use baton_query::{Expression, Loader, Purpose, parse};
+use baton_transactions::TableLock;
+use baton_values::{
+    Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, quote_ident, sql_error,
+};
+
+use decode::{BINARY_SIGNATURE, Decoder};
+use encode::Encoder;
+use options::{Header, Layout, Options};
+
+use crate::ddl::column_position;
+use crate::environment::Environment;
+use crate::session::{Conversation, Outcome, Plan, Stop};
+use crate::syntax::{Copy, CopySource, Name, Query};
+use crate::{Format, Reply, Request};
+
+/// Returns the number of rows copied.
+pub(crate) async fn run(
+    session: &mut Conversation<'_>,
+    env: &Rc<Environment>,
+    copy: &Copy,
+) -> Outcome<u64> {
+    let (name, columns) = match &copy.source {
+        CopySource::Query(query) => return copy_out(session, env, copy, query).await,
+        CopySource::Table { name, columns } => (name, columns),
+    };
+    let lock = if copy.from_client { TableLock::RowExclusive } else { TableLock::AccessShare };
+    let relation = env.access.relation(name.qualifier(), &name.name, lock).await?;
+    let Relation::Table(table) = &relation else {
+        let error = sql_error!(WRONG_OBJECT_TYPE, "cannot copy {} \"{name}\"", relation.kind());
+        return Err(error.with_hint("Try the COPY (SELECT ...) TO variant.").into());
+    };
+    let columns = copied_columns(table, columns)?;
+    if !copy.from_client {
+        return copy_out(session, env, copy, &select(name, table, &columns)?).await;
+    }
+    env.require_writable("COPY FROM")?;
+    env.access.require(env.access.role(), Privileges::INSERT, &relation)?;
+    let names: Vec<_> = columns.iter().map(|&at| table.columns[at].name.as_str()).collect();
+    let options = Options::new(&copy.options, &names, true)?;
+    let condition = match &copy.condition {
+        Some(condition) => {
+            Some(Expression::bind(&**env, Some(table), condition, Purpose::Check, None).await?)
+        }
+        None => None,
+    };
+    let reads_default = |it: &Expression| it.columns().iter().any(|at| !columns.contains(at));
+    if condition.as_ref().is_some_and(reads_default) {
+        return Err(
+            SqlError::unsupported("a COPY whose WHERE reads a column that is not copied").into()
+        );
+    }
+    if columns.iter().any(|&at| table.columns[at].ty == Type::RegClass) {
+        env.listing().await?;
+    }
+    Import { env, table, columns: &columns, options: &options, condition }.run(session).await
+}
+
+fn copied_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
+    if names.is_empty() {
+        return Ok(table
+            .live_columns()
+            .filter(|(_, it)| !it.is_generated())
+            .map(|(at, _)| at)
+            .collect());
+    }
+    let mut columns = Vec::new();
+    for name in names {
+        let at = column_position(table, name)?;
+        if columns.contains(&at) {
+            return Err(sql_error!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once"));
+        }
+        if table.columns[at].is_generated() {
+            return Err(sql_error!(
+                INVALID_COLUMN_REFERENCE,
+                "column \"{name}\" is a generated column"
+            ));
+        }
+        columns.push(at);
+    }
+    Ok(columns)
+}
+
+fn select(name: &Name, table: &Table, columns: &[usize]) -> Result<Query> {
+    let list: Vec<_> = columns.iter().map(|&at| quote_ident(&table.columns[at].name)).collect();
+    let from: Vec<_> =
+        name.schema.iter().chain([&name.name]).map(|part| quote_ident(part)).collect();
+    let query = parse::query(&format!("SELECT {} FROM {}", list.join(", "), from.join(".")))?;
+    Ok(Query { tree: sqlparser::ast::Statement::Query(query), mentions_regclass: false })
+}
+
+fn format(options: &Options) -> Format {
+    if options.layout == Layout::Binary { Format::Binary } else { Format::Text }
+}
+
+async fn copy_out(
+    session: &mut Conversation<'_>,
+    env: &Rc<Environment>,
+    copy: &Copy,
+    query: &Query,
+) -> Outcome<u64> {
+    let plan = Plan::without_parameters(env, query).await?;
+    let columns = plan.prepared.columns();
+    let columns = columns
+        .ok_or_else(|| SqlError::unsupported("COPY of a query without a RETURNING clause"))?;
+    let (names, types): (Vec<_>, Vec<_>) =
+        columns.iter().map(|it| (it.name.as_str(), it.ty)).unzip();
+    let options = Options::new(&copy.options, &names, false)?;
+    let mut rows = plan.start(env, Vec::new(), env.statement()).await?;
+    let (mut encoder, mut count) = (Encoder::new(&options), 0);
+    session.reply(Reply::CopyOut { format: format(&options), columns: columns.len() });
+    // Clients expect the binary header to share a message with what follows it.
+    let mut opening = Vec::new();
+    if options.layout == Layout::Binary {
+        opening = [BINARY_SIGNATURE, &[0; 8]].concat();
+    } else if options.header == Header::Present {
+        session.reply(Reply::CopyData(encoder.header(&**env, &names)));
+    }
+    let mut send = |session: &mut Conversation<'_>, data: &[u8]| match opening.is_empty() {
+        true => session.reply(Reply::CopyData(data)),
+        false => session.reply(Reply::CopyData(&[&std::mem::take(&mut opening), data].concat())),
+    };
+    while let Some(row) = rows.next().await? {
+        send(session, encoder.row(&**env, &types, row));
+        count += 1;
+        session.flush_if_full().await?;
+    }
+    if options.layout == Layout::Binary {
+        send(session, &(-1i16).to_be_bytes());
+    }
+    session.reply(Reply::CopyDone);
+    Ok(count)
+}
+
+struct Import<'a> {
+    env: &'a Environment,
+    table: &'a Arc<Table>,
+    columns: &'a [usize],
+    options: &'a Options,
+    condition: Option<Expression>,
+}
+
+impl Import<'_> {
+    async fn run(&self, session: &mut Conversation<'_>) -> Outcome<u64> {
+        let env = self.env;
+        let statement = env.statement();
+        env.note_query(&statement).await?;
+        let loader = Loader::new(env, self.table, self.columns, statement).await?;
+        session.reply(Reply::CopyIn { format: format(self.options), columns: self.columns.len() });
+        session.flush_midway().await?;
+        let (mut decoder, mut header, mut count) =
+            (Decoder::new(self.options), self.options.header, 0);
+        loop {
+            let last = match session.next_request(env).await? {
+                Request::CopyData(data) => decoder.feed(&data).map(|()| false),
+                Request::CopyDone => Ok(true),
+                Request::CopyFail(why) => Err(sql_error!(
+                    QUERY_CANCELED,
+                    "COPY from stdin failed: {}",
+                    why.escape_ascii()
+                )),
+                Request::Sync | Request::Flush => continue,
+                Request::Invalid(error) => return Err(Stop::Fatal(error)),
+                _ => {
+                    return Err(Stop::Fatal(sql_error!(
+                        PROTOCOL_VIOLATION,
+                        "unexpected message during COPY from stdin"
+                    )));
+                }
+            };
+            let loaded = async {
+                let last = last?;
+                while decoder.advance(last)? {
+                    match std::mem::replace(&mut header, Header::Absent) {
+                        Header::Absent => count += u64::from(self.load(&decoder, &loader).await?),
+                        Header::Match => self.match_header(&decoder)?,
+                        Header::Present => {}
+                    }
+                    env.connection.pace().await.or_sql()?;
+                }
+                Ok::<_, SqlError>(last)
+            };
+            if loaded.await.map_err(|error| self.locate(error, decoder.line))? {
+                loader.finish().await?;
+                return Ok(count);
+            }
+        }
+    }
+
+    /// Puts the line in front of what the error says of the column.
+    fn locate(&self, mut error: SqlError, line: u64) -> SqlError {
+        let column = error.context.take().map(|column| format!(", {column}")).unwrap_or_default();
+        error.with_context(format!("COPY {}, line {line}{column}", self.table.name))
+    }
+
+    /// False if the `WHERE` leaves the record out.
+    async fn load(&self, record: &Decoder<'_>, loader: &Loader<'_>) -> Result<bool> {
+        self.require_width(record)?;
+        let mut values = Vec::with_capacity(self.table.columns.len());
+        for (field, &at) in record.fields().zip(self.columns) {
+            values.push(field.map_or(Ok(Value::Null), |field| self.parse(at, field))?);
+        }
+        if let Some(condition) = &self.condition {
+            let mut row = vec![Value::Null; self.table.columns.len()];
+            self.columns.iter().zip(&values).for_each(|(&at, value)| row[at] = value.clone());
+            if !condition.eval(self.env, &row).await?.is_true() {
+                return Ok(false);
+            }
+        }
+        loader.insert(values).await.map(|()| true)
+    }
+
+    fn parse(&self, at: usize, field: &[u8]) -> Result<Value> {
+        let (column, binary) = (&self.table.columns[at], self.options.layout == Layout::Binary);
+        let value = match binary {
+            true => parse_binary(self.env, column.ty, field),
+            false => check_utf8(field).and_then(|text| parse_text(self.env, column.ty, text)),
+        };
+        let context = baton_values::CastContext::Assignment;
+        value
+            .and_then(|value| baton_values::apply_typmod(value, column.ty, column.typmod, context))
+            .map_err(|error| {
+                let shown =
+                    String::from_utf8_lossy(&field[..field.len().min(100)]).replace('\0', "");
+                let shown = if binary { String::new() } else { format!(": \"{shown}\"") };
+                error.with_context(format!("column {}{shown}", column.name))
+            })
+    }
+
+    fn require_width(&self, record: &Decoder<'_>) -> Result<()> {
+        let width = record.fields().len();
+        let is_blank =
+            width == 1 && record.fields().all(|field| field.is_none_or(<[u8]>::is_empty));
+        match self.columns.get(width) {
+            Some(&at) => Err(sql_error!(
+                BAD_COPY_FILE_FORMAT,
+                "missing data for column \"{}\"",
+                self.table.columns[at].name
+            )),
+            None if width == self.columns.len() || is_blank => Ok(()),
+            None => Err(sql_error!(BAD_COPY_FILE_FORMAT, "extra data after last expected column")),
+        }
+    }
+
+    fn match_header(&self, record: &Decoder<'_>) -> Result<()> {
+        self.require_width(record)?;
+        for (number, (field, &at)) in record.fields().zip(self.columns).enumerate() {
+            let (found, name) = (field.unwrap_or_default(), &self.table.columns[at].name);
+            if found != name.as_bytes() {
+                return Err(sql_error!(
+                    BAD_COPY_FILE_FORMAT,
+                    "column name mismatch in header line field {}: got \"{}\", expected \"{name}\"",
+                    number + 1,
+                    found.escape_ascii()
+                ));
+            }
+        }
+        Ok(())
+    }
+}

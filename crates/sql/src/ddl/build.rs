@@ -1,0 +1,203 @@
+//! The parts of DDL that visit every row: rewriting a table, filling an index, checking rules.
+//!
+//! They read the latest rows, whatever the transaction's snapshot, under a lock that keeps writers
+//! out or that makes writers obey the new rule already.
+
+use std::sync::Arc;
+
+use baton_catalog::{
+    Check, ForeignKey, IndexKind, IndexState, KeyRange, OrSqlError, Rows, Scan, Table, TreeBuilder,
+    Wanted, to_sql_error,
+};
+use baton_query::{Environment, Expression, Purpose, TableExpressions, check_foreign_key, parse};
+use baton_transactions::{Direction, Error, Isolation, Sight, Statement, TableLock};
+use baton_values::{Oid, Result, Value, sql_error};
+
+use super::Draft;
+
+/// Where a rewrite gets a column's new values.
+pub(super) enum Fill {
+    /// Over the old row.
+    Expression(Expression),
+    Sequence(Oid),
+}
+
+fn scan(
+    table: &Arc<Table>,
+    statement: &Statement,
+    range: Option<KeyRange<'_>>,
+    wanted: Wanted,
+) -> Scan {
+    Scan::new(table, statement, range, Direction::Forward, Sight::Latest, wanted)
+}
+
+impl Draft<'_> {
+    /// Gives the table and its indexes new, empty trees. The old ones go at the commit.
+    pub(super) async fn replace_trees(&mut self, clustered: bool) -> Result<()> {
+        let transaction = self.env.transaction();
+        for tree in self.table.trees() {
+            transaction.drop_tree(tree).await.or_sql()?;
+        }
+        self.table.tree = transaction.create_tree().await.or_sql()?;
+        for index in &mut self.table.indexes {
+            index.tree = match index.kind {
+                IndexKind::PrimaryKey if clustered => self.table.tree,
+                _ => transaction.create_tree().await.or_sql()?,
+            };
+            (index.state, index.complete_since) = (IndexState::Ready, None);
+        }
+        self.table.columns.iter_mut().for_each(|column| column.missing = Value::Null);
+        Ok(())
+    }
+
+    /// Copies the rows of `old` into new trees, in the order of the primary key if there is one.
+    pub(super) async fn rewrite(
+        &mut self,
+        old: &Arc<Table>,
+        fill: Option<(usize, Fill)>,
+    ) -> Result<()> {
+        self.require_current_snapshot(old).await?;
+        self.replace_trees(true).await?;
+        self.save().await?;
+        let (env, table, statement) = (&**self.env, self.snapshot(), self.env.statement());
+        let expressions = TableExpressions::bind(env, &table).await?;
+        let mut builder =
+            TreeBuilder::new(Rows::new(&table, &statement), None, &expressions).await?;
+        let mut rows = scan(old, &statement, None, Wanted::ALL);
+        let mut row = vec![Value::Null; old.columns.len()];
+        while rows.next_into(&mut row).await? {
+            match &fill {
+                Some((at, Fill::Expression(expression))) => {
+                    row[*at] = expression.eval(env, &row).await?
+                }
+                Some((at, Fill::Sequence(oid))) => row[*at] = env.next_value(*oid).await?.into(),
+                None => {}
+            }
+            self.check_not_null(&row)?;
+            builder.push(rows.key(), &row).await?;
+        }
+        builder.finish().await?;
+        for (at, _) in table.secondary_indexes() {
+            self.load_index(&table, at).await?;
+        }
+        Ok(())
+    }
+
+    /// Fills `indexes[at]`, whose tree is new.
+    pub(super) async fn fill_index(&self, at: usize) -> Result<()> {
+        let table = self.snapshot();
+        self.require_current_snapshot(&table).await?;
+        self.load_index(&table, at).await
+    }
+
+    async fn load_index(&self, table: &Arc<Table>, at: usize) -> Result<()> {
+        let (index, statement) = (&table.indexes[at], self.env.statement());
+        let expressions = TableExpressions::bind(&**self.env, table).await?;
+        let mut builder =
+            TreeBuilder::new(Rows::new(table, &statement), Some(at), &expressions).await?;
+        let wanted = match index.include.is_empty() {
+            true => index.columns_used.iter().copied().collect(),
+            false => Wanted::ALL,
+        };
+        let (mut rows, mut row) =
+            (scan(table, &statement, None, wanted), vec![Value::Null; table.columns.len()]);
+        while rows.next_into(&mut row).await? {
+            builder.push(rows.key(), &row).await?;
+        }
+        builder.finish().await
+    }
+
+    /// A new tree shows this transaction the latest rows. If its snapshot shows others, it can't
+    /// go on.
+    async fn require_current_snapshot(&self, table: &Table) -> Result<()> {
+        let env = self.env;
+        if env.queried.get()
+            && env.session.modes().isolation != Isolation::ReadCommitted
+            && !Rows::new(table, &env.statement()).snapshot_is_current().await?
+        {
+            return Err(to_sql_error(Error::ConcurrentUpdate));
+        }
+        Ok(())
+    }
+
+    fn check_not_null(&self, row: &[Value]) -> Result<()> {
+        let table = &self.table;
+        match table
+            .columns
+            .iter()
+            .zip(row)
+            .find(|(column, value)| column.not_null && value.is_null())
+        {
+            Some((column, _)) => Err(sql_error!(
+                NOT_NULL_VIOLATION,
+                "column \"{}\" of relation \"{}\" contains null values",
+                column.name,
+                table.name
+            )
+            .with_table(&table.name)
+            .with_column(&column.name)),
+            None => Ok(()),
+        }
+    }
+
+    /// Checks every row against `NOT NULL` and against `checks`.
+    pub(super) async fn verify_rows(&self, checks: &[Check]) -> Result<()> {
+        let mut conditions = Vec::new();
+        for check in checks {
+            conditions.push(
+                self.bind(&parse::expression(&check.expression)?, Purpose::Check, None).await?,
+            );
+        }
+        let table = self.snapshot();
+        let mut rows = scan(&table, &self.env.statement(), None, Wanted::ALL);
+        let mut row = vec![Value::Null; table.columns.len()];
+        while rows.next_into(&mut row).await? {
+            self.check_not_null(&row)?;
+            for (Check { name, .. }, condition) in checks.iter().zip(&conditions) {
+                if condition.eval(&**self.env, &row).await? == Value::Bool(false) {
+                    let table = &table.name;
+                    let message = format!(
+                        "check constraint \"{name}\" of relation \"{table}\" is violated by some row"
+                    );
+                    return Err(sql_error!(CHECK_VIOLATION, "{message}")
+                        .with_table(table)
+                        .with_constraint(name));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks each row's parent up without locking it. Only a row that seems to have none gets the
+    /// full check, which makes sure and words the error.
+    pub(super) async fn verify_foreign_key(&self, key: &ForeignKey) -> Result<()> {
+        let (table, statement) = (self.snapshot(), self.env.statement());
+        let parent = self.env.access.table(key.parent, TableLock::RowShare).await?;
+        let index = parent.indexes.iter().position(|index| index.oid == key.parent_index);
+        let index = index.expect("a foreign key keeps its index from being dropped");
+        let in_index_order = parent.indexes[index].parts.iter().filter_map(|part| {
+            Some(key.columns[key.parent_columns.iter().position(|at| Some(*at) == part.column())?])
+        });
+        let columns: Vec<_> = in_index_order.collect();
+        let wanted = columns.iter().copied().collect();
+        let mut rows = scan(&table, &statement, None, wanted);
+        while let Some(row) = rows.next().await? {
+            let values: Vec<_> = columns.iter().map(|&at| row[at].clone()).collect();
+            let range = Some(KeyRange::with_prefix(index, &values));
+            let passes = match values.iter().filter(|value| value.is_null()).count() {
+                0 => scan(&parent, &statement, range, Wanted::NONE).next_into(&mut []).await?,
+                nulls => !key.match_full || nulls == values.len(),
+            };
+            if !passes && let Err(error) = check_foreign_key(&**self.env, &table, key, &row).await {
+                // Beside writers, the row and its parent may have gone together since it was read.
+                let now =
+                    Rows::new(&table, &statement).get(rows.key(), Sight::Latest, wanted).await?;
+                if now == Some(row) || error.state != baton_values::SqlState::FOREIGN_KEY_VIOLATION
+                {
+                    return Err(error);
+                }
+            }
+        }
+        Ok(())
+    }
+}

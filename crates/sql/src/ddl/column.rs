@@ -1,0 +1,230 @@
+//! Defines a column: its type, and where its values come from by default.
+
+use baton_catalog::{Column, ColumnDefault, Header, Identity, Relation};
+use baton_query::{Expression, Purpose, parse, resolve_type};
+use baton_transactions::TableLock;
+use baton_values::{
+    Category, NO_TYPMOD, Result, Type, Value, format_type, quote_literal, sql_error, to_text,
+};
+use sqlparser::ast::{self, DataType, Expr};
+
+use super::{Draft, Env, sequence, stored};
+use crate::syntax::{ColumnDefinition, Generation, SequenceOption};
+
+const MAX_COLUMNS: usize = 1600;
+const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
+
+/// Fails if no column may be given this name beside `columns`.
+pub(super) fn require_free_name(columns: &[Column], name: &str) -> Result<()> {
+    if columns.iter().any(|column| !column.dropped && column.name == name) {
+        return Err(sql_error!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once"));
+    }
+    Ok(())
+}
+
+pub(super) fn push(columns: &mut Vec<Column>, column: Column) -> Result<()> {
+    require_free_name(columns, &column.name)?;
+    if columns.len() == MAX_COLUMNS {
+        return Err(sql_error!(TOO_MANY_COLUMNS, "tables can have at most {MAX_COLUMNS} columns"));
+    }
+    columns.push(column);
+    Ok(())
+}
+
+/// Checks that a table may have this column, and keeps its enum from being dropped.
+pub(super) async fn admit_type(env: &Env, column: &Column) -> Result<()> {
+    let Column { name, ty, .. } = column;
+    if SYSTEM_COLUMNS.contains(&name.as_str()) {
+        let message = format!("column name \"{name}\" conflicts with a system column name");
+        return Err(sql_error!(DUPLICATE_COLUMN, "{message}"));
+    }
+    let element = ty.element().unwrap_or(*ty);
+    if matches!(element.category(), Category::Pseudo | Category::Unknown) {
+        return Err(sql_error!(INVALID_TABLE_DEFINITION, "column \"{name}\" has pseudo-type {ty}"));
+    }
+    match column.enum_type() {
+        Some(oid) => env.access.pin(oid).await,
+        None => Ok(()),
+    }
+}
+
+fn serial_type(ty: &DataType) -> Option<Type> {
+    let DataType::Custom(name, _) = ty else { return None };
+    match parse::name_parts(name).ok()?.last()?.as_str() {
+        "smallserial" | "serial2" => Some(Type::Int2),
+        "serial" | "serial4" => Some(Type::Int4),
+        "bigserial" | "serial8" => Some(Type::Int8),
+        _ => None,
+    }
+}
+
+impl Draft<'_> {
+    /// Adds a column without its default, and returns its position.
+    pub(super) async fn append_column(&mut self, definition: &ColumnDefinition) -> Result<usize> {
+        let (ty, typmod) = match serial_type(&definition.ty) {
+            Some(ty) => (ty, NO_TYPMOD),
+            None => resolve_type(&**self.env, &definition.ty)?,
+        };
+        let column =
+            Column { typmod, not_null: definition.not_null, ..Column::new(&definition.name, ty) };
+        admit_type(self.env, &column).await?;
+        push(&mut self.table.columns, column)?;
+        Ok(self.table.columns.len() - 1)
+    }
+
+    pub(super) async fn set_generation(
+        &mut self,
+        at: usize,
+        definition: &ColumnDefinition,
+    ) -> Result<()> {
+        match (&definition.generation, serial_type(&definition.ty)) {
+            (None, None) => Ok(()),
+            (None, Some(_)) => self.give_sequence(at, None, &[]).await,
+            (Some(_), Some(_)) => Err(sql_error!(
+                SYNTAX_ERROR,
+                "multiple default values specified for column \"{}\"",
+                definition.name
+            )),
+            (Some(Generation::Default(expr)), None) => self.set_default(at, expr).await,
+            (Some(Generation::Identity(identity, options)), None) => {
+                self.give_sequence(at, Some(*identity), options).await
+            }
+            (Some(Generation::Stored(expr)), None) => {
+                let (sql, _) = stored::expression(self.env, expr).await?;
+                self.table.columns[at].default = Some(ColumnDefault::Generated(sql));
+                Ok(())
+            }
+        }
+    }
+
+    /// Binds what fills a column, if that is an expression.
+    pub(super) async fn bind_default(&self, at: usize) -> Result<Option<Expression>> {
+        let column = &self.table.columns[at];
+        let (sql, purpose) = match &column.default {
+            Some(ColumnDefault::Expression(sql)) => (sql, Purpose::Default),
+            Some(ColumnDefault::Generated(sql)) => (sql, Purpose::Generated),
+            Some(ColumnDefault::Sequence { .. }) | None => return Ok(None),
+        };
+        let target = Some((column.ty, column.typmod));
+        self.bind(&parse::expression(sql)?, purpose, target).await.map(Some)
+    }
+
+    pub(super) async fn bind(
+        &self,
+        expr: &Expr,
+        purpose: Purpose,
+        target: Option<(Type, i32)>,
+    ) -> Result<Expression> {
+        let table = (purpose != Purpose::Default).then(|| self.snapshot());
+        Expression::bind(&**self.env, table.as_ref(), expr, purpose, target).await
+    }
+
+    /// Each generated column, with the columns that it reads.
+    pub(super) async fn generated_columns(&self) -> Result<Vec<(usize, Vec<usize>)>> {
+        let mut generated = Vec::new();
+        for (at, _) in self.table.live_columns().filter(|(_, column)| column.is_generated()) {
+            generated.extend(self.bind_default(at).await?.map(|bound| (at, bound.columns())));
+        }
+        Ok(generated)
+    }
+
+    pub(super) async fn check_generated_columns(&self) -> Result<()> {
+        let read = self.generated_columns().await?.into_iter().flat_map(|(_, read)| read);
+        match read.map(|at| &self.table.columns[at]).find(|column| column.is_generated()) {
+            Some(Column { name, .. }) => Err(sql_error!(
+                INVALID_OBJECT_DEFINITION,
+                "cannot use generated column \"{name}\" in column generation expression"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) async fn set_default(&mut self, at: usize, expr: &Expr) -> Result<()> {
+        let (env, ty) = (self.env, self.table.columns[at].ty);
+        let (mut sql, mut expr) = stored::expression(env, expr).await?;
+        let bound = self.bind(&expr, Purpose::Default, Some((ty, NO_TYPMOD))).await?;
+        if let Expr::Value(literal) = &expr
+            && !matches!(literal.value, ast::Value::Number(..) | ast::Value::Boolean(_))
+        {
+            // A literal is read now, because its meaning may depend on the time and the zone.
+            let value = bound.eval(&**env, &[]).await?;
+            if value.is_null() {
+                self.table.columns[at].default = None;
+                return Ok(());
+            }
+            (sql, _) =
+                stored::expression(env, &parse::expression(&spell(env, ty, &value))?).await?;
+        }
+        let is_next_value = ty.is_integer() && sql.to_ascii_lowercase().starts_with("nextval(");
+        self.table.columns[at].default = Some(match stored::sequence_argument(&mut expr) {
+            Some((_, name)) if is_next_value => {
+                match env
+                    .access
+                    .relation(name.qualifier(), &name.name, TableLock::AccessShare)
+                    .await?
+                {
+                    // Inserts draw from it without a check of their own.
+                    relation @ Relation::Sequence(_) => {
+                        env.access.require(
+                            env.access.role(),
+                            baton_catalog::Privileges::USAGE,
+                            &relation,
+                        )?;
+                        ColumnDefault::Sequence { sequence: relation.oid, identity: None }
+                    }
+                    _ => return Err(super::wrong_kind(&name, crate::syntax::Kind::Sequence)),
+                }
+            }
+            _ => ColumnDefault::Expression(sql),
+        });
+        Ok(())
+    }
+
+    /// Makes a column a serial, or an identity.
+    pub(super) async fn give_sequence(
+        &mut self,
+        at: usize,
+        identity: Option<Identity>,
+        options: &[SequenceOption],
+    ) -> Result<()> {
+        let (table, column) = (&self.table, &self.table.columns[at]);
+        require_identity_type(column.ty)?;
+        let named = options.iter().find_map(|option| match option {
+            SequenceOption::Name(name) => Some(name.name.clone()),
+            _ => None,
+        });
+        let name = match named {
+            Some(name) => name,
+            None => self.unused_name(std::slice::from_ref(&column.name), "seq").await?,
+        };
+        let header =
+            Header::new(self.env.access.new_oid().await?, table.schema, &name, table.owner);
+        let sequence = header.oid;
+        sequence::create_owned(self.env, header, (table.oid, at), column.ty, options).await?;
+        let column = &mut self.table.columns[at];
+        (column.default, column.not_null) =
+            (Some(ColumnDefault::Sequence { sequence, identity }), true);
+        Ok(())
+    }
+}
+
+pub(super) fn require_identity_type(ty: Type) -> Result<()> {
+    if !ty.is_integer() {
+        let message = "identity column type must be smallint, integer, or bigint";
+        return Err(sql_error!(INVALID_PARAMETER_VALUE, "{message}"));
+    }
+    Ok(())
+}
+
+/// A constant as PostgreSQL shows it in a default.
+fn spell(env: &Env, ty: Type, value: &Value) -> String {
+    let text = to_text(&**env, ty, value);
+    match value {
+        Value::Bool(flag) => flag.to_string(),
+        Value::Int(0..) if ty == Type::Int4 => text,
+        // A bare `character` would mean a length of one.
+        _ if ty == Type::Bpchar => format!("{}::bpchar", quote_literal(&text)),
+        _ if ty.element() == Some(Type::Bpchar) => format!("{}::bpchar[]", quote_literal(&text)),
+        _ => format!("{}::{}", quote_literal(&text), format_type(&**env, ty, NO_TYPMOD)),
+    }
+}

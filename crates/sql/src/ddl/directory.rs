@@ -1,0 +1,248 @@
+//! Creates and alters schemas and enums.
+
+use std::sync::Arc;
+
+use baton_catalog::{Acl, Directory, Enum, Relation, Schema};
+use baton_transactions::TableLock;
+use baton_values::{EnumType, Oid, Result, SqlError, Type, sql_error};
+
+use super::drop::Found;
+use super::rename::{new_owner, rename_uses};
+use super::{
+    Env, change_relations, creation_schema, no_schema, require_owner, role, skip_or_fail, stored,
+};
+use crate::syntax::{Alteration, Name};
+
+pub(super) async fn create_schema(
+    env: &Env,
+    name: &str,
+    if_not_exists: bool,
+    owner: Option<&str>,
+) -> Result<()> {
+    env.require_superuser("create a schema")?;
+    let owner = owner.map_or(Ok(env.access.role()), |name| role::resolve(env, name))?;
+    env.access.pin(owner).await?;
+    // Applications say IF NOT EXISTS at every start, and that should wait for nobody.
+    if env.access.directory().schema_named(name).is_none() {
+        env.access.lock_directory().await?;
+    }
+    if let Err(error) = require_free_schema_name(&env.access.directory(), name) {
+        return skip_or_fail(env, if_not_exists && !name.starts_with("pg_"), error);
+    }
+    let (oid, name) = (env.access.new_oid().await?, name.to_owned());
+    let schema = Schema { oid, name, owner, acl: Acl::default(), comment: None };
+    env.access
+        .change_directory(|directory| {
+            directory.schemas.push(schema);
+            Ok(())
+        })
+        .await
+}
+
+fn require_free_schema_name(directory: &Directory, name: &str) -> Result<()> {
+    if name.starts_with("pg_") {
+        return Err(sql_error!(RESERVED_NAME, "unacceptable schema name \"{name}\""));
+    }
+    match directory.schema_named(name) {
+        Some(_) => Err(sql_error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists")),
+        None => Ok(()),
+    }
+}
+
+/// Changes a schema that the session's role owns.
+pub(super) async fn change_schema(
+    env: &Env,
+    name: &str,
+    change: impl FnOnce(&mut Schema),
+) -> Result<()> {
+    owned_schema(env, name)?;
+    env.access.lock_directory().await?;
+    let oid = owned_schema(env, name)?.oid;
+    env.access
+        .change_directory(|directory| {
+            directory
+                .schemas
+                .iter_mut()
+                .find(|it| it.oid == oid)
+                .map(change)
+                .ok_or_else(|| no_schema(name))
+        })
+        .await
+}
+
+fn owned_schema(env: &Env, name: &str) -> Result<Schema> {
+    let schema =
+        env.access.directory().schema_named(name).cloned().ok_or_else(|| no_schema(name))?;
+    require_owner(env, schema.owner, "schema", name).map(|()| schema)
+}
+
+pub(super) async fn alter_schema(env: &Env, name: &str, how: &Alteration) -> Result<()> {
+    let schema = owned_schema(env, name)?;
+    match how {
+        _ if Schema::is_system(schema.oid) => {
+            Err(SqlError::unsupported("altering a system schema"))
+        }
+        Alteration::SetOwner(role) => {
+            let owner = new_owner(env, role, schema.owner, None).await?;
+            change_schema(env, name, |schema| schema.owner = owner).await
+        }
+        Alteration::Rename(to) => {
+            env.access.seize(schema.oid).await?;
+            env.access.lock_directory().await?;
+            require_free_schema_name(&env.access.directory(), to)?;
+            // Whoever is storing a text with the old name holds a lock on what it names.
+            change_relations(
+                env,
+                TableLock::AccessExclusive,
+                |it| it.schema == schema.oid,
+                |_| Ok(()),
+            )
+            .await?;
+            change_schema(env, name, |schema| schema.name.clone_from(to)).await?;
+            let renamed = |used: &Name| {
+                (used.qualifier() == Some(name))
+                    .then(|| Name { schema: Some(to.clone()), ..used.clone() })
+            };
+            rename_uses(env, false, renamed).await?;
+            rename_uses(env, true, renamed).await
+        }
+        _ => Err(sql_error!(SYNTAX_ERROR, "a schema can be renamed, or given another owner")),
+    }
+}
+
+pub(super) async fn create_enum(env: &Env, name: &Name, labels: &[String]) -> Result<()> {
+    let schema = creation_schema(env, name.qualifier()).await?;
+    let mut definition = EnumType { name: name.name.clone(), labels: Vec::new() };
+    labels.iter().enumerate().try_for_each(|(at, label)| definition.insert(at, label))?;
+    require_free_type_name(env, schema, &name.name).await?;
+    let (oid, owner) = (env.access.new_oid().await?, env.access.role());
+    let created = Enum { oid, schema, owner, definition: Arc::new(definition), comment: None };
+    env.access
+        .change_directory(|directory| {
+            directory.enums.push(created);
+            Ok(())
+        })
+        .await
+}
+
+async fn require_free_type_name(env: &Env, schema: Oid, name: &str) -> Result<()> {
+    env.access.lock_directory().await?;
+    if env.access.directory().enum_named(schema, name).is_some()
+        || env.access.name_is_taken(schema, name).await?
+    {
+        return Err(sql_error!(DUPLICATE_OBJECT, "type \"{name}\" already exists"));
+    }
+    Ok(())
+}
+
+pub(super) fn owned_enum(env: &Env, name: &Name) -> Found<Oid> {
+    let Some(Type::Enum(oid)) = env.access.enum_named(name.qualifier(), &name.name)? else {
+        return Ok(Err(sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")));
+    };
+    let owner = env.access.directory().enum_type(oid).expect("it was just found").owner;
+    require_owner(env, owner, "type", &name.name).map(|()| Ok(oid))
+}
+
+pub(super) async fn change_enum(env: &Env, oid: Oid, change: impl FnOnce(&mut Enum)) -> Result<()> {
+    let gone = || sql_error!(UNDEFINED_OBJECT, "the type was dropped concurrently");
+    env.access
+        .change_directory(|it| {
+            it.enums.iter_mut().find(|it| it.oid == oid).map(change).ok_or_else(gone)
+        })
+        .await
+}
+
+pub(super) fn has_column_of(relation: &Relation, enum_type: Oid) -> bool {
+    let columns = match relation {
+        Relation::Table(table) => &table.columns[..],
+        Relation::View(view) => &view.columns,
+        Relation::Sequence(_) | Relation::Virtual(_) => &[],
+    };
+    columns.iter().any(|column| column.enum_type() == Some(enum_type))
+}
+
+pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Result<()> {
+    env.access.seize(owned_enum(env, name)??).await?;
+    let oid = owned_enum(env, name)??;
+    let mut new = env.access.directory().enum_type(oid).expect("it was just found").clone();
+    let before = stored::full_name(env, new.schema, &name.name);
+    let definition = Arc::make_mut(&mut new.definition);
+    let place = |definition: &EnumType, label: &str| {
+        let missing =
+            || sql_error!(INVALID_PARAMETER_VALUE, "\"{label}\" is not an existing enum label");
+        definition.labels.iter().position(|(_, it)| it == label).ok_or_else(missing)
+    };
+    match how {
+        Alteration::AddLabel { label, if_not_exists, beside } => {
+            let at = match beside {
+                Some((other, after)) => place(definition, other)? + usize::from(*after),
+                None => definition.labels.len(),
+            };
+            let skip = *if_not_exists && definition.position(label).is_some();
+            if let Err(error) = definition.insert(at, label) {
+                return skip_or_fail(env, skip, error);
+            }
+            // A statement that has the old labels must not meet a row with the new one.
+            change_relations(
+                env,
+                TableLock::AccessExclusive,
+                |it| has_column_of(it, oid),
+                |_| Ok(()),
+            )
+            .await?;
+        }
+        Alteration::RenameLabel { from, to } => {
+            let at = place(definition, from)?;
+            definition.clone().insert(0, to)?;
+            definition.labels[at].1 = to.as_str().into();
+            rename_label_uses(env, oid, &before, from, to).await?;
+        }
+        Alteration::Rename(to) => {
+            require_free_type_name(env, new.schema, to).await?;
+            definition.name.clone_from(to);
+        }
+        Alteration::SetSchema(schema) => {
+            new.schema = creation_schema(env, Some(schema)).await?;
+            require_free_type_name(env, new.schema, &name.name).await?;
+        }
+        Alteration::SetOwner(role) => {
+            new.owner = new_owner(env, role, new.owner, Some(new.schema)).await?
+        }
+        _ => unreachable!("the other alterations are not read for a type"),
+    }
+    let after = stored::full_name(env, new.schema, &new.definition.name);
+    change_enum(env, oid, |it| *it = new).await?;
+    rename_uses(env, true, |used| (*used == before && before != after).then(|| after.clone())).await
+}
+
+/// A default that is the label itself follows it. Any other stored literal that may be the label
+/// has no type that could be read from the text, so the rename is refused.
+async fn rename_label_uses(env: &Env, oid: Oid, name: &Name, from: &str, to: &str) -> Result<()> {
+    use baton_catalog::ColumnDefault::Expression;
+    let (from, to) = (baton_values::quote_literal(from), baton_values::quote_literal(to));
+    let has_literal = |it: &Relation| stored::texts(it).iter().any(|sql| sql.contains(&from));
+    let may_use = |it: &Relation| {
+        let names_it =
+            stored::uses(it, |mut used| used.name(true).is_some_and(|used| used == name));
+        has_literal(it) && (names_it || has_column_of(it, oid) || matches!(it, Relation::View(_)))
+    };
+    change_relations(env, TableLock::AccessExclusive, may_use, |relation| {
+        if let Relation::Table(table) = relation {
+            for column in
+                Arc::make_mut(table).columns.iter_mut().filter(|it| it.ty == Type::Enum(oid))
+            {
+                if let Some(Expression(sql)) = &mut column.default {
+                    *sql = sql.replace(&from, &to);
+                }
+            }
+        }
+        match has_literal(relation) {
+            true => Err(SqlError::unsupported(format_args!(
+                "renaming a label that \"{}\" may use",
+                relation.name
+            ))),
+            false => Ok(()),
+        }
+    })
+    .await
+}

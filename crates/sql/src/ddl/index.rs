@@ -1,0 +1,264 @@
+//! `CREATE INDEX`, with or without `CONCURRENTLY`, `REINDEX`, and dropping an index.
+
+use std::sync::Arc;
+
+use baton_catalog::{
+    Index, IndexKind, IndexPart, IndexState, Key, Named, OrSqlError, Relation, RowKey, Rows, Table,
+    to_sql_error,
+};
+use baton_query::{Purpose, TableExpressions, parse};
+use baton_transactions::{
+    Approach, CommitError, Error, Isolation, RowLock, Sight, TableLock, Wait,
+};
+use baton_values::{Oid, Result, sql_error};
+use sqlparser::ast::Expr;
+
+use super::constraint::positions;
+use super::drop::Dropping;
+use super::{
+    Draft, Env, find_owned, name_taken, no_relation, owned_table, require_kind, skip_or_fail,
+    stored,
+};
+use crate::syntax::{CreateIndex, Kind, Name};
+
+const MAX_INDEX_COLUMNS: usize = 32;
+/// How many rows one transaction of a concurrent build locks and enters.
+const BACKFILL_BATCH: usize = 1000;
+
+pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
+    // PostgreSQL takes `Share`, but two builds must not both start from the same definition.
+    let lock = match create.concurrently {
+        true => TableLock::ShareUpdateExclusive,
+        false => TableLock::ShareRowExclusive,
+    };
+    let mut draft = Draft::of(env, &*owned_table(env, &create.table, lock).await?);
+    if let Some(name) = &create.name
+        && env.access.name_is_taken(draft.table.schema, name).await?
+    {
+        return skip_or_fail(env, create.if_not_exists, name_taken(name));
+    }
+    let index = draft.define_index(create).await?;
+    if !create.concurrently {
+        draft.add_index(index).await?;
+        return draft.save().await;
+    }
+    let (tree, oid) = (env.transaction().create_tree().await.or_sql()?, index.oid);
+    draft.table.indexes.push(Index { tree, state: IndexState::Building, ..index });
+    draft.save().await?;
+    Backfill { env, table: draft.table.oid, index: oid }.run().await
+}
+
+impl Draft<'_> {
+    async fn define_index(&self, create: &CreateIndex) -> Result<Index> {
+        let (mut parts, mut labels, mut read) = (Vec::new(), Vec::new(), Vec::new());
+        for item in &create.items {
+            let (sql, expr) = stored::expression(self.env, &item.key).await?;
+            let bound = self.bind(&expr, Purpose::IndexKey, None).await?;
+            let (key, label) = match (&expr, &bound.columns()[..]) {
+                (Expr::Identifier(name), &[column]) => (Key::Column(column), parse::name(name)),
+                (Expr::Function(call), _) => {
+                    let label = parse::name_parts(&call.name)?.pop().unwrap_or_default();
+                    (Key::Expression { sql, ty: bound.ty() }, label)
+                }
+                _ => (Key::Expression { sql, ty: bound.ty() }, "expr".to_owned()),
+            };
+            parts.push(IndexPart { key, order: item.order });
+            labels.push(label);
+            read.extend(bound.columns());
+        }
+        let mut predicate = None;
+        if let Some(condition) = &create.predicate {
+            let (sql, condition) = stored::expression(self.env, condition).await?;
+            read.extend(self.bind(&condition, Purpose::IndexPredicate, None).await?.columns());
+            predicate = Some(sql);
+        }
+        let name = match &create.name {
+            Some(name) => name.clone(),
+            None => self.unused_name(&[labels, create.include.clone()].concat(), "idx").await?,
+        };
+        let kind = if create.unique { IndexKind::Unique } else { IndexKind::Plain };
+        let mut index =
+            self.new_index(name, kind, parts, positions(&self.table, &create.include)?).await?;
+        index.columns_used.extend(read);
+        index.columns_used.sort_unstable();
+        index.columns_used.dedup();
+        Ok(Index { predicate, nulls_distinct: create.nulls_distinct, ..index })
+    }
+
+    /// An index that shares the table's tree, until it is given one of its own.
+    pub(super) async fn new_index(
+        &self,
+        name: String,
+        kind: IndexKind,
+        parts: Vec<IndexPart>,
+        include: Vec<usize>,
+    ) -> Result<Index> {
+        if parts.len() + include.len() > MAX_INDEX_COLUMNS {
+            let message = format!("cannot use more than {MAX_INDEX_COLUMNS} columns in an index");
+            return Err(sql_error!(TOO_MANY_COLUMNS, "{message}"));
+        }
+        self.require_ordered(&parts)?;
+        let mut columns_used: Vec<_> =
+            parts.iter().filter_map(IndexPart::column).chain(include.clone()).collect();
+        columns_used.sort_unstable();
+        columns_used.dedup();
+        Ok(Index {
+            oid: self.env.access.new_oid().await?,
+            name,
+            tree: self.table.tree,
+            kind,
+            parts,
+            include,
+            predicate: None,
+            nulls_distinct: true,
+            state: IndexState::Ready,
+            complete_since: None,
+            columns_used,
+            comment: None,
+        })
+    }
+
+    pub(super) fn require_ordered(&self, parts: &[IndexPart]) -> Result<()> {
+        let mut types = parts.iter().map(|part| match part.key {
+            Key::Column(column) => self.table.columns[column].ty,
+            Key::Expression { ty, .. } => ty,
+        });
+        match types.find(|ty| !ty.is_ordered()) {
+            Some(ty) => Err(sql_error!(
+                UNDEFINED_OBJECT,
+                "data type {ty} has no default operator class for access method \"btree\""
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Adds a secondary index, and fills it.
+    pub(super) async fn add_index(&mut self, index: Index) -> Result<()> {
+        let tree = self.env.transaction().create_tree().await.or_sql()?;
+        self.table.indexes.push(Index { tree, ..index });
+        self.save().await?;
+        self.fill_index(self.table.indexes.len() - 1).await
+    }
+
+    pub(super) async fn drop_index(&mut self, oid: Oid, dropping: &Dropping) -> Result<()> {
+        let (env, table) = (self.env, self.table.oid);
+        self.saved_around(dropping.foreign_keys_to(env, table, Some(oid))).await?;
+        let old = self.snapshot();
+        let Some(index) = self.table.indexes.extract_if(.., |index| index.oid == oid).next() else {
+            return Ok(());
+        };
+        if index.tree == self.table.tree {
+            return self.rewrite(&old, None).await;
+        }
+        env.transaction().drop_tree(index.tree).await.or_sql()
+    }
+}
+
+pub(super) async fn reindex(env: &Env, kind: Kind, name: &Name) -> Result<()> {
+    let named = find_owned(env, name, TableLock::AccessExclusive).await?;
+    let named = named.ok_or_else(|| no_relation(name))?;
+    require_kind(&named, kind, name)?;
+    let (table, only) = match named {
+        Named::Index(table, at) => (table, Some(at)),
+        Named::Relation(relation) => {
+            (env.access.table(relation.oid, TableLock::AccessExclusive).await?, None)
+        }
+    };
+    let (mut draft, transaction) = (Draft::of(env, &table), env.transaction());
+    for (at, old) in table.secondary_indexes().filter(|(at, _)| only.is_none_or(|only| only == *at))
+    {
+        transaction.drop_tree(old.tree).await.or_sql()?;
+        let (tree, state) = (transaction.create_tree().await.or_sql()?, IndexState::Ready);
+        draft.table.indexes[at] = Index { tree, state, complete_since: None, ..old.clone() };
+        draft.fill_index(at).await?;
+    }
+    draft.save().await
+}
+
+/// Fills an index while writers go on.
+///
+/// Once the index is published as `Building` and every writer that started without it has ended,
+/// each change of a row keeps that row's entry right. What is left are the rows that nobody has
+/// changed since. Each is entered under its own lock, so that it can't change meanwhile.
+struct Backfill<'e> {
+    env: &'e Env,
+    table: Oid,
+    index: Oid,
+}
+
+impl Backfill<'_> {
+    /// Leaves its last transaction, which makes the index ready, for the session to commit.
+    async fn run(&self) -> Result<()> {
+        let env = self.env;
+        self.next_transaction(TableLock::AccessShare).await?;
+        if !baton_host::planted!("index-built-before-old-writers-end") {
+            env.transaction().wait_for_users(self.table.into(), TableLock::Share).await.or_sql()?;
+        }
+        let (mut after, mut tree) = (None, None);
+        loop {
+            let (table, at) = self.next_transaction(TableLock::RowShare).await?;
+            // A rewrite of the table has filled the index, and changed the keys.
+            if tree.replace(table.tree).is_some_and(|before| before != table.tree) {
+                break;
+            }
+            let keys = Rows::new(&table, &env.statement())
+                .keys_after(after.as_ref(), BACKFILL_BATCH)
+                .await?;
+            let Some(last) = keys.last() else { break };
+            after = Some(last.clone());
+            // Waiting for one row while holding others could deadlock with a writer.
+            for busy in self.enter(&table, at, keys, Wait::SkipLocked).await? {
+                let (table, at) = self.next_transaction(TableLock::RowShare).await?;
+                self.enter(&table, at, vec![busy], Wait::Block).await?;
+            }
+        }
+        let (table, at) = self.next_transaction(TableLock::ShareUpdateExclusive).await?;
+        let mut draft = Draft::of(env, &table);
+        draft.table.indexes[at].state = IndexState::Ready;
+        draft.table.indexes[at].complete_since = Some(env.statement().snapshot().await.or_sql()?);
+        draft.save().await
+    }
+
+    /// Returns the keys that it found no row to lock at.
+    async fn enter(
+        &self,
+        table: &Arc<Table>,
+        at: usize,
+        keys: Vec<RowKey>,
+        wait: Wait,
+    ) -> Result<Vec<RowKey>> {
+        let (statement, mut missed) = (self.env.statement(), Vec::new());
+        let (rows, expressions) =
+            (Rows::new(table, &statement), TableExpressions::bind(&**self.env, table).await?);
+        for key in keys {
+            match rows
+                .lock(&key, Approach { sight: Sight::Latest, lock: RowLock::Share, wait })
+                .await?
+            {
+                Some(locked) => rows.backfill(at, &locked.key, &locked.row, &expressions).await?,
+                None => missed.push(key),
+            }
+        }
+        Ok(missed)
+    }
+
+    /// Commits, begins again, and finds the table and the index's position in it.
+    async fn next_transaction(&self, lock: TableLock) -> Result<(Arc<Table>, usize)> {
+        let env = self.env;
+        let committed = env.transaction().commit().await;
+        env.access.set_transaction(Some(env.connection.begin(Isolation::ReadCommitted)));
+        // Whatever became of this step, the index is not ready, so the statement has failed.
+        committed.map_err(|error| match error {
+            CommitError::Aborted(error) => to_sql_error(error),
+            CommitError::Unknown(_) => to_sql_error(Error::Evicted),
+        })?;
+        env.access.refresh().await?;
+        if let Some(Relation::Table(table)) =
+            env.access.by_oid(self.table, lock, Wait::Block).await?
+            && let Some(at) = table.indexes.iter().position(|index| index.oid == self.index)
+        {
+            return Ok((table, at));
+        }
+        Err(sql_error!(UNDEFINED_OBJECT, "the index was dropped while it was being built"))
+    }
+}

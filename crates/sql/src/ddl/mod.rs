@@ -1,0 +1,327 @@
+//! Carries out DDL within the session's transaction.
+//!
+//! Each statement locks what it changes, starts from the definition that it gets under that lock,
+//! and saves a new one. Nothing points back from an object to what depends on it. Whoever makes a
+//! dependency holds a weak lock on its object until it commits, so whoever holds the strongest
+//! lock finds every dependent by reading the list of relations.
+
+mod alter;
+mod build;
+mod column;
+mod constraint;
+mod directory;
+mod drop;
+mod grant;
+mod index;
+mod naming;
+mod rename;
+mod role;
+mod sequence;
+mod stored;
+mod table;
+mod view;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_catalog::{Header, Named, Privileges, Relation, Schema, Table};
+use baton_transactions::{Sight, TableLock, Wait};
+use baton_values::{Oid, Result, SqlError, sql_error};
+
+use crate::environment::Environment;
+use crate::syntax::{Alteration, Ddl, GrantTarget, Kind, Name};
+
+type Env = Rc<Environment>;
+
+/// Returns the command's tag.
+pub(crate) async fn run(env: &Env, ddl: &Ddl) -> Result<String> {
+    let tag = tag(ddl);
+    env.require_writable(&tag)?;
+    env.access.refresh().await?;
+    match ddl {
+        Ddl::CreateTable(create) => {
+            if let Some(rows) = Box::pin(table::create(env, create)).await? {
+                return Ok(format!("SELECT {rows}"));
+            }
+        }
+        Ddl::CreateIndex(create) => Box::pin(index::create(env, create)).await?,
+        Ddl::CreateView(create) => Box::pin(view::create(env, create)).await?,
+        Ddl::CreateSequence { name, if_not_exists, options } => {
+            if let Some(header) = new_header(env, name, *if_not_exists).await? {
+                Box::pin(sequence::create(env, header, options)).await?;
+            }
+        }
+        Ddl::CreateSchema { name, if_not_exists, owner } => {
+            directory::create_schema(env, name, *if_not_exists, owner.as_deref()).await?;
+        }
+        Ddl::CreateEnum { name, labels } => directory::create_enum(env, name, labels).await?,
+        Ddl::CreateRole { name, options } => role::create(env, name, options).await?,
+        Ddl::Alter { kind, name, if_exists, alteration } => {
+            Box::pin(alter(env, *kind, name, *if_exists, alteration)).await?;
+        }
+        Ddl::Drop { kind, names, if_exists, cascade } => {
+            Box::pin(drop::run(env, *kind, names, *if_exists, *cascade)).await?;
+        }
+        Ddl::Truncate { tables, restart_identity, cascade } => {
+            Box::pin(table::truncate(env, tables, *restart_identity, *cascade)).await?;
+        }
+        Ddl::Comment { target, text } => Box::pin(rename::comment(env, target, text)).await?,
+        Ddl::Reindex { kind, name } => Box::pin(index::reindex(env, *kind, name)).await?,
+        Ddl::Grant(grant) => Box::pin(grant::run(env, grant)).await?,
+    }
+    Ok(tag)
+}
+
+pub(crate) fn tag(ddl: &Ddl) -> String {
+    let (verb, kind) = match ddl {
+        Ddl::CreateTable(_) => ("CREATE", Some(Kind::Table)),
+        Ddl::CreateIndex(_) => ("CREATE", Some(Kind::Index)),
+        Ddl::CreateView(_) => ("CREATE", Some(Kind::View)),
+        Ddl::CreateSequence { .. } => ("CREATE", Some(Kind::Sequence)),
+        Ddl::CreateSchema { .. } => ("CREATE", Some(Kind::Schema)),
+        Ddl::CreateEnum { .. } => ("CREATE", Some(Kind::Type)),
+        Ddl::CreateRole { .. } => ("CREATE", Some(Kind::Role)),
+        Ddl::Alter { kind, .. } => ("ALTER", Some(*kind)),
+        Ddl::Drop { kind, .. } => ("DROP", Some(*kind)),
+        Ddl::Truncate { .. } => ("TRUNCATE", Some(Kind::Table)),
+        Ddl::Comment { .. } => ("COMMENT", None),
+        Ddl::Reindex { .. } => ("REINDEX", None),
+        Ddl::Grant(grant) => (
+            if grant.revoke { "REVOKE" } else { "GRANT" },
+            matches!(grant.target, GrantTarget::Roles(_)).then_some(Kind::Role),
+        ),
+    };
+    kind.map_or(verb.to_owned(), |kind| format!("{verb} {}", kind.word()))
+}
+
+async fn alter(
+    env: &Env,
+    kind: Kind,
+    name: &Name,
+    if_exists: bool,
+    how: &Alteration,
+) -> Result<()> {
+    let lock = match (kind, how) {
+        (Kind::Schema, _) => return directory::alter_schema(env, &name.name, how).await,
+        (Kind::Type, _) => return directory::alter_enum(env, name, how).await,
+        (Kind::Role, _) => return role::alter(env, &name.name, how).await,
+        (_, Alteration::Table(changes)) => alter::lock_for(changes),
+        (_, Alteration::Sequence(_)) => TableLock::ShareRowExclusive,
+        _ => TableLock::AccessExclusive,
+    };
+    let Some(named) = find_owned(env, name, lock).await? else {
+        return skip_or_fail(env, if_exists, no_relation(name));
+    };
+    // For historical reasons, ALTER TABLE and ALTER INDEX rename anything, and dumps rely on it.
+    if matches!(kind, Kind::View | Kind::Sequence) {
+        require_kind(&named, kind, name)?;
+    }
+    match (how, named) {
+        (Alteration::Table(changes), Named::Relation(Relation::Table(table))) => {
+            alter::run(env, &table, changes).await
+        }
+        (Alteration::Table(_), _) => {
+            Err(SqlError::unsupported("this ALTER TABLE of what is no table"))
+        }
+        (Alteration::Sequence(options), Named::Relation(Relation::Sequence(sequence))) => {
+            sequence::alter(env, &sequence, options).await
+        }
+        (how, named) => rename::relation(env, named, how).await,
+    }
+}
+
+/// Finds and locks a relation or an index that the session's role may change.
+async fn find_owned(env: &Env, name: &Name, lock: TableLock) -> Result<Option<Named>> {
+    let own =
+        |relation: &Relation| require_owner(env, relation.owner, relation.kind(), &relation.name);
+    if let Some(relation) = env.access.peek(name.qualifier(), &name.name).await? {
+        own(&relation)?;
+    }
+    let named = env.access.find(name.qualifier(), &name.name, lock, Wait::Block).await?;
+    match &named {
+        Some(Named::Relation(Relation::Virtual(_))) => {
+            let message = format!("permission denied: \"{}\" is a system catalog", name.name);
+            return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{message}"));
+        }
+        Some(Named::Relation(relation)) => own(relation)?,
+        Some(Named::Index(table, _)) => own(&Relation::Table(table.clone()))?,
+        None => {}
+    }
+    Ok(named)
+}
+
+async fn owned_table(env: &Env, name: &Name, lock: TableLock) -> Result<Arc<Table>> {
+    match find_owned(env, name, lock).await? {
+        Some(Named::Relation(Relation::Table(table))) => Ok(table),
+        Some(_) => Err(wrong_kind(name, Kind::Table)),
+        None => Err(no_relation(name)),
+    }
+}
+
+/// Finds and locks a table on which the session's role needs a privilege, but need not own.
+async fn granted_table(
+    env: &Env,
+    name: &Name,
+    needed: Privileges,
+    lock: TableLock,
+) -> Result<Arc<Table>> {
+    let require = |relation: &Relation| env.access.require(env.access.role(), needed, relation);
+    if let Some(relation) = env.access.peek(name.qualifier(), &name.name).await? {
+        require(&relation)?;
+    }
+    let relation = env.access.relation(name.qualifier(), &name.name, lock).await?;
+    require(&relation)?;
+    match relation {
+        Relation::Table(table) => Ok(table),
+        _ => Err(wrong_kind(name, Kind::Table)),
+    }
+}
+
+fn require_owner(env: &Env, owner: Oid, kind: &str, name: &str) -> Result<()> {
+    if env.access.directory().acts_as(env.access.role(), owner) {
+        return Ok(());
+    }
+    Err(sql_error!(INSUFFICIENT_PRIVILEGE, "must be owner of {kind} {name}"))
+}
+
+fn require_kind(named: &Named, kind: Kind, name: &Name) -> Result<()> {
+    let actual = match named {
+        Named::Index(..) => Kind::Index,
+        Named::Relation(Relation::View(_)) => Kind::View,
+        Named::Relation(Relation::Sequence(_)) => Kind::Sequence,
+        Named::Relation(Relation::Table(_) | Relation::Virtual(_)) => Kind::Table,
+    };
+    if actual == kind { Ok(()) } else { Err(wrong_kind(name, kind)) }
+}
+
+fn wrong_kind(name: &Name, kind: Kind) -> SqlError {
+    let article = if kind == Kind::Index { "an" } else { "a" };
+    sql_error!(WRONG_OBJECT_TYPE, "\"{}\" is not {article} {}", name.name, kind.noun())
+}
+
+pub(crate) fn no_relation(name: &Name) -> SqlError {
+    sql_error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")
+}
+
+fn no_schema(name: &str) -> SqlError {
+    sql_error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist")
+}
+
+pub(crate) fn column_position(table: &Table, name: &str) -> Result<usize> {
+    table.column(name).ok_or_else(|| {
+        sql_error!(
+            UNDEFINED_COLUMN,
+            "column \"{name}\" of relation \"{}\" does not exist",
+            table.name
+        )
+    })
+}
+
+/// What `IF EXISTS` and `IF NOT EXISTS` make of an error.
+fn skip_or_fail(env: &Env, skip: bool, mut error: SqlError) -> Result<()> {
+    if !skip {
+        return Err(error);
+    }
+    error.message.push_str(", skipping");
+    env.session.notice(error);
+    Ok(())
+}
+
+/// The schema in which a new object of this name goes, kept from being dropped.
+async fn creation_schema(env: &Env, qualifier: Option<&str>) -> Result<Oid> {
+    let directory = env.access.directory();
+    let schema = match qualifier {
+        Some(name) => directory.schema_named(name).ok_or_else(|| no_schema(name))?,
+        None => {
+            env.access.search_path().first().and_then(|oid| directory.schema(*oid)).ok_or_else(
+                || sql_error!(INVALID_SCHEMA_NAME, "no schema has been selected to create in"),
+            )?
+        }
+    };
+    if Schema::is_system(schema.oid) {
+        return Err(sql_error!(
+            INSUFFICIENT_PRIVILEGE,
+            "permission denied to create in {}",
+            schema.name
+        ));
+    }
+    env.access.require_on_schema(schema, Privileges::CREATE)?;
+    env.access.pin(schema.oid).await?;
+    env.access.pin(env.access.role()).await?;
+    Ok(schema.oid)
+}
+
+/// The header of a new relation. `None` if it exists, and that is to be passed over.
+async fn new_header(env: &Env, name: &Name, if_not_exists: bool) -> Result<Option<Header>> {
+    let schema = creation_schema(env, name.qualifier()).await?;
+    if env.access.name_is_taken(schema, &name.name).await? {
+        return skip_or_fail(env, if_not_exists, name_taken(&name.name)).map(|()| None);
+    }
+    if env.access.directory().enum_named(schema, &name.name).is_some() {
+        return Err(sql_error!(DUPLICATE_OBJECT, "type \"{}\" already exists", name.name));
+    }
+    Ok(Some(Header::new(env.access.new_oid().await?, schema, &name.name, env.access.role())))
+}
+
+fn name_taken(name: &str) -> SqlError {
+    sql_error!(DUPLICATE_TABLE, "relation \"{name}\" already exists")
+}
+
+/// The OIDs of the stored relations that pass a test, as they are now.
+async fn relations_where(env: &Env, test: impl Fn(&Relation) -> bool) -> Result<Vec<Oid>> {
+    let relations = env.access.all_relations(Sight::Latest).await?;
+    Ok(relations.iter().filter(|relation| test(relation)).map(|relation| relation.oid).collect())
+}
+
+/// Locks, changes and saves each relation that passes a test.
+async fn change_relations(
+    env: &Env,
+    lock: TableLock,
+    test: impl Fn(&Relation) -> bool,
+    mut change: impl FnMut(&mut Relation) -> Result<()>,
+) -> Result<()> {
+    for oid in relations_where(env, &test).await? {
+        if let Some(mut relation) = env.access.by_oid(oid, lock, Wait::Block).await?.filter(&test) {
+            change(&mut relation)?;
+            env.access.save(relation).await?;
+        }
+    }
+    Ok(())
+}
+
+fn is_owned_by(relation: &Relation, table: Oid) -> bool {
+    matches!(relation, Relation::Sequence(it) if it.owned_by.is_some_and(|(owner, _)| owner == table))
+}
+
+fn is_view_of(relation: &Relation, source: Oid) -> bool {
+    matches!(relation, Relation::View(view) if view.sources.contains(&source))
+}
+
+/// A table's definition while a statement changes it.
+struct Draft<'e> {
+    env: &'e Env,
+    table: Table,
+}
+
+impl<'e> Draft<'e> {
+    fn of(env: &'e Env, table: &Table) -> Self {
+        Self { env, table: table.clone() }
+    }
+
+    fn snapshot(&self) -> Arc<Table> {
+        Arc::new(self.table.clone())
+    }
+
+    async fn save(&self) -> Result<()> {
+        self.env.access.save(self.table.clone()).await
+    }
+
+    /// Lets `work` change any stored definition, this table's included.
+    async fn saved_around(&mut self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        self.save().await?;
+        Box::pin(work).await?;
+        self.table =
+            Table::clone(&*self.env.access.table(self.table.oid, TableLock::AccessShare).await?);
+        Ok(())
+    }
+}

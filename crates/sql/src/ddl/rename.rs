@@ -1,0 +1,165 @@
+//! Changes what an object is called, where it is, who owns it, and its comment.
+
+use std::sync::Arc;
+
+use baton_catalog::{Named, Privileges, Relation};
+use baton_transactions::TableLock;
+use baton_values::{Oid, Result, SqlError, sql_error};
+
+use super::{
+    Draft, Env, change_relations, creation_schema, directory, find_owned, is_owned_by, no_relation,
+    require_kind, role, stored,
+};
+use crate::syntax::{Alteration, CommentTarget, Kind, Name};
+
+const LOCK: TableLock = TableLock::AccessExclusive;
+
+/// `RENAME TO`, `SET SCHEMA` or `OWNER TO` of a relation or an index.
+pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Result<()> {
+    let mut relation = match (named, how) {
+        (Named::Relation(relation), _) => relation,
+        (Named::Index(table, at), Alteration::Rename(name)) => {
+            let mut draft = Draft::of(env, &table);
+            draft.table.indexes[at].name.clone_from(name);
+            return draft.save().await;
+        }
+        _ => {
+            return Err(sql_error!(WRONG_OBJECT_TYPE, "an index has its table's schema and owner"));
+        }
+    };
+    let before = (*relation).clone();
+    let header = relation.header_mut();
+    match how {
+        Alteration::Rename(name) if *name == header.name => return Err(super::name_taken(name)),
+        Alteration::Rename(name) => header.name.clone_from(name),
+        Alteration::SetSchema(schema) => header.schema = creation_schema(env, Some(schema)).await?,
+        Alteration::SetOwner(name) => {
+            header.owner = new_owner(env, name, header.owner, Some(header.schema)).await?
+        }
+        _ => unreachable!("the other alterations are of one kind of object each"),
+    }
+    let after = header.clone();
+    if let Relation::Sequence(sequence) = &relation
+        && sequence.owned_by.is_some()
+        && (after.schema, after.owner) != (before.schema, before.owner)
+    {
+        return Err(SqlError::unsupported("separating a sequence from the table that owns it"));
+    }
+    env.access.save(relation).await?;
+    let mut moved = vec![(before.name, after.name.clone())];
+    if (after.schema, after.owner) != (before.schema, before.owner) {
+        let owned = |relation: &Relation| is_owned_by(relation, after.oid);
+        change_relations(env, LOCK, owned, |sequence| {
+            let header = sequence.header_mut();
+            (header.schema, header.owner) = (after.schema, after.owner);
+            moved.push((header.name.clone(), header.name.clone()));
+            Ok(())
+        })
+        .await?;
+    }
+    for (from, to) in moved {
+        let (from, to) = (
+            stored::full_name(env, before.schema, &from),
+            stored::full_name(env, after.schema, &to),
+        );
+        rename_uses(env, false, |name| (*name == from && from != to).then(|| to.clone())).await?;
+    }
+    Ok(())
+}
+
+/// Rewrites the stored texts that use a type or a relation to which `renamed` gives a new name.
+pub(super) async fn rename_uses(
+    env: &Env,
+    of_type: bool,
+    renamed: impl Fn(&Name) -> Option<Name>,
+) -> Result<()> {
+    let affected = |relation: &Relation| {
+        stored::uses(relation, |mut used| {
+            used.name(of_type).is_some_and(|name| renamed(name).is_some())
+        })
+    };
+    change_relations(env, LOCK, affected, |relation| {
+        stored::rewrite(relation, &mut |mut used| {
+            if let Some(name) = used.name(of_type)
+                && let Some(new) = renamed(name)
+            {
+                *name = new;
+            }
+        })
+    })
+    .await
+}
+
+/// Checks that the session's role may give an object in this schema to the named role.
+pub(super) async fn new_owner(
+    env: &Env,
+    name: &str,
+    owner: Oid,
+    schema: Option<Oid>,
+) -> Result<Oid> {
+    let (new, directory, me) =
+        (role::resolve(env, name)?, env.access.directory(), env.access.role());
+    let may_create =
+        |it: &baton_catalog::Schema| directory.allows(new, Privileges::CREATE, it.owner, &it.acl);
+    let allowed = directory.is_member(me, new)
+        && schema.and_then(|oid| directory.schema(oid)).is_none_or(may_create);
+    if new != owner && !directory.is_superuser(me) && !allowed {
+        return Err(sql_error!(
+            INSUFFICIENT_PRIVILEGE,
+            "permission denied to give this to role \"{name}\""
+        ));
+    }
+    env.access.pin(new).await.map(|()| new)
+}
+
+pub(super) async fn comment(
+    env: &Env,
+    target: &CommentTarget,
+    text: &Option<String>,
+) -> Result<()> {
+    let name = match target {
+        CommentTarget::Object(Kind::Schema, name) => {
+            return directory::change_schema(env, &name.name, |it| it.comment.clone_from(text))
+                .await;
+        }
+        CommentTarget::Object(Kind::Type, name) => {
+            let oid = directory::owned_enum(env, name)??;
+            return directory::change_enum(env, oid, |it| it.comment.clone_from(text)).await;
+        }
+        CommentTarget::Object(Kind::Role, _) => {
+            return Err(SqlError::unsupported("COMMENT ON ROLE"));
+        }
+        CommentTarget::Object(_, name) | CommentTarget::Column(name, _) => name,
+    };
+    let named = find_owned(env, name, TableLock::ShareUpdateExclusive).await?;
+    let named = named.ok_or_else(|| no_relation(name))?;
+    if let CommentTarget::Object(kind, _) = target {
+        require_kind(&named, *kind, name)?;
+    }
+    let (mut relation, index) = match named {
+        Named::Relation(relation) => (relation, None),
+        Named::Index(table, at) => (Relation::Table(table), Some(at)),
+    };
+    let comment = match (target, &mut relation, index) {
+        (CommentTarget::Object(..), Relation::Table(table), Some(at)) => {
+            &mut Arc::make_mut(table).indexes[at].comment
+        }
+        (CommentTarget::Object(..), relation, _) => &mut relation.header_mut().comment,
+        (CommentTarget::Column(_, column), relation, _) => {
+            let columns = match (relation, index) {
+                (Relation::Table(table), None) => &mut Arc::make_mut(table).columns,
+                (Relation::View(view), _) => &mut Arc::make_mut(view).columns,
+                _ => return Err(super::wrong_kind(name, Kind::Table)),
+            };
+            let missing = || {
+                sql_error!(
+                    UNDEFINED_COLUMN,
+                    "column \"{column}\" of relation \"{name}\" does not exist"
+                )
+            };
+            &mut columns.iter_mut().find(|it| it.name == *column).ok_or_else(missing)?.comment
+        }
+    };
+    comment.clone_from(text);
+    env.access.save(relation).await
+}

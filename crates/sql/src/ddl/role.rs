@@ -1,0 +1,178 @@
+//! Creates, alters and drops roles. Only a superuser may, except that a role sets its own password.
+
+use baton_catalog::{Acl, Directory, Role, SUPERUSER, ScramVerifier};
+use baton_values::{Oid, Result, SqlError, sql_error};
+
+use super::drop::Found;
+use super::{Env, relations_where};
+use crate::password;
+use crate::syntax::{Alteration, RoleOption};
+
+pub(super) fn resolve(env: &Env, name: &str) -> Result<Oid> {
+    match name {
+        "current_user" | "current_role" => Ok(env.access.role()),
+        "session_user" => Ok(env.session.settings.borrow().current.session_role),
+        _ => env
+            .access
+            .directory()
+            .role_named(name)
+            .map(|role| role.oid)
+            .ok_or_else(|| no_role(name)),
+    }
+}
+
+fn no_role(name: &str) -> SqlError {
+    sql_error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
+}
+
+fn require_free_name(directory: &Directory, name: &str) -> Result<()> {
+    let words = ["public", "none", "current_user", "current_role", "session_user"];
+    if name.starts_with("pg_") || words.contains(&name) {
+        return Err(sql_error!(RESERVED_NAME, "role name \"{name}\" is reserved"));
+    }
+    match directory.role_named(name) {
+        Some(_) => Err(sql_error!(DUPLICATE_OBJECT, "role \"{name}\" already exists")),
+        None => Ok(()),
+    }
+}
+
+pub(super) async fn create(env: &Env, name: &str, options: &[RoleOption]) -> Result<()> {
+    env.require_superuser("create role")?;
+    let role = Role::new(env.access.new_oid().await?, name);
+    let add = |directory: &mut Directory| {
+        require_free_name(directory, name).map(|()| directory.roles.push(role))
+    };
+    env.access.change_directory(add).await?;
+    set_options(env, name, options).await
+}
+
+pub(super) async fn alter(env: &Env, name: &str, how: &Alteration) -> Result<()> {
+    match how {
+        Alteration::Role(options) => {
+            let own_password = matches!(options[..], [RoleOption::Password(_)])
+                && resolve(env, name)? == env.access.role();
+            if !own_password {
+                env.require_superuser("alter role")?;
+            }
+            set_options(env, name, options).await
+        }
+        Alteration::Rename(to) => {
+            env.require_superuser("rename role")?;
+            env.access.lock_directory().await?;
+            require_free_name(&env.access.directory(), to)?;
+            let oid = resolve(env, name)?;
+            require_not_in_use(env, oid, "renamed")?;
+            env.access
+                .change_directory(|directory| {
+                    role_mut(directory, oid).map(|role| role.name.clone_from(to))
+                })
+                .await
+        }
+        _ => Err(sql_error!(SYNTAX_ERROR, "a role has no schema and no owner")),
+    }
+}
+
+fn role_mut(directory: &mut Directory, oid: Oid) -> Result<&mut Role> {
+    directory.roles.iter_mut().find(|role| role.oid == oid).ok_or_else(|| no_role(&oid.to_string()))
+}
+
+async fn set_options(env: &Env, name: &str, options: &[RoleOption]) -> Result<()> {
+    let oid = resolve(env, name)?;
+    for option in options {
+        let verifier = match option {
+            RoleOption::Password(Some(password)) => verifier(password).await?,
+            RoleOption::InRoles(groups) => {
+                set_memberships(env, groups, &[name.to_owned()], true).await?;
+                continue;
+            }
+            _ => None,
+        };
+        let set = |directory: &mut Directory| {
+            let role = role_mut(directory, oid)?;
+            match *option {
+                RoleOption::Superuser(false) if oid == SUPERUSER => {
+                    return Err(sql_error!(
+                        INSUFFICIENT_PRIVILEGE,
+                        "the first superuser must stay one"
+                    ));
+                }
+                RoleOption::Superuser(on) => role.superuser = on,
+                RoleOption::Login(on) => role.login = on,
+                RoleOption::Inherit(on) => role.inherit = on,
+                RoleOption::Password(_) => role.password = verifier,
+                RoleOption::InRoles(_) => {}
+            }
+            Ok(())
+        };
+        env.access.change_directory(set).await?;
+    }
+    Ok(())
+}
+
+async fn verifier(password: &str) -> Result<Option<ScramVerifier>> {
+    if password.len() == 35 && password.starts_with("md5") {
+        return Err(SqlError::unsupported("an MD5 password"));
+    }
+    Ok(if password.is_empty() { None } else { Some(password::verifier(password).await) })
+}
+
+pub(super) async fn set_memberships(
+    env: &Env,
+    groups: &[String],
+    members: &[String],
+    grant: bool,
+) -> Result<()> {
+    env.require_superuser("grant or revoke a role")?;
+    env.access.lock_directory().await?;
+    for (group_name, member) in
+        groups.iter().flat_map(|group| members.iter().map(move |it| (group, it)))
+    {
+        let (group, member) = (resolve(env, group_name)?, resolve(env, member)?);
+        let change = |directory: &mut Directory| {
+            if grant && directory.is_member(group, member) {
+                let message = format!("role \"{group_name}\" would be a member of itself");
+                return Err(SqlError::new(baton_values::SqlState::from_code("0LP01"), message));
+            }
+            let groups = &mut role_mut(directory, member)?.member_of;
+            groups.retain(|other| *other != group);
+            groups.extend(grant.then_some(group));
+            Ok(())
+        };
+        env.access.change_directory(change).await?;
+    }
+    Ok(())
+}
+
+fn require_not_in_use(env: &Env, role: Oid, what: &str) -> Result<()> {
+    if role == env.access.role() || role == env.session.settings.borrow().current.session_role {
+        return Err(sql_error!(OBJECT_IN_USE, "current user cannot be {what}"));
+    }
+    Ok(())
+}
+
+pub(super) async fn drop(env: &Env, name: &str) -> Found {
+    env.require_superuser("drop role")?;
+    let oid = match resolve(env, name) {
+        Ok(oid) => oid,
+        Err(missing) => return Ok(Err(missing)),
+    };
+    require_not_in_use(env, oid, "dropped")?;
+    env.access.seize(oid).await?;
+    let (directory, has) =
+        (env.access.directory(), |owner: Oid, acl: &Acl| owner == oid || !acl.of(oid).is_empty());
+    if oid == SUPERUSER
+        || directory.schemas.iter().any(|schema| has(schema.owner, &schema.acl))
+        || directory.enums.iter().any(|found| found.owner == oid)
+        || !relations_where(env, |relation| has(relation.owner, &relation.acl)).await?.is_empty()
+    {
+        let message =
+            format!("role \"{name}\" cannot be dropped because some objects depend on it");
+        return Err(sql_error!(DEPENDENT_OBJECTS_STILL_EXIST, "{message}"));
+    }
+    let remove = |directory: &mut Directory| {
+        directory.roles.retain(|role| role.oid != oid);
+        directory.roles.iter_mut().for_each(|role| role.member_of.retain(|group| *group != oid));
+        Ok(Ok(()))
+    };
+    env.access.change_directory(remove).await
+}

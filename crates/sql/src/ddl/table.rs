@@ -1,0 +1,147 @@
+//! `CREATE TABLE` and `TRUNCATE`.
+
+use std::sync::Arc;
+
+use baton_catalog::{Column, OrSqlError, Privileges, Relation, Table};
+use baton_query::Loader;
+use baton_transactions::{TableLock, Wait};
+use baton_values::{Result, sql_error};
+
+use super::{Draft, Env, granted_table, is_owned_by, new_header, relations_where, sequence};
+use crate::session::Plan;
+use crate::syntax::{ConstraintKind, CreateTable, Name, Query, SequenceOption};
+
+/// Returns how many rows it was filled with, if it was.
+pub(super) async fn create(env: &Env, create: &CreateTable) -> Result<Option<u64>> {
+    let Some(header) = new_header(env, &create.name, create.if_not_exists).await? else {
+        return Ok(None);
+    };
+    let tree = env.transaction().create_tree().await.or_sql()?;
+    let (columns, indexes, checks, foreign_keys, referenced_by) = Default::default();
+    let table = Table { header, columns, tree, indexes, checks, foreign_keys, referenced_by };
+    env.access.create(table.clone()).await?;
+    let mut draft = Draft { env, table };
+    if let Some((names, query, with_data)) = &create.from_query {
+        return draft.define_by(names, query, *with_data).await;
+    }
+    for column in &create.columns {
+        draft.append_column(column).await?;
+    }
+    // A generated column may read any other, so it waits until all are there.
+    for (at, column) in create.columns.iter().enumerate() {
+        draft.set_generation(at, column).await?;
+    }
+    draft.check_generated_columns().await?;
+    // The primary key goes first, to become the table's order, and foreign keys may need the rest.
+    let mut constraints: Vec<_> = create.constraints.iter().collect();
+    constraints.sort_by_key(|constraint| match constraint.kind {
+        ConstraintKind::Key { primary, .. } => u8::from(!primary),
+        ConstraintKind::Foreign { .. } => 2,
+        _ => 1,
+    });
+    for constraint in constraints {
+        draft.add_constraint(constraint, super::constraint::Contents::New).await?;
+    }
+    draft.save().await.map(|()| None)
+}
+
+/// The columns of a table or view that holds a query's result, the first of them renamed.
+pub(super) fn result_columns(plan: &Plan, names: &[String]) -> Result<Vec<Column>> {
+    let results = plan.prepared.columns().unwrap_or_default();
+    if names.len() > results.len() {
+        return Err(sql_error!(SYNTAX_ERROR, "too many column names were specified"));
+    }
+    let mut columns = Vec::new();
+    for (at, result) in results.iter().enumerate() {
+        let name = names.get(at).map_or(result.name.as_str(), String::as_str);
+        super::column::push(
+            &mut columns,
+            Column { typmod: result.typmod, ..Column::new(name, result.ty) },
+        )?;
+    }
+    Ok(columns)
+}
+
+impl Draft<'_> {
+    async fn define_by(
+        &mut self,
+        names: &[String],
+        query: &Query,
+        fill: bool,
+    ) -> Result<Option<u64>> {
+        let env = self.env;
+        let plan = Plan::without_parameters(env, query).await?;
+        self.table.columns = result_columns(&plan, names)?;
+        for column in &self.table.columns {
+            super::column::admit_type(env, column).await?;
+        }
+        self.save().await?;
+        if !fill {
+            return Ok(None);
+        }
+        let all: Vec<_> = (0..self.table.columns.len()).collect();
+        let mut rows = plan.start(env, Vec::new(), env.statement()).await?;
+        let loader = Loader::new(&**env, &self.snapshot(), &all, env.statement()).await?;
+        let mut count = 0;
+        while let Some(row) = rows.next().await? {
+            loader.insert(row.to_vec()).await?;
+            count += 1;
+        }
+        loader.finish().await.map(|()| Some(count))
+    }
+}
+
+pub(super) async fn truncate(
+    env: &Env,
+    names: &[Name],
+    restart: bool,
+    cascade: bool,
+) -> Result<()> {
+    let mut tables = Vec::<Arc<Table>>::new();
+    for name in names {
+        let table =
+            granted_table(env, name, Privileges::TRUNCATE, TableLock::AccessExclusive).await?;
+        if tables.iter().all(|listed| listed.oid != table.oid) {
+            tables.push(table);
+        }
+    }
+    let unlisted_child = |tables: &[Arc<Table>]| {
+        let mut links =
+            tables.iter().flat_map(|it| it.referenced_by.iter().map(move |child| (it, child)));
+        let link = links.find(|(_, child)| tables.iter().all(|listed| listed.oid != **child));
+        link.map(|(parent, child)| (parent.name.clone(), *child))
+    };
+    while let Some((parent, child)) = unlisted_child(&tables) {
+        let lock = if cascade { TableLock::AccessExclusive } else { TableLock::AccessShare };
+        let child = env.access.table(child, lock).await?;
+        if !cascade {
+            let message = "cannot truncate a table referenced in a foreign key constraint";
+            return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}")
+                .with_detail(format!("Table \"{}\" references \"{parent}\".", child.name)));
+        }
+        env.access.require(
+            env.access.role(),
+            Privileges::TRUNCATE,
+            &Relation::Table(child.clone()),
+        )?;
+        let notice = format!("truncate cascades to table \"{}\"", child.name);
+        env.session.notice(sql_error!(SUCCESSFUL_COMPLETION, "{notice}"));
+        tables.push(child);
+    }
+    for table in tables {
+        let mut draft = Draft::of(env, &table);
+        draft.replace_trees(table.clustered().is_some()).await?;
+        draft.save().await?;
+        if !restart {
+            continue;
+        }
+        for oid in relations_where(env, |relation| is_owned_by(relation, table.oid)).await? {
+            let found = env.access.by_oid(oid, TableLock::AccessExclusive, Wait::Block).await?;
+            if let Some(Relation::Sequence(owned)) = found {
+                super::require_owner(env, owned.owner, "sequence", &owned.name)?;
+                sequence::alter(env, &owned, &[SequenceOption::Restart(None)]).await?;
+            }
+        }
+    }
+    Ok(())
+}

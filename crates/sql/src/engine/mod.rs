@@ -1,0 +1,254 @@
+//! What a process's sessions share, and how it passes from one life of the node to the next.
+
+mod peers;
+mod registry;
+mod statistics;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use baton_cache::Cache;
+use baton_catalog::{Access, Catalog, Directory, SUPERUSER, ScramVerifier, to_sql_error};
+use baton_membership::Life;
+use baton_model::NodeId;
+use baton_query::MemoryPool;
+use baton_transactions::{CommitError, Database, Isolation};
+use baton_values::{Result, SqlError, SqlState, sql_error};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+pub(crate) use peers::{Answer, Peers, Question};
+pub(crate) use registry::{Activity, Handle, Phase, Registry, Signal};
+pub use statistics::Statistics;
+
+use crate::session::PlanCache;
+use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
+
+/// How long sessions are kept while the node has no life (rule 5).
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a login waits for storage before it sends the client to another node.
+const LOGIN_PATIENCE: Duration = Duration::from_secs(3);
+/// How long open transactions get to finish when the node leaves.
+const DRAIN_GRACE: Duration = Duration::from_secs(2);
+/// What all statements of a node together may hold for sorts, joins and groups.
+const QUERY_MEMORY: usize = 1 << 30;
+
+pub struct Config {
+    pub node: NodeId,
+    /// Given to the first superuser, unless that has a password already.
+    pub first_password: Option<String>,
+}
+
+pub struct Engine {
+    config: Config,
+    service: watch::Sender<Option<Arc<Service>>>,
+    draining: AtomicBool,
+    pub(crate) sessions: Arc<Registry>,
+    pub(crate) memory: MemoryPool,
+    workers: Box<[Worker]>,
+}
+
+/// What the sessions of one worker share, so that they meet no other thread.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct Worker {
+    pub plans: Mutex<PlanCache>,
+    pub statistics: Mutex<Statistics>,
+}
+
+/// The parts of one life that sessions use.
+pub(crate) struct Service {
+    pub life: Arc<Life>,
+    pub cache: Cache,
+    pub database: Database,
+    pub catalog: Arc<Catalog>,
+    pub peers: Arc<Peers>,
+}
+
+/// A life that answers other nodes' questions, but has no sessions yet.
+pub struct Attached {
+    engine: Arc<Engine>,
+    service: Arc<Service>,
+}
+
+impl Engine {
+    pub fn new(config: Config) -> Arc<Self> {
+        Arc::new(Self {
+            sessions: Arc::new(Registry::new(config.node)),
+            config,
+            service: watch::Sender::new(None),
+            draining: AtomicBool::new(false),
+            memory: MemoryPool::new(QUERY_MEMORY),
+            workers: (0..baton_host::workers()).map(|_| Worker::default()).collect(),
+        })
+    }
+
+    /// Call this before [`Life::start`].
+    pub fn attach(
+        self: &Arc<Self>,
+        life: &Arc<Life>,
+        cache: &Cache,
+        database: &Database,
+    ) -> Attached {
+        let service = Service {
+            life: life.clone(),
+            cache: cache.clone(),
+            database: database.clone(),
+            catalog: Catalog::new(system::definitions()),
+            peers: Peers::start(life, cache, &self.sessions),
+        };
+        Attached { engine: self.clone(), service: Arc::new(service) }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        !self.draining.load(Ordering::Relaxed) && self.service().is_some()
+    }
+
+    pub fn statistics(&self) -> Statistics {
+        let sessions = Statistics { sessions: self.sessions.len() as u64, ..Statistics::default() };
+        self.workers.iter().fold(sessions, |sum, worker| sum.plus(&worker.statistics.lock()))
+    }
+
+    /// Admits no more sessions, and ends each one once it is outside a transaction, or else after
+    /// a short grace. A commit that is under way gets its answer.
+    pub async fn drain(&self) {
+        self.draining.store(true, Ordering::Relaxed);
+        for signal in [Signal::Drain, Signal::Terminate] {
+            self.sessions.signal_all(signal);
+            if baton_host::timeout(DRAIN_GRACE, self.sessions.emptied()).await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    /// What to check a login against. `None` if there is no such role or it has no password.
+    pub async fn verifier(&self, user: &str) -> Result<Option<ScramVerifier>> {
+        let (_, directory) = self.admit().await?;
+        Ok(directory.role_named(user).and_then(|role| role.password.clone()))
+    }
+
+    /// Opens a session for a client that has proved its `user`, given its startup parameters.
+    pub async fn connect(self: &Arc<Self>, parameters: &[(String, String)]) -> Result<Session> {
+        let (_, directory) = self.admit().await?;
+        if !self.is_serving() {
+            return Err(not_serving());
+        }
+        Session::new(self, &directory, parameters)
+    }
+
+    /// Cancels the statement of a session, which may be on another node.
+    pub fn cancel(&self, key: CancelKey) {
+        match (self.sessions.find(key.pid), self.service()) {
+            (Some(session), _) => session.cancel_with(key),
+            (None, Some(service)) => service.peers.cancel(key),
+            (None, None) => {}
+        }
+    }
+
+    pub(crate) fn worker(&self) -> &Worker {
+        &self.workers[baton_host::worker()]
+    }
+
+    pub(crate) fn service(&self) -> Option<Arc<Service>> {
+        self.service.borrow().clone().filter(|service| !service.life.is_ended())
+    }
+
+    /// The current life, or the next if it comes soon.
+    pub(crate) async fn wait_for_service(&self) -> Option<Arc<Service>> {
+        let mut services = self.service.subscribe();
+        let alive = |service: &Option<Arc<Service>>| {
+            service.as_ref().is_some_and(|service| !service.life.is_ended())
+        };
+        baton_host::timeout(PATIENCE, services.wait_for(alive)).await.ok()?.ok()?.clone()
+    }
+
+    /// The life that a new session gets, and the roles as they are now,
+    /// which a node that is cut off can't know (rule 17).
+    pub(crate) async fn admit(&self) -> Result<(Arc<Service>, Arc<Directory>)> {
+        let service = self.service().filter(|_| self.is_serving()).ok_or_else(not_serving)?;
+        let read = async {
+            let access = service.begin();
+            access.refresh().await?;
+            access.transaction().connection().confirm().await.map_err(to_sql_error)?;
+            Ok::<_, SqlError>(access.directory())
+        };
+        match baton_host::timeout(LOGIN_PATIENCE, read).await {
+            Ok(Err(error)) if error.state != SqlState::SERIALIZATION_FAILURE => Err(error),
+            Ok(Ok(directory)) => Ok((service, directory)),
+            _ => Err(not_serving()),
+        }
+    }
+
+    /// Lets go of a life when it ends, and of the sessions too unless another follows soon.
+    async fn outlive(self: Arc<Self>, life: Arc<Life>) {
+        life.ended().await;
+        self.service.send_if_modified(|service| {
+            service.take_if(|service| Arc::ptr_eq(&service.life, &life)).is_some()
+        });
+        drop(life);
+        self.workers.iter().for_each(|worker| worker.plans.lock().clear());
+        self.sessions.wake_all();
+        if self.wait_for_service().await.is_none() {
+            baton_host::rare!("sql: sessions closed for want of a life");
+            self.sessions.signal_all(Signal::Terminate);
+        }
+    }
+}
+
+fn not_serving() -> SqlError {
+    sql_error!(CANNOT_CONNECT_NOW, "this node is not serving as a member of the cluster now")
+}
+
+impl Service {
+    /// A transaction outside any session.
+    fn begin(&self) -> Access {
+        let (access, connection) = (Access::new(self.catalog.clone()), self.database.connect());
+        connection.start_request(None);
+        access.set_transaction(Some(connection.begin(Isolation::ReadCommitted)));
+        access
+    }
+
+    /// Gives a new database its schemas and its superuser. Nodes may race to do it.
+    async fn initialize(&self, first_password: Option<&str>) -> Result<()> {
+        let access = self.begin();
+        access.refresh().await?;
+        let done = |directory: &Directory| {
+            let superuser = directory.role(SUPERUSER);
+            superuser.is_some_and(|role| role.password.is_some() || first_password.is_none())
+        };
+        if done(&access.directory()) {
+            return Ok(());
+        }
+        let password = match first_password {
+            Some(password) => Some(password::verifier(password).await),
+            None => None,
+        };
+        let initialize = |directory: &mut Directory| {
+            if directory.roles.is_empty() {
+                *directory = Directory::initial(FIRST_SUPERUSER);
+            }
+            let superuser = &mut directory.roles[0];
+            superuser.password = superuser.password.take().or(password);
+            Ok(())
+        };
+        access.change_directory(initialize).await?;
+        access.transaction().commit().await.map_err(|error| match error {
+            CommitError::Aborted(error) => to_sql_error(error),
+            CommitError::Unknown(_) => not_serving(),
+        })
+    }
+}
+
+impl Attached {
+    /// Call this after [`Life::start`] and `Database::open`. Returns once sessions are admitted,
+    /// which they are until the life ends.
+    pub async fn serve(self) -> Result<()> {
+        let Self { engine, service } = self;
+        service.initialize(engine.config.first_password.as_deref()).await?;
+        let life = service.life.clone();
+        engine.service.send_replace(Some(service));
+        baton_host::spawn(engine.outlive(life));
+        Ok(())
+    }
+}

@@ -1,0 +1,161 @@
+//! Questions that a session puts to every member, for the views of the whole cluster.
+//!
+//! A member answers on the thread that read the question. One that is evicted first is left out.
+
+use std::sync::Arc;
+
+use baton_cache::Cache;
+use baton_membership::{Channel, Life};
+use baton_model::{Evicted, HashMap, LifeId, Member};
+use futures::future::{Either, join_all, select};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::{Activity, Registry, Signal};
+use crate::CancelKey;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    Statistics,
+    Recoveries,
+    Activity,
+    Checkpoint,
+    /// The asker has checked that it may.
+    Interrupt {
+        pid: i32,
+        terminate: bool,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Statistics(baton_cache::Statistics),
+    Recoveries(Vec<baton_cache::RecoveryReport>),
+    Activity(Vec<Activity>),
+    Done,
+    Failed(String),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Ask(u64, Question),
+    Answer(u64, Answer),
+    Cancel { pid: i32, secret: i32 },
+}
+
+pub(crate) struct Peers {
+    life: Arc<Life>,
+    cache: Cache,
+    sessions: Arc<Registry>,
+    asked: Mutex<Asked>,
+}
+
+#[derive(Default)]
+struct Asked {
+    last: u64,
+    waiting: HashMap<u64, oneshot::Sender<Answer>>,
+}
+
+impl Peers {
+    pub fn start(life: &Arc<Life>, cache: &Cache, sessions: &Arc<Registry>) -> Arc<Self> {
+        let (cache, sessions, asked) = (cache.clone(), sessions.clone(), Mutex::default());
+        let peers = Arc::new(Self { life: life.clone(), cache, sessions, asked });
+        let handler = peers.clone();
+        life.on_message(Channel::Sql, move |from, bytes| match baton_wire::decode(bytes) {
+            Ok(message) => handler.receive(from, message),
+            Err(error) => tracing::warn!(%from, %error, "ignoring a malformed SQL message"),
+        });
+        peers
+    }
+
+    /// Each member's answer, this node's included, in order of node ID.
+    pub async fn ask_all(&self, question: Question) -> Result<Vec<(Member, Answer)>, Evicted> {
+        let mut members = self.life.view().members.clone();
+        members.sort_by_key(|member| member.node);
+        let answers = join_all(members.iter().map(|member| self.ask(member.life, question)));
+        let answers = self.life.until_ended(answers).await?;
+        Ok(members
+            .into_iter()
+            .zip(answers)
+            .filter_map(|(by, answer)| Some((by, answer?)))
+            .collect())
+    }
+
+    pub fn cancel(&self, CancelKey { pid, secret }: CancelKey) {
+        for life in self.life.view().lives().filter(|life| *life != self.life.id()) {
+            self.life.send(life, Channel::Sql, &Message::Cancel { pid, secret });
+        }
+    }
+
+    async fn ask(&self, member: LifeId, question: Question) -> Option<Answer> {
+        if member == self.life.id() {
+            return Some(self.answer(question).await);
+        }
+        let (sender, answer) = oneshot::channel();
+        let number = {
+            let asked = &mut *self.asked.lock();
+            asked.waiting.retain(|_, asker| !asker.is_closed());
+            asked.last += 1;
+            asked.waiting.insert(asked.last, sender);
+            asked.last
+        };
+        self.life.send(member, Channel::Sql, &Message::Ask(number, question));
+        let evicted = std::pin::pin!(self.life.wait_for_view(|view| !view.has(member)));
+        match select(answer, evicted).await {
+            Either::Left((answer, _)) => answer.ok(),
+            Either::Right(_) => None,
+        }
+    }
+
+    fn receive(self: &Arc<Self>, from: LifeId, message: Message) {
+        match message {
+            Message::Ask(number, question) => {
+                let peers = self.clone();
+                self.life.spawn(async move {
+                    let answer = Message::Answer(number, peers.answer(question).await);
+                    peers.life.send(from, Channel::Sql, &answer);
+                });
+            }
+            Message::Answer(number, answer) => {
+                if let Some(asker) = self.asked.lock().waiting.remove(&number) {
+                    let _ = asker.send(answer);
+                }
+            }
+            Message::Cancel { pid, secret } => {
+                if let Some(session) = self.sessions.find(pid) {
+                    session.cancel_with(CancelKey { pid, secret });
+                }
+            }
+        }
+    }
+
+    async fn answer(&self, question: Question) -> Answer {
+        /// As PostgreSQL's `track_activity_query_size`.
+        const QUERY_BYTES: usize = 1024;
+        match question {
+            Question::Statistics => Answer::Statistics(self.cache.statistics()),
+            Question::Recoveries => Answer::Recoveries(self.cache.recoveries()),
+            Question::Activity => {
+                let sessions = self.sessions.all().into_iter().map(|session| {
+                    let activity = session.activity.lock().clone();
+                    let cut = |text: Arc<str>| text[..text.floor_char_boundary(QUERY_BYTES)].into();
+                    Activity { query: activity.query.clone().map(cut), ..activity }
+                });
+                Answer::Activity(sessions.collect())
+            }
+            Question::Checkpoint => match self.cache.checkpoint().await {
+                Ok(()) => Answer::Done,
+                Err(error) => Answer::Failed(error.to_string()),
+            },
+            Question::Interrupt { pid, terminate } => {
+                match self.sessions.find(pid) {
+                    Some(session) if terminate => session.send(Signal::Terminate),
+                    Some(session) => session.cancel(),
+                    None => {}
+                }
+                Answer::Done
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The process's sessions as others see them: to list, to cancel and to end.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use baton_model::NodeId;
+use baton_transactions::Canceller;
+use baton_values::Oid;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::CancelKey;
+
+/// A session's process ID is its node's ID times this, plus a serial number.
+const PIDS_PER_NODE: i32 = 1_000_000;
+
+pub(crate) struct Registry {
+    node: NodeId,
+    sessions: Mutex<Sessions>,
+    emptied: Notify,
+}
+
+#[derive(Default)]
+struct Sessions {
+    by_pid: BTreeMap<i32, Arc<Handle>>,
+    last_serial: i32,
+}
+
+/// A demand that a session end. The stronger one stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Signal {
+    /// Once it is outside a transaction.
+    Drain = 1,
+    Terminate = 2,
+}
+
+pub(crate) struct Handle {
+    pub key: CancelKey,
+    /// Woken by a signal, and by the end of a life.
+    pub waker: AtomicWaker,
+    pub canceller: Mutex<Option<Canceller>>,
+    pub activity: Mutex<Activity>,
+    signal: AtomicU8,
+}
+
+/// A row of `pg_stat_activity`. Times are those of `Value::Timestamp`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Activity {
+    pub pid: i32,
+    pub node: NodeId,
+    pub role: Oid,
+    pub application: String,
+    pub phase: Phase,
+    pub query: Option<Arc<str>>,
+    pub connected: i64,
+    pub transaction_started: Option<i64>,
+    pub query_started: Option<i64>,
+    pub phase_started: i64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    #[default]
+    Idle,
+    Active,
+    IdleInTransaction,
+    IdleInFailedTransaction,
+}
+
+impl Registry {
+    pub fn new(node: NodeId) -> Self {
+        Self { node, sessions: Mutex::default(), emptied: Notify::new() }
+    }
+
+    pub fn add(&self, role: Oid, now: i64) -> Arc<Handle> {
+        let secret = baton_host::random_u64() as i32;
+        let base = i32::from(self.node.0) % (i32::MAX / PIDS_PER_NODE) * PIDS_PER_NODE;
+        let mut sessions = self.sessions.lock();
+        let pid = loop {
+            sessions.last_serial = sessions.last_serial % (PIDS_PER_NODE - 1) + 1;
+            if !sessions.by_pid.contains_key(&(base + sessions.last_serial)) {
+                break base + sessions.last_serial;
+            }
+        };
+        let (node, connected, phase_started) = (self.node, now, now);
+        let activity =
+            Activity { pid, node, role, connected, phase_started, ..Activity::default() };
+        let handle = Arc::new(Handle {
+            key: CancelKey { pid, secret },
+            waker: AtomicWaker::new(),
+            canceller: Mutex::default(),
+            activity: Mutex::new(activity),
+            signal: AtomicU8::new(0),
+        });
+        sessions.by_pid.insert(pid, handle.clone());
+        handle
+    }
+
+    pub fn remove(&self, handle: &Handle) {
+        let mut sessions = self.sessions.lock();
+        sessions.by_pid.remove(&handle.key.pid);
+        if sessions.by_pid.is_empty() {
+            self.emptied.notify_waiters();
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.sessions.lock().by_pid.len()
+    }
+
+    pub async fn emptied(&self) {
+        let emptied = self.emptied.notified();
+        if self.len() > 0 {
+            emptied.await;
+        }
+    }
+
+    pub fn find(&self, pid: i32) -> Option<Arc<Handle>> {
+        self.sessions.lock().by_pid.get(&pid).cloned()
+    }
+
+    pub fn all(&self) -> Vec<Arc<Handle>> {
+        self.sessions.lock().by_pid.values().cloned().collect()
+    }
+
+    pub fn wake_all(&self) {
+        self.all().iter().for_each(|session| session.waker.wake());
+    }
+
+    pub fn signal_all(&self, signal: Signal) {
+        self.all().iter().for_each(|session| session.send(signal));
+    }
+}
+
+impl Handle {
+    pub fn send(&self, signal: Signal) {
+        self.signal.fetch_max(signal as u8, Ordering::SeqCst);
+        if signal == Signal::Terminate {
+            self.cancel();
+        }
+        self.waker.wake();
+    }
+
+    pub fn has(&self, signal: Signal) -> bool {
+        self.signal.load(Ordering::SeqCst) >= signal as u8
+    }
+
+    pub fn cancel(&self) {
+        if let Some(canceller) = &*self.canceller.lock() {
+            canceller.cancel();
+        }
+    }
+
+    pub fn cancel_with(&self, key: CancelKey) {
+        if key == self.key {
+            self.cancel();
+        }
+    }
+}

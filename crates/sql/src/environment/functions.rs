@@ -1,0 +1,192 @@
+//! Functions of the session, of transactions and their outcomes, and of advisory locks.
+
+use std::time::Duration;
+
+use baton_catalog::{OrSqlError, PG_CATALOG, to_sql_error};
+use baton_transactions::{AdvisoryKey, AdvisoryMode, Status, Wait, Xid};
+use baton_values::{Result, Value, sql_error};
+
+use super::{Environment, declare_functions};
+use crate::DATABASE;
+use crate::engine::{Answer, Question};
+use crate::settings::SERVER_VERSION;
+use crate::syntax::SettingScope;
+
+declare_functions! {
+    version() -> Text, Stable;
+    current_user() -> Name, Stable;
+    session_user() -> Name, Stable;
+    current_database() -> Name, Stable;
+    current_schema() -> Name, Stable;
+    current_schemas(Bool) -> Array(Name.oid()), Stable;
+    current_setting(Text) -> Text, Stable;
+    current_setting(Text, Bool) -> Text, Stable;
+    set_config(Text, Text, Bool) -> Text, Volatile;
+    pg_client_encoding() -> Name, Stable;
+    getdatabaseencoding() -> Name, Stable;
+    pg_is_in_recovery() -> Bool, Volatile;
+    pg_backend_pid() -> Int4, Stable;
+    pg_cancel_backend(Int4) -> Bool, Volatile;
+    pg_terminate_backend(Int4) -> Bool, Volatile;
+    pg_sleep(Float8) -> Void, Volatile;
+    baton_node_id() -> Int4, Stable;
+    baton_hold_spare_locks(Int4) -> Void, Volatile;
+    pg_current_xact_id() -> Xid8, Stable;
+    pg_current_xact_id_if_assigned() -> Xid8, Stable;
+    txid_current() -> Int8, Stable;
+    txid_current_if_assigned() -> Int8, Stable;
+    baton_next_xact_id() -> Xid8, Volatile;
+    pg_xact_status(Xid8) -> Text, Volatile;
+    txid_status(Int8) -> Text, Volatile;
+    baton_outcome(Xid8) -> Text, Volatile;
+    pg_advisory_lock(Int8) -> Void, Volatile;
+    pg_advisory_lock(Int4, Int4) -> Void, Volatile;
+    pg_advisory_lock_shared(Int8) -> Void, Volatile;
+    pg_advisory_lock_shared(Int4, Int4) -> Void, Volatile;
+    pg_advisory_xact_lock(Int8) -> Void, Volatile;
+    pg_advisory_xact_lock(Int4, Int4) -> Void, Volatile;
+    pg_advisory_xact_lock_shared(Int8) -> Void, Volatile;
+    pg_advisory_xact_lock_shared(Int4, Int4) -> Void, Volatile;
+    pg_try_advisory_lock(Int8) -> Bool, Volatile;
+    pg_try_advisory_lock(Int4, Int4) -> Bool, Volatile;
+    pg_try_advisory_lock_shared(Int8) -> Bool, Volatile;
+    pg_try_advisory_lock_shared(Int4, Int4) -> Bool, Volatile;
+    pg_try_advisory_xact_lock(Int8) -> Bool, Volatile;
+    pg_try_advisory_xact_lock(Int4, Int4) -> Bool, Volatile;
+    pg_try_advisory_xact_lock_shared(Int8) -> Bool, Volatile;
+    pg_try_advisory_xact_lock_shared(Int4, Int4) -> Bool, Volatile;
+    pg_advisory_unlock(Int8) -> Bool, Volatile;
+    pg_advisory_unlock(Int4, Int4) -> Bool, Volatile;
+    pg_advisory_unlock_shared(Int8) -> Bool, Volatile;
+    pg_advisory_unlock_shared(Int4, Int4) -> Bool, Volatile;
+    pg_advisory_unlock_all() -> Void, Volatile;
+}
+
+impl Environment {
+    pub(super) async fn call_session_function(&self, name: &str, args: &[Value]) -> Result<Value> {
+        let (connection, directory) = (&self.connection, self.access.directory());
+        let role = |oid| directory.role(oid).map(|role| role.name.as_str()).into();
+        let assigned = || self.transaction().xid_if_assigned();
+        Ok(match name {
+            "pg_current_xact_id" => Value::Xid8(self.transaction().xid().or_sql()?.0),
+            "pg_current_xact_id_if_assigned" => {
+                assigned().map_or(Value::Null, |it| Value::Xid8(it.0))
+            }
+            "txid_current" => Value::Int(self.transaction().xid().or_sql()?.0 as i64),
+            "txid_current_if_assigned" => assigned().map(|xid| xid.0 as i64).into(),
+            "baton_next_xact_id" => Value::Xid8(connection.next_xid().0),
+            "pg_xact_status" => spell(connection.status(Xid(args[0].as_xid8())).await.or_sql()?),
+            "txid_status" => spell(connection.status(Xid(args[0].as_int() as u64)).await.or_sql()?),
+            "baton_outcome" => spell(connection.outcome(Xid(args[0].as_xid8())).await.or_sql()?),
+            "version" => {
+                format!("PostgreSQL {SERVER_VERSION} on {}", std::env::consts::ARCH).into()
+            }
+            "current_user" => role(self.access.role()),
+            "session_user" => role(self.session.settings.borrow().current.session_role),
+            "current_database" => DATABASE.into(),
+            "current_schema" => {
+                self.access.search_path().first().map(|oid| directory.schema_name(*oid)).into()
+            }
+            "current_schemas" => {
+                let mut path = self.access.search_path();
+                if args[0].as_bool() && !path.contains(&PG_CATALOG) {
+                    path.insert(0, PG_CATALOG);
+                }
+                Value::array(path.iter().map(|oid| directory.schema_name(*oid).into()).collect())
+            }
+            "current_setting" => match self.session.settings.borrow().get(args[0].as_str()) {
+                Err(_) if args.get(1).is_some_and(Value::is_true) => Value::Null,
+                found => found?.1.into(),
+            },
+            "set_config" => {
+                let local = args[2].as_bool();
+                let scope = if local { SettingScope::Transaction } else { SettingScope::Session };
+                self.set(args[0].as_str(), Some(args[1].as_str()), scope)?;
+                self.session.settings.borrow().get(args[0].as_str())?.1.into()
+            }
+            "pg_client_encoding" | "getdatabaseencoding" => "UTF8".into(),
+            "pg_is_in_recovery" => false.into(),
+            "pg_backend_pid" => self.session.handle.key.pid.into(),
+            "baton_node_id" => i32::from(self.service.life.node().0).into(),
+            "baton_hold_spare_locks" => {
+                self.require_superuser("hold spare locks")?;
+                let held = self.service.cache.hold_spare_locks(args[0].as_int().max(0) as u32);
+                let held = connection.interruptible(held).await.or_sql()?;
+                held.map_err(|error| to_sql_error(error.into()))?;
+                Value::VOID
+            }
+            "pg_cancel_backend" => self.interrupt(args[0].as_int() as i32, false).await?.into(),
+            "pg_terminate_backend" => self.interrupt(args[0].as_int() as i32, true).await?.into(),
+            "pg_sleep" => {
+                let time = Duration::try_from_secs_f64(args[0].as_float().clamp(0.0, 1e9))
+                    .unwrap_or_default();
+                connection.interruptible(baton_host::sleep(time)).await.or_sql()?;
+                Value::VOID
+            }
+            "pg_advisory_unlock_all" => {
+                connection.advisory_unlock_all();
+                Value::VOID
+            }
+            _ => self.advisory(name, args).await?,
+        })
+    }
+
+    /// The function's name says which lock, for how long, and whether to wait.
+    async fn advisory(&self, name: &str, args: &[Value]) -> Result<Value> {
+        let key = match args {
+            [first, second] => AdvisoryKey::Two(first.as_int() as i32, second.as_int() as i32),
+            _ => AdvisoryKey::One(args[0].as_int()),
+        };
+        let (mode, lock) = match name.ends_with("shared") {
+            true => (AdvisoryMode::Shared, "ShareLock"),
+            false => (AdvisoryMode::Exclusive, "ExclusiveLock"),
+        };
+        if name.contains("unlock") {
+            let held = self.connection.advisory_unlock(key, mode);
+            if !held {
+                self.session.notice(sql_error!(WARNING, "you don't own a lock of type {lock}"));
+            }
+            return Ok(held.into());
+        }
+        let wait = if name.contains("try") { Wait::NoWait } else { Wait::Block };
+        let taken = match name.contains("xact") {
+            true => self.transaction().advisory_lock(key, mode, wait).await.or_sql()?,
+            false => self.connection.advisory_lock(key, mode, wait).await.or_sql()?,
+        };
+        Ok(if wait == Wait::Block { Value::VOID } else { taken.into() })
+    }
+
+    /// Cancels or ends a session on any node, if it belongs to a role whose rights this one has.
+    async fn interrupt(&self, pid: i32, terminate: bool) -> Result<bool> {
+        let answers = self.ask_all(Question::Activity).await?;
+        let target = answers.iter().find_map(|(_, answer)| match answer {
+            Answer::Activity(sessions) => sessions.iter().find(|session| session.pid == pid),
+            _ => None,
+        });
+        let Some(target) = target else {
+            self.session.notice(sql_error!(WARNING, "PID {pid} is not a session"));
+            return Ok(false);
+        };
+        let (directory, me) = (self.access.directory(), self.access.role());
+        if !directory.acts_as(me, target.role)
+            || directory.is_superuser(target.role) && !directory.is_superuser(me)
+        {
+            let message = "must be a member of the role whose session is being interrupted";
+            return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{message}"));
+        }
+        self.ask_all(Question::Interrupt { pid, terminate }).await.map(|_| true)
+    }
+
+    pub async fn ask_all(&self, question: Question) -> Result<Vec<(baton_model::Member, Answer)>> {
+        let answers = self.connection.interruptible(self.service.peers.ask_all(question));
+        answers.await.or_sql()?.map_err(|evicted| to_sql_error(evicted.into()))
+    }
+}
+
+fn spell(status: Status) -> Value {
+    Value::text(match status {
+        Status::InProgress => "in progress",
+        Status::Committed => "committed",
+        Status::Aborted => "aborted",
+    })
+}

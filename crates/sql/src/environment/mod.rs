@@ -1,0 +1,356 @@
+//! What a running statement sees of its session and of the node's current life.
+
+mod functions;
+mod sequences;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use baton_catalog::{Access, OrSqlError, Relation};
+use baton_model::HashMap;
+use baton_query::{DeferredChecks, MemoryPool, SessionFunction};
+use baton_transactions::{Connection, Isolation, Sight, Statement, Transaction};
+use baton_values::{
+    Context, EnumType, Oid, Result, SqlError, SqlState, TimeZone, Type, Value, sql_error,
+    timestamp_from_unix_micros,
+};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+
+use crate::engine::{Engine, Handle, Service};
+use crate::settings::{Modes, Settings, Values};
+use crate::syntax::SettingScope;
+use crate::system::{self, Listing, Names};
+
+/// The part of a session that outlasts the node's lives.
+pub(crate) struct SessionState {
+    pub engine: Arc<Engine>,
+    pub handle: Arc<Handle>,
+    pub settings: RefCell<Settings>,
+    /// Each with its severity, waiting to be sent.
+    pub notices: RefCell<Vec<(&'static str, SqlError)>>,
+    pub drawn: RefCell<Drawn>,
+    pub transaction_time: Cell<i64>,
+    pub statement_time: Cell<i64>,
+}
+
+/// What `currval` and `lastval` answer.
+#[derive(Default)]
+pub(crate) struct Drawn {
+    by_sequence: HashMap<Oid, i64>,
+    last_sequence: Option<Oid>,
+}
+
+/// A session's connection to one life.
+pub(crate) struct Environment {
+    pub session: Rc<SessionState>,
+    pub service: Arc<Service>,
+    pub connection: Connection,
+    pub access: Access,
+    pub deferred: DeferredChecks,
+    /// Set when a value is computed from the clock, the time zone or a name, and so may differ
+    /// for another session or at another time.
+    pub consulted: Cell<Consulted>,
+    /// Whether the transaction has run a query, after which its modes are fixed.
+    pub queried: Cell<bool>,
+    /// The point of view of the last statement, if that only read, and nothing has been done or
+    /// received since it started.
+    pub last_read: RefCell<Option<Statement>>,
+    applied: RefCell<Option<Rc<Values>>>,
+    listing: RefCell<Option<Rc<Listing>>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Consulted {
+    #[default]
+    Nothing,
+    Session,
+    RelationNames,
+}
+
+pub(crate) fn wall_clock() -> i64 {
+    let since = baton_host::wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+    timestamp_from_unix_micros(since.as_micros() as i64)
+}
+
+impl SessionState {
+    pub fn notice(&self, notice: SqlError) {
+        let routine = notice.state == SqlState::SUCCESSFUL_COMPLETION
+            || notice.message.ends_with(", skipping");
+        let severity = if routine { "NOTICE" } else { "WARNING" };
+        /// A statement that warns about each of its rows must not fill the node's memory.
+        const MAX_NOTICES: usize = 1000;
+        let mut notices = self.notices.borrow_mut();
+        if self.settings.borrow().current.wants(severity) && notices.len() < MAX_NOTICES {
+            notices.push((severity, notice));
+        }
+    }
+
+    pub fn modes(&self) -> Modes {
+        self.settings.borrow().modes
+    }
+}
+
+impl Drop for SessionState {
+    fn drop(&mut self) {
+        self.engine.sessions.remove(&self.handle);
+    }
+}
+
+impl Environment {
+    pub fn new(session: &Rc<SessionState>, service: Arc<Service>) -> Rc<Self> {
+        let connection = service.database.connect();
+        *session.handle.canceller.lock() = Some(connection.canceller());
+        let (deferred, consulted, queried, last_read, applied, listing) = Default::default();
+        Rc::new(Self {
+            session: session.clone(),
+            access: Access::new(service.catalog.clone()),
+            service,
+            connection,
+            deferred,
+            consulted,
+            queried,
+            last_read,
+            applied,
+            listing,
+        })
+    }
+
+    pub fn begin(&self) {
+        self.access.set_transaction(Some(self.connection.begin(self.session.modes().isolation)));
+        self.session.transaction_time.set(self.session.statement_time.get());
+        self.queried.set(false);
+    }
+
+    /// Lets go of the transaction, which has committed or rolled back.
+    pub fn end(&self) {
+        self.access.set_transaction(None);
+        self.deferred.clear();
+        self.listing.take();
+        self.last_read.take();
+    }
+
+    pub fn transaction(&self) -> Transaction {
+        self.access.transaction()
+    }
+
+    pub fn statement(&self) -> Statement {
+        self.transaction().statement()
+    }
+
+    /// Starts the clock of a statement, and brings its settings and the directory up to date.
+    pub async fn start_statement(&self) -> Result<()> {
+        self.apply_settings();
+        self.connection.start_request(self.session.settings.borrow().current.statement_timeout);
+        self.listing.take();
+        self.last_read.take();
+        self.access.refresh_once().await
+    }
+
+    /// Above read committed, a transaction's first query takes its snapshot, whatever it reads.
+    pub async fn note_query(&self, statement: &Statement) -> Result<()> {
+        if !self.queried.replace(true) && self.session.modes().isolation != Isolation::ReadCommitted
+        {
+            Box::pin(statement.snapshot()).await.or_sql()?;
+        }
+        Ok(())
+    }
+
+    fn apply_settings(&self) {
+        let (current, mut applied) =
+            (&self.session.settings.borrow().current, self.applied.borrow_mut());
+        if !applied.as_ref().is_some_and(|applied| Rc::ptr_eq(applied, current)) {
+            self.access.set_viewpoint(current.viewpoint.clone());
+            self.connection.set_timeouts(current.timeouts);
+            *applied = Some(current.clone());
+        }
+    }
+
+    /// Changes a setting. `None` restores its default.
+    pub fn set(&self, name: &str, value: Option<&str>, scope: SettingScope) -> Result<()> {
+        let before = self.session.modes();
+        self.session.settings.borrow_mut().set(name, value, scope, &self.access.directory())?;
+        self.apply_settings();
+        self.session.handle.activity.lock().application =
+            self.session.settings.borrow().get("application_name")?.1.to_owned();
+        self.adopt_modes(before)
+    }
+
+    /// Makes the transaction follow the session's modes, which were `before`.
+    pub fn adopt_modes(&self, before: Modes) -> Result<()> {
+        let modes = self.session.modes();
+        let too_late = |what| sql_error!(ACTIVE_SQL_TRANSACTION, "{what} before any query");
+        if modes.isolation != before.isolation
+            && (self.queried.get() || !self.transaction().set_isolation(modes.isolation))
+        {
+            return Err(too_late("SET TRANSACTION ISOLATION LEVEL must be called"));
+        }
+        if before.read_only && !modes.read_only && self.queried.get() {
+            return Err(too_late("transaction read-write mode must be set"));
+        }
+        Ok(())
+    }
+
+    /// Fails with `25006` in a read-only transaction.
+    pub fn require_writable(&self, action: impl std::fmt::Display) -> Result<()> {
+        if self.session.modes().read_only {
+            let message = format!("cannot execute {action} in a read-only transaction");
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        Ok(())
+    }
+
+    pub fn require_superuser(&self, action: &str) -> Result<()> {
+        if self.access.directory().is_superuser(self.access.role()) {
+            return Ok(());
+        }
+        Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied to {action}"))
+    }
+
+    /// Every relation, read once for the statement. `regclass` values can be read and spelled
+    /// only after this.
+    pub async fn listing(&self) -> Result<Rc<Listing>> {
+        if let Some(listing) = self.listing.borrow().clone() {
+            return Ok(listing);
+        }
+        // Reading a snapshot would fix the isolation level, which planning must not do.
+        let sight = if self.queried.get() { Sight::Snapshot } else { Sight::Latest };
+        let listing = Rc::new(Listing::new(&self.access, self.access.all_relations(sight).await?));
+        self.listing.replace(Some(listing.clone()));
+        Ok(listing)
+    }
+
+    pub fn has_listing(&self) -> bool {
+        self.listing.borrow().is_some()
+    }
+
+    fn consult(&self, what: Consulted) {
+        self.consulted.set(self.consulted.get().max(what));
+    }
+}
+
+impl Context for Environment {
+    fn time_zone(&self) -> TimeZone {
+        self.consult(Consulted::Session);
+        self.session.settings.borrow().current.time_zone.clone()
+    }
+
+    fn transaction_time(&self) -> i64 {
+        self.consult(Consulted::Session);
+        self.session.transaction_time.get()
+    }
+
+    fn statement_time(&self) -> i64 {
+        self.consult(Consulted::Session);
+        self.session.statement_time.get()
+    }
+
+    fn clock_time(&self) -> i64 {
+        self.consult(Consulted::Session);
+        wall_clock()
+    }
+
+    fn random_u64(&self) -> u64 {
+        baton_host::random_u64()
+    }
+
+    fn enum_type(&self, oid: Oid) -> Option<Arc<EnumType>> {
+        Some(self.access.directory().enum_type(oid)?.definition.clone())
+    }
+
+    fn object_name(&self, alias: Type, oid: Oid) -> Option<String> {
+        let names = Names::new(&self.access);
+        if alias != Type::RegClass {
+            return names.spell(alias, oid);
+        }
+        self.consult(Consulted::RelationNames);
+        self.listing.borrow().as_ref()?.spell(&names, oid)
+    }
+
+    fn object_oid(&self, alias: Type, name: &str) -> Result<Oid> {
+        if alias != Type::RegClass {
+            return Names::new(&self.access).read(alias, name);
+        }
+        self.consult(Consulted::RelationNames);
+        match &*self.listing.borrow() {
+            Some(listing) => listing.read(&self.access, name),
+            None => Err(SqlError::unsupported("naming a relation by regclass here")),
+        }
+    }
+}
+
+impl baton_query::Environment for Environment {
+    fn access(&self) -> &Access {
+        &self.access
+    }
+
+    fn functions(&self, name: &str) -> Vec<&'static SessionFunction> {
+        let all = functions::FUNCTIONS.iter().chain(sequences::FUNCTIONS).chain(system::FUNCTIONS);
+        all.filter(|function| function.name == name).collect()
+    }
+
+    fn call(
+        &self,
+        function: &'static SessionFunction,
+        args: Vec<Value>,
+    ) -> LocalBoxFuture<'_, Result<Value>> {
+        // It may wait for something, whose effects the next statement must see.
+        self.last_read.take();
+        let among = |list: &[SessionFunction]| list.as_ptr_range().contains(&&raw const *function);
+        if among(functions::FUNCTIONS) {
+            async move { self.call_session_function(function.name, &args).await }.boxed_local()
+        } else if among(sequences::FUNCTIONS) {
+            async move { self.call_sequence_function(function.name, &args).await }.boxed_local()
+        } else {
+            async move { system::call(self, function.name, &args).await }.boxed_local()
+        }
+    }
+
+    fn next_value(&self, sequence: Oid) -> LocalBoxFuture<'_, Result<i64>> {
+        async move { self.draw(&*self.sequence(sequence).await?).await }.boxed_local()
+    }
+
+    fn rows<'a>(&'a self, relation: &'a Relation) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>> {
+        match relation {
+            Relation::Sequence(sequence) => self.sequence_rows(sequence).boxed_local(),
+            _ => system::rows(self, relation.oid).boxed_local(),
+        }
+    }
+
+    fn memory(&self) -> &MemoryPool {
+        &self.session.engine.memory
+    }
+
+    fn deferred_checks(&self) -> &DeferredChecks {
+        &self.deferred
+    }
+
+    fn counters(&self) -> Vec<(&'static str, u64)> {
+        let node = self.service.cache.statistics();
+        vec![
+            ("Node's Blocks Received", node.blocks_received),
+            ("Node's Blocks Sent", node.blocks_sent),
+            ("Node's Blocks Read", node.blocks_read),
+        ]
+    }
+}
+
+/// Lists functions for the binder: `name(parameter types) -> result, volatility;`. They are all
+/// strict.
+macro_rules! declare_functions {
+    ($($name:ident($($param:ident),*) -> $result:expr, $volatility:ident;)+) => {
+        pub(crate) static FUNCTIONS: &[baton_query::SessionFunction] = {
+            use baton_values::Type::*;
+            &[$(baton_query::SessionFunction {
+                name: stringify!($name),
+                params: &[$($param),*],
+                result: $result,
+                volatility: baton_values::Volatility::$volatility,
+                strict: true,
+            }),+]
+        };
+    };
+}
+pub(crate) use declare_functions;

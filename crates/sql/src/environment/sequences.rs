@@ -1,0 +1,131 @@
+//! `nextval` and its family.
+//!
+//! Each takes a sequence's name as text too. A bare literal picks that form, whose look-up is
+//! served by the catalog's cache, where `regclass` would read the list of all relations.
+
+use std::sync::Arc;
+
+use baton_catalog::{OrSqlError, Privileges, Relation, Sequence, to_sql_error};
+use baton_transactions::{Error, SequenceState, TableLock, Wait};
+use baton_values::{Oid, Result, Value, sql_error};
+
+use super::{Environment, declare_functions};
+use crate::syntax::read_name;
+
+declare_functions! {
+    nextval(RegClass) -> Int8, Volatile;
+    nextval(Text) -> Int8, Volatile;
+    currval(RegClass) -> Int8, Volatile;
+    currval(Text) -> Int8, Volatile;
+    setval(RegClass, Int8) -> Int8, Volatile;
+    setval(Text, Int8) -> Int8, Volatile;
+    setval(RegClass, Int8, Bool) -> Int8, Volatile;
+    setval(Text, Int8, Bool) -> Int8, Volatile;
+    lastval() -> Int8, Volatile;
+}
+
+impl Environment {
+    pub(super) async fn call_sequence_function(&self, name: &str, args: &[Value]) -> Result<Value> {
+        let sequence = match args.first() {
+            Some(Value::Int(oid)) => self.sequence(*oid as Oid).await?,
+            Some(text) => {
+                let name = read_name(text.as_str())?;
+                let found =
+                    self.access.relation(name.qualifier(), &name.name, TableLock::RowExclusive);
+                as_sequence(found.await?)?
+            }
+            None => {
+                let last = self.session.drawn.borrow().last_sequence;
+                self.sequence(last.ok_or_else(|| not_yet_defined("lastval"))?).await?
+            }
+        };
+        let (first, second) = match name {
+            "nextval" => (Privileges::USAGE, Privileges::UPDATE),
+            "setval" => (Privileges::UPDATE, Privileges::UPDATE),
+            _ => (Privileges::USAGE, Privileges::SELECT),
+        };
+        let (role, relation) = (self.access.role(), Relation::Sequence(sequence.clone()));
+        let require = |privilege| self.access.require(role, privilege, &relation);
+        require(first).or_else(|_| require(second))?;
+        Ok(Value::Int(match name {
+            "nextval" => {
+                self.require_writable("nextval()")?;
+                self.draw(&sequence).await?
+            }
+            "setval" => {
+                let is_called = args.get(2).is_none_or(Value::is_true);
+                self.set_value(&sequence, args[1].as_int(), is_called).await?
+            }
+            _ => {
+                let drawn = self.session.drawn.borrow().by_sequence.get(&sequence.oid).copied();
+                let what = || format!("currval of sequence \"{}\"", sequence.name);
+                drawn.ok_or_else(|| not_yet_defined(&what()))?
+            }
+        }))
+    }
+
+    pub(super) async fn sequence(&self, oid: Oid) -> Result<Arc<Sequence>> {
+        let found = self.access.by_oid(oid, TableLock::RowExclusive, Wait::Block).await?;
+        as_sequence(found.ok_or_else(|| sql_error!(UNDEFINED_TABLE, "no relation has OID {oid}"))?)
+    }
+
+    pub(super) async fn draw(&self, sequence: &Sequence) -> Result<i64> {
+        let value = self.connection.next_value(&sequence.counter()).await.map_err(|error| {
+            let (end, limit) = match sequence.increment > 0 {
+                true => ("maximum", sequence.max),
+                false => ("minimum", sequence.min),
+            };
+            match error {
+                Error::SequenceExhausted => sql_error!(
+                    SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                    "nextval: reached {end} value of sequence \"{}\" ({limit})",
+                    sequence.name
+                ),
+                other => to_sql_error(other),
+            }
+        })?;
+        let mut drawn = self.session.drawn.borrow_mut();
+        drawn.by_sequence.insert(sequence.oid, value);
+        drawn.last_sequence = Some(sequence.oid);
+        Ok(value)
+    }
+
+    async fn set_value(
+        &self,
+        sequence: &Sequence,
+        last_value: i64,
+        is_called: bool,
+    ) -> Result<i64> {
+        self.require_writable("setval()")?;
+        let Sequence { min, max, .. } = *sequence;
+        if !(min..=max).contains(&last_value) {
+            return Err(sql_error!(
+                NUMERIC_VALUE_OUT_OF_RANGE,
+                "setval: value {last_value} is out of bounds for sequence \"{}\" ({min}..{max})",
+                sequence.name
+            ));
+        }
+        let state = SequenceState { last_value, is_called };
+        self.connection.set_value(&sequence.counter(), state).await.or_sql()?;
+        if is_called {
+            self.session.drawn.borrow_mut().by_sequence.insert(sequence.oid, last_value);
+        }
+        Ok(last_value)
+    }
+
+    pub(super) async fn sequence_rows(&self, sequence: &Sequence) -> Result<Vec<Vec<Value>>> {
+        let state = self.connection.sequence_state(&sequence.counter()).await.or_sql()?;
+        Ok(vec![vec![state.last_value.into(), 0.into(), state.is_called.into()]])
+    }
+}
+
+fn as_sequence(relation: Relation) -> Result<Arc<Sequence>> {
+    match relation {
+        Relation::Sequence(sequence) => Ok(sequence),
+        other => Err(sql_error!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", other.name)),
+    }
+}
+
+fn not_yet_defined(what: &str) -> baton_values::SqlError {
+    sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{what} is not yet defined in this session")
+}

@@ -1,0 +1,306 @@
+//! The utility statements that act on the session, and the few that only lock or maintain.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_catalog::{Deferral, Named, Privileges, Relation};
+use baton_query::{Column, Expression, Purpose, resolve_type};
+use baton_transactions::{TableLock, Wait};
+use baton_values::{NO_TYPMOD, Result, SqlState, Type, Value, quote_ident, sql_error};
+use sqlparser::ast::Expr;
+
+use super::cursor::no_cursor;
+use super::execute::{Ran, plan_for};
+use super::output::Sink;
+use super::plan::Source;
+use super::portal::Prepared;
+use super::{Conversation, Outcome};
+use crate::engine::{Answer, Question};
+use crate::environment::Environment;
+use crate::settings::{Form, KNOWN, Known};
+use crate::syntax::{Command, Name, SettingScope};
+use crate::{TransactionStatus, ddl};
+
+impl Conversation<'_> {
+    /// The columns of the rows that a command returns, if it returns any.
+    pub(super) fn command_columns(&self, command: &Command) -> Result<Option<Vec<Column>>> {
+        let text = |name: &str| Column {
+            name: name.into(),
+            ty: Type::Text,
+            typmod: NO_TYPMOD,
+            origin: None,
+        };
+        Ok(match command {
+            Command::Show(None) => Some(["name", "setting", "description"].map(text).into()),
+            Command::Show(Some(name)) => {
+                Some(vec![text(&self.state.settings.borrow().get(name)?.0)])
+            }
+            Command::Fetch(fetch) if !fetch.discard => {
+                self.cursors.get(fetch.cursor.as_bytes()).map(|cursor| cursor.columns().to_vec())
+            }
+            // What `PREPARE` made is a query, so this goes no deeper.
+            Command::Execute { name, .. } => {
+                let plan = self.statement(name.as_bytes())?.last_plan();
+                plan.and_then(|plan| Some(plan.prepared.columns()?.to_vec()))
+            }
+            _ => None,
+        })
+    }
+
+    pub(super) async fn command(
+        &mut self,
+        command: &Command,
+        prepared: Option<&Prepared>,
+        params: Vec<Value>,
+        sink: &mut Sink,
+    ) -> Outcome<Ran> {
+        // What these do to the session stays done, so no earlier reply may be taken back after.
+        self.confirm().await?;
+        let env = &self.start_statement().await?;
+        let in_block = self.block.status != TransactionStatus::Idle || sink.among_several;
+        let require_block =
+            |this: &Self, what| if in_block { Ok(()) } else { this.require_block(what) };
+        let tag = match command {
+            Command::Set { scope, name, values } => {
+                if *scope == SettingScope::Transaction {
+                    require_block(self, "SET LOCAL").unwrap_or_else(|it| self.state.notice(it));
+                }
+                env.set(name, setting_value(name, values)?.as_deref(), *scope)?;
+                "SET"
+            }
+            Command::SetModes { scope, modes } => {
+                let prefix = if *scope == SettingScope::Session { "default_" } else { "" };
+                if *scope == SettingScope::Transaction {
+                    require_block(self, "SET TRANSACTION")
+                        .unwrap_or_else(|it| self.state.notice(it));
+                }
+                for (mode, value) in modes {
+                    env.set(&format!("{prefix}transaction_{mode}"), Some(value), *scope)?;
+                }
+                "SET"
+            }
+            Command::SetConstraints { names, deferred } => {
+                require_block(self, "SET CONSTRAINTS").unwrap_or_else(|it| self.state.notice(it));
+                set_constraints(env, names, *deferred).await?;
+                "SET CONSTRAINTS"
+            }
+            Command::Reset(Some(name)) => {
+                env.set(name, None, SettingScope::Session).map(|()| "RESET")?
+            }
+            Command::Reset(None) => {
+                self.state.settings.borrow_mut().reset_all(&env.access.directory())?;
+                "RESET"
+            }
+            Command::Show(name) => {
+                self.show(env, command, name.as_deref(), sink).map(|()| "SHOW")?
+            }
+            Command::Prepare { name, types, query } => {
+                let declared = types.iter().map(|ty| Ok(Some(resolve_type(&**env, ty)?.0)));
+                let text = format!("EXECUTE {}", quote_ident(name)).into();
+                let source =
+                    Source::new(text, declared.collect::<Result<_>>()?, Some(query.clone()));
+                let prepared = Prepared::new(env, Arc::new(source)).await?;
+                self.keep_statement(name.as_bytes(), prepared).map(|()| "PREPARE")?
+            }
+            Command::Execute { name, arguments } => {
+                return self.execute_prepared(env, name, arguments, sink).await;
+            }
+            Command::Deallocate(Some(name)) => {
+                self.statement(name.as_bytes())?;
+                self.statements.remove(name.as_bytes());
+                "DEALLOCATE"
+            }
+            Command::Deallocate(None) => {
+                self.statements.retain(|name, _| name.is_empty());
+                "DEALLOCATE ALL"
+            }
+            Command::Declare(declare) => {
+                if !declare.hold {
+                    require_block(self, "DECLARE CURSOR")?;
+                }
+                let plan = plan_for(env, &declare.query, prepared).await?;
+                self.declare(env, declare, plan, params).await.map(|()| "DECLARE CURSOR")?
+            }
+            Command::Fetch(fetch) => return self.fetch(env, fetch, sink).await,
+            Command::Close(Some(name)) => {
+                let portal = self.portals.remove(name.as_bytes()).map(drop);
+                let cursor = self.cursors.remove(name.as_bytes()).map(drop);
+                cursor.or(portal).map(|()| "CLOSE CURSOR").ok_or_else(|| no_cursor(name))?
+            }
+            Command::Close(None) => {
+                self.cursors.clear();
+                "CLOSE CURSOR ALL"
+            }
+            Command::DiscardAll => {
+                self.stand_alone("DISCARD ALL", sink).await?;
+                self.discard_all(env).map(|()| "DISCARD ALL")?
+            }
+            Command::DiscardSequences => {
+                self.state.drawn.take();
+                "DISCARD SEQUENCES"
+            }
+            Command::Vacuous(tag) => tag,
+            Command::Lock { tables, mode, wait } => {
+                require_block(self, "LOCK TABLE")?;
+                for name in tables {
+                    lock(env, name, *mode, *wait).await?;
+                }
+                "LOCK TABLE"
+            }
+            Command::Maintain { tag, tables } => {
+                if *tag == "VACUUM" {
+                    self.stand_alone(tag, sink).await?;
+                }
+                for Name { schema, name } in tables {
+                    env.access.relation(schema.as_deref(), name, TableLock::AccessShare).await?;
+                }
+                tag
+            }
+            Command::Checkpoint => checkpoint(env).await.map(|()| "CHECKPOINT")?,
+        };
+        Ok(tag.into())
+    }
+
+    fn show(
+        &mut self,
+        env: &Environment,
+        command: &Command,
+        name: Option<&str>,
+        sink: &mut Sink,
+    ) -> Result<()> {
+        let columns = self.command_columns(command)?.expect("SHOW returns rows");
+        let settings = self.state.settings.borrow().clone();
+        self.begin_rows(&columns, sink);
+        if let Some(name) = name {
+            return self.send_row(env, &columns, &[settings.get(name)?.1.into()], sink);
+        }
+        KNOWN.iter().try_for_each(|Known { name, .. }| {
+            let row = [(*name).into(), settings.get(name)?.1.into(), "".into()];
+            self.send_row(env, &columns, &row, sink)
+        })
+    }
+
+    async fn execute_prepared(
+        &mut self,
+        env: &Rc<Environment>,
+        name: &str,
+        arguments: &[Expr],
+        sink: &mut Sink,
+    ) -> Outcome<Ran> {
+        let prepared = self.statement(name.as_bytes())?;
+        if !matches!(prepared.source.statement.as_deref(), Some(crate::syntax::Statement::Query(_)))
+        {
+            return Err(
+                baton_values::SqlError::unsupported("EXECUTE of a utility statement").into()
+            );
+        }
+        if arguments.len() != prepared.types.len() {
+            let message = format!("wrong number of parameters for prepared statement \"{name}\"");
+            return Err(sql_error!(SYNTAX_ERROR, "{message}").into());
+        }
+        if prepared.last_plan().is_some_and(|plan| plan.names_relations) {
+            env.listing().await?;
+        }
+        let mut params = Vec::new();
+        for (argument, &ty) in arguments.iter().zip(&prepared.types) {
+            let bound =
+                Expression::bind(&**env, None, argument, Purpose::Argument, Some((ty, NO_TYPMOD)));
+            params.push(bound.await?.eval(&**env, &[]).await?);
+        }
+        let plan = prepared.plan(env).await?;
+        self.run_plan(env, plan, params, env.statement(), sink).await
+    }
+
+    fn discard_all(&mut self, env: &Environment) -> Result<()> {
+        self.cursors.clear();
+        self.statements.retain(|name, _| name.is_empty());
+        self.state.drawn.take();
+        env.connection.advisory_unlock_all();
+        env.set("session_authorization", None, SettingScope::Session)?;
+        self.state.settings.borrow_mut().reset_all(&env.access.directory())
+    }
+}
+
+/// Joins the values of a `SET`, as `set_config` would be given them.
+fn setting_value(name: &str, values: &[String]) -> Result<Option<String>> {
+    match (Known::find(name).map(|known| known.form), values) {
+        (_, []) => Ok(None),
+        (Some(Form::Names), names) => {
+            Ok(Some(names.iter().map(|name| quote_ident(name)).collect::<Vec<_>>().join(", ")))
+        }
+        (Some(Form::DateStyle), _) | (_, [_]) => Ok(Some(values.join(", "))),
+        _ => Err(sql_error!(INVALID_PARAMETER_VALUE, "SET {name} takes only one argument")),
+    }
+}
+
+async fn set_constraints(env: &Environment, names: &[Name], deferred: bool) -> Result<()> {
+    let mut oids = Vec::new();
+    for name in names {
+        let (listing, before) = (env.listing().await?, oids.len());
+        for schema in env.access.schemas_for(name.qualifier())? {
+            let tables = listing.tables().filter(|table| table.schema == schema);
+            let keys =
+                tables.flat_map(|table| &table.foreign_keys).filter(|key| key.name == name.name);
+            for key in keys {
+                if deferred && key.deferral == Deferral::NotDeferrable {
+                    return Err(sql_error!(
+                        WRONG_OBJECT_TYPE,
+                        "constraint \"{name}\" is not deferrable"
+                    ));
+                }
+                oids.push(key.oid);
+            }
+            if oids.len() > before {
+                break;
+            }
+        }
+        if oids.len() == before {
+            return Err(sql_error!(UNDEFINED_OBJECT, "foreign key \"{name}\" does not exist"));
+        }
+    }
+    env.deferred.set(env, Some(&oids[..]).filter(|oids| !oids.is_empty()), deferred).await
+}
+
+/// Locks a table, or a view and all that it reads.
+async fn lock(env: &Environment, name: &Name, mode: TableLock, wait: Wait) -> Result<()> {
+    let explain = |error: baton_values::SqlError| match error.state {
+        SqlState::LOCK_NOT_AVAILABLE if wait == Wait::NoWait => {
+            sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on relation \"{name}\"")
+        }
+        _ => error,
+    };
+    let relation = match env
+        .access
+        .find(name.qualifier(), &name.name, mode, wait)
+        .await
+        .map_err(explain)?
+    {
+        Some(Named::Relation(relation)) if !matches!(relation, Relation::Sequence(_)) => relation,
+        Some(_) => return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot lock relation \"{name}\"")),
+        None => return Err(ddl::no_relation(name)),
+    };
+    let mut any_of = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
+    any_of.set(Privileges::INSERT, mode == TableLock::RowExclusive);
+    any_of.set(Privileges::SELECT, mode == TableLock::AccessShare);
+    let checks = any_of.iter().map(|one| env.access.require(env.access.role(), one, &relation));
+    checks.reduce(Result::or).expect("some privilege would do")?;
+    let mut pending = vec![relation];
+    while let Some(relation) = pending.pop() {
+        if let Relation::View(view) = relation {
+            for &source in &view.sources {
+                pending.extend(env.access.by_oid(source, mode, wait).await.map_err(explain)?);
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn checkpoint(env: &Environment) -> Result<()> {
+    env.require_superuser("run CHECKPOINT")?;
+    for (member, answer) in env.ask_all(Question::Checkpoint).await? {
+        if let Answer::Failed(cause) = answer {
+            return Err(sql_error!(IO_ERROR, "node {} could not checkpoint: {cause}", member.node));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,267 @@
+//! Runs one statement, from either protocol.
+
+use std::fmt::Write;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_query::{Command, Execution};
+use baton_transactions as transactions;
+use baton_values::{Result, Text, Value, sql_error};
+use futures::FutureExt;
+
+use super::output::Sink;
+use super::portal::{Prepared, Progress};
+use super::{Conversation, Outcome, Plan};
+use crate::engine::Phase;
+use crate::environment::Environment;
+use crate::syntax::{self, Query, Statement};
+use crate::{Reply, TransactionStatus, copy, ddl};
+
+/// How far a statement got.
+pub(super) enum Ran {
+    /// With its command tag.
+    Completed(Text),
+    Suspended(Box<Execution>, Arc<Plan>),
+}
+
+impl From<&str> for Ran {
+    fn from(tag: &str) -> Self {
+        Ran::Completed(tag.into())
+    }
+}
+
+impl Ran {
+    pub fn counted(tag: &str, count: u64) -> Self {
+        let mut tag = Text::from(tag);
+        write!(tag, " {count}").expect("a string takes any text");
+        Ran::Completed(tag)
+    }
+}
+
+impl Conversation<'_> {
+    pub(super) async fn simple_query(&mut self, sql: &str) -> Outcome {
+        self.statements.remove(&b""[..]);
+        self.portals.remove(&b""[..]);
+        let statements = syntax::parse(sql)?;
+        if statements.is_empty() {
+            self.client.reply(Reply::EmptyQuery);
+        }
+        let text = sql[..sql.floor_char_boundary(1024)].into();
+        for (number, statement) in statements.iter().enumerate() {
+            self.show_activity(&text, statement);
+            let mut sink = Sink::simple(statements.len() > 1);
+            let ran = self.run(statement, None, Vec::new(), &mut sink).await?;
+            // The last tag says that the implicit transaction has committed.
+            if number + 1 == statements.len() && self.block.status == TransactionStatus::Idle {
+                self.commit_implicit().await?;
+            }
+            self.complete(ran, sink);
+        }
+        Ok(())
+    }
+
+    pub(super) fn show_activity(&self, text: &Arc<str>, statement: &Statement) {
+        let now = self.state.statement_time.get();
+        let mut activity = self.state.handle.activity.lock();
+        activity.query = Some(match statement {
+            Statement::Ddl(ddl) if ddl.may_hold_password() => ddl::tag(ddl).into(),
+            _ => text.clone(),
+        });
+        (activity.phase, activity.phase_started) = (Phase::Active, now);
+        activity.query_started = Some(now);
+        activity.transaction_started.get_or_insert(now);
+    }
+
+    /// Starts something that reads the database, if only its catalog.
+    pub(super) async fn start_statement(&mut self) -> Outcome<Rc<Environment>> {
+        let env = self.enter().await?;
+        self.expect_data(&env);
+        env.start_statement().await?;
+        Ok(env)
+    }
+
+    /// `prepared` is the statement's own entry, if it came through the extended protocol.
+    pub(super) async fn run(
+        &mut self,
+        statement: &Statement,
+        prepared: Option<&Prepared>,
+        params: Vec<Value>,
+        sink: &mut Sink,
+    ) -> Outcome<Ran> {
+        match statement {
+            Statement::Control(control) => {
+                self.forget_last_read();
+                Ok(self.control(control).await?.into())
+            }
+            Statement::Query(query) => {
+                let (env, plan, statement) = match prepared.and_then(|it| self.follow_last_read(it))
+                {
+                    Some(following) => following,
+                    None => {
+                        let env = self.start_statement().await?;
+                        let plan = plan_for(&env, query, prepared).await?;
+                        let statement = env.statement();
+                        (env, plan, statement)
+                    }
+                };
+                if !plan.prepared.writes() {
+                    env.last_read.replace(Some(statement.clone()));
+                }
+                self.run_plan(&env, plan, params, statement, sink).await
+            }
+            Statement::Command(command) => {
+                Box::pin(self.command(command, prepared, params, sink)).await
+            }
+            Statement::Copy(statement) => {
+                let env = self.start_statement().await?;
+                Ok(Ran::counted("COPY", Box::pin(copy::run(self, &env, statement)).await?))
+            }
+            Statement::Ddl(statement) => {
+                if statement.commits_by_itself() {
+                    Box::pin(self.stand_alone("CREATE INDEX CONCURRENTLY", sink)).await?;
+                }
+                let env = self.start_statement().await?;
+                Ok(Box::pin(ddl::run(&env, statement)).await?.as_str().into())
+            }
+        }
+    }
+
+    /// Lets reads that arrived together share one snapshot, and so one round trip: its tick was
+    /// requested after each of them had arrived (rule 20). One that would wait for a lock, or that
+    /// has a timeout of its own to start, does not.
+    fn follow_last_read(
+        &mut self,
+        prepared: &Prepared,
+    ) -> Option<(Rc<Environment>, Arc<Plan>, transactions::Statement)> {
+        let statement = self.env.as_ref()?.last_read.take()?;
+        let (env, plan) = (self.env.clone()?, prepared.last_plan()?);
+        let timed = self.state.settings.borrow().current.statement_timeout.is_some();
+        if timed || plan.prepared.writes() || !plan.holds(&env).now_or_never()?.ok()? {
+            return None;
+        }
+        baton_host::rare!("sql: reads share a snapshot");
+        self.expect_data(&env);
+        Some((env, plan, statement))
+    }
+
+    pub(super) fn forget_last_read(&self) {
+        if let Some(env) = &self.env
+            && !baton_host::planted!("rule-20-snapshot-shared-with-later-request")
+        {
+            env.last_read.take();
+        }
+    }
+
+    /// For a statement that may share its transaction with no other.
+    pub(super) async fn stand_alone(&mut self, what: &str, sink: &Sink) -> Outcome {
+        let env = self.enter().await?;
+        if self.block.status != TransactionStatus::Idle || sink.among_several || env.queried.get() {
+            let message = format!("{what} cannot run inside a transaction block");
+            return Err(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}").into());
+        }
+        Ok(self.confirm().await?)
+    }
+
+    pub(super) async fn run_plan(
+        &mut self,
+        env: &Rc<Environment>,
+        plan: Arc<Plan>,
+        params: Vec<Value>,
+        statement: transactions::Statement,
+        sink: &mut Sink,
+    ) -> Outcome<Ran> {
+        let execution = plan.start(env, params, statement).await?;
+        if let Some(columns) = plan.prepared.columns() {
+            self.begin_rows(columns, sink);
+        }
+        self.stream(env, execution, plan, sink).await
+    }
+
+    /// Sends rows until there are no more, or the client has had as many as it asked for.
+    pub(super) async fn stream(
+        &mut self,
+        env: &Environment,
+        mut execution: Execution,
+        plan: Arc<Plan>,
+        sink: &mut Sink,
+    ) -> Outcome<Ran> {
+        if plan.names_relations {
+            Box::pin(env.listing()).await?;
+        }
+        let (columns, mut sent) = (plan.prepared.columns().unwrap_or_default(), 0);
+        loop {
+            if sink.room == 0 {
+                return Ok(Ran::Suspended(Box::new(execution), plan));
+            }
+            let Some(row) = execution.next().await? else { break };
+            self.send_row(env, columns, row, sink)?;
+            sent += 1;
+            self.flush_if_full().await?;
+        }
+        Ok(match plan.prepared.command() {
+            Command::Select => Ran::counted("SELECT", sent),
+            Command::Insert => Ran::counted("INSERT 0", execution.count()),
+            Command::Update => Ran::counted("UPDATE", execution.count()),
+            Command::Delete => Ran::counted("DELETE", execution.count()),
+            Command::Explain => "EXPLAIN".into(),
+        })
+    }
+
+    /// Sends a statement's last reply, and says what is left of it.
+    pub(super) fn complete(&mut self, ran: Ran, sink: Sink) -> Progress {
+        self.send_notices();
+        let left = match ran {
+            Ran::Completed(tag) if sink.overflow.is_empty() => {
+                self.client.reply(Reply::CommandComplete(&tag));
+                return Progress::Finished;
+            }
+            Ran::Completed(tag) => Progress::Overflowed(sink.overflow, tag.into()),
+            Ran::Suspended(execution, plan) => Progress::Suspended(execution, plan),
+        };
+        self.client.reply(Reply::PortalSuspended);
+        left
+    }
+}
+
+pub(super) async fn plan_for(
+    env: &Environment,
+    query: &Query,
+    prepared: Option<&Prepared>,
+) -> Result<Arc<Plan>> {
+    match prepared {
+        Some(prepared) => prepared.plan(env).await,
+        None => Box::pin(Plan::without_parameters(env, query)).await,
+    }
+}
+
+impl Plan {
+    pub(crate) async fn without_parameters(env: &Environment, query: &Query) -> Result<Arc<Self>> {
+        let plan = Plan::new(env, query, &[]).await?;
+        match plan.prepared.parameters().len() {
+            0 => Ok(plan),
+            count => Err(sql_error!(UNDEFINED_PARAMETER, "there is no parameter ${count}")),
+        }
+    }
+
+    /// Starts a run of the plan, whose locks are held.
+    pub(crate) async fn start(
+        &self,
+        env: &Rc<Environment>,
+        params: Vec<Value>,
+        statement: transactions::Statement,
+    ) -> Result<Execution> {
+        if self.prepared.writes() {
+            env.require_writable(match self.prepared.command() {
+                Command::Insert => "INSERT",
+                Command::Update => "UPDATE",
+                Command::Delete => "DELETE",
+                Command::Select | Command::Explain => "a query that locks or changes rows",
+            })?;
+        }
+        env.note_query(&statement).await?;
+        if self.names_relations {
+            Box::pin(env.listing()).await?;
+        }
+        Ok(Execution::new(env.clone(), self.prepared.clone(), params, statement))
+    }
+}

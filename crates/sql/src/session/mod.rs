@@ -1,0 +1,377 @@
+//! One client's conversation: its requests in order, and what a failure does to them.
+//!
+//! Replies wait in the client's buffer. Those that show data are *unconfirmed* until a storage
+//! round trip that began after their statement has succeeded (rules 17 and 18), and the buffer is
+//! flushed only when none is. If that round trip fails they are taken back, and the client sees
+//! an error where the first of them stood.
+
+mod command;
+mod cursor;
+mod execute;
+mod output;
+mod plan;
+mod portal;
+mod startup;
+mod transaction;
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+
+use baton_catalog::OrSqlError;
+use baton_model::HashMap;
+use baton_transactions::Connection;
+use baton_values::{SqlError, SqlState, check_utf8, sql_error};
+use futures::FutureExt;
+
+use cursor::Cursor;
+use output::FLUSH_BYTES;
+pub(crate) use output::write_value;
+pub(crate) use plan::{Plan, PlanCache};
+use portal::{Portal, Prepared};
+use transaction::Block;
+
+use crate::engine::{Phase, Signal};
+use crate::environment::{Environment, SessionState, wall_clock};
+use crate::settings::Values;
+use crate::{Client, Disconnected, Reply, Request, TransactionStatus};
+
+/// A client that has logged in. Give it its connection with [`Session::serve`].
+pub struct Session(Rc<SessionState>);
+
+/// Why a request stopped short.
+pub(crate) enum Stop {
+    Error(SqlError),
+    /// The session ends with this error.
+    Fatal(SqlError),
+    /// The session ends without a word.
+    Close,
+}
+
+pub(crate) type Outcome<T = ()> = Result<T, Stop>;
+
+impl From<SqlError> for Stop {
+    fn from(error: SqlError) -> Self {
+        Stop::Error(error)
+    }
+}
+
+impl From<Disconnected> for Stop {
+    fn from(_: Disconnected) -> Self {
+        Stop::Close
+    }
+}
+
+/// Named things of a session. Names are few and short, and the unnamed one has the empty name.
+type ByName<T> = HashMap<Box<[u8]>, T>;
+
+pub(crate) struct Conversation<'c> {
+    client: &'c mut dyn Client,
+    requests: VecDeque<Request>,
+    /// How many of `requests` have had their blocks fetched.
+    prefetched: usize,
+    /// After an error in the extended protocol, everything up to `Sync` is ignored.
+    skipping: bool,
+    statements: ByName<Rc<Prepared>>,
+    portals: ByName<Portal>,
+    cursors: ByName<Cursor>,
+    block: Block,
+    unconfirmed: Option<Unconfirmed>,
+    /// The settings that the client was last told of.
+    reported: Option<Rc<Values>>,
+    /// Room for encoding one row.
+    scratch: Vec<u8>,
+    /// `None` until a statement needs the node's life, and again once that has ended.
+    env: Option<Rc<Environment>>,
+    state: Rc<SessionState>,
+}
+
+/// How things stood before the first reply that awaits its round trip.
+struct Unconfirmed {
+    connection: Connection,
+    buffered: usize,
+    status: TransactionStatus,
+    /// The statements that were prepared since.
+    prepared: Vec<Box<[u8]>>,
+}
+
+impl Session {
+    /// Converses until the client leaves or must be sent away. The caller then closes the
+    /// connection.
+    pub async fn serve(self, client: &mut dyn Client) {
+        let mut conversation = Conversation {
+            client,
+            requests: VecDeque::new(),
+            prefetched: 0,
+            skipping: false,
+            statements: ByName::default(),
+            portals: ByName::default(),
+            cursors: ByName::default(),
+            block: Block::default(),
+            unconfirmed: None,
+            reported: None,
+            scratch: Vec::new(),
+            env: None,
+            state: self.0,
+        };
+        let Err(stop) = conversation.converse().await;
+        conversation.end(stop).await;
+    }
+}
+
+impl Conversation<'_> {
+    async fn converse(&mut self) -> Outcome<std::convert::Infallible> {
+        self.client.reply(Reply::BackendKey(self.state.handle.key));
+        self.ready().await?;
+        loop {
+            self.wait_for_request().await?;
+            self.state.statement_time.set(wall_clock());
+            if self.prefetched == 0 && !self.skipping {
+                self.prefetch().await;
+            }
+            self.prefetched = self.prefetched.saturating_sub(1);
+            let request = self.requests.pop_front().expect("a request has arrived");
+            let ends_exchange = match request {
+                Request::Sync => true,
+                _ if self.skipping => continue,
+                ref other => matches!(other, Request::Query(_)),
+            };
+            let mut outcome = self.handle(request).await;
+            if ends_exchange && outcome.is_ok() {
+                outcome = self.end_exchange().await;
+            }
+            match outcome {
+                Err(Stop::Error(error)) => Box::pin(self.fail(error)).await?,
+                other => other?,
+            }
+            if ends_exchange {
+                self.ready().await?;
+            } else if self.skipping {
+                self.flush().await?;
+            }
+        }
+    }
+
+    async fn handle(&mut self, request: Request) -> Outcome {
+        match request {
+            Request::Bind(bind) => self.bind(bind).await?,
+            Request::DescribePortal(name) => self.describe_portal(&name)?,
+            Request::Execute { portal, max_rows } => self.execute(&portal, max_rows).await?,
+            Request::Sync => {}
+            Request::Query(sql) => Box::pin(self.simple_query(check_utf8(&sql)?)).await?,
+            Request::Parse { statement, sql, param_types } => {
+                Box::pin(self.parse(&statement, check_utf8(&sql)?, &param_types)).await?;
+            }
+            Request::DescribeStatement(name) => self.describe_statement(&name)?,
+            Request::CloseStatement(name) => {
+                self.statements.remove(&name[..]);
+                self.client.reply(Reply::CloseComplete);
+            }
+            Request::ClosePortal(name) => {
+                self.portals.remove(&name[..]);
+                self.cursors.remove(&name[..]);
+                self.client.reply(Reply::CloseComplete);
+            }
+            Request::Flush => self.flush().await?,
+            // What is left of a COPY that has failed.
+            Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => {}
+            Request::Invalid(error) => return Err(error.into()),
+        }
+        self.flush_if_full().await
+    }
+
+    /// Ends a simple query, or what a `Sync` ends.
+    async fn end_exchange(&mut self) -> Outcome {
+        if self.block.status == TransactionStatus::Idle {
+            self.commit_implicit().await?;
+        }
+        Ok(self.confirm().await?)
+    }
+
+    async fn ready(&mut self) -> Outcome {
+        self.skipping = false;
+        self.report_settings();
+        self.client.reply(Reply::ReadyForQuery(self.block.status));
+        {
+            let mut activity = self.state.handle.activity.lock();
+            activity.phase_started = wall_clock();
+            activity.phase = match self.block.status {
+                TransactionStatus::Idle => Phase::Idle,
+                TransactionStatus::InTransaction => Phase::IdleInTransaction,
+                TransactionStatus::Failed => Phase::IdleInFailedTransaction,
+            };
+            if activity.phase != Phase::IdleInTransaction {
+                activity.transaction_started = None;
+            }
+        }
+        self.flush().await
+    }
+
+    /// Rolls back what the error spoils, and reports it.
+    async fn fail(&mut self, mut error: SqlError) -> Outcome {
+        self.check_signal()?;
+        self.abort_statement().await;
+        // An error is data too: that a key is taken, or that a table is missing.
+        if let Err(unconfirmed) = self.confirm().await {
+            error = unconfirmed;
+            self.abort_statement().await;
+        }
+        if error.state == SqlState::SERIALIZATION_FAILURE {
+            self.notice_end_of_life()?;
+        }
+        self.send_notices();
+        self.client.reply(Reply::Error(&error));
+        self.skipping = true;
+        Ok(())
+    }
+
+    /// Notes that the replies from here on show data.
+    fn expect_data(&mut self, env: &Environment) {
+        if self.unconfirmed.is_none() {
+            self.unconfirmed = Some(Unconfirmed {
+                connection: env.connection.clone(),
+                buffered: self.client.buffered(),
+                status: self.block.status,
+                prepared: Vec::new(),
+            });
+        }
+    }
+
+    /// Makes the buffered replies fit to be sent, or takes them back.
+    async fn confirm(&mut self) -> Result<(), SqlError> {
+        let Some(unconfirmed) = &self.unconfirmed else { return Ok(()) };
+        let confirmed = match baton_host::planted!("rule-17-reply-unconfirmed") {
+            true => Ok(()),
+            false => unconfirmed.connection.confirm().await.or_sql(),
+        };
+        match confirmed {
+            Ok(()) => self.unconfirmed = None,
+            Err(_) => {
+                baton_host::rare!("sql: replies taken back");
+                self.retract();
+            }
+        }
+        confirmed
+    }
+
+    fn retract(&mut self) {
+        let Some(unconfirmed) = self.unconfirmed.take() else { return };
+        self.client.retract(unconfirmed.buffered);
+        self.state.notices.take();
+        self.block.status = unconfirmed.status;
+        for name in unconfirmed.prepared {
+            self.statements.remove(&name);
+        }
+    }
+
+    /// Sends the buffered replies. What follows them in the same statement is unconfirmed again.
+    pub(crate) async fn flush(&mut self) -> Outcome {
+        self.confirm().await?;
+        let (client, handle) = (&mut *self.client, &self.state.handle);
+        // A client that doesn't read must not keep a session that has been told to end.
+        poll_fn(|cx| match client.poll_flush(cx) {
+            Poll::Pending => {
+                handle.waker.register(cx.waker());
+                if handle.has(Signal::Terminate) {
+                    Poll::Ready(Err(Disconnected))
+                } else {
+                    Poll::Pending
+                }
+            }
+            ready => ready,
+        })
+        .await?;
+        Ok(())
+    }
+
+    pub(crate) async fn flush_if_full(&mut self) -> Outcome {
+        if self.client.buffered() >= FLUSH_BYTES {
+            Box::pin(self.flush_midway()).await?;
+        }
+        Ok(())
+    }
+
+    /// Flushes while a statement may still have more to say.
+    pub(crate) async fn flush_midway(&mut self) -> Outcome {
+        self.flush().await?;
+        if let Some(env) = self.env.clone() {
+            self.expect_data(&env);
+        }
+        Ok(())
+    }
+
+    /// Waits for the client, as long as the session may last.
+    async fn wait_for_request(&mut self) -> Outcome {
+        self.check_signal()?;
+        if !self.requests.is_empty() {
+            return Ok(());
+        }
+        self.forget_last_read();
+        let (limit, state, what) = {
+            let settings = &self.state.settings.borrow().current;
+            match self.block.status {
+                TransactionStatus::Idle => {
+                    (settings.idle_timeout, SqlState::IDLE_SESSION_TIMEOUT, "idle-session")
+                }
+                _ => (
+                    settings.idle_in_transaction_timeout,
+                    SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                    "idle-in-transaction",
+                ),
+            }
+        };
+        let mut timer = limit.map(baton_host::sleep);
+        poll_fn(|cx| {
+            self.state.handle.waker.register(cx.waker());
+            self.check_signal()?;
+            self.notice_end_of_life()?;
+            if self.client.poll_receive(cx, &mut self.requests)?.is_ready() {
+                return Poll::Ready(Ok(()));
+            }
+            if self.block.is_idle() && self.state.handle.has(Signal::Drain) {
+                return Poll::Ready(Err(terminated("this node is leaving the cluster")));
+            }
+            match timer.as_mut().map(|timer| timer.poll_unpin(cx)) {
+                Some(Poll::Ready(())) => {
+                    let message = format!("terminating connection due to {what} timeout");
+                    Poll::Ready(Err(Stop::Fatal(SqlError::new(state, message))))
+                }
+                _ => Poll::Pending,
+            }
+        })
+        .await
+    }
+
+    /// The next request of a `COPY`, whose wait a cancel or the statement's timeout cuts short.
+    pub(crate) async fn next_request(&mut self, env: &Environment) -> Outcome<Request> {
+        self.prefetched = 0;
+        if self.requests.is_empty() {
+            let receive = poll_fn(|cx| self.client.poll_receive(cx, &mut self.requests));
+            env.connection.interruptible(receive).await.or_sql()??;
+        }
+        Ok(self.requests.pop_front().expect("a request has arrived"))
+    }
+
+    fn check_signal(&self) -> Outcome {
+        match self.state.handle.has(Signal::Terminate) {
+            true => Err(terminated("it was told to end, or this node has left the cluster")),
+            false => Ok(()),
+        }
+    }
+
+    async fn end(mut self, stop: Stop) {
+        self.retract();
+        self.roll_back();
+        if let Stop::Fatal(error) | Stop::Error(error) = &stop {
+            self.client.reply(Reply::Fatal(error));
+        }
+        // Earlier exchanges of a pipeline have their answers, whatever became of the last.
+        let flush = poll_fn(|cx| self.client.poll_flush(cx));
+        let _ = baton_host::timeout(std::time::Duration::from_secs(1), flush).await;
+    }
+}
+
+fn terminated(why: &str) -> Stop {
+    Stop::Fatal(sql_error!(ADMIN_SHUTDOWN, "terminating connection because {why}"))
+}

@@ -1,0 +1,157 @@
+//! Encodes rows and other replies.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use baton_query::Column;
+use baton_values::{Context, Result, Type, Value, sql_error, write_binary, write_text};
+
+use super::Conversation;
+use crate::settings::KNOWN;
+use crate::{Client, Field, Format, Formats, Reply};
+
+/// A long result is sent in pieces of about this size.
+pub(crate) const FLUSH_BYTES: usize = 32 << 10;
+/// The most that a portal or a cursor keeps of rows that the client has yet to ask for.
+pub(super) const MAX_KEPT_BYTES: usize = 64 << 20;
+
+pub(super) fn format_of(formats: &[Format], at: usize) -> Format {
+    formats.get(at).or(formats.first()).copied().unwrap_or(Format::Text)
+}
+
+pub(super) fn too_much_kept() -> baton_values::SqlError {
+    let megabytes = MAX_KEPT_BYTES >> 20;
+    sql_error!(
+        PROGRAM_LIMIT_EXCEEDED,
+        "a cursor or portal may keep at most {megabytes} MiB of rows"
+    )
+}
+
+/// Appends a value after its length, as in a `DataRow` or a binary `COPY`.
+pub(crate) fn write_value(
+    cx: &dyn Context,
+    ty: Type,
+    value: &Value,
+    format: Format,
+    out: &mut Vec<u8>,
+) {
+    out.extend((-1i32).to_be_bytes());
+    if !value.is_null() {
+        let start = out.len();
+        match format {
+            Format::Text => write_text(cx, ty, value, out),
+            Format::Binary => write_binary(cx, ty, value, out),
+        }
+        let length = (out.len() - start) as i32;
+        out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    }
+}
+
+/// Where one `Execute`, or one statement of a simple query, sends its rows.
+pub(super) struct Sink {
+    pub formats: Formats,
+    /// In a simple query, rows come after their description.
+    pub describes: bool,
+    /// The simple query has other statements, with which this one shares a transaction.
+    pub among_several: bool,
+    /// How many more rows the client takes.
+    pub room: u64,
+    pub overflow: VecDeque<Vec<u8>>,
+    overflow_bytes: usize,
+}
+
+impl Sink {
+    pub fn simple(among_several: bool) -> Self {
+        Self { describes: true, among_several, ..Self::portal(&[], 0) }
+    }
+
+    pub fn portal(formats: &[Format], max_rows: u32) -> Self {
+        Self {
+            formats: Formats::from_slice(formats),
+            describes: false,
+            among_several: false,
+            room: if max_rows == 0 { u64::MAX } else { max_rows.into() },
+            overflow: VecDeque::new(),
+            overflow_bytes: 0,
+        }
+    }
+
+    pub fn put(&mut self, client: &mut dyn Client, row: &[u8]) -> Result<()> {
+        if self.room > 0 {
+            self.room -= 1;
+            client.reply(Reply::DataRow(row));
+            return Ok(());
+        }
+        self.overflow_bytes += row.len() + size_of::<Vec<u8>>();
+        self.overflow.push_back(row.to_vec());
+        if self.overflow_bytes > MAX_KEPT_BYTES { Err(too_much_kept()) } else { Ok(()) }
+    }
+}
+
+impl Conversation<'_> {
+    pub(crate) fn reply(&mut self, reply: Reply<'_>) {
+        self.client.reply(reply);
+    }
+
+    pub(super) fn begin_rows(&mut self, columns: &[Column], sink: &Sink) {
+        if sink.describes {
+            self.describe_columns(Some(columns), &sink.formats);
+        }
+    }
+
+    pub(super) fn send_row(
+        &mut self,
+        cx: &dyn Context,
+        columns: &[Column],
+        row: &[Value],
+        sink: &mut Sink,
+    ) -> Result<()> {
+        self.scratch.clear();
+        self.scratch.extend((row.len() as u16).to_be_bytes());
+        for (at, (column, value)) in columns.iter().zip(row).enumerate() {
+            write_value(cx, column.ty, value, format_of(&sink.formats, at), &mut self.scratch);
+        }
+        let sent = sink.put(self.client, &self.scratch);
+        // An idle session must not keep the room of its largest row.
+        if self.scratch.capacity() > 4096 {
+            self.scratch = Vec::new();
+        }
+        sent
+    }
+
+    pub(super) fn describe_columns(&mut self, columns: Option<&[Column]>, formats: &[Format]) {
+        let Some(columns) = columns else { return self.client.reply(Reply::NoData) };
+        let fields = columns.iter().enumerate().map(|(at, column)| Field {
+            name: &column.name,
+            table_oid: column.origin.map_or(0, |(table, _)| table),
+            column_number: column.origin.map_or(0, |(_, position)| position as i16 + 1),
+            type_oid: column.ty.oid(),
+            type_size: column.ty.length(),
+            type_modifier: column.typmod,
+            format: format_of(formats, at),
+        });
+        self.client.reply(Reply::RowDescription(&fields.collect::<smallvec::SmallVec<[_; 8]>>()));
+    }
+
+    pub(super) fn send_notices(&mut self) {
+        for (severity, notice) in self.state.notices.borrow_mut().drain(..) {
+            self.client.reply(Reply::Notice { severity, notice: &notice });
+        }
+    }
+
+    /// Tells the client of the reported settings that have changed.
+    pub(super) fn report_settings(&mut self) {
+        let current = &self.state.settings.borrow().current;
+        if self.reported.as_ref().is_some_and(|reported| Rc::ptr_eq(reported, current)) {
+            return;
+        }
+        let before = self.reported.replace(current.clone());
+        for name in KNOWN.iter().filter(|known| known.reported).map(|known| known.name) {
+            if let Some(value) = current.get(name)
+                && before.as_ref().is_none_or(|before| before.get(name) != Some(value))
+            {
+                self.client.reply(Reply::ParameterStatus { name, value });
+            }
+        }
+    }
+}

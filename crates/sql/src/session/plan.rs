@@ -1,0 +1,169 @@
+//! Statements' plans: making them, checking them before each run, and sharing them.
+//!
+//! Thousands of sessions prepare the same few texts, and some drivers parse anew for every run. So
+//! each worker keeps the texts that it has seen, parsed and planned. A shared plan is checked
+//! against the catalog like any other, which covers the role and the search path too.
+
+use std::sync::Arc;
+
+use baton_catalog::{Dependencies, Relation};
+use baton_model::HashMap;
+use baton_values::{Result, Type, sql_error};
+use parking_lot::Mutex;
+
+use crate::environment::{Consulted, Environment};
+use crate::syntax::{self, Command, Query, Statement};
+
+/// A worker forgets all its texts when they add up to more than this.
+const CACHE_BYTES: usize = 256 << 10;
+const LONGEST_CACHED: usize = 16 << 10;
+
+pub(crate) struct Plan {
+    pub prepared: Arc<baton_query::Prepared>,
+    dependencies: Dependencies,
+    consulted: Consulted,
+    /// It reads or spells `regclass` values while it runs.
+    pub names_relations: bool,
+}
+
+impl Plan {
+    pub async fn new(
+        env: &Environment,
+        query: &Query,
+        types: &[Option<Type>],
+    ) -> Result<Arc<Self>> {
+        env.access.refresh().await?;
+        let (prepared, dependencies) = loop {
+            let had_names = env.has_listing();
+            env.consulted.take();
+            env.access.start_recording();
+            let prepared = baton_query::prepare(env, &query.tree, types).await;
+            let dependencies = env.access.finish_recording();
+            if had_names || env.consulted.get() != Consulted::RelationNames {
+                break (prepared?, dependencies);
+            }
+            env.listing().await?;
+        };
+        let is_regclass = |ty: Type| ty.element().unwrap_or(ty) == Type::RegClass;
+        let names_relations = query.mentions_regclass
+            || prepared.parameters().iter().copied().any(is_regclass)
+            || prepared.columns().unwrap_or_default().iter().any(|column| is_regclass(column.ty))
+            || prepared.relations().iter().any(|relation| match relation {
+                Relation::View(view) => view.mentions_regclass,
+                _ => false,
+            });
+        let (prepared, consulted) = (Arc::new(prepared), env.consulted.get());
+        Ok(Arc::new(Self { prepared, dependencies, consulted, names_relations }))
+    }
+
+    /// Takes the plan's locks, and says whether it may be run. One that turned a relation's name
+    /// into a constant holds no lock on that relation, so it can't know.
+    pub async fn holds(&self, env: &Environment) -> Result<bool> {
+        Ok(self.consulted != Consulted::RelationNames
+            && env.access.still_hold(&self.dependencies).await?)
+    }
+}
+
+/// One statement's text with its declared parameter types, parsed.
+pub(crate) struct Source {
+    pub text: Arc<str>,
+    pub declared: Vec<Option<Type>>,
+    /// `None` if the text is empty.
+    pub statement: Option<Arc<Statement>>,
+    /// The last plan that any session may use.
+    shared: Mutex<Option<Arc<Plan>>>,
+}
+
+impl Source {
+    pub fn new(
+        text: Arc<str>,
+        declared: Vec<Option<Type>>,
+        statement: Option<Arc<Statement>>,
+    ) -> Self {
+        Self { text, declared, statement, shared: Mutex::default() }
+    }
+
+    /// The part of the statement that takes its parameters.
+    pub fn query(&self) -> Option<&Query> {
+        match &**self.statement.as_ref()? {
+            Statement::Query(query) => Some(query),
+            Statement::Command(command) => match &**command {
+                Command::Declare(declare) => Some(&declare.query),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// Good for a guess at the blocks that the statement needs, and nothing more.
+    pub fn unchecked_plan(&self) -> Option<Arc<Plan>> {
+        self.shared.lock().clone()
+    }
+
+    /// A plan that holds now, with its locks taken.
+    pub async fn plan(&self, env: &Environment) -> Result<Arc<Plan>> {
+        if let Some(plan) = self.unchecked_plan()
+            && plan.holds(env).await?
+        {
+            return Ok(plan);
+        }
+        let query = self.query().expect("only a query is planned");
+        let plan = Box::pin(Plan::new(env, query, &self.declared)).await?;
+        if plan.consulted == Consulted::Nothing {
+            *self.shared.lock() = Some(plan.clone());
+        }
+        Ok(plan)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct PlanCache {
+    /// A text may have been given several lists of types.
+    sources: HashMap<Arc<str>, Vec<Arc<Source>>>,
+    bytes: usize,
+}
+
+impl PlanCache {
+    pub fn find(&self, text: &str, oids: &[u32]) -> Option<Arc<Source>> {
+        let declared = |source: &&Arc<Source>| {
+            source.declared.iter().map(|ty| ty.map_or(0, Type::oid)).eq(oids.iter().copied())
+        };
+        self.sources.get(text)?.iter().find(declared).cloned()
+    }
+
+    /// Parses what a `Parse` message holds, unless that has been done.
+    pub fn source(&mut self, text: &str, oids: &[u32]) -> Result<Arc<Source>> {
+        if let Some(source) = self.find(text, oids) {
+            return Ok(source);
+        }
+        let mut statements = syntax::parse(text)?;
+        if statements.len() > 1 {
+            let message = "cannot insert multiple commands into a prepared statement";
+            return Err(sql_error!(SYNTAX_ERROR, "{message}"));
+        }
+        let declare = |&oid: &u32| match Type::from_oid(oid) {
+            None if oid != 0 => {
+                Err(baton_values::SqlError::unsupported(format_args!("type OID {oid}")))
+            }
+            ty => Ok(ty.filter(|ty| *ty != Type::Unknown)),
+        };
+        let declared = oids.iter().map(declare).collect::<Result<_>>()?;
+        let statement = statements.pop().map(Arc::new);
+        // DDL is never repeated, and may hold a password.
+        let is_ddl = matches!(statement.as_deref(), Some(Statement::Ddl(_)));
+        let source = Arc::new(Source::new(text.into(), declared, statement));
+        if text.len() <= LONGEST_CACHED && !is_ddl && !oids.contains(&Type::Unknown.oid()) {
+            let size = text.len() + oids.len() + 64;
+            if self.bytes + size > CACHE_BYTES {
+                self.clear();
+            }
+            self.bytes += size;
+            self.sources.entry(source.text.clone()).or_default().push(source.clone());
+        }
+        Ok(source)
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::default();
+    }
+}

@@ -1,0 +1,376 @@
+//! The extended protocol: prepared statements, portals, and the prefetch of a pipeline.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_query::{Column, Execution};
+use baton_values::{
+    FIRST_USER_OID, Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, sql_error,
+};
+use futures::future::join_all;
+use smallvec::SmallVec;
+
+use super::output::{Sink, format_of};
+use super::plan::{Plan, Source};
+use super::transaction::in_failed_block;
+use super::{Conversation, Outcome};
+use crate::environment::Environment;
+use crate::syntax::{Control, Statement};
+use crate::{Bind, Format, Formats, Reply, Request, TransactionStatus};
+
+/// Bounds what a session can keep under names, of each kind.
+pub(super) const MAX_NAMED: usize = 100_000;
+/// The most statements of a pipeline whose blocks are fetched together.
+const MAX_PREFETCHED: usize = 64;
+
+pub(super) struct Prepared {
+    pub source: Arc<Source>,
+    /// Fixed when the statement is prepared, even if it is planned again.
+    pub types: Vec<Type>,
+    plan: Option<RefCell<Arc<Plan>>>,
+}
+
+pub(super) struct Portal {
+    statement: Rc<Prepared>,
+    formats: Formats,
+    progress: Progress,
+    pub epoch: u64,
+}
+
+pub(super) enum Progress {
+    Bound(Vec<Value>),
+    /// A query that stopped at the client's limit.
+    Suspended(Box<Execution>, Arc<Plan>),
+    /// A statement that has run, with its encoded rows beyond the limit, and its tag.
+    Overflowed(VecDeque<Vec<u8>>, String),
+    Finished,
+}
+
+impl Prepared {
+    pub async fn new(env: &Environment, source: Arc<Source>) -> Result<Self> {
+        let plan = source.plan(env).await?;
+        Ok(Self { source, types: plan.prepared.parameters().to_vec(), plan: Some(plan.into()) })
+    }
+
+    fn unplanned(source: Arc<Source>) -> Self {
+        let types = source.declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
+        Self { source, types, plan: None }
+    }
+
+    /// The plan as it was last made, for its parameters and columns.
+    pub fn last_plan(&self) -> Option<Arc<Plan>> {
+        Some(self.plan.as_ref()?.borrow().clone())
+    }
+
+    /// A plan that holds now, with its locks taken.
+    pub async fn plan(&self, env: &Environment) -> Result<Arc<Plan>> {
+        let last = self.last_plan().expect("only a query is planned");
+        if last.holds(env).await? { Ok(last) } else { Box::pin(self.replan(env, &last)).await }
+    }
+
+    async fn replan(&self, env: &Environment, last: &Plan) -> Result<Arc<Plan>> {
+        let mut plan = self.source.plan(env).await;
+        if !plan.as_ref().is_ok_and(|plan| plan.prepared.parameters() == self.types) {
+            let types: Vec<_> = self.types.iter().copied().map(Some).collect();
+            plan = Plan::new(env, self.source.query().expect("it was planned"), &types).await;
+        }
+        let plan = plan?;
+        let shape = |plan: &Plan| {
+            let columns = plan.prepared.columns().unwrap_or_default();
+            columns.iter().map(|it| (it.name.clone(), it.ty, it.typmod)).collect::<Vec<_>>()
+        };
+        if shape(&plan) != shape(last) {
+            return Err(sql_error!(
+                FEATURE_NOT_SUPPORTED,
+                "cached plan must not change result type"
+            ));
+        }
+        self.plan.as_ref().expect("it was planned").replace(plan.clone());
+        Ok(plan)
+    }
+}
+
+impl Conversation<'_> {
+    pub(super) async fn parse(&mut self, name: &[u8], sql: &str, oids: &[u32]) -> Outcome {
+        self.statements.remove(&b""[..]);
+        let source = self.state.engine.worker().plans.lock().source(sql, oids)?;
+        self.refuse_if_failed(&source)?;
+        let prepared = if source.query().is_some() {
+            let env = self.start_statement().await?;
+            Prepared::new(&env, source).await?
+        } else {
+            Prepared::unplanned(source)
+        };
+        self.keep_statement(name, prepared)?;
+        self.client.reply(Reply::ParseComplete);
+        Ok(())
+    }
+
+    pub(super) fn keep_statement(&mut self, name: &[u8], prepared: Prepared) -> Result<()> {
+        if self.statements.contains_key(name) {
+            let message = format!("prepared statement \"{}\" already exists", name.escape_ascii());
+            return Err(sql_error!(DUPLICATE_PREPARED_STATEMENT, "{message}"));
+        }
+        check_count(self.statements.len(), "prepared statements")?;
+        self.statements.insert(name.into(), Rc::new(prepared));
+        if let Some(unconfirmed) = self.unconfirmed.as_mut().filter(|_| !name.is_empty()) {
+            unconfirmed.prepared.push(name.into());
+        }
+        Ok(())
+    }
+
+    pub(super) fn statement(&self, name: &[u8]) -> Result<Rc<Prepared>> {
+        self.statements.get(name).cloned().ok_or_else(|| {
+            let message = match name {
+                b"" => "unnamed prepared statement does not exist".to_owned(),
+                _ => format!("prepared statement \"{}\" does not exist", name.escape_ascii()),
+            };
+            sql_error!(INVALID_SQL_STATEMENT_NAME, "{message}")
+        })
+    }
+
+    /// A failed block takes only the statements that can end its failure.
+    fn refuse_if_failed(&self, source: &Source) -> Result<()> {
+        use Control::{Commit, Rollback, RollbackTo};
+        match source.statement.as_deref() {
+            _ if self.block.status != TransactionStatus::Failed => Ok(()),
+            None | Some(Statement::Control(Commit { .. } | Rollback { .. } | RollbackTo(_))) => {
+                Ok(())
+            }
+            Some(_) => Err(in_failed_block()),
+        }
+    }
+
+    pub(super) async fn bind(&mut self, bind: Bind) -> Outcome {
+        let statement = self.statement(&bind.statement)?;
+        self.refuse_if_failed(&statement.source)?;
+        if !bind.portal.is_empty() {
+            self.require_free_portal_name(&bind.portal)?;
+        }
+        if bind.params.len() != statement.types.len() {
+            return Err(Into::into(sql_error!(
+                PROTOCOL_VIOLATION,
+                "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+                bind.params.len(),
+                bind.statement.escape_ascii(),
+                statement.types.len()
+            )));
+        }
+        if bind.result_formats.len() > 1 {
+            let columns = self.result_columns(&statement)?.map_or(0, |columns| columns.len());
+            check_formats(&bind.result_formats, columns, "columns")?;
+        }
+        let mut params = Vec::new();
+        if !bind.params.is_empty() {
+            let env = match statement.types.iter().copied().any(needs_catalog) {
+                true => Box::pin(self.start_statement_with_names(&statement.types)).await?,
+                false => self.enter().await?,
+            };
+            params = decode(&env, &statement.types, &bind)?;
+        }
+        let (formats, progress) = (bind.result_formats, Progress::Bound(params));
+        let portal = Portal { statement, formats, progress, epoch: self.block.epoch };
+        self.portals.insert(bind.portal[..].into(), portal);
+        self.client.reply(Reply::BindComplete);
+        Ok(())
+    }
+
+    async fn start_statement_with_names(&mut self, types: &[Type]) -> Outcome<Rc<Environment>> {
+        let env = self.start_statement().await?;
+        if types.iter().any(|ty| ty.element().unwrap_or(*ty) == Type::RegClass) {
+            env.listing().await?;
+        }
+        Ok(env)
+    }
+
+    pub(super) fn require_free_portal_name(&self, name: &[u8]) -> Result<()> {
+        if self.portals.contains_key(name) || self.cursors.contains_key(name) {
+            let name = name.escape_ascii();
+            return Err(sql_error!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists"));
+        }
+        check_count(self.portals.len() + self.cursors.len(), "cursors")
+    }
+
+    pub(super) fn describe_statement(&mut self, name: &[u8]) -> Result<()> {
+        let statement = self.statement(name)?;
+        let oids: Vec<_> = statement.types.iter().map(|ty| ty.oid()).collect();
+        self.client.reply(Reply::ParameterDescription(&oids));
+        self.describe(&statement, &[])
+    }
+
+    pub(super) fn describe_portal(&mut self, name: &[u8]) -> Result<()> {
+        if let Some(portal) = self.portals.get(name) {
+            let (statement, formats) = (portal.statement.clone(), portal.formats.clone());
+            return self.describe(&statement, &formats);
+        }
+        let cursor = self.cursors.get(name).ok_or_else(|| no_portal(name))?;
+        let (columns, format) = (cursor.columns().to_vec(), cursor.format);
+        self.describe_columns(Some(&columns), &[format]);
+        Ok(())
+    }
+
+    fn describe(&mut self, statement: &Prepared, formats: &[Format]) -> Result<()> {
+        match (statement.source.statement.as_deref(), statement.last_plan()) {
+            (Some(Statement::Query(_)), Some(plan)) => {
+                self.describe_columns(plan.prepared.columns(), formats);
+            }
+            _ => {
+                let columns = self.result_columns(statement)?;
+                self.describe_columns(columns.as_deref(), formats);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn result_columns(&self, statement: &Prepared) -> Result<Option<Vec<Column>>> {
+        Ok(match statement.source.statement.as_deref() {
+            Some(Statement::Query(_)) => {
+                statement.last_plan().and_then(|plan| Some(plan.prepared.columns()?.to_vec()))
+            }
+            Some(Statement::Command(command)) => self.command_columns(command)?,
+            _ => None,
+        })
+    }
+
+    pub(super) async fn execute(&mut self, name: &[u8], max_rows: u32) -> Outcome {
+        let Some(portal) = self.portals.get_mut(name) else {
+            // A portal goes with a failed or lost transaction, which is the better thing to report.
+            if !self.block.is_idle() {
+                self.enter().await?;
+            }
+            return Err(no_portal(name).into());
+        };
+        let progress = std::mem::replace(&mut portal.progress, Progress::Finished);
+        let (prepared, mut sink) =
+            (portal.statement.clone(), Sink::portal(&portal.formats, max_rows));
+        self.refuse_if_failed(&prepared.source)?;
+        let Some(statement) = &prepared.source.statement else {
+            self.client.reply(Reply::EmptyQuery);
+            return Ok(());
+        };
+        self.show_activity(&prepared.source.text, statement);
+        let progress = match progress {
+            Progress::Bound(params) => {
+                let ran = self.run(statement, Some(&prepared), params, &mut sink).await?;
+                self.complete(ran, sink)
+            }
+            later => Box::pin(self.resume(name, &prepared, later, sink)).await?,
+        };
+        if let Some(portal) = self.portals.get_mut(name) {
+            portal.progress = progress;
+        }
+        Ok(())
+    }
+
+    async fn resume(
+        &mut self,
+        name: &[u8],
+        prepared: &Prepared,
+        progress: Progress,
+        mut sink: Sink,
+    ) -> Outcome<Progress> {
+        let ran = match progress {
+            Progress::Suspended(execution, plan) => {
+                let env = self.start_statement().await?;
+                self.stream(&env, *execution, plan, &mut sink).await?
+            }
+            Progress::Overflowed(rows, tag) => {
+                rows.iter().try_for_each(|row| sink.put(self.client, row))?;
+                tag.as_str().into()
+            }
+            _ if self.result_columns(prepared)?.is_some() => "SELECT 0".into(),
+            _ => {
+                let message = format!("portal \"{}\" cannot be run", name.escape_ascii());
+                return Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}").into());
+            }
+        };
+        Ok(self.complete(ran, sink))
+    }
+
+    /// Fetches at once the blocks of all the statements that are about to run as one unit, so
+    /// that none of them is waited for while an earlier statement's row is locked. It is only a
+    /// guess: whatever is wrong with a request is reported in its turn.
+    pub(super) async fn prefetch(&mut self) {
+        let mut guesses = SmallVec::<[(Arc<Plan>, usize); 8]>::new();
+        let mut parsed: Option<(&[u8], Arc<Source>)> = None;
+        for (at, request) in self.requests.iter().enumerate() {
+            self.prefetched = at + 1;
+            match request {
+                Request::Bind(bind) => {
+                    let plan = match &parsed {
+                        Some((name, source)) if *name == bind.statement => source.unchecked_plan(),
+                        _ => self.statements.get(&bind.statement[..]).and_then(|it| it.last_plan()),
+                    };
+                    guesses.extend(plan.map(|plan| (plan, at)));
+                }
+                Request::Parse { statement, sql, param_types } => {
+                    let plans = self.state.engine.worker().plans.lock();
+                    let source =
+                        str::from_utf8(sql).ok().and_then(|sql| plans.find(sql, param_types));
+                    parsed = source.map(|source| (&statement[..], source));
+                }
+                Request::Sync | Request::Flush | Request::Query(_) => break,
+                _ => {}
+            }
+            if guesses.len() == MAX_PREFETCHED {
+                break;
+            }
+        }
+        if guesses.len() < 2 || self.env.is_none() {
+            return;
+        }
+        let Ok(env) = self.enter().await else { return };
+        let statement = env.statement();
+        let fetches = guesses.iter().map(async |(plan, at)| {
+            if let Request::Bind(bind) = &self.requests[*at]
+                && bind.params.len() == plan.prepared.parameters().len()
+                && let Ok(params) = decode(&env, plan.prepared.parameters(), bind)
+            {
+                baton_query::prefetch(&*env, &plan.prepared, &params, &statement).await;
+            }
+        });
+        join_all(fetches).await;
+    }
+}
+
+fn needs_catalog(ty: Type) -> bool {
+    ty.oid() >= FIRST_USER_OID || ty.element().unwrap_or(ty).is_oid_alias()
+}
+
+fn decode(env: &Environment, types: &[Type], bind: &Bind) -> Result<Vec<Value>> {
+    check_formats(&bind.param_formats, types.len(), "parameters")?;
+    let mut params = Vec::with_capacity(types.len());
+    for (at, (bytes, &ty)) in bind.params.iter().zip(types).enumerate() {
+        let value = match (bytes, format_of(&bind.param_formats, at)) {
+            (None, _) => Ok(Value::Null),
+            (Some(bytes), Format::Text) => check_utf8(bytes).and_then(|it| parse_text(env, ty, it)),
+            (Some(bytes), Format::Binary) => parse_binary(env, ty, bytes),
+        };
+        params.push(value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))?);
+    }
+    Ok(params)
+}
+
+fn check_formats(formats: &[Format], count: usize, things: &str) -> Result<()> {
+    match formats.len() {
+        given if given <= 1 || given == count => Ok(()),
+        given => Err(sql_error!(
+            PROTOCOL_VIOLATION,
+            "bind message has {given} formats but {count} {things}"
+        )),
+    }
+}
+
+fn check_count(count: usize, things: &str) -> Result<()> {
+    if count >= MAX_NAMED {
+        let message = format!("a session may have at most {MAX_NAMED} {things}");
+        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+    }
+    Ok(())
+}
+
+fn no_portal(name: &[u8]) -> SqlError {
+    sql_error!(INVALID_CURSOR_NAME, "portal \"{}\" does not exist", name.escape_ascii())
+}

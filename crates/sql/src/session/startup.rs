@@ -1,0 +1,86 @@
+//! Makes a session from the parameters of a startup packet.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_catalog::{Directory, Role, SUPERUSER};
+use baton_values::{Result, sql_error};
+
+use super::Session;
+use crate::environment::{Environment, SessionState, wall_clock};
+use crate::settings::Settings;
+use crate::{DATABASE, Engine};
+
+impl Session {
+    pub(crate) fn new(
+        engine: &Arc<Engine>,
+        directory: &Directory,
+        parameters: &[(String, String)],
+    ) -> Result<Self> {
+        let given = |name: &str| {
+            let found = parameters.iter().find(|(key, value)| key == name && !value.is_empty());
+            found.map(|(_, value)| value.as_str())
+        };
+        let user = given("user").unwrap_or_default();
+        let Some(role) = directory.role_named(user).filter(|role| role.login) else {
+            let message = format!("role \"{user}\" is not permitted to log in");
+            return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}"));
+        };
+        let database = given("database").unwrap_or(user);
+        if database != DATABASE {
+            let error = sql_error!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
+            return Err(error.with_hint(format!("A cluster has one database, \"{DATABASE}\".")));
+        }
+        let mut settings = options(given("options").unwrap_or_default())?;
+        let is_setting = |name: &str| {
+            !matches!(name, "user" | "database" | "options") && !name.starts_with("_pq_.")
+        };
+        settings.extend(parameters.iter().filter(|(name, _)| is_setting(name)).cloned());
+        Self::for_role(engine, directory, role, &settings)
+    }
+
+    /// The superuser's connection to the current life, for the node's own work.
+    pub(crate) async fn internal(engine: &Arc<Engine>) -> Result<Rc<Environment>> {
+        let (service, directory) = engine.admit().await?;
+        let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
+        Ok(Environment::new(&Self::for_role(engine, &directory, superuser, &[])?.0, service))
+    }
+
+    fn for_role(
+        engine: &Arc<Engine>,
+        directory: &Directory,
+        role: &Role,
+        settings: &[(String, String)],
+    ) -> Result<Self> {
+        let settings = Settings::new(role, directory, settings)?;
+        let application = settings.get("application_name")?.1.to_owned();
+        let handle = engine.sessions.add(role.oid, wall_clock());
+        handle.activity.lock().application = application;
+        let (notices, drawn, transaction_time, statement_time) = Default::default();
+        Ok(Self(Rc::new(SessionState {
+            engine: engine.clone(),
+            handle,
+            settings: RefCell::new(settings),
+            notices,
+            drawn,
+            transaction_time,
+            statement_time,
+        })))
+    }
+}
+
+/// Reads `-c name=value` and `--name=value`, in which a backslash keeps a space.
+fn options(text: &str) -> Result<Vec<(String, String)>> {
+    let text = text.replace("\\\\", "\0\0").replace("\\ ", "\0");
+    let words = text.split_whitespace().filter(|word| *word != "-c");
+    let setting = |word: &str| {
+        let word = word.replace("\0\0", "\\").replace('\0', " ");
+        let assignment = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(&word);
+        match assignment.split_once('=') {
+            Some((name, value)) => Ok((name.replace('-', "_"), value.to_owned())),
+            None => Err(sql_error!(SYNTAX_ERROR, "invalid startup option \"{word}\"")),
+        }
+    };
+    words.map(setting).collect()
+}

@@ -1,0 +1,322 @@
+//! Transaction blocks, savepoints, and what the end of the node's life does to them (rule 5).
+//!
+//! A transaction is opened by the first statement that needs one. Outside a block it is implicit,
+//! and commits at the end of the simple query or at `Sync`. `BEGIN` only makes it stay open.
+
+use std::rc::Rc;
+
+use baton_catalog::to_sql_error;
+use baton_host::Instant;
+use baton_transactions::{CommitError, Error};
+use baton_values::{Result, SqlError, sql_error};
+
+use super::{Conversation, Outcome, Stop, terminated};
+use crate::TransactionStatus::{self, Failed, Idle, InTransaction};
+use crate::environment::Environment;
+use crate::settings::Settings;
+use crate::syntax::Control;
+
+const MAX_SAVEPOINTS: usize = 100_000;
+
+pub(super) struct Block {
+    pub status: TransactionStatus,
+    open: Option<Open>,
+    /// The transaction went with the node's life, and the client has yet to end it.
+    lost: bool,
+    /// Counts savepoints, so that a portal knows which of them came before it.
+    pub epoch: u64,
+}
+
+struct Open {
+    began: Instant,
+    settings: Settings,
+    savepoints: Vec<Savepoint>,
+}
+
+struct Savepoint {
+    name: String,
+    mark: baton_transactions::Savepoint,
+    settings: Settings,
+    epoch: u64,
+}
+
+impl Default for Block {
+    fn default() -> Self {
+        Self { status: Idle, open: None, lost: false, epoch: 0 }
+    }
+}
+
+impl Block {
+    /// Whether the client is between transactions.
+    pub fn is_idle(&self) -> bool {
+        self.status == Idle && self.open.is_none() && !self.lost
+    }
+}
+
+pub(super) fn in_failed_block() -> SqlError {
+    sql_error!(
+        IN_FAILED_SQL_TRANSACTION,
+        "current transaction is aborted, commands ignored until end of transaction block"
+    )
+}
+
+impl Conversation<'_> {
+    /// Opens a transaction unless one is open, on the node's current life.
+    pub(super) async fn enter(&mut self) -> Outcome<Rc<Environment>> {
+        if self.block.status == Failed {
+            return Err(in_failed_block().into());
+        }
+        self.require_life()?;
+        let env = match &self.env {
+            Some(env) => env.clone(),
+            None => {
+                let service = Box::pin(self.state.engine.wait_for_service()).await;
+                let service =
+                    service.ok_or_else(|| terminated("this node has left the cluster"))?;
+                self.env.insert(Environment::new(&self.state, service)).clone()
+            }
+        };
+        if self.block.open.is_none() {
+            env.begin();
+            let (began, settings) = (baton_host::now(), self.state.settings.borrow().clone());
+            self.block.open = Some(Open { began, settings, savepoints: Vec::new() });
+        }
+        Ok(env)
+    }
+
+    /// Fails with `40001` if the client's transaction went with a life.
+    fn require_life(&mut self) -> Outcome {
+        self.notice_end_of_life()?;
+        if self.block.lost { Err(to_sql_error(Error::Evicted).into()) } else { Ok(()) }
+    }
+
+    /// Lets go of a life that has ended, and of all that belonged to it.
+    pub(super) fn notice_end_of_life(&mut self) -> Outcome {
+        let Some(env) = self.env.as_ref().filter(|env| env.service.life.is_ended()) else {
+            return Ok(());
+        };
+        if env.connection.is_tied_to_life() && !baton_host::planted!("rule-5-tied-session-stays") {
+            baton_host::rare!("sql: session closed with its life");
+            return Err(terminated(
+                "this node lost its advisory locks and its next transaction ID",
+            ));
+        }
+        baton_host::rare!("sql: session outlives its life");
+        let unfinished = self.block.open.is_some() || self.block.status == InTransaction;
+        self.roll_back();
+        self.block.lost |= unfinished && !baton_host::planted!("rule-5-transaction-goes-on");
+        self.env = None;
+        *self.state.handle.canceller.lock() = None;
+        Ok(())
+    }
+
+    /// Returns the command's tag.
+    pub(super) async fn control(&mut self, control: &Control) -> Outcome<&'static str> {
+        match *control {
+            Control::Begin { tag, ref modes } => {
+                let env = self.enter().await?;
+                if self.block.status == InTransaction {
+                    let message = "there is already a transaction in progress";
+                    self.state.notice(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}"));
+                }
+                self.block.status = InTransaction;
+                if !modes.is_empty() {
+                    let before = self.state.modes();
+                    let mut settings = self.state.settings.borrow_mut();
+                    modes.iter().for_each(|(name, value)| settings.modes.set(name, value));
+                    drop(settings);
+                    env.adopt_modes(before)?;
+                }
+                Ok(tag)
+            }
+            Control::Commit { chain } if self.block.status != Failed => {
+                self.end_block(true, chain).await.map(|()| "COMMIT")
+            }
+            Control::Commit { chain } | Control::Rollback { chain } => {
+                Box::pin(self.end_block(false, chain)).await.map(|()| "ROLLBACK")
+            }
+            Control::Savepoint(ref name) => {
+                Box::pin(self.savepoint(name)).await.map(|()| "SAVEPOINT")
+            }
+            Control::Release(ref name) => {
+                self.require_block("RELEASE SAVEPOINT")?;
+                self.enter().await?;
+                self.confirm().await?;
+                let at = self.find_savepoint(name)?;
+                self.savepoints().drain(at..).rev().for_each(drop);
+                Ok("RELEASE")
+            }
+            Control::RollbackTo(ref name) => {
+                self.require_block("ROLLBACK TO SAVEPOINT")?;
+                self.confirm().await?;
+                self.require_life()?;
+                let at = self.find_savepoint(name)?;
+                Box::pin(self.roll_back_to(at)).await?;
+                self.block.status = InTransaction;
+                Ok("ROLLBACK")
+            }
+        }
+    }
+
+    async fn end_block(&mut self, commit: bool, chain: bool) -> Outcome {
+        if self.block.status == Idle {
+            if chain {
+                self.require_block("AND CHAIN")?;
+            }
+            let message = "there is no transaction in progress";
+            self.state.notice(sql_error!(NO_ACTIVE_SQL_TRANSACTION, "{message}"));
+        }
+        let modes = self.state.modes();
+        if commit {
+            self.block.status = Idle;
+            self.commit().await?;
+        } else {
+            self.roll_back();
+            self.confirm().await?;
+            (self.block.status, self.block.lost) = (Idle, false);
+        }
+        if chain {
+            self.state.settings.borrow_mut().modes = modes;
+            Box::pin(self.enter()).await?;
+            self.block.status = InTransaction;
+        }
+        Ok(())
+    }
+
+    pub(super) fn require_block(&self, what: &str) -> Result<()> {
+        if self.block.status == Idle {
+            let message = format!("{what} can only be used in transaction blocks");
+            return Err(sql_error!(NO_ACTIVE_SQL_TRANSACTION, "{message}"));
+        }
+        Ok(())
+    }
+
+    async fn savepoint(&mut self, name: &str) -> Outcome {
+        self.require_block("SAVEPOINT")?;
+        let env = self.enter().await?;
+        // Replies from before a savepoint can't be taken back by rolling back to it.
+        self.confirm().await?;
+        if self.savepoints().len() >= MAX_SAVEPOINTS {
+            let message = format!("a transaction may have at most {MAX_SAVEPOINTS} savepoints");
+            return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}").into());
+        }
+        self.block.epoch += 1;
+        let savepoint = Savepoint {
+            name: name.to_owned(),
+            mark: env.transaction().savepoint(),
+            settings: self.state.settings.borrow().clone(),
+            epoch: self.block.epoch,
+        };
+        self.savepoints().push(savepoint);
+        Ok(())
+    }
+
+    fn savepoints(&mut self) -> &mut Vec<Savepoint> {
+        &mut self.block.open.as_mut().expect("a transaction is open").savepoints
+    }
+
+    fn find_savepoint(&self, name: &str) -> Result<usize> {
+        let savepoints = self.block.open.as_ref().map_or(&[][..], |open| &open.savepoints);
+        savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(|| {
+            sql_error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"{name}\" does not exist")
+        })
+    }
+
+    /// If this fails, the whole transaction is rolled back.
+    async fn roll_back_to(&mut self, at: usize) -> Result<()> {
+        let env = self.env.clone().expect("an open transaction has a life");
+        let savepoints = &mut self.block.open.as_mut().expect("a transaction is open").savepoints;
+        savepoints.drain(at + 1..).rev().for_each(drop);
+        let Savepoint { mark, settings, epoch, .. } = &savepoints[at];
+        self.portals.retain(|_, portal| portal.epoch < *epoch);
+        self.cursors.retain(|_, cursor| cursor.epoch < *epoch);
+        self.state.settings.replace(settings.clone());
+        let rolled_back = env.transaction().rollback_to(mark).await;
+        env.access.rolled_back();
+        env.last_read.take();
+        rolled_back.map_err(|error| {
+            self.roll_back();
+            self.block.lost = true;
+            to_sql_error(error)
+        })
+    }
+
+    /// Undoes a failed statement, with all since the last savepoint, and frees their locks.
+    pub(super) async fn abort_statement(&mut self) {
+        match self.block.open.as_ref().and_then(|open| open.savepoints.len().checked_sub(1)) {
+            Some(last) => drop(self.roll_back_to(last).await),
+            None => self.roll_back(),
+        }
+        match self.block.status {
+            Idle => self.block.lost = false,
+            _ => self.block.status = Failed,
+        }
+    }
+
+    /// Rolls back the open transaction, if any, and leaves the status as it is.
+    pub(super) fn roll_back(&mut self) {
+        self.portals.clear();
+        self.cursors.retain(|_, cursor| cursor.is_held());
+        let (Some(open), Some(env)) = (self.block.open.take(), &self.env) else { return };
+        env.transaction().rollback();
+        env.end();
+        self.state.settings.replace(open.settings);
+        self.state.engine.worker().statistics.lock().rollbacks += 1;
+    }
+
+    pub(super) async fn commit_implicit(&mut self) -> Outcome {
+        if self.block.is_idle() {
+            self.portals.clear();
+            return Ok(());
+        }
+        self.commit().await
+    }
+
+    /// The status is already what it will be afterwards, whether the commit succeeds or not.
+    async fn commit(&mut self) -> Outcome {
+        if let Err(stop) = self.try_commit().await {
+            self.roll_back();
+            return Err(stop);
+        }
+        Ok(())
+    }
+
+    async fn try_commit(&mut self) -> Outcome {
+        self.require_life()?;
+        let (Some(env), Some(_)) = (self.env.clone(), &self.block.open) else { return Ok(()) };
+        self.portals.clear();
+        if !self.cursors.is_empty() || !env.deferred.is_empty() {
+            self.expect_data(&env);
+            Box::pin(self.finish_deferred_work(&env)).await?;
+        }
+        self.savepoints().drain(..).rev().for_each(drop);
+        match env.transaction().commit().await {
+            Ok(()) => self.unconfirmed = None,
+            Err(CommitError::Aborted(error)) => return Err(to_sql_error(error).into()),
+            Err(CommitError::Unknown(_))
+                if baton_host::planted!("rule-5-unknown-called-aborted") =>
+            {
+                return Err(to_sql_error(Error::Evicted).into());
+            }
+            // A client would read any error as an abort.
+            Err(CommitError::Unknown(_)) => {
+                baton_host::rare!("sql: outcome unknown");
+                return Err(Stop::Close);
+            }
+        }
+        let open = self.block.open.take().expect("a transaction is open");
+        env.end();
+        self.cursors.values_mut().for_each(|cursor| cursor.outlive_transaction());
+        self.state.settings.borrow_mut().end_transaction();
+        self.state.engine.worker().statistics.lock().count_commit(open.began.elapsed());
+        Ok(())
+    }
+
+    async fn finish_deferred_work(&mut self, env: &Environment) -> Result<()> {
+        self.cursors.retain(|_, cursor| cursor.hold);
+        for cursor in self.cursors.values_mut() {
+            cursor.read_to_end(env).await?;
+        }
+        env.deferred.run(env).await
+    }
+}

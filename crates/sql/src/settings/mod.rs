@@ -1,0 +1,250 @@
+//! A session's settings, which roll back with its transactions.
+//!
+//! A set of values is never changed while it is shared, so a transaction or a savepoint remembers
+//! its starting point by keeping a pointer, and a statement that sets nothing copies nothing.
+
+mod known;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_catalog::{Directory, Role, Viewpoint};
+use baton_transactions::{Isolation, Timeouts};
+use baton_values::{Oid, Result, SqlError, TimeZone, sql_error};
+
+pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration};
+
+use crate::syntax::{SettingScope, read_name_list};
+
+/// Bounds what a session can keep in settings of its own invention.
+const MAX_SETTINGS: usize = 1000;
+
+#[derive(Clone)]
+pub(crate) struct Values {
+    /// What differs from the defaults, as `SHOW` spells it.
+    texts: BTreeMap<Rc<str>, Rc<str>>,
+    pub viewpoint: Arc<Viewpoint>,
+    pub session_role: Oid,
+    pub time_zone: TimeZone,
+    pub timeouts: Timeouts,
+    pub statement_timeout: Option<Duration>,
+    pub idle_timeout: Option<Duration>,
+    pub idle_in_transaction_timeout: Option<Duration>,
+    default_modes: Modes,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Modes {
+    pub isolation: Isolation,
+    /// Read uncommitted, which is read committed in all but name.
+    uncommitted: bool,
+    pub read_only: bool,
+    deferrable: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Settings {
+    /// What the session started with.
+    initial: Rc<Values>,
+    /// What will stand once the transaction commits.
+    lasting: Rc<Values>,
+    pub current: Rc<Values>,
+    /// Those of the transaction.
+    pub modes: Modes,
+}
+
+impl Modes {
+    /// `name` is a setting's, after `transaction_`, and `value` is normalized.
+    pub fn set(&mut self, name: &str, value: &str) {
+        match name {
+            "isolation" => {
+                self.uncommitted = value == "read uncommitted";
+                self.isolation = match value {
+                    "serializable" => Isolation::Serializable,
+                    "repeatable read" => Isolation::RepeatableRead,
+                    _ => Isolation::ReadCommitted,
+                };
+            }
+            "read_only" => self.read_only = value == "on",
+            _ => self.deferrable = value == "on",
+        }
+    }
+
+    fn get(self, name: &str) -> Option<&'static str> {
+        let flag = |on| if on { "on" } else { "off" };
+        Some(match (name, self.isolation) {
+            ("isolation", Isolation::Serializable) => "serializable",
+            ("isolation", Isolation::RepeatableRead) => "repeatable read",
+            ("isolation", _) if self.uncommitted => "read uncommitted",
+            ("isolation", _) => "read committed",
+            ("read_only", _) => flag(self.read_only),
+            ("deferrable", _) => flag(self.deferrable),
+            _ => return None,
+        })
+    }
+}
+
+impl Values {
+    /// `name` is spelled as in [`KNOWN`], or is a custom one in lower case.
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.texts.get(name).map(|text| &**text).or_else(|| Some(Known::find(name)?.default))
+    }
+
+    /// Whether the client wants messages of this severity.
+    pub fn wants(&self, severity: &str) -> bool {
+        let rank = |level: &str| {
+            known::MESSAGE_LEVELS.iter().position(|it| it.eq_ignore_ascii_case(level))
+        };
+        rank(severity) >= self.get("client_min_messages").and_then(rank)
+    }
+
+    fn put(&mut self, name: &str, value: &str, directory: &Directory) -> Result<()> {
+        let limit = || duration(value).filter(|limit| !limit.is_zero());
+        let role = || {
+            let missing = || sql_error!(INVALID_PARAMETER_VALUE, "role \"{value}\" does not exist");
+            directory.role_named(value).map(|role| role.oid).ok_or_else(missing)
+        };
+        match name {
+            "TimeZone" => self.time_zone = TimeZone::parse(value)?,
+            "statement_timeout" => self.statement_timeout = limit(),
+            "lock_timeout" => self.timeouts.lock = limit(),
+            "deadlock_timeout" => {
+                self.timeouts.deadlock = limit().unwrap_or(Duration::from_millis(1))
+            }
+            "idle_session_timeout" => self.idle_timeout = limit(),
+            "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = limit(),
+            "search_path" => {
+                let path = read_name_list(value, ',').unwrap_or_default();
+                Arc::make_mut(&mut self.viewpoint).search_path = path;
+            }
+            "session_authorization" => {
+                self.session_role = role()?;
+                self.put("role", "none", directory)?;
+            }
+            "role" => {
+                let (me, role) = (self.session_role, (value != "none").then(role).transpose()?);
+                let role = role.unwrap_or(me);
+                if !directory.is_superuser(me) && !directory.is_member(me, role) {
+                    let denied = format!("permission denied to set role \"{value}\"");
+                    return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{denied}"));
+                }
+                Arc::make_mut(&mut self.viewpoint).role = role;
+                let superuser = if directory.is_superuser(role) { "on" } else { "off" };
+                self.put("is_superuser", superuser, directory)?;
+            }
+            _ => {
+                if let Some(mode) = name.strip_prefix("default_transaction_") {
+                    self.default_modes.set(mode, value);
+                }
+            }
+        }
+        if self.texts.len() >= MAX_SETTINGS && !self.texts.contains_key(name) {
+            let message = format!("a session may have at most {MAX_SETTINGS} settings");
+            return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+        }
+        self.texts.insert(name.into(), value.into());
+        Ok(())
+    }
+}
+
+impl Settings {
+    /// `given` holds the settings of the startup packet.
+    pub fn new(user: &Role, directory: &Directory, given: &[(String, String)]) -> Result<Self> {
+        let mut values = Values {
+            texts: BTreeMap::new(),
+            viewpoint: Arc::default(),
+            session_role: user.oid,
+            time_zone: TimeZone::default(),
+            timeouts: Timeouts { lock: None, deadlock: Duration::from_secs(1) },
+            statement_timeout: None,
+            idle_timeout: None,
+            idle_in_transaction_timeout: None,
+            default_modes: Modes::default(),
+        };
+        values.put("session_authorization", &user.name, directory)?;
+        let values = Rc::new(values);
+        let (initial, lasting, modes) = (values.clone(), values.clone(), Modes::default());
+        let mut settings = Self { initial, lasting, current: values, modes };
+        for (name, value) in given {
+            settings.set(name, Some(value), SettingScope::Session, directory)?;
+        }
+        settings.initial = settings.lasting.clone();
+        settings.end_transaction();
+        Ok(settings)
+    }
+
+    /// The setting's proper name and its value.
+    pub fn get(&self, name: &str) -> Result<(String, &str)> {
+        let name = Known::find(name).map_or_else(|| name.to_lowercase(), |it| it.name.to_owned());
+        let mode = name.strip_prefix("transaction_").and_then(|mode| self.modes.get(mode));
+        match mode.or_else(|| self.current.get(&name)) {
+            Some(value) => Ok((name, value)),
+            None => Err(unrecognized(&name)),
+        }
+    }
+
+    /// `None` restores the value that the session started with.
+    pub fn set(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        scope: SettingScope,
+        directory: &Directory,
+    ) -> Result<()> {
+        let known = Known::find(name);
+        let name = match known {
+            Some(known) if known.form == Form::ReadOnly => return Err(known.unchangeable()),
+            Some(known) => known.name.to_owned(),
+            None if name.contains('.') => name.to_lowercase(),
+            None => return Err(unrecognized(name)),
+        };
+        let value = match (value, known) {
+            (Some(value), Some(known)) => known.normalize(value)?,
+            (Some(value), None) => value.to_owned(),
+            (None, _) => self.initial.get(&name).unwrap_or_default().to_owned(),
+        };
+        if let Some(mode) = name.strip_prefix("transaction_")
+            && self.modes.get(mode).is_some()
+        {
+            self.modes.set(mode, &value);
+            return Ok(());
+        }
+        if name == "session_authorization"
+            && self.initial.get(&name) != Some(&value)
+            && !directory.is_superuser(self.initial.session_role)
+        {
+            let denied = "permission denied to set session authorization";
+            return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{denied}"));
+        }
+        let alike = Rc::ptr_eq(&self.current, &self.lasting);
+        Rc::make_mut(&mut self.current).put(&name, &value, directory)?;
+        match scope {
+            SettingScope::Session if alike => self.lasting = self.current.clone(),
+            SettingScope::Session => {
+                Rc::make_mut(&mut self.lasting).put(&name, &value, directory)?
+            }
+            SettingScope::Transaction => {}
+        }
+        Ok(())
+    }
+
+    /// `RESET ALL`, which leaves the roles alone.
+    pub fn reset_all(&mut self, directory: &Directory) -> Result<()> {
+        let current = self.current.clone();
+        let kept = ["role", "session_authorization", "is_superuser"];
+        let mut names = current.texts.keys().filter(|name| !kept.contains(&&***name));
+        names.try_for_each(|name| self.set(name, None, SettingScope::Session, directory))
+    }
+
+    /// Drops what was set for the transaction alone.
+    pub fn end_transaction(&mut self) {
+        self.current = self.lasting.clone();
+        self.modes = self.current.default_modes;
+    }
+}
+
+fn unrecognized(name: &str) -> SqlError {
+    sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+}

@@ -1,0 +1,139 @@
+//! Roles, `GRANT` and `REVOKE`.
+
+use baton_catalog::Privileges;
+use baton_values::Result;
+use sqlparser::tokenizer::Token;
+
+use super::{Ddl, Name, Reader, unsupported};
+
+#[derive(Clone)]
+pub enum RoleOption {
+    Superuser(bool),
+    Login(bool),
+    Inherit(bool),
+    Password(Option<String>),
+    InRoles(Vec<String>),
+}
+
+impl std::fmt::Debug for RoleOption {
+    /// Shows nothing, because one of them is a password.
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("RoleOption")
+    }
+}
+
+#[derive(Debug)]
+pub struct Grant {
+    pub revoke: bool,
+    /// `None` is `ALL`.
+    pub privileges: Option<Privileges>,
+    pub target: GrantTarget,
+    pub grantees: Vec<String>,
+}
+
+#[derive(Debug)]
+pub enum GrantTarget {
+    Relations(Vec<Name>),
+    AllIn {
+        schemas: Vec<String>,
+        sequences: bool,
+    },
+    Schemas(Vec<String>),
+    Roles(Vec<String>),
+    /// `CONNECT`, which every role that may log in has.
+    Connect(Vec<String>),
+}
+
+impl Reader {
+    /// A role's name, or `current_user` and its like, which stay as those words.
+    pub(super) fn role(&mut self) -> Result<String> {
+        self.take("GROUP");
+        self.word()
+    }
+
+    pub(super) fn role_options(&mut self) -> Result<Vec<RoleOption>> {
+        self.take("WITH");
+        let mut options = Vec::new();
+        while !self.at_end() {
+            let flag = self.choose(&[
+                ("SUPERUSER", RoleOption::Superuser(true)),
+                ("NOSUPERUSER", RoleOption::Superuser(false)),
+                ("LOGIN", RoleOption::Login(true)),
+                ("NOLOGIN", RoleOption::Login(false)),
+                ("INHERIT", RoleOption::Inherit(true)),
+                ("NOINHERIT", RoleOption::Inherit(false)),
+                ("PASSWORD NULL", RoleOption::Password(None)),
+            ]);
+            let lacking = ["NOCREATEDB", "NOCREATEROLE", "NOREPLICATION", "NOBYPASSRLS"];
+            if let Some(flag) = flag {
+                options.push(flag);
+            } else if self.take("PASSWORD") || self.take("ENCRYPTED PASSWORD") {
+                options.push(RoleOption::Password(Some(self.string()?)));
+            } else if self.take("IN ROLE") || self.take("IN GROUP") {
+                options.push(RoleOption::InRoles(self.list(Self::role)?));
+            } else if !lacking.iter().any(|power| self.take(power)) {
+                self.refuse(&[
+                    "CREATEDB",
+                    "CREATEROLE",
+                    "REPLICATION",
+                    "BYPASSRLS",
+                    "ADMIN",
+                    "ROLE",
+                ])?;
+                self.refuse(&["CONNECTION LIMIT", "VALID UNTIL", "SET", "RESET", "IN DATABASE"])?;
+                return Err(self.unexpected());
+            }
+        }
+        Ok(options)
+    }
+
+    pub(super) fn grant(&mut self, revoke: bool) -> Result<Ddl> {
+        self.refuse(&["GRANT OPTION FOR", "ADMIN OPTION FOR"])?;
+        let all = self.take("ALL PRIVILEGES") || self.take("ALL");
+        let words = if all { Vec::new() } else { self.list(Self::word)? };
+        if self.at_token(&Token::LParen) {
+            return unsupported("a privilege on a column");
+        }
+        let (privileges, target) = if !self.take("ON") {
+            if all {
+                return Err(self.unexpected());
+            }
+            (None, GrantTarget::Roles(words))
+        } else if !revoke && words == ["connect"] && self.take("DATABASE") {
+            (None, GrantTarget::Connect(self.list(Self::identifier)?))
+        } else {
+            let target = self.grant_target()?;
+            let named = words.iter().map(|word| {
+                Privileges::from_name(&word.to_ascii_uppercase()).ok_or_else(|| {
+                    baton_values::sql_error!(SYNTAX_ERROR, "unrecognized privilege type \"{word}\"")
+                })
+            });
+            ((!all).then(|| named.collect()).transpose()?, target)
+        };
+        self.expect(if revoke { "FROM" } else { "TO" })?;
+        let grantees = self.list(Self::role)?;
+        self.refuse(&["WITH GRANT OPTION", "WITH ADMIN OPTION", "GRANTED BY"])?;
+        // Nobody can pass a privilege on, so there is nothing for CASCADE to follow.
+        if revoke {
+            self.cascade();
+        }
+        Ok(Ddl::Grant(Grant { revoke, privileges, target, grantees }))
+    }
+
+    fn grant_target(&mut self) -> Result<GrantTarget> {
+        let all = [("ALL TABLES IN SCHEMA", false), ("ALL SEQUENCES IN SCHEMA", true)];
+        if let Some(sequences) = self.choose(&all) {
+            return Ok(GrantTarget::AllIn { schemas: self.list(Self::identifier)?, sequences });
+        }
+        if self.take("SCHEMA") {
+            return Ok(GrantTarget::Schemas(self.list(Self::identifier)?));
+        }
+        let others = ["ALL", "DATABASE", "DOMAIN", "FOREIGN", "FUNCTION", "LANGUAGE", "PARAMETER"];
+        let more = ["PROCEDURE", "ROUTINE", "TABLESPACE", "TYPE", "LARGE OBJECT"];
+        if let Some(kind) = others.iter().chain(&more).find(|kind| self.at(kind)) {
+            return unsupported(format_args!("this privilege ON {kind}"));
+        }
+        self.choose(&[("TABLE", ()), ("SEQUENCE", ())]);
+        Ok(GrantTarget::Relations(self.list(Self::name)?))
+    }
+}

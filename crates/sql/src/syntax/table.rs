@@ -1,0 +1,402 @@
+//! Columns and constraints, in `CREATE TABLE` and `ALTER TABLE`.
+
+use baton_catalog::{Deferral, Identity, ReferentialAction};
+use baton_values::{Result, sql_error};
+use sqlparser::ast::{DataType, Expr};
+use sqlparser::tokenizer::Token;
+
+use super::{Name, Query, Reader, SequenceOption, unsupported};
+
+#[derive(Debug)]
+pub struct CreateTable {
+    pub name: Name,
+    pub if_not_exists: bool,
+    pub columns: Vec<ColumnDefinition>,
+    /// Those of the columns too, in the order written.
+    pub constraints: Vec<Constraint>,
+    /// `AS`: names for the first columns, the query, and whether to fill the table.
+    pub from_query: Option<(Vec<String>, Query, bool)>,
+}
+
+#[derive(Debug)]
+pub struct ColumnDefinition {
+    pub name: String,
+    pub ty: DataType,
+    pub not_null: bool,
+    pub generation: Option<Generation>,
+}
+
+/// Where a column's value comes from when a statement gives none.
+#[derive(Debug)]
+pub enum Generation {
+    Default(Expr),
+    Identity(Identity, Vec<SequenceOption>),
+    Stored(Expr),
+}
+
+#[derive(Debug)]
+pub struct Constraint {
+    pub name: Option<String>,
+    pub kind: ConstraintKind,
+    pub not_valid: bool,
+}
+
+#[derive(Debug)]
+pub enum ConstraintKind {
+    Key { primary: bool, columns: Vec<String>, include: Vec<String>, nulls_distinct: bool },
+    KeyUsingIndex { primary: bool, index: String },
+    Check(Box<Expr>),
+    Foreign { columns: Vec<String>, to: Reference },
+}
+
+#[derive(Debug)]
+pub struct Reference {
+    pub table: Name,
+    /// Empty for the primary key.
+    pub columns: Vec<String>,
+    pub match_full: bool,
+    pub on_update: ReferentialAction,
+    pub on_delete: ReferentialAction,
+    pub deferral: Deferral,
+}
+
+#[derive(Debug)]
+pub enum TableChange {
+    AddColumn {
+        column: ColumnDefinition,
+        constraints: Vec<Constraint>,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
+    Column(String, ColumnChange),
+    AddConstraint(Constraint),
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
+    ValidateConstraint(String),
+    RenameConstraint {
+        from: String,
+        to: String,
+    },
+    /// A change of tuning that Baton doesn't have, and that changes no result.
+    Tune,
+}
+
+#[derive(Debug)]
+pub enum ColumnChange {
+    Rename(String),
+    Type { ty: DataType, using: Option<Expr> },
+    Default(Option<Expr>),
+    NotNull(bool),
+    AddIdentity(Identity, Vec<SequenceOption>),
+    SetIdentity(Option<Identity>, Vec<SequenceOption>),
+    DropIdentity { if_exists: bool },
+    DropExpression { if_exists: bool },
+}
+
+impl Reader {
+    pub(super) fn create_table(&mut self) -> Result<CreateTable> {
+        let if_not_exists = self.take("IF NOT EXISTS");
+        let name = self.name()?;
+        self.refuse(&["OF", "PARTITION OF"])?;
+        let (mut columns, mut constraints) = (Vec::new(), Vec::new());
+        let only_names = matches!(self.peek(1), Token::Word(_))
+            && matches!(self.peek(2), Token::Comma | Token::RParen);
+        let defines = self.at_token(&Token::LParen) && !only_names;
+        let names = if defines { Vec::new() } else { self.optional_columns()? };
+        if defines {
+            self.items(|this| {
+                this.refuse(&["LIKE"])?;
+                match this.table_constraint()? {
+                    Some(constraint) => constraints.push(constraint),
+                    None => columns.push(this.column_definition(&mut constraints)?),
+                }
+                Ok(())
+            })?;
+        }
+        self.take("USING heap");
+        self.take("WITHOUT OIDS");
+        self.after("WITH", Self::storage_parameters)?;
+        self.refuse(&["INHERITS", "PARTITION BY", "USING", "ON COMMIT", "TABLESPACE"])?;
+        let mut from_query = None;
+        if !defines {
+            self.expect("AS")?;
+            self.refuse(&["EXECUTE"])?;
+            let query = self.query()?;
+            from_query = Some((names, query, self.take("WITH DATA") || !self.take("WITH NO DATA")));
+        }
+        Ok(CreateTable { name, if_not_exists, columns, constraints, from_query })
+    }
+
+    fn column_definition(&mut self, constraints: &mut Vec<Constraint>) -> Result<ColumnDefinition> {
+        let (name, ty) = (self.identifier()?, self.data_type()?);
+        let (mut not_null, mut generation) = (None, None);
+        loop {
+            self.refuse(&["COMPRESSION", "STORAGE"])?;
+            let constraint_name = self.after("CONSTRAINT", Self::identifier)?;
+            if let Some(declared) = self.choose(&[("NOT NULL", true), ("NULL", false)]) {
+                if not_null.replace(declared) == Some(!declared) {
+                    return Err(sql_error!(
+                        SYNTAX_ERROR,
+                        "conflicting NULL/NOT NULL declarations for column \"{name}\""
+                    ));
+                }
+            } else if let Some(declared) = self.generation()? {
+                if generation.replace(declared).is_some() {
+                    return Err(sql_error!(
+                        SYNTAX_ERROR,
+                        "multiple default values specified for column \"{name}\""
+                    ));
+                }
+            } else if let Some(kind) = self.constraint_kind(Some(&name))? {
+                constraints.push(self.constraint(constraint_name, kind)?);
+            } else if constraint_name.is_some() {
+                return Err(self.unexpected());
+            } else if !self.collation()? {
+                let not_null = not_null.unwrap_or(false);
+                return Ok(ColumnDefinition { name, ty, not_null, generation });
+            }
+        }
+    }
+
+    fn generation(&mut self) -> Result<Option<Generation>> {
+        if let Some(default) = self.after("DEFAULT", Self::restricted_expression)? {
+            return Ok(Some(Generation::Default(default)));
+        }
+        let Some(identity) = self.generated() else { return Ok(None) };
+        self.expect("AS")?;
+        if identity == Identity::Always && self.at_token(&Token::LParen) {
+            let expression = self.in_parens(Self::expression)?;
+            self.expect("STORED")?;
+            return Ok(Some(Generation::Stored(expression)));
+        }
+        self.expect("IDENTITY")?;
+        let options = match self.at_token(&Token::LParen) {
+            true => self.in_parens(Self::sequence_options)?,
+            false => Vec::new(),
+        };
+        Ok(Some(Generation::Identity(identity, options)))
+    }
+
+    fn generated(&mut self) -> Option<Identity> {
+        self.choose(&[
+            ("GENERATED ALWAYS", Identity::Always),
+            ("GENERATED BY DEFAULT", Identity::ByDefault),
+        ])
+    }
+
+    fn table_constraint(&mut self) -> Result<Option<Constraint>> {
+        let name = self.after("CONSTRAINT", Self::identifier)?;
+        if self.at("EXCLUDE USING") || self.at("EXCLUDE") && *self.peek(1) == Token::LParen {
+            return unsupported("an exclusion constraint");
+        }
+        match self.constraint_kind(None)? {
+            Some(kind) => self.constraint(name, kind).map(Some),
+            None if name.is_some() => Err(self.unexpected()),
+            None => Ok(None),
+        }
+    }
+
+    /// A constraint of the table, or of the given column.
+    fn constraint_kind(&mut self, column: Option<&str>) -> Result<Option<ConstraintKind>> {
+        let columns =
+            |this: &mut Self| column.map_or_else(|| this.columns(), |it| Ok(vec![it.to_owned()]));
+        if let Some(primary) = self.choose(&[("PRIMARY KEY", true), ("UNIQUE", false)]) {
+            self.refuse(&["USING INDEX TABLESPACE"])?;
+            if let Some(index) = self.after("USING INDEX", Self::identifier)? {
+                return Ok(Some(ConstraintKind::KeyUsingIndex { primary, index }));
+            }
+            let nulls_distinct = primary || self.nulls_distinct();
+            let columns = columns(self)?;
+            let include = self.after("INCLUDE", Self::columns)?.unwrap_or_default();
+            self.after("WITH", Self::storage_parameters)?;
+            self.refuse(&["USING INDEX TABLESPACE"])?;
+            return Ok(Some(ConstraintKind::Key { primary, columns, include, nulls_distinct }));
+        }
+        if self.take("CHECK") {
+            let condition = self.in_parens(Self::expression)?;
+            self.take("NO INHERIT");
+            return Ok(Some(ConstraintKind::Check(Box::new(condition))));
+        }
+        if if column.is_some() { self.at("REFERENCES") } else { self.take("FOREIGN KEY") } {
+            let columns = columns(self)?;
+            return Ok(Some(ConstraintKind::Foreign { columns, to: self.reference()? }));
+        }
+        Ok(None)
+    }
+
+    fn reference(&mut self) -> Result<Reference> {
+        self.expect("REFERENCES")?;
+        let (table, columns) = (self.name()?, self.optional_columns()?);
+        self.refuse(&["MATCH PARTIAL"])?;
+        let match_full = !self.take("MATCH SIMPLE") && self.take("MATCH FULL");
+        let mut actions = [ReferentialAction::NoAction; 2];
+        while let Some(event) = self.choose(&[("ON UPDATE", 0), ("ON DELETE", 1)]) {
+            let action = self.choose(&[
+                ("NO ACTION", ReferentialAction::NoAction),
+                ("RESTRICT", ReferentialAction::Restrict),
+                ("CASCADE", ReferentialAction::Cascade),
+                ("SET NULL", ReferentialAction::SetNull),
+                ("SET DEFAULT", ReferentialAction::SetDefault),
+            ]);
+            actions[event] = action.ok_or_else(|| self.unexpected())?;
+            if self.at_token(&Token::LParen) {
+                return unsupported("a column list in a foreign key's action");
+            }
+        }
+        let ([on_update, on_delete], deferral) = (actions, Deferral::NotDeferrable);
+        Ok(Reference { table, columns, match_full, on_update, on_delete, deferral })
+    }
+
+    /// Reads the attributes that end a constraint.
+    fn constraint(&mut self, name: Option<String>, mut kind: ConstraintKind) -> Result<Constraint> {
+        let (mut deferrable, mut deferred, mut not_valid) = (None, false, false);
+        loop {
+            if let Some(said) = self.choose(&[("DEFERRABLE", true), ("NOT DEFERRABLE", false)]) {
+                deferrable = Some(said);
+            } else if self.take("INITIALLY DEFERRED") {
+                deferred = true;
+            } else if self.take("NOT VALID") {
+                not_valid = true;
+            } else if !self.take("INITIALLY IMMEDIATE") {
+                break;
+            }
+        }
+        let deferral = match (deferrable, deferred) {
+            (Some(false), true) => {
+                let message = "constraint declared INITIALLY DEFERRED must be DEFERRABLE";
+                return Err(sql_error!(SYNTAX_ERROR, "{message}"));
+            }
+            (_, true) => Deferral::InitiallyDeferred,
+            (Some(true), false) => Deferral::InitiallyImmediate,
+            (_, false) => Deferral::NotDeferrable,
+        };
+        match &mut kind {
+            ConstraintKind::Foreign { to, .. } => to.deferral = deferral,
+            _ if deferral != Deferral::NotDeferrable => {
+                return unsupported("DEFERRABLE, except on a foreign key,");
+            }
+            ConstraintKind::Check(_) => {}
+            _ if not_valid => return unsupported("NOT VALID on a key"),
+            _ => {}
+        }
+        Ok(Constraint { name, kind, not_valid })
+    }
+
+    pub(super) fn table_change(&mut self) -> Result<TableChange> {
+        if self.take("ADD") {
+            if let Some(constraint) = self.table_constraint()? {
+                return Ok(TableChange::AddConstraint(constraint));
+            }
+            self.take("COLUMN");
+            let (if_not_exists, mut constraints) = (self.take("IF NOT EXISTS"), Vec::new());
+            let column = self.column_definition(&mut constraints)?;
+            return Ok(TableChange::AddColumn { column, constraints, if_not_exists });
+        }
+        if self.take("DROP") {
+            let constraint = self.column_or_constraint();
+            let (if_exists, name) = (self.take("IF EXISTS"), self.identifier()?);
+            let cascade = self.cascade();
+            return Ok(match constraint {
+                true => TableChange::DropConstraint { name, if_exists, cascade },
+                false => TableChange::DropColumn { name, if_exists, cascade },
+            });
+        }
+        if self.take("RENAME") {
+            let (constraint, from) = (self.column_or_constraint(), self.identifier()?);
+            self.expect("TO")?;
+            let to = self.identifier()?;
+            return Ok(match constraint {
+                true => TableChange::RenameConstraint { from, to },
+                false => TableChange::Column(from, ColumnChange::Rename(to)),
+            });
+        }
+        if let Some(name) = self.after("VALIDATE CONSTRAINT", Self::identifier)? {
+            return Ok(TableChange::ValidateConstraint(name));
+        }
+        if !self.at("ALTER CONSTRAINT") && self.take("ALTER") {
+            self.take("COLUMN");
+            let name = self.identifier()?;
+            return Ok(match self.column_change()? {
+                Some(change) => TableChange::Column(name, change),
+                None => TableChange::Tune,
+            });
+        }
+        if (self.at("SET") || self.at("RESET")) && *self.peek(1) == Token::LParen {
+            self.skip();
+            return self.storage_parameters().map(|()| TableChange::Tune);
+        }
+        if self.take("SET LOGGED") || self.take("SET WITHOUT OIDS") {
+            return Ok(TableChange::Tune);
+        }
+        const OTHERS: &str = "ALTER ATTACH CLUSTER DETACH DISABLE ENABLE FORCE INHERIT NO NOT OF \
+            OWNER REPLICA SET";
+        match OTHERS.split(' ').find(|word| self.at(word)) {
+            Some(word) => unsupported(format_args!("ALTER TABLE ... {word} {}", self.peek(1))),
+            None => Err(self.unexpected()),
+        }
+    }
+
+    /// True for a constraint.
+    fn column_or_constraint(&mut self) -> bool {
+        !self.take("COLUMN") && self.take("CONSTRAINT")
+    }
+
+    /// `None` for tuning.
+    fn column_change(&mut self) -> Result<Option<ColumnChange>> {
+        if self.take("TYPE") || self.take("SET DATA TYPE") {
+            let ty = self.data_type()?;
+            self.collation()?;
+            return Ok(Some(ColumnChange::Type {
+                ty,
+                using: self.after("USING", Self::expression)?,
+            }));
+        }
+        if self.take("SET STATISTICS") || self.take("SET STORAGE") {
+            return self.value().map(|_| None);
+        }
+        Ok(Some(if let Some(default) = self.after("SET DEFAULT", Self::expression)? {
+            ColumnChange::Default(Some(default))
+        } else if self.take("DROP DEFAULT") {
+            ColumnChange::Default(None)
+        } else if let Some(set) = self.choose(&[("SET NOT NULL", true), ("DROP NOT NULL", false)]) {
+            ColumnChange::NotNull(set)
+        } else if self.take("DROP IDENTITY") {
+            ColumnChange::DropIdentity { if_exists: self.take("IF EXISTS") }
+        } else if self.take("DROP EXPRESSION") {
+            ColumnChange::DropExpression { if_exists: self.take("IF EXISTS") }
+        } else if self.take("ADD") {
+            match self.generation()? {
+                Some(Generation::Identity(kind, options)) => {
+                    ColumnChange::AddIdentity(kind, options)
+                }
+                _ => return Err(self.unexpected()),
+            }
+        } else {
+            self.identity_changes()?
+        }))
+    }
+
+    fn identity_changes(&mut self) -> Result<ColumnChange> {
+        let (mut identity, mut options) = (None, Vec::new());
+        while self.at("RESTART") || self.take("SET") {
+            if let Some(kind) = self.generated() {
+                identity = Some(kind);
+            } else if let Some(option) = self.sequence_option()? {
+                options.push(option);
+            } else {
+                return unsupported(format_args!("ALTER COLUMN ... SET {}", self.peek(0)));
+            }
+        }
+        if identity.is_none() && options.is_empty() {
+            return Err(self.unexpected());
+        }
+        Ok(ColumnChange::SetIdentity(identity, options))
+    }
+}

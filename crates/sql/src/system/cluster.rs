@@ -1,0 +1,133 @@
+//! The views of what is running: the members, their recoveries, the sessions, and the settings.
+
+use std::collections::BTreeMap;
+
+use baton_cache::RecoveryReport;
+use baton_values::{Result, Value, timestamp_from_unix_micros};
+
+use super::directory::DATABASE_OID;
+use super::table::{Output, array, row, set};
+use crate::DATABASE;
+use crate::engine::{Answer, Phase, Question};
+use crate::environment::Environment;
+use crate::settings::{Form, KNOWN, duration};
+
+pub async fn nodes(env: &Environment, out: &mut Output) -> Result<()> {
+    for (member, answer) in env.ask_all(Question::Statistics).await? {
+        let Answer::Statistics(node) = answer else { continue };
+        row!(
+            out,
+            id = i32::from(member.node.0),
+            life = member.life.0,
+            address = member.sql,
+            locks_mastered = node.locks_mastered,
+            locks_held = node.locks_held,
+            cached_blocks = node.cached_blocks,
+            dirty_blocks = node.dirty_blocks,
+            past_images = node.past_images,
+            blocks_sent = node.blocks_sent,
+            blocks_received = node.blocks_received,
+            blocks_read = node.blocks_read,
+            blocks_written = node.blocks_written,
+            log_bytes = node.log_bytes,
+            log_flushes = node.log_flushes,
+        );
+    }
+    Ok(())
+}
+
+/// Each member reports its own part. The counts add up, and a phase lasts until all have ended it.
+pub async fn recoveries(env: &Environment, out: &mut Output) -> Result<()> {
+    let mut by_view: BTreeMap<_, Vec<RecoveryReport>> = BTreeMap::new();
+    for (_, answer) in env.ask_all(Question::Recoveries).await? {
+        let Answer::Recoveries(reports) = answer else { continue };
+        reports.into_iter().for_each(|part| by_view.entry(part.view).or_default().push(part));
+    }
+    for (view, parts) in by_view {
+        let total = |count: fn(&RecoveryReport) -> u64| parts.iter().map(count).sum::<u64>();
+        let longest = |phase: fn(&RecoveryReport) -> Option<f64>| {
+            parts.iter().try_fold(0.0, |longest, part| Some(phase(part)?.max(longest)))
+        };
+        let started = parts.iter().map(|part| part.started_us as i64).min();
+        row!(
+            out,
+            view = view.0,
+            started = started.map(timestamp_from_unix_micros).map(Value::Timestamp),
+            locks_total = total(|part| part.locks_total),
+            locks_touched = total(|part| part.locks_touched),
+            blocks_replayed = total(|part| part.blocks_replayed),
+            blocks_from_past_image = total(|part| part.blocks_from_past_image),
+            remaster_ms = longest(|part| part.remaster_ms),
+            scan_ms = longest(|part| part.scan_ms),
+            replay_ms = longest(|part| part.replay_ms),
+        );
+    }
+    Ok(())
+}
+
+/// The sessions of all nodes. What one is doing is shown only to those with its role's rights.
+pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
+    let directory = env.access.directory();
+    for (_, answer) in env.ask_all(Question::Activity).await? {
+        let Answer::Activity(sessions) = answer else { continue };
+        for session in sessions {
+            row!(
+                out,
+                datid = DATABASE_OID,
+                datname = DATABASE,
+                node_id = i32::from(session.node.0)
+            );
+            set!(out, pid = session.pid, application_name = session.application);
+            set!(
+                out,
+                usesysid = session.role,
+                usename = directory.role(session.role).map(|it| &it.name)
+            );
+            if !directory.acts_as(env.access.role(), session.role) {
+                set!(out, query = "<insufficient privilege>");
+                continue;
+            }
+            let state = match session.phase {
+                Phase::Idle => "idle",
+                Phase::Active => "active",
+                Phase::IdleInTransaction => "idle in transaction",
+                Phase::IdleInFailedTransaction => "idle in transaction (aborted)",
+            };
+            set!(
+                out,
+                backend_type = "client backend",
+                backend_start = Value::Timestamp(session.connected),
+                xact_start = session.transaction_started.map(Value::Timestamp),
+                query_start = session.query_started.map(Value::Timestamp),
+                state_change = Value::Timestamp(session.phase_started),
+                state = state,
+                query = session.query.as_deref().unwrap_or_default(),
+            );
+        }
+    }
+    Ok(())
+}
+
+pub fn settings(env: &Environment, out: &mut Output) -> Result<()> {
+    let settings = env.session.settings.borrow();
+    for known in KNOWN {
+        let value = settings.get(known.name)?.1;
+        let in_base_unit = |value: &str| match duration(value) {
+            Some(time) if known.form == Form::Milliseconds => time.as_millis().to_string(),
+            _ => value.to_owned(),
+        };
+        row!(out, name = known.name, setting = in_base_unit(value));
+        set!(out, boot_val = in_base_unit(known.default), vartype = "string");
+        set!(out, context = if known.form == Form::ReadOnly { "internal" } else { "user" });
+        set!(out, source = if value == known.default { "default" } else { "session" });
+        match known.form {
+            Form::Bool => set!(out, vartype = "bool"),
+            Form::Choice(choices) => {
+                set!(out, vartype = "enum", enumvals = array(choices.iter().copied()))
+            }
+            Form::Milliseconds => set!(out, vartype = "integer", unit = "ms"),
+            _ => {}
+        }
+    }
+    Ok(())
+}

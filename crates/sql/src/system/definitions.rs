@@ -1,0 +1,145 @@
+//! Definitions as SQL text, which tools show, parse, and run again when they restore a dump.
+//!
+//! The frame of each is exactly PostgreSQL's. An expression or a view's query is as it was stored,
+//! without the casts and parentheses that PostgreSQL adds inside.
+
+use baton_catalog::{
+    ColumnDefault, Deferral, ForeignKey, Index, IndexKind, Key, ReferentialAction, Table, View,
+};
+use baton_values::{quote_ident, quote_literal};
+use sqlparser::ast::Expr;
+
+use super::Source;
+use super::listing::Constraint;
+
+/// Puts parentheses around an expression, unless it can stand anywhere without them.
+pub fn enclosed(sql: &str) -> String {
+    use Expr::*;
+    match baton_query::parse::expression(sql) {
+        Ok(Value(_) | Identifier(_) | Function(_) | Cast { .. } | Nested(_) | Array(_)) => {
+            sql.into()
+        }
+        _ => format!("({sql})"),
+    }
+}
+
+pub fn view(view: &View) -> String {
+    format!(" {};", view.query)
+}
+
+pub fn action_name(action: ReferentialAction) -> &'static str {
+    match action {
+        ReferentialAction::NoAction => "NO ACTION",
+        ReferentialAction::Restrict => "RESTRICT",
+        ReferentialAction::Cascade => "CASCADE",
+        ReferentialAction::SetNull => "SET NULL",
+        ReferentialAction::SetDefault => "SET DEFAULT",
+    }
+}
+
+/// One column of an index, counted from 0 and on through its included columns.
+pub fn index_column(table: &Table, index: &Index, at: usize) -> Option<String> {
+    match index.parts.get(at).map(|part| &part.key) {
+        Some(Key::Column(column)) => Some(column_list(table, &[*column])),
+        Some(Key::Expression { sql, .. }) => Some(match baton_query::parse::expression(sql) {
+            Ok(Expr::Function(_)) => sql.clone(),
+            _ => format!("({sql})"),
+        }),
+        None => index.include.get(at - index.parts.len()).map(|&it| column_list(table, &[it])),
+    }
+}
+
+fn column_list(table: &Table, columns: &[usize]) -> String {
+    let names = columns.iter().map(|&column| quote_ident(&table.columns[column].name));
+    names.collect::<Vec<_>>().join(", ")
+}
+
+fn included(table: &Table, index: &Index) -> String {
+    match index.include.is_empty() {
+        true => String::new(),
+        false => format!(" INCLUDE ({})", column_list(table, &index.include)),
+    }
+}
+
+fn when(condition: bool, text: &str) -> &str {
+    if condition { text } else { "" }
+}
+
+impl Source<'_> {
+    /// What `pg_attrdef` holds for a column. An identity has nothing there.
+    pub(super) fn default_text(&self, default: &ColumnDefault) -> Option<String> {
+        match default {
+            ColumnDefault::Expression(sql) | ColumnDefault::Generated(sql) => Some(sql.clone()),
+            ColumnDefault::Sequence { identity: Some(_), .. } => None,
+            ColumnDefault::Sequence { sequence, identity: None } => {
+                let name = self.listing.spell(&self.names, *sequence)?;
+                Some(format!("nextval({}::regclass)", quote_literal(&name)))
+            }
+        }
+    }
+
+    pub(super) fn index_text(&self, table: &Table, index: &Index, pretty: bool) -> String {
+        let part = |at: usize| {
+            let order = index.parts[at].order;
+            let nulls = if order.nulls_first { " NULLS FIRST" } else { " NULLS LAST" };
+            let nulls = when(order.nulls_first != order.descending, nulls);
+            Some(index_column(table, index, at)? + when(order.descending, " DESC") + nulls)
+        };
+        let parts = (0..index.parts.len()).filter_map(part).collect::<Vec<_>>().join(", ");
+        let short = self.listing.spell(&self.names, table.oid).filter(|_| pretty);
+        let predicate =
+            |sql: &String| format!(" WHERE {}", if pretty { sql.clone() } else { enclosed(sql) });
+        format!(
+            "CREATE {}INDEX {} ON {} USING btree ({parts}){}{}{}",
+            when(index.is_unique(), "UNIQUE "),
+            quote_ident(&index.name),
+            short.unwrap_or_else(|| self.names.qualify(table.schema, &table.name)),
+            included(table, index),
+            when(!index.nulls_distinct, " NULLS NOT DISTINCT"),
+            index.predicate.as_ref().map(predicate).unwrap_or_default(),
+        )
+    }
+
+    pub(super) fn constraint_text(
+        &self,
+        table: &Table,
+        constraint: Constraint<'_>,
+        pretty: bool,
+    ) -> Option<String> {
+        let columns = column_list(table, &constraint.columns());
+        let (text, validated) = match constraint {
+            Constraint::Key(index) => {
+                let kind =
+                    if index.kind == IndexKind::PrimaryKey { "PRIMARY KEY" } else { "UNIQUE" };
+                let nulls = when(!index.nulls_distinct, " NULLS NOT DISTINCT");
+                (format!("{kind}{nulls} ({columns}){}", included(table, index)), true)
+            }
+            Constraint::Check(check) => {
+                let sql =
+                    if pretty { check.expression.clone() } else { enclosed(&check.expression) };
+                (format!("CHECK ({sql})"), check.validated)
+            }
+            Constraint::Foreign(key) => {
+                (format!("FOREIGN KEY ({columns}) {}", self.reference_text(key)?), key.validated)
+            }
+        };
+        Some(text + when(!validated, " NOT VALID"))
+    }
+
+    fn reference_text(&self, key: &ForeignKey) -> Option<String> {
+        let action = |event, action| match action {
+            ReferentialAction::NoAction => String::new(),
+            action => format!(" ON {event} {}", action_name(action)),
+        };
+        Some(format!(
+            "REFERENCES {}({}){}{}{}{}{}",
+            self.listing.spell(&self.names, key.parent)?,
+            column_list(self.listing.table(key.parent)?, &key.parent_columns),
+            when(key.match_full, " MATCH FULL"),
+            action("UPDATE", key.on_update),
+            action("DELETE", key.on_delete),
+            when(key.deferral != Deferral::NotDeferrable, " DEFERRABLE"),
+            when(key.deferral == Deferral::InitiallyDeferred, " INITIALLY DEFERRED"),
+        ))
+    }
+}

@@ -1,0 +1,106 @@
+//! The catalogs of schemas, roles and comments, and of the things of which there is only one.
+
+use baton_catalog::{Relation, SUPERUSER, Schema};
+use baton_values::Oid;
+
+use super::Source;
+use super::listing::columns_of;
+use super::table::{Output, class, row, set};
+use crate::DATABASE;
+
+pub const DATABASE_OID: Oid = 5;
+pub const HEAP: Oid = 2;
+pub const BTREE: Oid = 403;
+
+pub fn database(out: &mut Output) {
+    row!(out, oid = DATABASE_OID, datname = DATABASE, datdba = SUPERUSER);
+}
+
+/// Tables go by PostgreSQL's default method, so that a dump of them loads there.
+pub fn access_methods(out: &mut Output) {
+    row!(out, oid = HEAP, amname = "heap", amtype = "t");
+    row!(out, oid = BTREE, amname = "btree", amtype = "i");
+}
+
+pub fn tablespace(out: &mut Output) {
+    row!(out, oid = 1663, spcname = "pg_default", spcowner = SUPERUSER);
+}
+
+/// A comment, on an object of the catalog `class`, or on one of its columns.
+pub struct Comment {
+    pub class: &'static str,
+    pub object: Oid,
+    pub column: usize,
+    pub text: String,
+}
+
+impl Source<'_> {
+    pub(super) fn namespaces(&self, out: &mut Output) {
+        for schema in &self.names.directory.schemas {
+            row!(out, oid = schema.oid, nspname = &schema.name, nspowner = schema.owner);
+            set!(out, nspacl = self.schema_acl(schema));
+        }
+    }
+
+    pub(super) fn roles(&self, out: &mut Output) {
+        for role in &self.names.directory.roles {
+            row!(out, oid = role.oid, rolname = &role.name, rolsuper = role.superuser);
+            set!(out, rolinherit = role.inherit, rolcanlogin = role.login);
+            set!(out, rolcreaterole = role.superuser);
+        }
+    }
+
+    pub(super) fn users(&self, out: &mut Output) {
+        for role in self.names.directory.roles.iter().filter(|role| role.login) {
+            row!(out, usesysid = role.oid, usename = &role.name, usesuper = role.superuser);
+        }
+    }
+
+    pub(super) fn memberships(&self, out: &mut Output) {
+        for role in &self.names.directory.roles {
+            for &group in &role.member_of {
+                row!(out, roleid = group, member = role.oid, grantor = SUPERUSER);
+            }
+        }
+    }
+
+    /// `pg_dump` dumps the privileges of system objects unless it finds them here.
+    pub(super) fn initial_privileges(&self, out: &mut Output) {
+        let schemas = self.names.directory.schemas.iter().filter(|it| Schema::is_system(it.oid));
+        let tables =
+            self.listing.relations().iter().filter(|it| matches!(it, Relation::Virtual(_)));
+        let schemas = schemas.map(|schema| ("pg_namespace", schema.oid, self.schema_acl(schema)));
+        let tables = tables.map(|table| ("pg_class", table.oid, self.relation_acl(table)));
+        for (catalog, oid, acl) in schemas.chain(tables).filter(|(_, _, acl)| acl.is_some()) {
+            row!(out, objoid = oid, classoid = class(catalog), privtype = "i", initprivs = acl);
+        }
+    }
+
+    /// The comments on the schemas and enums, and on these relations and their parts.
+    pub(super) fn comments(&self, relations: &[Relation]) -> Vec<Comment> {
+        let mut comments = Vec::new();
+        let mut add = |class, object, column, text: &Option<String>| {
+            comments.extend(text.clone().map(|text| Comment { class, object, column, text }));
+        };
+        let directory = &self.names.directory;
+        directory.schemas.iter().for_each(|it| add("pg_namespace", it.oid, 0, &it.comment));
+        directory.enums.iter().for_each(|it| add("pg_type", it.oid, 0, &it.comment));
+        for relation in relations {
+            add("pg_class", relation.oid, 0, &relation.comment);
+            relation.indexes().iter().for_each(|it| add("pg_class", it.oid, 0, &it.comment));
+            for (number, column) in (1..).zip(columns_of(relation).iter()) {
+                if !column.dropped {
+                    add("pg_class", relation.oid, number, &column.comment);
+                }
+            }
+        }
+        comments
+    }
+
+    pub(super) fn descriptions(&self, out: &mut Output) {
+        for comment in self.comments(self.listing.relations()) {
+            row!(out, objoid = comment.object, classoid = class(comment.class));
+            set!(out, objsubid = comment.column, description = comment.text);
+        }
+    }
+}

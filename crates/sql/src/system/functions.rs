@@ -1,0 +1,221 @@
+//! The functions that describe catalog objects. An OID that names no such object gives null.
+//!
+//! Those that take a relation take its name as text too, so that a bare literal needs no listing
+//! while the statement is planned.
+
+use baton_catalog::{OrSqlError, Relation};
+use baton_transactions::Tree;
+use baton_values::{Oid, Result, Type, Value, parse_type};
+
+use super::privileges::column_given;
+use super::{Source, definitions, types};
+use crate::environment::{Environment, declare_functions};
+use crate::syntax::read_name;
+
+/// The number that PostgreSQL has for its UTF8 encoding.
+const UTF8: i64 = 6;
+
+declare_functions! {
+    to_regclass(Text) -> RegClass, Stable;
+    to_regtype(Text) -> RegType, Stable;
+    to_regnamespace(Text) -> RegNamespace, Stable;
+    to_regrole(Text) -> RegRole, Stable;
+    pg_table_is_visible(Oid) -> Bool, Stable;
+    pg_type_is_visible(Oid) -> Bool, Stable;
+    pg_function_is_visible(Oid) -> Bool, Stable;
+    pg_collation_is_visible(Oid) -> Bool, Stable;
+    pg_my_temp_schema() -> Oid, Stable;
+    pg_is_other_temp_schema(Oid) -> Bool, Stable;
+    pg_encoding_to_char(Int4) -> Name, Stable;
+    pg_get_userbyid(Oid) -> Name, Stable;
+    pg_get_expr(NodeTree, Oid) -> Text, Stable;
+    pg_get_expr(NodeTree, Oid, Bool) -> Text, Stable;
+    pg_get_indexdef(Oid) -> Text, Stable;
+    pg_get_indexdef(Oid, Int4, Bool) -> Text, Stable;
+    pg_get_constraintdef(Oid) -> Text, Stable;
+    pg_get_constraintdef(Oid, Bool) -> Text, Stable;
+    pg_get_viewdef(Oid) -> Text, Stable;
+    pg_get_viewdef(Oid, Bool) -> Text, Stable;
+    pg_get_viewdef(Oid, Int4) -> Text, Stable;
+    pg_get_viewdef(Text) -> Text, Stable;
+    pg_get_viewdef(Text, Bool) -> Text, Stable;
+    pg_get_serial_sequence(Text, Text) -> Text, Stable;
+    obj_description(Oid) -> Text, Stable;
+    obj_description(Oid, Name) -> Text, Stable;
+    col_description(Oid, Int4) -> Text, Stable;
+    pg_relation_size(RegClass) -> Int8, Volatile;
+    pg_relation_size(Text) -> Int8, Volatile;
+    pg_table_size(RegClass) -> Int8, Volatile;
+    pg_table_size(Text) -> Int8, Volatile;
+    pg_indexes_size(RegClass) -> Int8, Volatile;
+    pg_indexes_size(Text) -> Int8, Volatile;
+    pg_total_relation_size(RegClass) -> Int8, Volatile;
+    pg_total_relation_size(Text) -> Int8, Volatile;
+    pg_database_size(Name) -> Int8, Volatile;
+
+    acldefault(Char, Oid) -> Array(AclItem.oid()), Stable;
+    has_table_privilege(Text, Text) -> Bool, Stable;
+    has_table_privilege(Oid, Text) -> Bool, Stable;
+    has_table_privilege(Name, Text, Text) -> Bool, Stable;
+    has_table_privilege(Name, Oid, Text) -> Bool, Stable;
+    has_table_privilege(Oid, Oid, Text) -> Bool, Stable;
+    has_sequence_privilege(Text, Text) -> Bool, Stable;
+    has_sequence_privilege(Oid, Text) -> Bool, Stable;
+    has_sequence_privilege(Name, Text, Text) -> Bool, Stable;
+    has_sequence_privilege(Name, Oid, Text) -> Bool, Stable;
+    has_any_column_privilege(Text, Text) -> Bool, Stable;
+    has_any_column_privilege(Oid, Text) -> Bool, Stable;
+    has_column_privilege(Text, Text, Text) -> Bool, Stable;
+    has_column_privilege(Oid, Text, Text) -> Bool, Stable;
+    has_column_privilege(Oid, Int2, Text) -> Bool, Stable;
+    has_column_privilege(Name, Text, Text, Text) -> Bool, Stable;
+    has_schema_privilege(Text, Text) -> Bool, Stable;
+    has_schema_privilege(Oid, Text) -> Bool, Stable;
+    has_schema_privilege(Name, Text, Text) -> Bool, Stable;
+    has_schema_privilege(Name, Oid, Text) -> Bool, Stable;
+    has_database_privilege(Text, Text) -> Bool, Stable;
+    has_database_privilege(Oid, Text) -> Bool, Stable;
+    has_database_privilege(Name, Text, Text) -> Bool, Stable;
+    pg_has_role(Name, Text) -> Bool, Stable;
+    pg_has_role(Oid, Text) -> Bool, Stable;
+    pg_has_role(Name, Name, Text) -> Bool, Stable;
+    pg_has_role(Name, Oid, Text) -> Bool, Stable;
+    pg_has_role(Oid, Oid, Text) -> Bool, Stable;
+
+    // No OID names an object of these kinds, but tools' queries mention the functions.
+    shobj_description(Oid, Name) -> Text, Stable;
+    pg_get_triggerdef(Oid) -> Text, Stable;
+    pg_get_triggerdef(Oid, Bool) -> Text, Stable;
+    pg_get_ruledef(Oid) -> Text, Stable;
+    pg_get_ruledef(Oid, Bool) -> Text, Stable;
+    pg_get_partkeydef(Oid) -> Text, Stable;
+    pg_get_partition_constraintdef(Oid) -> Text, Stable;
+    pg_get_statisticsobjdef(Oid) -> Text, Stable;
+    pg_get_statisticsobjdef_columns(Oid) -> Text, Stable;
+    pg_get_functiondef(Oid) -> Text, Stable;
+    pg_get_function_result(Oid) -> Text, Stable;
+    pg_get_function_arguments(Oid) -> Text, Stable;
+    pg_get_function_identity_arguments(Oid) -> Text, Stable;
+    pg_relation_is_publishable(RegClass) -> Bool, Stable;
+}
+
+pub(crate) async fn call(env: &Environment, name: &str, args: &[Value]) -> Result<Value> {
+    let listing = env.listing().await?;
+    let source = Source::new(env, &listing);
+    if name.ends_with("_size") {
+        source.size(name, &args[0]).await.map(Value::from)
+    } else if name.starts_with("has_") || name == "pg_has_role" {
+        source.has_privilege(name, args).map(Value::from)
+    } else {
+        source.describe(name, args)
+    }
+}
+
+impl Source<'_> {
+    pub(super) fn relation_given(&self, relation: &Value) -> Result<Oid> {
+        match relation {
+            Value::Int(oid) => Ok(*oid as Oid),
+            name => self.listing.read(&self.env.access, name.as_str()),
+        }
+    }
+
+    fn describe(&self, function: &str, args: &[Value]) -> Result<Value> {
+        let (listing, names) = (self.listing, &self.names);
+        let (oid, text) = (|| args[0].as_int() as Oid, || args[0].as_str());
+        let pretty = args.last().is_some_and(Value::is_true);
+        Ok(match function {
+            "to_regclass" => listing.look_up(&self.env.access, &read_name(text())?)?.into(),
+            // The error is for a type of PostgreSQL's that doesn't exist here.
+            "to_regtype" => match parse_type(text()) {
+                Ok(Some((ty, _))) => ty.oid().into(),
+                Ok(None) | Err(_) => names.look_up(Type::RegType, text())?.into(),
+            },
+            "to_regnamespace" => names.look_up(Type::RegNamespace, text())?.into(),
+            "to_regrole" => names.look_up(Type::RegRole, text())?.into(),
+            "pg_table_is_visible" => listing.is_visible(names, oid()).into(),
+            "pg_type_is_visible" => {
+                match Type::from_oid(oid()).map(|ty| ty.element().unwrap_or(ty)) {
+                    Some(Type::Enum(oid)) => names.is_enum_visible(oid).into(),
+                    built_in => built_in.map(|_| true).into(),
+                }
+            }
+            "pg_function_is_visible" => types::procedure_name(oid()).map(|_| true).into(),
+            "pg_collation_is_visible" => true.into(),
+            "pg_my_temp_schema" => 0.into(),
+            "pg_is_other_temp_schema" | "pg_relation_is_publishable" => false.into(),
+            "pg_encoding_to_char" => if args[0].as_int() == UTF8 { "UTF8" } else { "" }.into(),
+            "pg_get_userbyid" => match names.role(oid()) {
+                Some(name) => name.into(),
+                None => format!("unknown (OID={})", oid()).into(),
+            },
+            "pg_get_expr" if pretty => args[0].clone(),
+            "pg_get_expr" => definitions::enclosed(text()).into(),
+            "pg_get_indexdef" => {
+                let spell = |(table, index)| match args.get(1).map_or(0, Value::as_int) {
+                    0 => Some(self.index_text(table, index, pretty)),
+                    number => {
+                        definitions::index_column(table, index, usize::try_from(number - 1).ok()?)
+                    }
+                };
+                listing.index(oid()).and_then(spell).into()
+            }
+            "pg_get_constraintdef" => {
+                let spell = |(table, constraint)| self.constraint_text(table, constraint, pretty);
+                listing.constraint(oid()).and_then(spell).into()
+            }
+            "pg_get_viewdef" => match listing.relation(self.relation_given(&args[0])?) {
+                Some(Relation::View(view)) => definitions::view(view).into(),
+                _ => Value::Null,
+            },
+            "pg_get_serial_sequence" => {
+                let Some(table) = listing.relation(self.relation_given(&args[0])?) else {
+                    return Ok(Value::Null);
+                };
+                let column = column_given(table, &args[1])?.map(|at| (table.oid, at));
+                let owned = listing.sequences().find(|sequence| sequence.owned_by == column);
+                owned.map(|sequence| names.qualify(sequence.schema, &sequence.name)).into()
+            }
+            "obj_description" | "col_description" => {
+                let (class, column) = match args.get(1) {
+                    Some(Value::Int(column)) => (Some("pg_class"), *column),
+                    class => (class.map(Value::as_str), 0),
+                };
+                let relation = listing.owner(oid()).map(std::slice::from_ref);
+                let found =
+                    self.comments(relation.unwrap_or_default()).into_iter().find(|comment| {
+                        (comment.object, comment.column as i64) == (oid(), column)
+                            && class.is_none_or(|class| class == comment.class)
+                    });
+                found.map(|comment| comment.text).into()
+            }
+            "acldefault" => self.default_acl(text(), args[1].as_int() as Oid)?,
+            _ => Value::Null,
+        })
+    }
+
+    /// A primary key that orders its table takes no room of its own.
+    async fn size(&self, function: &str, object: &Value) -> Result<Option<i64>> {
+        let trees: Vec<Tree> = if function == "pg_database_size" {
+            self.has_privilege("has_database_privilege", &[object.clone(), "connect".into()])?;
+            self.listing.tables().flat_map(|table| table.trees()).collect()
+        } else {
+            let oid = self.relation_given(object)?;
+            match (self.listing.table(oid), self.listing.index(oid)) {
+                (Some(table), _) if function == "pg_total_relation_size" => table.trees().collect(),
+                (Some(table), _) if function == "pg_indexes_size" => {
+                    table.trees().skip(1).collect()
+                }
+                (Some(table), _) => vec![table.tree],
+                (_, Some((table, index))) if index.tree != table.tree => vec![index.tree],
+                _ => return Ok(self.listing.owner(oid).map(|_| 0)),
+            }
+        };
+        let mut bytes = 0;
+        for tree in trees {
+            let size =
+                self.env.connection.interruptible(self.env.service.database.forest().size(tree));
+            bytes += size.await.or_sql()?.map_err(baton_transactions::Error::from).or_sql()?;
+        }
+        Ok(Some(bytes as i64))
+    }
+}

@@ -1,0 +1,277 @@
+//! The catalog as one statement sees it, and how its objects' names are read and spelled.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use baton_catalog::{
+    Access, Check, Column, Directory, ForeignKey, Index, Relation, Sequence, Table, View,
+};
+use baton_model::HashMap;
+use baton_values::{Oid, Result, SqlError, Type, quote_ident, sql_error};
+
+use super::types;
+use crate::syntax::{Name, read_name};
+
+/// Every relation, the system tables included.
+pub(crate) struct Listing {
+    relations: Vec<Relation>,
+    /// For each relation, index and constraint, where its relation is in `relations`.
+    places: HashMap<Oid, usize>,
+    /// Each relation and index, by schema and name.
+    by_name: HashMap<Oid, HashMap<String, Oid>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Constraint<'a> {
+    Key(&'a Index),
+    Check(&'a Check),
+    Foreign(&'a ForeignKey),
+}
+
+impl<'a> Constraint<'a> {
+    pub fn all_of(table: &'a Table) -> impl Iterator<Item = Self> {
+        let keys = table.indexes.iter().filter(|index| index.is_constraint()).map(Self::Key);
+        let checks = table.checks.iter().map(Self::Check);
+        keys.chain(checks).chain(table.foreign_keys.iter().map(Self::Foreign))
+    }
+
+    pub fn oid(self) -> Oid {
+        match self {
+            Self::Key(index) => index.oid + 1,
+            Self::Check(check) => check.oid,
+            Self::Foreign(key) => key.oid,
+        }
+    }
+
+    pub fn name(self) -> &'a str {
+        match self {
+            Self::Key(index) => &index.name,
+            Self::Check(check) => &check.name,
+            Self::Foreign(key) => &key.name,
+        }
+    }
+
+    /// The positions of the columns that it constrains.
+    pub fn columns(self) -> Vec<usize> {
+        match self {
+            Self::Key(index) => index.key_columns().unwrap_or_default(),
+            Self::Check(check) => check.columns_used.clone(),
+            Self::Foreign(key) => key.columns.clone(),
+        }
+    }
+}
+
+pub(super) fn columns_of(relation: &Relation) -> Cow<'_, [Column]> {
+    match relation {
+        Relation::Table(table) => Cow::Borrowed(&table.columns),
+        Relation::View(view) => Cow::Borrowed(&view.columns),
+        Relation::Virtual(table) => Cow::Borrowed(&table.columns),
+        Relation::Sequence(_) => Cow::Owned(Sequence::columns()),
+    }
+}
+
+impl Listing {
+    pub fn new(access: &Access, stored: Vec<Relation>) -> Self {
+        let system = access.catalog().virtual_tables().iter().cloned().map(Relation::Virtual);
+        let relations: Vec<_> = system.chain(stored).collect();
+        let (mut places, mut by_name) =
+            (HashMap::default(), HashMap::<_, HashMap<_, _>>::default());
+        for (place, relation) in relations.iter().enumerate() {
+            let indexes = relation.indexes().iter().map(|index| (index.oid, &index.name));
+            for (oid, name) in indexes.chain([(relation.oid, &relation.name)]) {
+                places.insert(oid, place);
+                by_name.entry(relation.schema).or_default().insert(name.clone(), oid);
+            }
+            if let Relation::Table(table) = relation {
+                places
+                    .extend(Constraint::all_of(table).map(|constraint| (constraint.oid(), place)));
+            }
+        }
+        Self { relations, places, by_name }
+    }
+
+    pub(super) fn relations(&self) -> &[Relation] {
+        &self.relations
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.relations.iter().filter_map(as_table)
+    }
+
+    pub(super) fn views(&self) -> impl Iterator<Item = &View> {
+        self.relations.iter().filter_map(|relation| match relation {
+            Relation::View(view) => Some(&**view),
+            _ => None,
+        })
+    }
+
+    pub(super) fn sequences(&self) -> impl Iterator<Item = &Sequence> {
+        self.relations.iter().filter_map(as_sequence)
+    }
+
+    pub(super) fn indexes(&self) -> impl Iterator<Item = (&Table, &Index)> {
+        self.tables().flat_map(|table| table.indexes.iter().map(|index| (&**table, index)))
+    }
+
+    pub(super) fn constraints(&self) -> impl Iterator<Item = (&Table, Constraint<'_>)> {
+        self.tables().flat_map(|table| Constraint::all_of(table).map(|found| (&**table, found)))
+    }
+
+    /// The relation that is or has this object.
+    pub(super) fn owner(&self, oid: Oid) -> Option<&Relation> {
+        self.places.get(&oid).map(|&place| &self.relations[place])
+    }
+
+    pub(super) fn relation(&self, oid: Oid) -> Option<&Relation> {
+        self.owner(oid).filter(|relation| relation.oid == oid)
+    }
+
+    pub(super) fn table(&self, oid: Oid) -> Option<&Table> {
+        self.relation(oid).and_then(as_table).map(|table| &**table)
+    }
+
+    pub(super) fn sequence(&self, oid: Oid) -> Option<&Sequence> {
+        self.relation(oid).and_then(as_sequence)
+    }
+
+    pub(super) fn index(&self, oid: Oid) -> Option<(&Table, &Index)> {
+        let table = as_table(self.owner(oid)?)?;
+        Some((table, table.indexes.iter().find(|index| index.oid == oid)?))
+    }
+
+    pub(super) fn constraint(&self, oid: Oid) -> Option<(&Table, Constraint<'_>)> {
+        let table = as_table(self.owner(oid)?)?;
+        Some((table, Constraint::all_of(table).find(|constraint| constraint.oid() == oid)?))
+    }
+
+    /// The schema and name of a relation or an index.
+    fn name(&self, oid: Oid) -> Option<(Oid, &str)> {
+        let index = || self.index(oid).map(|(table, index)| (table.schema, index.name.as_str()));
+        self.relation(oid).map(|found| (found.schema, found.name.as_str())).or_else(index)
+    }
+
+    fn find(&self, schemas: &[Oid], name: &str) -> Option<Oid> {
+        schemas.iter().find_map(|schema| self.by_name.get(schema)?.get(name).copied())
+    }
+
+    /// Whether its name alone finds this relation or index.
+    pub(super) fn is_visible(&self, names: &Names, oid: Oid) -> Option<bool> {
+        Some(self.find(&names.path, self.name(oid)?.1) == Some(oid))
+    }
+
+    /// How a `regclass` prints.
+    pub fn spell(&self, names: &Names, oid: Oid) -> Option<String> {
+        let (schema, name) = self.name(oid)?;
+        Some(if self.is_visible(names, oid)? {
+            quote_ident(name)
+        } else {
+            names.qualify(schema, name)
+        })
+    }
+
+    /// Reads a `regclass`.
+    pub fn read(&self, access: &Access, text: &str) -> Result<Oid> {
+        let name = read_name(text)?;
+        self.look_up(access, &name)?
+            .ok_or_else(|| sql_error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist"))
+    }
+
+    pub(super) fn look_up(&self, access: &Access, name: &Name) -> Result<Option<Oid>> {
+        Ok(self.find(&access.schemas_for(name.qualifier())?, &name.name))
+    }
+}
+
+fn as_table(relation: &Relation) -> Option<&Arc<Table>> {
+    match relation {
+        Relation::Table(table) => Some(table),
+        _ => None,
+    }
+}
+
+fn as_sequence(relation: &Relation) -> Option<&Sequence> {
+    match relation {
+        Relation::Sequence(sequence) => Some(sequence),
+        _ => None,
+    }
+}
+
+/// The names of schemas, roles, enums and functions, from one session's point of view.
+pub(crate) struct Names {
+    pub(super) directory: Arc<Directory>,
+    path: Vec<Oid>,
+}
+
+impl Names {
+    pub fn new(access: &Access) -> Self {
+        Self { directory: access.directory(), path: access.schemas_for(None).unwrap_or_default() }
+    }
+
+    pub(super) fn schema(&self, oid: Oid) -> &str {
+        self.directory.schema_name(oid)
+    }
+
+    pub(super) fn role(&self, oid: Oid) -> Option<&str> {
+        self.directory.role(oid).map(|role| role.name.as_str())
+    }
+
+    pub(super) fn qualify(&self, schema: Oid, name: &str) -> String {
+        format!("{}.{}", quote_ident(self.schema(schema)), quote_ident(name))
+    }
+
+    pub(super) fn is_enum_visible(&self, oid: Oid) -> Option<bool> {
+        let name = &self.directory.enum_type(oid)?.definition.name;
+        Some(self.find_enum(&self.path, name) == Some(oid))
+    }
+
+    fn find_enum(&self, schemas: &[Oid], name: &str) -> Option<Oid> {
+        schemas.iter().find_map(|&schema| Some(self.directory.enum_named(schema, name)?.oid))
+    }
+
+    /// How an OID alias other than `regclass` prints.
+    pub fn spell(&self, alias: Type, oid: Oid) -> Option<String> {
+        match alias {
+            Type::RegNamespace => {
+                self.directory.schema(oid).map(|schema| quote_ident(&schema.name))
+            }
+            Type::RegRole => self.role(oid).map(quote_ident),
+            Type::RegProc => types::procedure_name(oid).map(str::to_owned),
+            _ => {
+                let (found, visible) =
+                    self.directory.enum_type(oid).zip(self.is_enum_visible(oid))?;
+                let name = &found.definition.name;
+                Some(if visible { quote_ident(name) } else { self.qualify(found.schema, name) })
+            }
+        }
+    }
+
+    /// Reads an OID alias other than `regclass`.
+    pub fn read(&self, alias: Type, text: &str) -> Result<Oid> {
+        self.look_up(alias, text)?.ok_or_else(|| missing(alias, text))
+    }
+
+    pub(super) fn look_up(&self, alias: Type, text: &str) -> Result<Option<Oid>> {
+        let element = text.trim_end().strip_suffix("[]").filter(|_| alias == Type::RegType);
+        let Name { schema, name } = read_name(element.unwrap_or(text))?;
+        let directory = &self.directory;
+        Ok(match (alias, schema.as_deref()) {
+            (Type::RegNamespace, None) => directory.schema_named(&name).map(|schema| schema.oid),
+            (Type::RegRole, None) => directory.role_named(&name).map(|role| role.oid),
+            (Type::RegProc, None | Some("pg_catalog")) => types::procedure_named(&name),
+            (Type::RegType, schema) => {
+                let named = schema.map(|name| directory.schema_named(name).map(|found| found.oid));
+                let schemas = named.as_ref().map_or(&self.path[..], Option::as_slice);
+                self.find_enum(schemas, &name).map(|oid| oid + Oid::from(element.is_some()))
+            }
+            _ => None,
+        })
+    }
+}
+
+pub(super) fn missing(alias: Type, name: &str) -> SqlError {
+    match alias {
+        Type::RegNamespace => sql_error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"),
+        Type::RegRole => sql_error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"),
+        Type::RegProc => SqlError::unsupported(format_args!("the OID of function \"{name}\"")),
+        _ => sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
+    }
+}

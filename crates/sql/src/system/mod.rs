@@ -1,0 +1,97 @@
+//! `pg_catalog`, `information_schema` and Baton's own views, as virtual tables.
+//!
+//! Nothing here is stored. A table's rows are computed from the statement's [`Listing`] of the
+//! catalog, and the ordinary executor queries them. `tables.txt` declares the tables.
+
+mod cluster;
+mod definitions;
+mod directory;
+mod functions;
+mod listing;
+mod privileges;
+mod relations;
+mod standard;
+mod table;
+mod types;
+
+use baton_values::{Oid, Result, Value};
+pub(crate) use functions::{FUNCTIONS, call};
+pub(crate) use listing::{Listing, Names};
+pub(crate) use table::definitions;
+
+use crate::environment::Environment;
+use table::Output;
+
+/// What the rows of a table are made from.
+struct Source<'a> {
+    env: &'a Environment,
+    listing: &'a Listing,
+    names: Names,
+}
+
+impl<'a> Source<'a> {
+    fn new(env: &'a Environment, listing: &'a Listing) -> Self {
+        Self { env, listing, names: Names::new(&env.access) }
+    }
+}
+
+pub(crate) async fn rows(env: &Environment, table: Oid) -> Result<Vec<Vec<Value>>> {
+    let mut output = Output::new(table);
+    let out = &mut output;
+    // These need no catalog, so they still answer while its blocks are being recovered.
+    match out.name() {
+        "baton_nodes" => cluster::nodes(env, out).await?,
+        "baton_recoveries" => cluster::recoveries(env, out).await?,
+        "pg_stat_activity" => cluster::activity(env, out).await?,
+        "pg_settings" => cluster::settings(env, out)?,
+        _ => catalog_rows(&Source::new(env, &*env.listing().await?), out).await?,
+    }
+    Ok(output.rows)
+}
+
+async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
+    match out.name() {
+        "pg_class" => source.classes(out),
+        "pg_attribute" => source.attributes(out),
+        "pg_attrdef" => source.defaults(out),
+        "pg_index" => source.indexes(out),
+        "pg_constraint" => source.constraints(out),
+        "pg_sequence" => source.sequences(out),
+        "pg_rewrite" => source.rules(out),
+        "pg_depend" => source.dependencies(out),
+        "pg_tables" => source.table_summaries(out),
+        "pg_views" => source.view_summaries(out),
+        "pg_indexes" => source.index_summaries(out),
+        "pg_sequences" => source.sequence_summaries(out).await?,
+
+        "pg_type" => source.types(out),
+        "pg_enum" => source.enum_labels(out),
+        "pg_proc" => types::procedures(out),
+        "pg_collation" => types::collations(out),
+
+        "pg_namespace" => source.namespaces(out),
+        "pg_roles" => source.roles(out),
+        "pg_user" => source.users(out),
+        "pg_auth_members" => source.memberships(out),
+        "pg_description" => source.descriptions(out),
+        "pg_init_privs" => source.initial_privileges(out),
+        "pg_database" => directory::database(out),
+        "pg_am" => directory::access_methods(out),
+        "pg_tablespace" => directory::tablespace(out),
+
+        "schemata" => source.standard_schemata(out),
+        "tables" => source.standard_tables(out),
+        "columns" => source.standard_columns(out),
+        "views" => source.standard_views(out),
+        "sequences" => source.standard_sequences(out),
+        "table_constraints" => source.standard_constraints(out),
+        "key_column_usage" => source.standard_key_columns(out),
+        "constraint_column_usage" => source.standard_constrained_columns(out),
+        "referential_constraints" => source.standard_foreign_keys(out),
+        "check_constraints" => source.standard_checks(out),
+        "table_privileges" => source.standard_privileges(out),
+        // The rest list kinds of objects that Baton doesn't have.
+        _ => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,363 @@
+//! The catalogs of relations and their parts.
+
+use baton_catalog::{
+    Column, ColumnDefault, Deferral, Header, Identity, Index, IndexKind, IndexState, Key,
+    OrSqlError, Privileges, ReferentialAction, Relation, Sequence, Table,
+};
+use baton_values::{Oid, Result, Type};
+
+use super::directory::{BTREE, HEAP};
+use super::listing::{Constraint, columns_of};
+use super::table::{Output, array, class, row, set, vector};
+use super::{Source, definitions, types};
+
+/// Columns' defaults have no OIDs of their own, so they are numbered from here as they are listed.
+const FIRST_DEFAULT: Oid = 1 << 31;
+/// What a sequence that doesn't say is shown to cache. A dump must not say 1, which would make the
+/// restored sequence ordered across nodes.
+const SHOWN_CACHE: i64 = 1000;
+
+fn has_foreign_keys(table: &Table) -> bool {
+    !table.foreign_keys.is_empty() || !table.referenced_by.is_empty()
+}
+
+/// The columns of an index, as if it were a table.
+fn index_columns(table: &Table, index: &Index) -> Vec<Column> {
+    let copy = |&at: &usize| {
+        let Column { name, ty, typmod, .. } = &table.columns[at];
+        Column { typmod: *typmod, ..Column::new(name, *ty) }
+    };
+    let parts = index.parts.iter().map(|part| match &part.key {
+        Key::Column(at) => copy(at),
+        Key::Expression { ty, .. } => Column::new("expr", *ty),
+    });
+    parts.chain(index.include.iter().map(copy)).collect()
+}
+
+fn numbers(columns: &[usize]) -> baton_values::Value {
+    array(columns.iter().map(|at| at + 1))
+}
+
+fn action_code(action: ReferentialAction) -> &'static str {
+    match action {
+        ReferentialAction::NoAction => "a",
+        ReferentialAction::Restrict => "r",
+        ReferentialAction::Cascade => "c",
+        ReferentialAction::SetNull => "n",
+        ReferentialAction::SetDefault => "d",
+    }
+}
+
+impl Source<'_> {
+    pub(super) fn classes(&self, out: &mut Output) {
+        for relation in self.listing.relations() {
+            let Header { oid, schema, name, owner, .. } = &**relation;
+            row!(out, oid = *oid, relname = name, relnamespace = *schema, relowner = *owner);
+            set!(out, relnatts = columns_of(relation).len(), relacl = self.relation_acl(relation));
+            match relation {
+                Relation::Table(table) => {
+                    set!(out, relkind = "r", relam = HEAP, relfilenode = *oid, relreplident = "d");
+                    set!(
+                        out,
+                        relchecks = table.checks.len(),
+                        relhasindex = !table.indexes.is_empty()
+                    );
+                    // PostgreSQL enforces foreign keys by triggers, so tools look for them only here.
+                    set!(out, relhastriggers = has_foreign_keys(table));
+                }
+                Relation::View(_) => set!(out, relkind = "v", relhasrules = true),
+                Relation::Sequence(_) => set!(out, relkind = "S", relfilenode = *oid),
+                Relation::Virtual(_) => set!(out, relkind = "r"),
+            }
+            for index in relation.indexes() {
+                row!(out, oid = index.oid, relname = &index.name, relnamespace = *schema);
+                set!(out, relowner = *owner, relkind = "i", relam = BTREE, relfilenode = index.oid);
+                set!(out, relnatts = index.parts.len() + index.include.len());
+            }
+        }
+    }
+
+    pub(super) fn attributes(&self, out: &mut Output) {
+        for relation in self.listing.relations() {
+            self.attributes_of(relation.oid, &columns_of(relation), out);
+        }
+        for (table, index) in self.listing.indexes() {
+            self.attributes_of(index.oid, &index_columns(table, index), out);
+        }
+    }
+
+    fn attributes_of(&self, relation: Oid, columns: &[Column], out: &mut Output) {
+        for (number, column) in (1..).zip(columns) {
+            let (ty, layout) = (column.ty, types::Layout::of(column.ty));
+            row!(out, attrelid = relation, attnum = number, attlen = ty.length());
+            set!(
+                out,
+                attbyval = layout.by_value,
+                attalign = layout.align,
+                attstorage = layout.storage
+            );
+            if column.dropped {
+                set!(out, attname = format!("........pg.dropped.{number}........"));
+                set!(out, attisdropped = true, atttypmod = -1);
+                continue;
+            }
+            let identity = column.identity().map_or("", |identity| match identity {
+                Identity::Always => "a",
+                Identity::ByDefault => "d",
+            });
+            set!(out, attname = &column.name, atttypid = ty.oid(), atttypmod = column.typmod);
+            set!(out, attndims = i32::from(matches!(ty, Type::Array(_))));
+            set!(out, attnotnull = column.not_null, attcollation = types::collation(ty));
+            set!(out, atthasdef = column.default.is_some() && identity.is_empty());
+            set!(
+                out,
+                attidentity = identity,
+                attgenerated = if column.is_generated() { "s" } else { "" }
+            );
+        }
+    }
+
+    /// Each default with its OID, table and column number.
+    fn numbered_defaults(&self) -> impl Iterator<Item = (Oid, (Oid, usize, &ColumnDefault))> {
+        (FIRST_DEFAULT..).zip(self.listing.tables().flat_map(|table| {
+            let columns = table.live_columns().filter(|(_, column)| column.identity().is_none());
+            columns.filter_map(|(at, column)| Some((table.oid, at + 1, column.default.as_ref()?)))
+        }))
+    }
+
+    pub(super) fn defaults(&self, out: &mut Output) {
+        for (oid, (table, number, default)) in self.numbered_defaults() {
+            row!(
+                out,
+                oid = oid,
+                adrelid = table,
+                adnum = number,
+                adbin = self.default_text(default)
+            );
+        }
+    }
+
+    pub(super) fn indexes(&self, out: &mut Output) {
+        for (table, index) in self.listing.indexes() {
+            let (parts, columns) = (&index.parts, index_columns(table, index));
+            let keys = parts.iter().map(|part| part.column().map_or(0, |at| at + 1));
+            let option = |order: baton_values::SortOrder| {
+                i32::from(order.descending) + 2 * i32::from(order.nulls_first)
+            };
+            let expressions = parts.iter().filter_map(|part| match &part.key {
+                Key::Expression { sql, .. } => Some(sql.as_str()),
+                Key::Column(_) => None,
+            });
+            let expressions = expressions.collect::<Vec<_>>().join(", ");
+            row!(
+                out,
+                indexrelid = index.oid,
+                indrelid = table.oid,
+                indnatts = columns.len(),
+                indnkeyatts = parts.len(),
+                indisunique = index.is_unique(),
+                indnullsnotdistinct = !index.nulls_distinct,
+                indisprimary = index.kind == IndexKind::PrimaryKey,
+                indisvalid = index.state == IndexState::Ready,
+                indkey = vector(keys.chain(index.include.iter().map(|at| at + 1))),
+                indcollation =
+                    vector(columns[..parts.len()].iter().map(|it| types::collation(it.ty))),
+                indclass = vector(parts.iter().map(|_| 0)),
+                indoption = vector(parts.iter().map(|part| option(part.order))),
+                indexprs = index.has_expression().then_some(expressions),
+                indpred = index.predicate.as_ref(),
+            );
+        }
+    }
+
+    pub(super) fn constraints(&self, out: &mut Output) {
+        for (table, constraint) in self.listing.constraints() {
+            row!(out, oid = constraint.oid(), conname = constraint.name(), conrelid = table.oid);
+            set!(out, connamespace = table.schema, conkey = numbers(&constraint.columns()));
+            set!(
+                out,
+                confupdtype = " ",
+                confdeltype = " ",
+                confmatchtype = " ",
+                connoinherit = true
+            );
+            match constraint {
+                Constraint::Key(index) => {
+                    let kind = if index.kind == IndexKind::PrimaryKey { "p" } else { "u" };
+                    set!(out, contype = kind, conindid = index.oid, convalidated = true);
+                }
+                Constraint::Check(check) => {
+                    set!(out, contype = "c", conbin = &check.expression, connoinherit = false);
+                    set!(out, convalidated = check.validated);
+                }
+                Constraint::Foreign(key) => set!(
+                    out,
+                    contype = "f",
+                    condeferrable = key.deferral != Deferral::NotDeferrable,
+                    condeferred = key.deferral == Deferral::InitiallyDeferred,
+                    convalidated = key.validated,
+                    conindid = key.parent_index,
+                    confrelid = key.parent,
+                    confkey = numbers(&key.parent_columns),
+                    confupdtype = action_code(key.on_update),
+                    confdeltype = action_code(key.on_delete),
+                    confmatchtype = if key.match_full { "f" } else { "s" },
+                ),
+            }
+        }
+    }
+
+    pub(super) fn sequences(&self, out: &mut Output) {
+        for sequence in self.listing.sequences() {
+            let Sequence { ty, start, increment, min, max, cycle, cache, .. } = *sequence;
+            row!(out, seqrelid = sequence.oid, seqtypid = ty.oid(), seqstart = start);
+            set!(out, seqincrement = increment, seqmin = min, seqmax = max, seqcycle = cycle);
+            set!(out, seqcache = cache.unwrap_or(SHOWN_CACHE));
+        }
+    }
+
+    /// A view's rule has the OID after the view's.
+    pub(super) fn rules(&self, out: &mut Output) {
+        for view in self.listing.views() {
+            row!(out, oid = view.oid + 1, ev_class = view.oid, ev_action = &view.query);
+        }
+    }
+
+    pub(super) fn is_identity(&self, sequence: &Sequence) -> bool {
+        let column = |(table, at): (Oid, usize)| self.listing.table(table)?.columns[at].identity();
+        sequence.owned_by.and_then(column).is_some()
+    }
+
+    /// `pg_dump` orders its output by these.
+    pub(super) fn dependencies(&self, out: &mut Output) {
+        type Object = (&'static str, Oid, usize);
+        let mut depends = |object: Object, on: Object, kind: &str| {
+            row!(out, classid = class(object.0), objid = object.1, objsubid = object.2);
+            set!(
+                out,
+                refclassid = class(on.0),
+                refobjid = on.1,
+                refobjsubid = on.2,
+                deptype = kind
+            );
+        };
+        let whole = |oid| ("pg_class", oid, 0);
+        for relation in
+            self.listing.relations().iter().filter(|it| !matches!(it, Relation::Virtual(_)))
+        {
+            depends(whole(relation.oid), ("pg_namespace", relation.schema, 0), "n");
+            for (number, column) in (1..).zip(columns_of(relation).iter()) {
+                if !column.dropped
+                    && matches!(column.ty.element().unwrap_or(column.ty), Type::Enum(_))
+                {
+                    depends(
+                        ("pg_class", relation.oid, number),
+                        ("pg_type", column.ty.oid(), 0),
+                        "n",
+                    );
+                }
+            }
+        }
+        for found in &self.names.directory.enums {
+            depends(("pg_type", found.oid, 0), ("pg_namespace", found.schema, 0), "n");
+            depends(("pg_type", found.oid + 1, 0), ("pg_type", found.oid, 0), "i");
+        }
+        for sequence in self.listing.sequences() {
+            if let Some((table, at)) = sequence.owned_by {
+                let kind = if self.is_identity(sequence) { "i" } else { "a" };
+                depends(whole(sequence.oid), ("pg_class", table, at + 1), kind);
+            }
+        }
+        for (oid, (table, number, default)) in self.numbered_defaults() {
+            let kind = if matches!(default, ColumnDefault::Generated(_)) { "i" } else { "a" };
+            depends(("pg_attrdef", oid, 0), ("pg_class", table, number), kind);
+            if let ColumnDefault::Sequence { sequence, .. } = default {
+                depends(("pg_attrdef", oid, 0), whole(*sequence), "n");
+            }
+        }
+        for (table, index) in self.listing.indexes() {
+            if index.is_constraint() {
+                depends(whole(index.oid), ("pg_constraint", index.oid + 1, 0), "i");
+                continue;
+            }
+            for at in &index.columns_used {
+                depends(whole(index.oid), ("pg_class", table.oid, at + 1), "a");
+            }
+        }
+        for (table, constraint) in self.listing.constraints() {
+            let object = ("pg_constraint", constraint.oid(), 0);
+            for at in constraint.columns() {
+                depends(object, ("pg_class", table.oid, at + 1), "a");
+            }
+            if let Constraint::Foreign(key) = constraint {
+                depends(object, whole(key.parent_index), "n");
+                for at in &key.parent_columns {
+                    depends(object, ("pg_class", key.parent, at + 1), "n");
+                }
+            }
+        }
+        for view in self.listing.views() {
+            let rule = ("pg_rewrite", view.oid + 1, 0);
+            depends(rule, whole(view.oid), "i");
+            for &source in &view.sources {
+                depends(rule, whole(source), "n");
+                // A query that groups by a primary key may select the table's other columns.
+                let key = self.listing.table(source).and_then(Table::primary_key);
+                if let Some(key) = key.filter(|_| view.query.contains("GROUP BY")) {
+                    depends(rule, ("pg_constraint", key.oid + 1, 0), "n");
+                }
+            }
+        }
+    }
+
+    pub(super) fn table_summaries(&self, out: &mut Output) {
+        for relation in self.listing.relations() {
+            let has_triggers = match relation {
+                Relation::Table(table) => has_foreign_keys(table),
+                Relation::Virtual(_) => false,
+                Relation::View(_) | Relation::Sequence(_) => continue,
+            };
+            row!(out, schemaname = self.names.schema(relation.schema), tablename = &relation.name);
+            set!(out, tableowner = self.names.role(relation.owner), hastriggers = has_triggers);
+            set!(out, hasindexes = !relation.indexes().is_empty());
+        }
+    }
+
+    pub(super) fn view_summaries(&self, out: &mut Output) {
+        for view in self.listing.views() {
+            row!(out, schemaname = self.names.schema(view.schema), viewname = &view.name);
+            set!(
+                out,
+                viewowner = self.names.role(view.owner),
+                definition = definitions::view(view)
+            );
+        }
+    }
+
+    pub(super) fn index_summaries(&self, out: &mut Output) {
+        for (table, index) in self.listing.indexes() {
+            row!(out, schemaname = self.names.schema(table.schema), tablename = &table.name);
+            set!(out, indexname = &index.name, indexdef = self.index_text(table, index, false));
+        }
+    }
+
+    pub(super) async fn sequence_summaries(&self, out: &mut Output) -> Result<()> {
+        for sequence in self.listing.sequences() {
+            let Sequence { ty, start, increment, min, max, cycle, cache, .. } = *sequence;
+            row!(
+                out,
+                schemaname = self.names.schema(sequence.schema),
+                sequencename = &sequence.name
+            );
+            set!(out, sequenceowner = self.names.role(sequence.owner), data_type = ty.oid());
+            set!(out, start_value = start, min_value = min, max_value = max, cycle = cycle);
+            set!(out, increment_by = increment, cache_size = cache.unwrap_or(SHOWN_CACHE));
+            if self.may_any(Privileges::SELECT | Privileges::USAGE, sequence) {
+                let state =
+                    self.env.connection.sequence_state(&sequence.counter()).await.or_sql()?;
+                set!(out, last_value = state.is_called.then_some(state.last_value));
+            }
+        }
+        Ok(())
+    }
+}

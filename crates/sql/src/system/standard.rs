@@ -1,0 +1,285 @@
+//! `information_schema`. It shows only the objects on which the session has some privilege.
+
+use baton_catalog::{
+    Column, ColumnDefault, Deferral, ForeignKey, Header, Identity, IndexKind, PG_CATALOG,
+    PUBLIC_ROLE, Privileges, Relation, Sequence, Table,
+};
+use baton_values::{Type, format_type};
+
+use super::Source;
+use super::definitions::{self, action_name, enclosed};
+use super::listing::{Constraint, columns_of};
+use super::table::{Output, row, set};
+use crate::DATABASE;
+
+fn yes_or_no(yes: bool) -> &'static str {
+    if yes { "YES" } else { "NO" }
+}
+
+/// The numbers in a type's spelling, as the 10 and 2 of `numeric(10,2)`.
+fn modifiers(spelled: &str) -> impl Iterator<Item = i32> {
+    let inside = spelled.split(['(', ')']).nth(1).unwrap_or_default();
+    inside.split(',').filter_map(|number| number.parse().ok())
+}
+
+impl Source<'_> {
+    fn visible_tables(&self) -> impl Iterator<Item = &Relation> {
+        let tables =
+            self.listing.relations().iter().filter(|it| !matches!(it, Relation::Sequence(_)));
+        tables.filter(|table| self.may_any(Privileges::ALL_ON_TABLE, table))
+    }
+
+    fn visible_constraints(&self) -> impl Iterator<Item = (&Table, Constraint<'_>)> {
+        self.listing
+            .constraints()
+            .filter(|(table, _)| self.may_any(Privileges::ALL_ON_TABLE, table))
+    }
+
+    fn start_table_row(&self, table: &Header, out: &mut Output) {
+        row!(out, table_schema = self.names.schema(table.schema), table_name = &table.name);
+    }
+
+    fn name_constraint(&self, table: &Table, constraint: Constraint<'_>, out: &mut Output) {
+        let schema = self.names.schema(table.schema);
+        set!(out, constraint_schema = schema, constraint_name = constraint.name());
+    }
+
+    pub(super) fn standard_schemata(&self, out: &mut Output) {
+        for schema in &self.names.directory.schemas {
+            let may = |wanted| self.env.access.require_on_schema(schema, wanted).is_ok();
+            if Privileges::ALL_ON_SCHEMA.iter().any(may) {
+                row!(out, catalog_name = DATABASE, schema_name = &schema.name);
+                set!(out, schema_owner = self.names.role(schema.owner));
+            }
+        }
+    }
+
+    pub(super) fn standard_tables(&self, out: &mut Output) {
+        for relation in self.visible_tables() {
+            let is_table = matches!(relation, Relation::Table(_));
+            self.start_table_row(relation, out);
+            set!(out, table_type = if is_table { "BASE TABLE" } else { "VIEW" });
+            set!(out, is_insertable_into = yes_or_no(is_table));
+        }
+    }
+
+    pub(super) fn standard_views(&self, out: &mut Output) {
+        for view in self.listing.views().filter(|view| self.may_any(Privileges::ALL_ON_TABLE, view))
+        {
+            let is_own = self.names.directory.acts_as(self.env.access.role(), view.owner);
+            self.start_table_row(view, out);
+            set!(out, view_definition = is_own.then(|| definitions::view(view)));
+        }
+    }
+
+    pub(super) fn standard_columns(&self, out: &mut Output) {
+        for relation in self.visible_tables() {
+            let columns = columns_of(relation);
+            for (number, column) in (1..).zip(&*columns).filter(|(_, column)| !column.dropped) {
+                self.start_table_row(relation, out);
+                set!(out, column_name = &column.name, is_nullable = yes_or_no(!column.not_null));
+                set!(out, ordinal_position = number, dtd_identifier = number.to_string());
+                set!(out, is_updatable = yes_or_no(matches!(relation, Relation::Table(_))));
+                self.describe_type(column, out);
+                self.describe_default(column, out);
+            }
+        }
+    }
+
+    fn describe_type(&self, &Column { ty, typmod, .. }: &Column, out: &mut Output) {
+        let (schema, name) = self.type_name(ty);
+        let data_type = match ty {
+            _ if ty.element().is_some() => "ARRAY".into(),
+            _ if schema != PG_CATALOG => "USER-DEFINED".into(),
+            _ => ty.to_string(),
+        };
+        set!(out, data_type = data_type, udt_schema = self.names.schema(schema), udt_name = name);
+        let spelled = format_type(self.env, ty, typmod);
+        let (first, second) = (modifiers(&spelled).next(), modifiers(&spelled).nth(1));
+        let (precision, radix, scale) = match ty {
+            Type::Int2 | Type::Int4 | Type::Int8 => (Some(8 * i32::from(ty.length())), 2, Some(0)),
+            Type::Float4 => (Some(24), 2, None),
+            Type::Float8 => (Some(53), 2, None),
+            Type::Numeric => (first, 10, second),
+            Type::Text | Type::Varchar | Type::Bpchar => {
+                let bytes = first.map_or(1 << 30, |length| 4 * length);
+                return set!(out, character_maximum_length = first, character_octet_length = bytes);
+            }
+            Type::Date => return set!(out, datetime_precision = 0),
+            Type::Time | Type::Timestamp | Type::Timestamptz | Type::Interval => {
+                return set!(out, datetime_precision = first.unwrap_or(6));
+            }
+            _ => return,
+        };
+        set!(
+            out,
+            numeric_precision = precision,
+            numeric_precision_radix = radix,
+            numeric_scale = scale
+        );
+    }
+
+    fn describe_default(&self, column: &Column, out: &mut Output) {
+        set!(out, is_identity = yes_or_no(column.identity().is_some()), identity_cycle = "NO");
+        set!(out, is_generated = if column.is_generated() { "ALWAYS" } else { "NEVER" });
+        match &column.default {
+            Some(ColumnDefault::Generated(sql)) => set!(out, generation_expression = enclosed(sql)),
+            Some(ColumnDefault::Sequence { sequence, identity: Some(identity) }) => {
+                let always = *identity == Identity::Always;
+                set!(out, identity_generation = if always { "ALWAYS" } else { "BY DEFAULT" });
+                if let Some(&Sequence { start, increment, min, max, cycle, .. }) =
+                    self.listing.sequence(*sequence)
+                {
+                    set!(
+                        out,
+                        identity_start = start.to_string(),
+                        identity_cycle = yes_or_no(cycle)
+                    );
+                    set!(
+                        out,
+                        identity_minimum = min.to_string(),
+                        identity_maximum = max.to_string()
+                    );
+                    set!(out, identity_increment = increment.to_string());
+                }
+            }
+            Some(default) => {
+                set!(out, column_default = self.default_text(default).map(|sql| enclosed(&sql)));
+            }
+            None => {}
+        }
+    }
+
+    pub(super) fn standard_sequences(&self, out: &mut Output) {
+        let is_shown =
+            |it: &&Sequence| self.may_any(Privileges::ALL_ON_SEQUENCE, it) && !self.is_identity(it);
+        for sequence in self.listing.sequences().filter(is_shown) {
+            let Sequence { ty, start, increment, min, max, cycle, .. } = *sequence;
+            row!(
+                out,
+                sequence_schema = self.names.schema(sequence.schema),
+                sequence_name = &sequence.name
+            );
+            set!(out, data_type = ty.to_string(), numeric_precision = 8 * ty.length());
+            set!(out, start_value = start.to_string(), increment = increment.to_string());
+            set!(out, minimum_value = min.to_string(), maximum_value = max.to_string());
+            set!(out, cycle_option = yes_or_no(cycle));
+        }
+    }
+
+    pub(super) fn standard_constraints(&self, out: &mut Output) {
+        for (table, constraint) in self.visible_constraints() {
+            self.start_table_row(table, out);
+            self.name_constraint(table, constraint, out);
+            let (kind, deferral) = match constraint {
+                Constraint::Key(index) if index.kind == IndexKind::PrimaryKey => {
+                    ("PRIMARY KEY", None)
+                }
+                Constraint::Key(index) => {
+                    set!(out, nulls_distinct = yes_or_no(index.nulls_distinct));
+                    ("UNIQUE", None)
+                }
+                Constraint::Check(_) => ("CHECK", None),
+                Constraint::Foreign(key) => ("FOREIGN KEY", Some(key.deferral)),
+            };
+            let deferral = deferral.unwrap_or(Deferral::NotDeferrable);
+            set!(
+                out,
+                constraint_type = kind,
+                is_deferrable = yes_or_no(deferral != Deferral::NotDeferrable)
+            );
+            set!(out, initially_deferred = yes_or_no(deferral == Deferral::InitiallyDeferred));
+        }
+    }
+
+    /// Where in the parent's unique key a foreign key's column leads.
+    fn place_in_parent(&self, key: &ForeignKey, at: usize) -> Option<usize> {
+        let parts = &self.listing.index(key.parent_index)?.1.parts;
+        Some(1 + parts.iter().position(|part| part.column() == Some(key.parent_columns[at]))?)
+    }
+
+    pub(super) fn standard_key_columns(&self, out: &mut Output) {
+        let keys = self.visible_constraints().filter(|(_, it)| !matches!(it, Constraint::Check(_)));
+        for (table, constraint) in keys {
+            for (at, column) in constraint.columns().into_iter().enumerate() {
+                self.start_table_row(table, out);
+                self.name_constraint(table, constraint, out);
+                set!(out, column_name = &table.columns[column].name, ordinal_position = at + 1);
+                if let Constraint::Foreign(key) = constraint {
+                    set!(out, position_in_unique_constraint = self.place_in_parent(key, at));
+                }
+            }
+        }
+    }
+
+    /// For a foreign key, these are the columns that it refers to.
+    pub(super) fn standard_constrained_columns(&self, out: &mut Output) {
+        for (table, constraint) in self.visible_constraints() {
+            let (used, columns) = match constraint {
+                Constraint::Foreign(key) => {
+                    (self.listing.table(key.parent), key.parent_columns.clone())
+                }
+                _ => (Some(table), constraint.columns()),
+            };
+            let Some(used) = used else { continue };
+            for column in columns {
+                self.start_table_row(used, out);
+                self.name_constraint(table, constraint, out);
+                set!(out, column_name = &used.columns[column].name);
+            }
+        }
+    }
+
+    pub(super) fn standard_foreign_keys(&self, out: &mut Output) {
+        for (table, constraint) in self.visible_constraints() {
+            let Constraint::Foreign(key) = constraint else { continue };
+            row!(out, match_option = if key.match_full { "FULL" } else { "NONE" });
+            set!(
+                out,
+                update_rule = action_name(key.on_update),
+                delete_rule = action_name(key.on_delete)
+            );
+            self.name_constraint(table, constraint, out);
+            if let Some((parent, index)) = self.listing.constraint(key.parent_index + 1) {
+                set!(out, unique_constraint_schema = self.names.schema(parent.schema));
+                set!(out, unique_constraint_name = index.name());
+            }
+        }
+    }
+
+    pub(super) fn standard_checks(&self, out: &mut Output) {
+        for (table, constraint) in self.visible_constraints() {
+            if let Constraint::Check(check) = constraint {
+                row!(out, check_clause = format!("({})", enclosed(&check.expression)));
+                self.name_constraint(table, constraint, out);
+            }
+        }
+    }
+
+    pub(super) fn standard_privileges(&self, out: &mut Output) {
+        let is_mine = |role| self.names.directory.acts_as(self.env.access.role(), role);
+        for relation in self.visible_tables() {
+            let owner = relation.owner;
+            let others = relation.acl.grants().iter().copied().filter(|&(role, _)| role != owner);
+            let grants = [(owner, Privileges::ALL_ON_TABLE)].into_iter().chain(others);
+            for (role, held) in
+                grants.filter(|&(role, _)| role == PUBLIC_ROLE || is_mine(role) || is_mine(owner))
+            {
+                for (name, privilege) in held.iter_names() {
+                    self.start_table_row(relation, out);
+                    set!(
+                        out,
+                        grantee = self.names.role(role).unwrap_or("PUBLIC"),
+                        privilege_type = name
+                    );
+                    set!(
+                        out,
+                        grantor = self.names.role(owner),
+                        is_grantable = yes_or_no(role == owner)
+                    );
+                    set!(out, with_hierarchy = yes_or_no(privilege == Privileges::SELECT));
+                }
+            }
+        }
+    }
+}

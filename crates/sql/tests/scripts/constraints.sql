@@ -1,0 +1,134 @@
+CREATE TABLE parent (id int PRIMARY KEY, a int, b text, UNIQUE (b, a));
+CREATE TABLE child (
+    id int PRIMARY KEY,
+    parent bigint REFERENCES parent ON DELETE CASCADE ON UPDATE SET NULL,
+    boss int REFERENCES child,
+    a int, b varchar(5),
+    FOREIGN KEY (a, b) REFERENCES parent (a, b) MATCH FULL
+);
+INSERT INTO parent VALUES (1, 1, 'x'), (2, 2, 'y');
+-- => INSERT 0 2
+INSERT INTO child VALUES (1, 1, 1, NULL, NULL), (2, 2, NULL, 1, 'x');
+-- => INSERT 0 2
+INSERT INTO child VALUES (3, 9, NULL, NULL, NULL);
+-- => ERROR:  23503
+INSERT INTO child VALUES (3, NULL, NULL, 1, NULL);
+-- => ERROR:  23503
+UPDATE parent SET id = 3 WHERE id = 2;
+-- => UPDATE 1
+DELETE FROM parent WHERE id = 1;
+-- => ERROR:  23503
+SELECT * FROM child ORDER BY id;
+-- => 1|1|1|NULL|NULL
+-- => 2|NULL|NULL|1|x
+CREATE TABLE bad (k int REFERENCES parent (a));
+-- => ERROR:  42830
+CREATE TABLE bad (k text REFERENCES parent);
+-- => ERROR:  42804
+CREATE TABLE bad (k int, v int, FOREIGN KEY (k, v) REFERENCES parent);
+-- => ERROR:  42830
+CREATE TABLE bad (k int REFERENCES missing);
+-- => ERROR:  42P01
+CREATE TABLE bad (k int REFERENCES bad);
+-- => ERROR:  42704
+-- What a foreign key refers to stays.
+TRUNCATE parent;
+-- => ERROR:  0A000
+DROP TABLE parent;
+-- => ERROR:  2BP01
+ALTER TABLE parent DROP CONSTRAINT parent_pkey;
+-- => ERROR:  2BP01
+ALTER TABLE parent DROP b;
+-- => ERROR:  2BP01
+DROP INDEX parent_b_a_key;
+-- => ERROR:  2BP01
+ALTER TABLE parent ALTER id TYPE text;
+-- => ERROR:  42804
+ALTER TABLE parent ALTER id TYPE int USING id + 10;
+-- => ERROR:  23503
+ALTER TABLE parent DROP b CASCADE;
+INSERT INTO child VALUES (3, NULL, NULL, 7, NULL);
+-- => INSERT 0 1
+-- Adding one checks the rows, unless it is NOT VALID.
+ALTER TABLE child ADD CONSTRAINT to_parent FOREIGN KEY (a) REFERENCES parent;
+-- => ERROR:  23503
+ALTER TABLE child ADD CONSTRAINT to_parent FOREIGN KEY (a) REFERENCES parent NOT VALID;
+ALTER TABLE child ADD CONSTRAINT to_parent CHECK (true);
+-- => ERROR:  42710
+INSERT INTO child (id, a) VALUES (4, 7);
+-- => ERROR:  23503
+ALTER TABLE child VALIDATE CONSTRAINT to_parent;
+-- => ERROR:  23503
+ALTER TABLE child ADD CHECK (a < 5);
+-- => ERROR:  23514
+ALTER TABLE child ADD CHECK (a < 5) NOT VALID;
+ALTER TABLE child VALIDATE CONSTRAINT child_a_check;
+-- => ERROR:  23514
+DELETE FROM child WHERE a = 7;
+-- => DELETE 1
+ALTER TABLE child VALIDATE CONSTRAINT to_parent, VALIDATE CONSTRAINT child_a_check;
+ALTER TABLE child DROP CONSTRAINT child_parent_fkey, DROP CONSTRAINT child_boss_fkey;
+DELETE FROM parent WHERE id = 1;
+-- => ERROR:  23503
+TRUNCATE parent CASCADE;
+SELECT count(*) FROM child;
+-- => 0
+DROP TABLE parent CASCADE;
+INSERT INTO child (id, a) VALUES (1, 1);
+-- => INSERT 0 1
+-- Two tables that refer to each other go together.
+CREATE TABLE x (k int PRIMARY KEY, y int);
+CREATE TABLE y (k int PRIMARY KEY, x int REFERENCES x DEFERRABLE INITIALLY DEFERRED);
+ALTER TABLE x ADD FOREIGN KEY (y) REFERENCES y DEFERRABLE;
+BEGIN;
+INSERT INTO y VALUES (1, 1);
+-- => INSERT 0 1
+INSERT INTO x VALUES (1, 1);
+-- => INSERT 0 1
+COMMIT;
+BEGIN;
+INSERT INTO y VALUES (2, 2);
+-- => INSERT 0 1
+COMMIT;
+-- => ERROR:  23503
+BEGIN;
+SET CONSTRAINTS x_y_fkey DEFERRED;
+INSERT INTO x VALUES (3, 3);
+-- => INSERT 0 1
+SET CONSTRAINTS ALL IMMEDIATE;
+-- => ERROR:  23503
+ROLLBACK;
+BEGIN;
+SAVEPOINT s;
+INSERT INTO y VALUES (4, 4);
+-- => INSERT 0 1
+ROLLBACK TO s;
+COMMIT;
+INSERT INTO y VALUES (5, 5);
+-- => ERROR:  23503
+SELECT * FROM y;
+-- => 1|1
+DROP TABLE x;
+-- => ERROR:  2BP01
+DROP TABLE x, y;
+-- A unique index becomes a key.
+CREATE TABLE z (k int, v int);
+INSERT INTO z VALUES (1, NULL), (2, NULL);
+-- => INSERT 0 2
+CREATE UNIQUE INDEX z_k ON z (k);
+CREATE UNIQUE INDEX z_v ON z (v);
+ALTER TABLE z ADD PRIMARY KEY USING INDEX z_v;
+-- => ERROR:  23502
+ALTER TABLE z ADD CONSTRAINT z_key PRIMARY KEY USING INDEX z_k;
+INSERT INTO z VALUES (1, 1) ON CONFLICT ON CONSTRAINT z_key DO UPDATE SET v = 5 RETURNING *;
+-- => 1|5
+-- => INSERT 0 1
+UPDATE z SET k = 3 WHERE k = 2 RETURNING *;
+-- => 3|NULL
+-- => UPDATE 1
+TRUNCATE z;
+INSERT INTO z VALUES (1, 1), (1, 2);
+-- => ERROR:  23505
+ALTER TABLE z ADD UNIQUE NULLS NOT DISTINCT (v);
+INSERT INTO z VALUES (1, NULL), (2, NULL);
+-- => ERROR:  23505

@@ -1,0 +1,81 @@
+CREATE TABLE t AS SELECT n AS k FROM generate_series(1, 5) n;
+-- => SELECT 5
+DECLARE c CURSOR FOR SELECT k FROM t;
+-- => ERROR:  25P01
+BEGIN;
+DECLARE c NO SCROLL CURSOR FOR SELECT k FROM t ORDER BY k;
+-- A cursor doesn't see later changes.
+DELETE FROM t WHERE k = 2;
+-- => DELETE 1
+FETCH 2 FROM c;
+-- => 1
+-- => 2
+MOVE c;
+-- => MOVE 1
+FETCH FORWARD ALL IN c;
+-- => 4
+-- => 5
+FETCH c;
+SAVEPOINT s;
+DECLARE c CURSOR FOR SELECT 1;
+-- => ERROR:  42P03
+ROLLBACK TO s;
+DECLARE inner_one CURSOR FOR SELECT 1;
+ROLLBACK TO s;
+FETCH inner_one;
+-- => ERROR:  34000
+ROLLBACK TO s;
+FETCH PRIOR FROM c;
+-- => ERROR:  55000
+ROLLBACK;
+BEGIN;
+DECLARE s SCROLL CURSOR FOR SELECT k FROM t ORDER BY k;
+FETCH LAST FROM s;
+-- => 5
+FETCH BACKWARD 2 FROM s;
+-- => 4
+-- => 3
+FETCH RELATIVE 0 FROM s;
+-- => 3
+FETCH RELATIVE -2 FROM s;
+-- => 1
+FETCH PRIOR FROM s;
+FETCH ABSOLUTE 4 FROM s;
+-- => 4
+FETCH ABSOLUTE -2 FROM s;
+-- => 4
+MOVE FORWARD 10 FROM s;
+-- => MOVE 1
+FETCH -1 FROM s;
+-- => 5
+MOVE BACKWARD ALL FROM s;
+-- => MOVE 4
+FETCH NEXT FROM s;
+-- => 1
+CLOSE s;
+CLOSE s;
+-- => ERROR:  34000
+ROLLBACK;
+-- One declared WITH HOLD outlasts a commit, but not the rollback of its own transaction.
+BEGIN;
+DECLARE held CURSOR WITH HOLD FOR SELECT k FROM t ORDER BY k;
+DECLARE plain CURSOR FOR SELECT 1;
+FETCH held;
+-- => 1
+COMMIT;
+DROP TABLE t;
+FETCH plain;
+-- => ERROR:  34000
+FETCH 2 FROM held;
+-- => 2
+-- => 3
+BEGIN;
+DECLARE lost CURSOR WITH HOLD FOR SELECT 1;
+ROLLBACK;
+FETCH lost;
+-- => ERROR:  34000
+FETCH held;
+-- => 4
+CLOSE ALL;
+FETCH held;
+-- => ERROR:  34000

@@ -1,0 +1,245 @@
+//! DDL, privileges and locks, as sessions on other nodes meet them.
+
+use std::cell::Cell;
+
+use baton_sql::Request::Sync;
+use futures::future::join;
+
+use crate::harness::*;
+
+/// Runs a test with three nodes, and a session on each of the first two.
+fn with_two(
+    seed: u64,
+    test: impl AsyncFnOnce(&[Node], &mut Connection, &mut Connection) + 'static,
+) {
+    baton_simhost::run(seed, async move {
+        let cluster = Cluster::new();
+        let nodes =
+            [cluster.start_node(1).await, cluster.start_node(2).await, cluster.start_node(3).await];
+        test(&nodes, &mut nodes[0].connect().await, &mut nodes[1].connect().await).await;
+    });
+}
+
+async fn problems(node: &Node) -> Vec<String> {
+    let engine = node.engine.clone();
+    node.machine
+        .call(async move { baton_sql::check_indexes(&engine).await.unwrap() })
+        .await
+        .unwrap()
+}
+
+#[test]
+fn ddl_is_hidden_until_it_commits_and_then_seen_at_once() {
+    with_two(1, async |_, a, b| {
+        a.run("BEGIN; CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+        assert_eq!(b.ask("TABLE t").await, "ERROR:  42P01");
+        a.run("COMMIT").await;
+        b.exchange([parse("put", "INSERT INTO t VALUES ($1)"), Sync]).await;
+        a.run("ALTER TABLE t ADD v int DEFAULT 7; CREATE UNIQUE INDEX ON t (v)").await;
+        b.send([bind("", "put", &["2"]), execute("", 0), Sync]);
+        assert_eq!(b.answer().await, "ERROR:  23505");
+    });
+}
+
+#[test]
+fn a_query_that_waited_for_ddl_finds_what_its_name_means_now() {
+    with_two(1, async |_, a, b| {
+        a.run("CREATE TABLE t AS SELECT 'old'; CREATE TABLE u AS SELECT 'new'").await;
+        assert_eq!(b.ask("TABLE t").await, "old, SELECT 1");
+        a.run("BEGIN; ALTER TABLE t RENAME TO gone; ALTER TABLE u RENAME TO t").await;
+        b.start_waiting("TABLE t").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "new, SELECT 1");
+    });
+}
+
+#[test]
+fn ddl_and_the_death_of_its_node_leave_other_tables_alone() {
+    with_two(1, async |nodes, a, b| {
+        b.run("CREATE TABLE mine (k int PRIMARY KEY); CREATE TABLE t (k int); INSERT INTO mine VALUES (0)").await;
+        a.run("BEGIN; ALTER TABLE t ADD v int; CREATE TABLE half (k int); CREATE SCHEMA s").await;
+        assert_eq!(b.ask("UPDATE mine SET k = 1").await, "UPDATE 1");
+        nodes[0].machine.kill();
+        assert_eq!(b.ask("UPDATE mine SET k = 2").await, "UPDATE 1");
+        assert_eq!(b.ask("SELECT v FROM t").await, "ERROR:  42703");
+        b.run("CREATE TABLE half (k int); CREATE SCHEMA s").await;
+    });
+}
+
+#[test]
+fn of_two_creators_of_one_name_the_second_fails() {
+    with_two(1, async |_, a, b| {
+        a.run("BEGIN; CREATE TABLE t (k int)").await;
+        b.start_waiting("CREATE TABLE t (v text)").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "ERROR:  42P07");
+    });
+}
+
+#[test]
+fn a_drop_waits_for_a_dependent_that_is_being_made() {
+    with_two(1, async |_, a, b| {
+        a.run("CREATE TABLE t (k int); CREATE TYPE e AS ENUM ('x'); CREATE SCHEMA s").await;
+        for (create, drop) in [
+            ("CREATE VIEW v AS TABLE t", "DROP TABLE t"),
+            ("CREATE TABLE u (v e)", "DROP TYPE e"),
+            ("CREATE SEQUENCE s.q", "DROP SCHEMA s"),
+        ] {
+            a.run(&format!("BEGIN; {create}")).await;
+            b.start_waiting(drop).await;
+            a.run("COMMIT").await;
+            assert_eq!(b.answer().await, "ERROR:  2BP01", "{drop}");
+        }
+    });
+}
+
+#[test]
+fn a_revoke_reaches_a_prepared_statement_at_once() {
+    with_two(1, async |_, a, b| {
+        a.run("CREATE TABLE t (k int); CREATE ROLE readers; CREATE ROLE r IN ROLE readers").await;
+        for revoke in ["REVOKE readers FROM r", "REVOKE SELECT ON t FROM readers"] {
+            a.run("GRANT SELECT ON t TO readers; GRANT readers TO r").await;
+            b.run("DEALLOCATE ALL; SET ROLE r; PREPARE q AS TABLE t; EXECUTE q").await;
+            a.run(revoke).await;
+            assert_eq!(b.ask("EXECUTE q").await, "ERROR:  42501", "{revoke}");
+        }
+    });
+}
+
+#[test]
+fn an_open_transaction_sees_new_schemas_types_and_labels() {
+    with_two(1, async |_, a, b| {
+        a.run("CREATE TYPE e AS ENUM ('old'); CREATE TABLE t (v e)").await;
+        b.run("PREPARE q AS TABLE t; COMMIT; BEGIN; SELECT 1").await;
+        a.run("ALTER TYPE e ADD VALUE 'new'; INSERT INTO t VALUES ('new')").await;
+        assert_eq!(b.ask("EXECUTE q").await, "new, SELECT 1");
+        a.run("CREATE SCHEMA s; CREATE TYPE s.e AS ENUM ('x')").await;
+        assert_eq!(b.ask("SELECT 'x'::s.e").await, "x, SELECT 1");
+    });
+}
+
+#[test]
+fn a_snapshot_older_than_an_index_never_reads_it_short() {
+    for create in [
+        "CREATE INDEX ON t (v)",
+        "CREATE INDEX CONCURRENTLY ON t (v)",
+        "ALTER TABLE t ADD PRIMARY KEY (v)",
+    ] {
+        with_two(1, async move |_, a, b| {
+            a.run("CREATE TABLE t (v int); INSERT INTO t VALUES (1)").await;
+            b.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+            a.run("UPDATE t SET v = 2").await;
+            a.run(create).await;
+            let answer = b.ask("SELECT v FROM t WHERE v = 1").await;
+            assert!(["1, SELECT 1", "ERROR:  40001"].contains(&&*answer), "{create}: {answer}");
+        });
+    }
+}
+
+#[test]
+fn an_index_built_concurrently_misses_no_write() {
+    for seed in 0..4 {
+        with_two(seed, async |nodes, a, b| {
+            a.run("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t SELECT n, n FROM generate_series(1, 3000) n").await;
+            // This writer knows nothing of the index.
+            b.run("BEGIN; INSERT INTO t VALUES (0, 0)").await;
+            a.start_waiting("CREATE UNIQUE INDEX CONCURRENTLY by_v ON t (v)").await;
+            b.run("COMMIT").await;
+            let built = Cell::new(false);
+            let build = async {
+                assert_eq!(a.answer().await, "CREATE INDEX");
+                built.set(true);
+            };
+            let write = async {
+                let mut writes = 0;
+                while !built.get() {
+                    let (k, fresh) = (baton_host::random_u64() % 3000, 10_000 + writes);
+                    b.run(&match writes % 4 {
+                        0 => format!("UPDATE t SET v = {fresh} WHERE k = {k}"),
+                        1 => format!("UPDATE t SET k = -{fresh} WHERE k = {k}"),
+                        2 => format!("DELETE FROM t WHERE k = {k}"),
+                        _ => format!("INSERT INTO t VALUES ({fresh}, {fresh})"),
+                    })
+                    .await;
+                    writes += 1;
+                }
+                assert!(writes > 4, "the build stopped the writer");
+            };
+            join(build, write).await;
+            assert_eq!(problems(&nodes[2]).await, [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn an_index_too_big_to_sort_in_memory_is_merged_from_runs() {
+    with_two(1, async |nodes, a, _| {
+        // Each key has over 1,000 bytes, so these make two runs and part of a third.
+        a.run("CREATE TABLE t AS SELECT n * 7919 % 35000 AS v FROM generate_series(1, 35000) n")
+            .await;
+        a.run("CREATE UNIQUE INDEX ON t (v, repeat('x', 1000 + v * 0))").await;
+        assert_eq!(problems(&nodes[0]).await, [""; 0]);
+        assert_eq!(
+            a.ask("CREATE UNIQUE INDEX ON t ((v % 34999), repeat('x', 1000 + v * 0))").await,
+            "ERROR:  23505"
+        );
+    });
+}
+
+#[test]
+fn a_pipelined_read_sees_what_was_committed_before_it_arrived_or_while_it_waited() {
+    with_two(1, async |_, a, b| {
+        a.run("CREATE TABLE t AS SELECT 0 AS v").await;
+        b.exchange([
+            parse("read", "TABLE t"),
+            parse("lock", "SELECT pg_advisory_lock(1) FROM t"),
+            Sync,
+        ])
+        .await;
+        let run = |name| [bind("", name, &[]), execute("", 0)];
+        b.run("BEGIN").await;
+        b.exchange(run("read").into_iter().chain([Sync])).await;
+        a.run("UPDATE t SET v = 1; SELECT pg_advisory_lock(1)").await;
+        b.send([run("read"), run("lock"), run("read")].concat().into_iter().chain([Sync]));
+        baton_host::sleep(std::time::Duration::from_millis(100)).await;
+        a.run("UPDATE t SET v = 2; COMMIT; SELECT pg_advisory_unlock(1)").await;
+        assert_eq!(b.answer().await, "1, SELECT 1, , SELECT 1, 2, SELECT 1");
+    });
+}
+
+#[test]
+fn table_and_advisory_locks_hold_across_nodes() {
+    with_two(1, async |_, a, b| {
+        a.run("CREATE TABLE t (k int)").await;
+        a.run(
+            "BEGIN; LOCK t IN SHARE MODE; SELECT pg_advisory_lock(1), pg_advisory_xact_lock(2, 3)",
+        )
+        .await;
+        assert_eq!(
+            b.ask("SELECT pg_try_advisory_lock(1), pg_try_advisory_lock_shared(2, 3)").await,
+            "f|f, SELECT 1"
+        );
+        assert_eq!(b.ask("LOCK t IN ROW EXCLUSIVE MODE NOWAIT; SELECT 1").await, "ERROR:  55P03");
+        b.start_waiting("INSERT INTO t VALUES (1)").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "INSERT 0 1");
+        assert_eq!(
+            b.ask("SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2, 3)").await,
+            "f|t, SELECT 1"
+        );
+    });
+}
+
+#[test]
+fn a_session_is_interrupted_from_another_node_only_by_who_may() {
+    with_two(1, async |_, a, b| {
+        let pid = a.ask("SELECT pg_backend_pid()").await.replace(", SELECT 1", "");
+        a.start_waiting("SELECT pg_sleep(100)").await;
+        b.run("CREATE ROLE r; SET ROLE r").await;
+        assert_eq!(b.ask(&format!("SELECT pg_cancel_backend({pid})")).await, "ERROR:  42501");
+        b.run(&format!("RESET ROLE; SELECT pg_cancel_backend({pid})")).await;
+        assert_eq!(a.answer().await, "ERROR:  57014");
+        b.run(&format!("SELECT pg_terminate_backend({pid})")).await;
+        assert_eq!(a.answer().await, "FATAL:  57P01, <closed>");
+    });
+}

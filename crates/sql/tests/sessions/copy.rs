@@ -1,0 +1,72 @@
+//! What the scripts can't show of `COPY`: message boundaries, the binary format, and errors' places.
+
+use baton_sql::Request::{CopyData, CopyDone, CopyFail};
+use bytes::Bytes;
+
+use crate::harness::*;
+
+async fn load(session: &mut Connection, options: &str, data: &[u8], piece: usize) -> String {
+    session.send([query(&format!("COPY t FROM STDIN {options}"))]);
+    session
+        .send(data.chunks(piece).map(|it| CopyData(Bytes::copy_from_slice(it))).chain([CopyDone]));
+    session.answer().await
+}
+
+#[test]
+fn data_reads_alike_however_it_is_cut_into_messages() {
+    let binary = [
+        &b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\x02xx"[..],
+        b"\0\x02\0\0\0\x04\0\0\0\x01\0\0\0\x05a\"\n\\b",
+        b"\0\x02\0\0\0\x04\0\0\0\x02\xff\xff\xff\xff\xff\xff",
+    ];
+    let forms: [(_, &[u8]); 6] = [
+        ("", b"1\ta\"\\n\\\\b\n2\t\\N\n\\.\nignored"),
+        ("", b"1\ta\\42\\\n\\x5cb\r\n2\t\\N"),
+        ("CSV", b"1,\"a\"\"\n\\b\"\n2,\n"),
+        ("CSV HEADER", b"k,v\r\n1,a\"\"\"\n\"\\b\r\n2,\r\n"),
+        ("CSV ESCAPE '\\'", b"1,\"a\\\"\n\\\\b\"\r2,\r"),
+        ("BINARY", &binary.concat()),
+    ];
+    let forms = forms.map(|(options, data)| (options, data.to_vec()));
+    with_session(async move |session| {
+        session.run("CREATE TABLE t (k int PRIMARY KEY, v text)").await;
+        for (options, data) in &forms {
+            for piece in [1, 2, 3, 7, 100] {
+                assert_eq!(
+                    load(session, options, data, piece).await,
+                    "COPY 2",
+                    "{options} by {piece}"
+                );
+                let rows = session.ask("DELETE FROM t RETURNING *").await;
+                assert_eq!(rows, "1|a\"\n\\b, 2|NULL, DELETE 2", "{options} by {piece}");
+            }
+        }
+    });
+}
+
+#[test]
+fn an_error_names_its_line_and_column_and_loads_nothing() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (k int PRIMARY KEY, v varchar(3))").await;
+        for (options, data, error) in [
+            ("", &b"1\ta\nx\tb\n"[..], "22P02 <COPY t, line 2, column k: \"x\">"),
+            ("CSV", b"1,\"a\nb\"\n2,long\n", "22001 <COPY t, line 3, column v: \"long\">"),
+            ("CSV", b"1,a\n1,b\n", "23505 <COPY t, line 2>"),
+            ("CSV", b"1,a\n2\n", "22P04 <COPY t, line 2>"),
+            ("CSV", b"1,a,b\n", "22P04 <COPY t, line 1>"),
+            ("CSV", b"1,a\n2,b\r\n", "22P04 <COPY t, line 2>"),
+            ("CSV", b"1,\"a\n", "22P04 <COPY t, line 1>"),
+            ("CSV", b"1,\xe9\n", "22021 <COPY t, line 1, column v: \"\u{fffd}\">"),
+            ("BINARY", b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\0", "22P04 <COPY t, line 1>"),
+        ] {
+            assert_eq!(load(session, options, data, 4).await, format!("ERROR:  {error}"));
+        }
+        session.send([
+            query("COPY t FROM STDIN"),
+            CopyData(bytes("1\ta\n")),
+            CopyFail(bytes("no")),
+        ]);
+        assert!(session.answer().await.starts_with("ERROR:  57014"));
+        assert_eq!(session.ask("SELECT count(*) FROM t").await, "0, SELECT 1");
+    });
+}

@@ -1,0 +1,284 @@
+//! Simulated nodes with SQL engines, and a client that shows each reply as a line of text.
+
+use std::collections::VecDeque;
+use std::future::pending;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use baton_cache::Cache;
+use baton_membership::{Life, Membership};
+use baton_model::NodeId;
+use baton_simhost::Machine;
+use baton_sql::{
+    Bind, Client, Config, Disconnected, Engine, Formats, Reply, Request, SqlError,
+    TransactionStatus,
+};
+use baton_transactions::Database;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+pub struct Cluster(baton_testbed::Cluster);
+
+#[derive(Clone)]
+pub struct Node {
+    pub machine: Machine,
+    pub engine: Arc<Engine>,
+    life: Arc<Mutex<Option<Arc<Life>>>>,
+}
+
+impl Cluster {
+    pub fn new() -> Self {
+        Self(baton_testbed::Cluster::new(8192, baton_cache::Config::default()))
+    }
+
+    pub fn storage(&self) -> Machine {
+        self.0.storage
+    }
+
+    /// A node that joins again whenever its life ends.
+    pub async fn start_node(&self, id: u16) -> Node {
+        let (machine, storage) = (Machine::new(&format!("node {id}")), self.0.storage_address());
+        machine.start(2, pending());
+        let node = machine.call(async move {
+            let engine = Engine::new(Config { node: NodeId(id), first_password: None });
+            let node = Node { machine, engine, life: Arc::default() };
+            let peer = machine.address(7000).to_string();
+            let membership = baton_testbed::membership(id, &storage, &peer).await;
+            let mut life = node.live(&membership).await;
+            let again = node.clone();
+            baton_host::spawn(async move {
+                loop {
+                    life.ended().await;
+                    life = again.live(&membership).await;
+                }
+            });
+            node
+        });
+        node.await.expect("the node starts")
+    }
+}
+
+impl Node {
+    async fn live(&self, membership: &Membership) -> Arc<Life> {
+        let life = membership.join().await;
+        let cache = Cache::start(&life, baton_cache::Config::default());
+        let database = Database::start(&life, &cache, baton_transactions::Config::default());
+        let attached = self.engine.attach(&life, &cache, &database);
+        life.start();
+        *self.life.lock() = Some(life.clone());
+        if database.open().await.is_ok() {
+            attached.serve().await.expect("the catalog opens");
+        }
+        life
+    }
+
+    pub async fn end_life(&self) {
+        let life = self.life.lock().clone().expect("the node has a life");
+        self.machine.call(async move { life.end("a test ended it") }).await;
+    }
+
+    pub async fn connect(&self) -> Connection {
+        self.connect_with(&[("user", "baton")]).await.expect("the superuser connects")
+    }
+
+    pub async fn connect_with(&self, parameters: &[(&str, &str)]) -> Result<Connection, SqlError> {
+        let parameters: Vec<_> =
+            parameters.iter().map(|(name, value)| (name.to_string(), value.to_string())).collect();
+        let ((requests, incoming), (outgoing, replies)) =
+            (unbounded_channel(), unbounded_channel());
+        let engine = self.engine.clone();
+        let connected = self.machine.call(async move {
+            let session = engine.connect(&parameters).await?;
+            let mut client = Pipe { incoming, outgoing, buffer: Vec::new() };
+            baton_host::spawn(async move { session.serve(&mut client).await });
+            Ok(())
+        });
+        connected.await.expect("the node is running")?;
+        let mut connection = Connection { requests, replies };
+        connection.until_ready().await;
+        Ok(connection)
+    }
+}
+
+/// The session's end of a connection.
+struct Pipe {
+    incoming: UnboundedReceiver<Vec<Request>>,
+    outgoing: UnboundedSender<String>,
+    buffer: Vec<String>,
+}
+
+impl Client for Pipe {
+    fn poll_receive(
+        &mut self,
+        cx: &mut Context<'_>,
+        into: &mut VecDeque<Request>,
+    ) -> Poll<Result<(), Disconnected>> {
+        self.incoming
+            .poll_recv(cx)
+            .map(|batch| batch.map(|batch| into.extend(batch)).ok_or(Disconnected))
+    }
+
+    fn reply(&mut self, reply: Reply<'_>) {
+        self.buffer.push(spell(reply));
+    }
+
+    /// Each reply counts as 64 bytes.
+    fn buffered(&self) -> usize {
+        self.buffer.len() * 64
+    }
+
+    fn retract(&mut self, size: usize) {
+        self.buffer.truncate(size / 64);
+    }
+
+    fn poll_flush(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+        Poll::Ready(
+            self.buffer
+                .drain(..)
+                .try_for_each(|line| self.outgoing.send(line))
+                .or(Err(Disconnected)),
+        )
+    }
+}
+
+/// Rows, tags and errors read as psql prints them. The rest are in angle brackets.
+fn spell(reply: Reply<'_>) -> String {
+    match reply {
+        Reply::DataRow(mut body) => {
+            body = &body[2..];
+            let mut values = Vec::new();
+            while let Some(length) = body.split_off(..4) {
+                let length = usize::try_from(i32::from_be_bytes(length.try_into().unwrap()));
+                let value = length.map_or(&b"NULL"[..], |length| body.split_off(..length).unwrap());
+                values.push(String::from_utf8_lossy(value));
+            }
+            values.join("|")
+        }
+        Reply::CommandComplete(tag) => tag.to_owned(),
+        Reply::CopyData(data) => {
+            data.strip_suffix(b"\n").unwrap_or(data).iter().map(|&byte| byte as char).collect()
+        }
+        Reply::Error(error) => {
+            let context = error.context.as_ref().filter(|it| it.starts_with("COPY"));
+            format!(
+                "ERROR:  {}{}",
+                error.state,
+                context.map_or(String::new(), |it| format!(" <{it}>"))
+            )
+        }
+        Reply::Fatal(error) => format!("FATAL:  {}", error.state),
+        Reply::Notice { severity, notice } => format!("{severity}:  {}", notice.state),
+        Reply::RowDescription(fields) => {
+            let fields: Vec<_> =
+                fields.iter().map(|it| format!("{}:{}", it.name, it.type_oid)).collect();
+            format!("<columns {}>", fields.join(" "))
+        }
+        Reply::ParameterDescription(oids) => format!("<parameters {oids:?}>"),
+        Reply::ParameterStatus { name, value } => format!("<{name}={value}>"),
+        Reply::ReadyForQuery(TransactionStatus::Idle) => "<ready>".into(),
+        Reply::ReadyForQuery(TransactionStatus::InTransaction) => "<ready in block>".into(),
+        Reply::ReadyForQuery(TransactionStatus::Failed) => "<ready failed>".into(),
+        other => format!("<{other:?}>"),
+    }
+}
+
+pub struct Connection {
+    requests: UnboundedSender<Vec<Request>>,
+    replies: UnboundedReceiver<String>,
+}
+
+impl Connection {
+    /// The requests arrive together.
+    pub fn send(&self, requests: impl IntoIterator<Item = Request>) {
+        let _ = self.requests.send(requests.into_iter().collect());
+    }
+
+    /// Every reply up to `ReadyForQuery`, or `<closed>`.
+    pub async fn until_ready(&mut self) -> Vec<String> {
+        let mut lines = Vec::<String>::new();
+        while lines.last().is_none_or(|line| !line.starts_with("<ready") && line != "<closed>") {
+            lines.push(self.next_reply().await);
+        }
+        lines
+    }
+
+    pub async fn next_reply(&mut self) -> String {
+        self.replies.recv().await.unwrap_or("<closed>".into())
+    }
+
+    pub async fn exchange(&mut self, requests: impl IntoIterator<Item = Request>) -> Vec<String> {
+        self.send(requests);
+        self.until_ready().await
+    }
+
+    /// The rows, tags and errors of an exchange, joined by commas.
+    pub async fn answer(&mut self) -> String {
+        let lines = self.until_ready().await.into_iter();
+        lines
+            .filter(|line| !line.starts_with('<') || line == "<closed>")
+            .collect::<Vec<_>>()
+            .join(", ")
+    }
+
+    pub async fn ask(&mut self, sql: &str) -> String {
+        self.send([query(sql)]);
+        self.answer().await
+    }
+
+    /// Runs statements that must succeed.
+    pub async fn run(&mut self, sql: &str) {
+        let answer = self.ask(sql).await;
+        assert!(
+            !["ERROR", "FATAL", "<closed>"].iter().any(|it| answer.contains(it)),
+            "{sql}: {answer}"
+        );
+    }
+
+    /// Sends a query, and checks that it gets no answer for a while.
+    pub async fn start_waiting(&mut self, sql: &str) {
+        self.send([query(sql)]);
+        baton_host::sleep(std::time::Duration::from_millis(300)).await;
+        assert!(self.replies.is_empty(), "{sql} did not wait: {}", self.answer().await);
+    }
+}
+
+pub fn bytes(text: &str) -> Bytes {
+    Bytes::copy_from_slice(text.as_bytes())
+}
+
+pub fn query(sql: &str) -> Request {
+    Request::Query(bytes(sql))
+}
+
+pub fn parse(name: &str, sql: &str) -> Request {
+    Request::Parse { statement: bytes(name), sql: bytes(sql), param_types: Vec::new() }
+}
+
+pub fn bind(portal: &str, statement: &str, params: &[&str]) -> Request {
+    Request::Bind(Bind {
+        portal: bytes(portal),
+        statement: bytes(statement),
+        param_formats: Formats::new(),
+        params: params.iter().map(|param| Some(bytes(param))).collect(),
+        result_formats: Formats::new(),
+    })
+}
+
+pub fn execute(portal: &str, max_rows: u32) -> Request {
+    Request::Execute { portal: bytes(portal), max_rows }
+}
+
+/// Parse, Bind and Execute of each statement, then one Sync.
+pub fn pipeline(statements: &[&str]) -> Vec<Request> {
+    let each =
+        statements.iter().flat_map(|sql| [parse("", sql), bind("", "", &[]), execute("", 0)]);
+    each.chain([Request::Sync]).collect()
+}
+
+/// Runs a test with one session of a one-node cluster.
+pub fn with_session(test: impl AsyncFnOnce(&mut Connection) + 'static) {
+    baton_simhost::run(1, async move {
+        test(&mut Cluster::new().start_node(1).await.connect().await).await
+    });
+}

@@ -1,0 +1,160 @@
+//! What clients see when their node is evicted, cut off or drained (rules 5 and 17).
+
+use std::time::Duration;
+
+use baton_host::sleep;
+use baton_sql::Request::{Flush, Sync};
+
+use crate::harness::*;
+
+/// Runs a test with three nodes, and a table whose one row is `(1, 0)`.
+fn with_nodes(test: impl AsyncFnOnce(&Cluster, &[Node]) + 'static) {
+    baton_simhost::run(1, async move {
+        let cluster = Cluster::new();
+        let nodes =
+            [cluster.start_node(1).await, cluster.start_node(2).await, cluster.start_node(3).await];
+        let mut session = nodes[0].connect().await;
+        session.run("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)").await;
+        test(&cluster, &nodes).await;
+    });
+}
+
+fn cut_off(cluster: &Cluster, nodes: &[Node]) {
+    for other in [cluster.storage(), nodes[1].machine, nodes[2].machine] {
+        nodes[0].machine.link_to(other).cut();
+        other.link_to(nodes[0].machine).cut();
+    }
+}
+
+#[test]
+fn an_idle_session_goes_on_in_the_next_life_with_its_statements_and_settings() {
+    with_nodes(async |_, nodes| {
+        let mut session = nodes[0].connect().await;
+        session.run("SET application_name = kept").await;
+        session.exchange([parse("add", "UPDATE t SET v = v + 1 RETURNING v"), Sync]).await;
+        nodes[0].end_life().await;
+        session.send([bind("", "add", &[]), execute("", 0), Sync]);
+        assert_eq!(session.answer().await, "1, UPDATE 1");
+        assert_eq!(session.ask("SHOW application_name").await, "kept, SHOW");
+    });
+}
+
+#[test]
+fn an_open_transaction_gets_40001_whatever_it_tries_next() {
+    for (next, then) in [
+        ("SELECT 1", "ROLLBACK"),
+        ("COMMIT", "WARNING:  25P01, COMMIT"),
+        ("ROLLBACK TO s", "ROLLBACK"),
+    ] {
+        with_nodes(async move |_, nodes| {
+            let mut session = nodes[0].connect().await;
+            session.run("BEGIN; UPDATE t SET v = 1; SAVEPOINT s").await;
+            nodes[0].end_life().await;
+            sleep(Duration::from_secs(2)).await;
+            assert_eq!(session.ask(next).await, "ERROR:  40001");
+            assert_eq!(session.ask("COMMIT").await, then);
+            assert_eq!(session.ask("SELECT v FROM t").await, "0, SELECT 1");
+        });
+    }
+}
+
+#[test]
+fn an_implicit_transaction_that_was_lost_fails_its_sync() {
+    with_nodes(async |_, nodes| {
+        let mut session = nodes[0].connect().await;
+        session.send([parse("", "UPDATE t SET v = 1"), bind("", "", &[]), execute("", 0), Flush]);
+        while session.next_reply().await != "UPDATE 1" {}
+        nodes[0].end_life().await;
+        assert_eq!(session.exchange([Sync]).await, ["ERROR:  40001", "<ready>"]);
+        assert_eq!(session.ask("SELECT v FROM t").await, "0, SELECT 1");
+    });
+}
+
+#[test]
+fn a_session_that_is_tied_to_its_life_is_closed_with_it() {
+    for tie in ["SELECT pg_advisory_lock(1)", "SELECT baton_next_xact_id()"] {
+        with_nodes(async move |_, nodes| {
+            let mut session = nodes[0].connect().await;
+            session.run(tie).await;
+            nodes[0].end_life().await;
+            assert_eq!(session.answer().await, "FATAL:  57P01, <closed>");
+        });
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_shows_nothing_of_its_cache() {
+    let statements = [
+        "UPDATE t SET v = 5 WHERE k = 1 RETURNING v",
+        "INSERT INTO t VALUES (1, 1)",
+        "SELECT missing FROM t",
+    ];
+    for statement in statements {
+        with_nodes(async move |cluster, nodes| {
+            let mut session = nodes[0].connect().await;
+            session.run("UPDATE t SET v = 0; COMMIT; BEGIN; UPDATE t SET v = 0").await;
+            cut_off(cluster, nodes);
+            session.send(pipeline(&[statement]));
+            let answer = session.answer().await;
+            assert!(
+                answer.starts_with("ERROR:  40001") || answer.starts_with("FATAL:  57P01"),
+                "{statement}: {answer}"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_commit_of_unknown_outcome_closes_the_connection_without_a_word() {
+    with_nodes(async |_, nodes| {
+        let (mut session, mut other) = (nodes[0].connect().await, nodes[1].connect().await);
+        let mut unknown = 0;
+        // Somewhere among these delays, the life ends between the append and its answer.
+        for micros in (0..4000).step_by(100) {
+            let xid =
+                session.ask("BEGIN; UPDATE t SET v = v + 1; SELECT pg_current_xact_id()").await;
+            let xid = xid.split(", ").nth(2).unwrap().to_owned();
+            session.send([query("COMMIT")]);
+            sleep(Duration::from_micros(micros)).await;
+            nodes[0].end_life().await;
+            let answer = session.answer().await;
+            let outcome = other.ask(&format!("SELECT baton_outcome('{xid}')")).await;
+            match &*answer {
+                "COMMIT" => assert_eq!(outcome, "committed, SELECT 1"),
+                "ERROR:  40001" => assert_eq!(outcome, "aborted, SELECT 1"),
+                _ => assert_eq!(answer, "<closed>"),
+            }
+            unknown += u32::from(answer == "<closed>");
+            sleep(Duration::from_secs(3)).await;
+            session = nodes[0].connect().await;
+        }
+        assert!(unknown > 0);
+    });
+}
+
+#[test]
+fn a_node_that_stays_out_closes_its_sessions_and_refuses_new_ones() {
+    with_nodes(async |cluster, nodes| {
+        let mut session = nodes[0].connect().await;
+        cut_off(cluster, nodes);
+        assert_eq!(session.answer().await, "FATAL:  57P01, <closed>");
+        let refusal = nodes[0].connect_with(&[("user", "baton")]).await.err().unwrap();
+        assert_eq!(refusal.state.code(), "57P03");
+    });
+}
+
+#[test]
+fn a_drain_lets_an_open_transaction_commit() {
+    with_nodes(async |_, nodes| {
+        let (mut idle, mut busy) = (nodes[0].connect().await, nodes[0].connect().await);
+        busy.run("BEGIN; UPDATE t SET v = 1").await;
+        let engine = nodes[0].engine.clone();
+        let drained = nodes[0].machine.call(async move { engine.drain().await });
+        let clients = async {
+            assert_eq!(idle.answer().await, "FATAL:  57P01, <closed>");
+            assert_eq!(busy.ask("COMMIT").await, "COMMIT");
+            assert_eq!(busy.answer().await, "FATAL:  57P01, <closed>");
+        };
+        futures::future::join(drained, clients).await;
+    });
+}

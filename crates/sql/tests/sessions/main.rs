@@ -1,0 +1,8 @@
+//! Sessions on a simulated cluster, driven through the interface that the protocol uses.
+
+mod across_nodes;
+mod copy;
+mod harness;
+mod lives;
+mod protocol;
+mod scripts;

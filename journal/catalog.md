@@ -1,0 +1,37 @@
+# The catalog and its cache
+
+## Problem
+
+DDL must be transactional and seen at once on every node. An ordinary statement must still send no message and take no
+snapshot for the catalog's sake (rule 23), and DDL on one table must not disturb the others.
+
+## Options
+
+These were reasoned through, not measured.
+
+| Option | Why not |
+| --- | --- |
+| Broadcast invalidations at commit, as PostgreSQL does within one machine | The commit would wait for every node, so one silent node would stop it. |
+| One version for the whole catalog | Any DDL would replan every statement on every node, and the death of its node would stall them all. |
+| Real `pg_class` and `pg_attribute` tables | Opening a table would take a dozen look-ups, and every DDL would edit several tables in step. |
+| Bound expression trees in definitions | The planner's types would become a stored format. |
+
+## Choice
+
+Each relation is one record, with its indexes and constraints inside. Its table lock carries a version, which every
+statement reads anyway, and a cached definition or plan is good while the version is the same. Schemas, enums and roles
+are one more record, read once a transaction, because any statement may need them without naming them.
+
+Expressions are stored as SQL text, with relations and types qualified. The price is that a rename has to rewrite the
+texts that use the name, and that a literal in such a text has no known type: renaming an enum's label is refused if a
+check or a view may use it.
+
+Nothing points back from an object to its dependents. A first draft kept such a list in each relation, which made
+`CREATE VIEW` change its tables, and so invalidate their plans. `DROP` now reads the list of all relations under its
+exclusive lock instead. That is linear in the size of the schema, and only DDL pays.
+
+## Utility statements are parsed here
+
+sqlparser serves many dialects, so its `CREATE TABLE` has dozens of fields that Baton would have to prove unused, and it
+rejects forms that dumps and pgbench send. A reader of our own, over its tokens and with its expression parser, produces
+types that hold only what is carried out. A clause that no reader takes is an error by construction.
