@@ -1,4 +1,4 @@
-//! What a server process asks of the operating system: files, memory, signals and a log.
+//! What a server process asks of the operating system: files, signals and a log.
 
 use std::io::IsTerminal;
 use std::pin::pin;
@@ -14,14 +14,6 @@ pub const SUPERVISED: &str = "BATON_SUPERVISED";
 
 /// Each client needs a file.
 const ENOUGH_FILES: u64 = 4096;
-
-/// The memory that this process may use: the machine's, or its container's if that is less.
-pub fn memory() -> u64 {
-    let info = rustix::system::sysinfo();
-    let machine = info.totalram * u64::from(info.mem_unit);
-    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
-    container.and_then(|text| text.trim().parse().ok()).map_or(machine, |limit| machine.min(limit))
-}
 
 /// Starts the log, raises the limit on files, and ties the process to its supervisor if it has one.
 pub fn become_server() {

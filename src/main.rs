@@ -5,17 +5,13 @@
 mod commands;
 mod folder;
 mod machine;
+mod memory;
 mod options;
 mod supervisor;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-
-/// It asks for huge pages. The kernel frees a killed process's memory before it closes its
-/// sockets, and with small pages that would delay every failover by 120 ms for each gigabyte.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A clustered SQL database in which a node crash costs a blink.
 #[derive(Parser)]

@@ -10,7 +10,7 @@ use baton_model::NodeId;
 use baton_node::{Config, Node};
 use baton_pgwire::Tls;
 
-use crate::{machine, options};
+use crate::{machine, memory, options};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -57,6 +57,7 @@ pub fn run(options: Options) -> Result<()> {
     let threads = options.threads.unwrap_or(baton_host::cores().min(8));
     let config = configure(options)?;
     machine::become_server();
+    memory::fault_in_ahead(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
         let Some(node) = machine::unless(&mut stop, Node::start(config)).await.transpose()? else {
@@ -80,7 +81,7 @@ fn configure(options: Options) -> Result<Config> {
     let mut config = Config::new(membership);
     config.http = options.http;
     config.first_password = options::variable(options::PASSWORD);
-    config.cache.capacity_bytes = options.cache.unwrap_or_else(|| machine::memory() / 4) as usize;
+    config.cache.capacity_bytes = options.cache.unwrap_or_else(|| memory::available() / 4) as usize;
     config.clients.tls = tls;
     config.clients.allow_plain = options.allow_plain;
     Ok(config)

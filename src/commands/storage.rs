@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use baton_storage::{Server, ServerConfig};
 
-use crate::{machine, options};
+use crate::{machine, memory, options};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -28,13 +28,14 @@ pub struct Options {
 
 pub fn run(options: Options) -> Result<()> {
     ensure!(options.mirrors.len() <= 1, "mirrors are not supported yet; leave out --mirrors");
-    let memory = options.cache.unwrap_or_else(|| (machine::memory() / 8).min(6 << 30)) as usize;
+    let bytes = options.cache.unwrap_or_else(|| (memory::available() / 8).min(6 << 30)) as usize;
     let config = ServerConfig {
-        cache_bytes: memory / 3 * 2,
-        log_memory: memory / 3,
+        cache_bytes: bytes / 3 * 2,
+        log_memory: bytes / 3,
         ..ServerConfig::new(options.dir, options.listen, options::secret()?)
     };
     machine::become_server();
+    memory::fault_in_ahead(bytes);
     baton_host::run(options.threads.unwrap_or((baton_host::cores() / 4).clamp(2, 8)), async {
         let stop = machine::stop_signal();
         let server = Server::start(config).await?;

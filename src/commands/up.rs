@@ -15,6 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::say;
 use crate::folder::{DEFAULT_FOLDER, Folder};
 use crate::machine::{self, unless};
+use crate::memory;
 use crate::options::{self, PASSWORD, SECRET};
 use crate::supervisor::Process;
 
@@ -119,7 +120,7 @@ impl Plan {
             folder,
             storage,
             nodes: nodes.collect::<Result<_>>()?,
-            cache: options.cache.unwrap_or_else(|| machine::memory() / 4 / count as u64),
+            cache: options.cache.unwrap_or_else(|| memory::available() / 4 / count as u64),
             threads: options.threads.unwrap_or((baton_host::cores() / 2 / count).clamp(1, 8)),
         })
     }

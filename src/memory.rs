@@ -1,0 +1,48 @@
+//! The process's heap: on huge pages, and faulted in ahead of need.
+//!
+//! The kernel frees a killed process's memory before it closes its sockets. On small pages that
+//! delays a failover by 120 ms for each gigabyte, and on huge pages by 8 ms. But the first touch of
+//! a huge page can take 10 ms in a virtual machine, and would stall every session of a worker.
+
+use std::time::Duration;
+
+use rustix::mm::{Advice, madvise};
+
+/// It asks the kernel for transparent huge pages.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const HUGE_PAGE: usize = 2 << 20;
+const MOST_AHEAD: usize = 64 << 20;
+const PERIOD: Duration = Duration::from_millis(25);
+
+/// The memory that this process may use: the machine's, or its container's if that is less.
+pub fn available() -> u64 {
+    let info = rustix::system::sysinfo();
+    let machine = info.totalram * u64::from(info.mem_unit);
+    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
+    container.and_then(|text| text.trim().parse().ok()).map_or(machine, |limit| machine.min(limit))
+}
+
+/// Starts a thread that keeps the next stretch of the heap resident, in proportion to `cache_bytes`.
+pub fn fault_in_ahead(cache_bytes: usize) {
+    let ahead = (cache_bytes / 8).min(MOST_AHEAD);
+    std::thread::spawn(move || {
+        loop {
+            // The allocator fills its arenas from the front, so a large block lands where the heap
+            // is about to grow.
+            let frontier = std::hint::black_box(Vec::<u8>::with_capacity(2 * HUGE_PAGE)).as_ptr();
+            let first = frontier.addr().next_multiple_of(HUGE_PAGE) - HUGE_PAGE;
+            (first..first + ahead).step_by(HUGE_PAGE).for_each(fault_in);
+            std::thread::sleep(PERIOD);
+        }
+    });
+}
+
+#[allow(unsafe_code)]
+fn fault_in(address: usize) {
+    let page = std::ptr::without_provenance_mut(address);
+    // SAFETY: this advice changes no byte and no mapping, whoever is using the range. Where nothing
+    // is mapped, or the kernel is too old, it fails, and the page is faulted in on first use.
+    let _ = unsafe { madvise(page, HUGE_PAGE, Advice::LinuxPopulateWrite) };
+}
