@@ -1,0 +1,63 @@
+# How storage lays out logs and blocks
+
+Figures are from a 32-core virtual machine with ext4 on a one-queue virtio disk, shared with other
+work, so they drift. The service's own come from
+`cargo run --release -p baton-storage --example measure`.
+
+## One journal for all logs
+
+A sync over written space takes about 0.15 ms here, and the disk serves one at a time. With a file
+for each life, 16 nodes would queue for it. So all appends go into one journal, and each sync commits
+whatever has gathered. One node's 1 KiB append takes 0.3 to 0.4 ms end to end, and with 16 nodes
+appending back to back, about 0.6 ms.
+
+| Way to write and sync 4 KiB | Time |
+| --- | --- |
+| Buffered, then `fdatasync` | 173 us |
+| `O_DIRECT`, then `fdatasync` (chosen) | 134 us |
+| `O_DIRECT` with `O_DSYNC` | 150 us |
+
+The costs: a dead life's log is scattered through the journal, so recent appends are kept in memory
+for recovery; one life that never trims holds back the reuse of all later segments; and each group
+is padded to 4 KiB, so that no write touches a page that holds a confirmed append.
+
+## A checksum for each sector
+
+A checksum over a whole group cannot tell a torn last group from a confirmed one with a flipped
+bit. Dropping the second would lose commits silently. Writing an empty group after the last real
+one narrows that window and does not close it. A checksum and a stamp in each 512-byte sector close
+it, for 4.7% of the space. The stamp names the server's run, since two torn attempts at one position
+could otherwise add up to a group that looks whole.
+
+## Two control files, written in turn
+
+With two alternating slots, damage to the newer slot would bring back an older view, and with it a
+fenced life. Writing both every time costs a second sync, and a change of view takes about 2.5 ms.
+The view is not in the journal, so that it can change while the journal has no room.
+
+## A staging file for blocks
+
+| Option | Why not |
+| --- | --- |
+| Full blocks in the nodes' logs, as in PostgreSQL | It inflates the log, whose length is the floor of the pause. |
+| Copy on write, with a map | The map of 2 TB is gigabytes, to be saved or rebuilt at each start. |
+| Staging, then in place (chosen) | Each block is written twice, but one of those writes is sequential. |
+
+Staging a batch of 128 blocks takes about 2 ms, and placing them at random 4 to 6 ms. Eight writing
+threads were no faster than four, and made appends beside them slower. A fence waits only for
+the staging.
+
+Rule 2 needs the stored version before each write. Reading it from disk would double the I/O, so the
+server remembers versions, and knows which places past a file's old end it has written.
+
+## Noticing an older folder
+
+Comparing counters is not enough: an older copy that serves one new client soon passes what an old
+client saw. So the folder keeps where each run of the server began, and a client names the run in
+which it saw its furthest point.
+
+## Mirrors
+
+Every request can be repeated, names its log position or block version, and needs no state on the
+connection. That is what sending it to several servers needs. The view and the clock would need
+agreement among them, which is not built.
