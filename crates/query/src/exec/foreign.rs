@@ -89,10 +89,6 @@ impl DeferredChecks {
         self.modes.take();
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.queue.borrow().events.is_empty()
-    }
-
     /// Call this before the transaction commits.
     pub async fn run(&self, env: &dyn Environment) -> Result<()> {
         if self.is_empty() {
