@@ -31,8 +31,9 @@ pub fn fault_in_ahead(cache_bytes: usize) {
         loop {
             // The allocator fills its arenas from the front, so a large block lands where the heap
             // is about to grow.
-            let frontier = std::hint::black_box(Vec::<u8>::with_capacity(2 * HUGE_PAGE)).as_ptr();
-            let first = frontier.addr().next_multiple_of(HUGE_PAGE) - HUGE_PAGE;
+            let block = std::hint::black_box(Vec::<u8>::with_capacity(2 * HUGE_PAGE));
+            let first = block.as_ptr().addr() / HUGE_PAGE * HUGE_PAGE;
+            drop(block);
             (first..first + ahead).step_by(HUGE_PAGE).for_each(fault_in);
             std::thread::sleep(PERIOD);
         }
