@@ -37,10 +37,12 @@ pub struct Cluster {
     observer: OnceCell<Storage>,
 }
 
+/// Looks into a node's process for the life that is serving.
+type Probe = Box<dyn Fn() -> Option<(Arc<Life>, Cache)>>;
+
 pub(crate) struct NodeMachine {
     pub machine: Machine,
-    /// The serving life of the process that runs now.
-    pub current: RefCell<Option<(Arc<Life>, Cache)>>,
+    pub current: RefCell<Option<Probe>>,
     pub leave: Notify,
     /// The process is to be started again as soon as it has left.
     pub restart: Cell<bool>,
@@ -105,6 +107,10 @@ impl Cluster {
         self.storage.address(7000).to_string()
     }
 
+    pub fn peer_address(&self, node: usize) -> String {
+        self.machine(node).address(7001).to_string()
+    }
+
     pub fn sql_address(&self, node: usize) -> SocketAddr {
         self.machine(node).address(5432)
     }
@@ -120,7 +126,7 @@ impl Cluster {
 
     /// The node's life and cache, if it is running and believes that it is a member.
     pub fn current(&self, node: usize) -> Option<(Arc<Life>, Cache)> {
-        let current = self.nodes[node].current.borrow().clone();
+        let current = self.nodes[node].current.borrow().as_ref().and_then(|probe| probe());
         current.filter(|(life, _)| self.machine(node).is_running() && !life.is_ended())
     }
 
@@ -227,9 +233,12 @@ impl Cluster {
 
     /// What `baton check` would report.
     pub async fn problems(&self) -> Vec<String> {
-        match self.observer().verify().await {
-            Ok(verification) => verification.problems,
-            Err(error) => vec![error.to_string()],
+        let stored = self.observer().verify().await;
+        let mut problems = stored.map_or_else(|error| vec![error.to_string()], |all| all.problems);
+        if self.scenario.stack == Stack::Sql {
+            let found = baton_node::check(&self.peer_address(0), &process::secret()).await;
+            problems.extend(found.map_or_else(|error| vec![error.to_string()], |all| all.problems));
         }
+        problems
     }
 }

@@ -13,6 +13,7 @@ use futures::future::{Either, select};
 use crate::checks::Checker;
 use crate::cluster::Cluster;
 use crate::scenario::{Scenario, Stack};
+use crate::sql::PASSWORD;
 
 pub fn secret() -> Secret {
     Secret::new("the simulated cluster's secret")
@@ -44,7 +45,7 @@ pub async fn storage(cluster: Rc<Cluster>) {
 }
 
 pub async fn node(cluster: Rc<Cluster>, node: usize) {
-    let peer = cluster.machine(node).address(7001).to_string();
+    let peer = cluster.peer_address(node);
     let id = Cluster::node_id(node);
     let mut config = baton_membership::Config::new(id, &cluster.storage_address(), &peer, secret());
     config.sql = cluster.sql_address(node).to_string();
@@ -72,7 +73,22 @@ fn cache_config(scenario: &Scenario) -> baton_cache::Config {
     }
 }
 
-async fn whole_node(_cluster: &Cluster, _node: usize, _config: baton_membership::Config) -> Exit {
+async fn whole_node(cluster: &Cluster, node: usize, config: baton_membership::Config) -> Exit {
+    let (slot, scenario) = (&cluster.nodes[node], &cluster.scenario);
+    let mut config = baton_node::Config::new(config);
+    config.first_password = Some(PASSWORD.to_owned());
+    config.cache = cache_config(scenario);
+    if scenario.tiny_transaction_limits {
+        config.transactions = baton_transactions::Config::tiny();
+    }
+    let running = Rc::new(baton_node::Node::start(config).await?);
+    let weak = Rc::downgrade(&running);
+    slot.current.replace(Some(Box::new(move || {
+        let running = weak.upgrade().filter(|running| running.engine().is_serving())?;
+        running.current().map(|parts| (parts.life, parts.cache))
+    })));
+    slot.leave.notified().await;
+    Rc::into_inner(running).expect("nobody else keeps the node").leave().await;
     Ok(())
 }
 
@@ -84,7 +100,8 @@ async fn cache_only(cluster: &Cluster, node: usize, config: baton_membership::Co
             let life = membership.join().await;
             let cache = Cache::start(&life, cache_config(&cluster.scenario));
             life.start();
-            slot.current.replace(Some((life.clone(), cache)));
+            let parts = (life.clone(), cache);
+            slot.current.replace(Some(Box::new(move || Some(parts.clone()))));
             life.ended().await;
         }
     });

@@ -44,6 +44,7 @@ pub struct Scenario {
     /// The longest filler in a row. Rows longer than a block overflow.
     pub longest_filler: u64,
     pub changes_schema: bool,
+    pub tiny_transaction_limits: bool,
     pub weather: Weather,
     pub faults: usize,
     /// The run goes on until this many writing transactions have been acknowledged.
@@ -80,6 +81,7 @@ impl Scenario {
             hot_registers: pick(&[1, 2, 4]),
             longest_filler: pick(&[1, 40, 40, 300, 3000]),
             changes_schema: pick(&[0, 0, 1]) == 1,
+            tiny_transaction_limits: !seed.is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
             commits: 1000,
@@ -105,6 +107,7 @@ impl Scenario {
             hot_registers: 2,
             longest_filler: 1,
             changes_schema: false,
+            tiny_transaction_limits: false,
             weather: Weather::Storm,
             faults: 0,
             commits: 0,

@@ -1,7 +1,10 @@
 //! Scripted races. Every story runs under a few seeds, and ends as a random run does: the faults
 //! heal, every node must commit, and all the checkers read the history.
 
+mod disk;
 mod eviction;
+mod outcomes;
 mod recovery;
+mod sessions;
 mod stage;
 mod transfers;

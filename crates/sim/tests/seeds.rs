@@ -1,0 +1,32 @@
+//! Random runs: they pass, they repeat, and they notice planted bugs.
+
+use baton_sim::{Stack, Sweep, simulate_seed};
+
+fn all_pass(sweep: &Sweep) {
+    let summary =
+        sweep.run(|seed, violation| println!("{violation}\n{}", sweep.replay_command(seed)));
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.commits >= 1000 * summary.seeds, "{summary}");
+    assert!(summary.faults.values().sum::<u64>() >= 3 * summary.seeds, "{summary}");
+}
+
+#[test]
+fn the_whole_cluster_keeps_its_promises() {
+    all_pass(&Sweep::new(Stack::Sql, 0..16));
+}
+
+#[test]
+fn the_shared_cache_keeps_its_promises() {
+    all_pass(&Sweep::new(Stack::Blocks, 0..32));
+}
+
+#[test]
+fn a_seed_gives_the_same_trace_twice_through_crashes() {
+    let [first, again, other] = [1, 1, 2].map(|seed| simulate_seed(Stack::Sql, seed, None));
+    assert!(first.verdict.is_ok() && first.marks.contains_key("recovery: the scan begins"));
+    assert_eq!(
+        (first.trace, first.polls, first.commits),
+        (again.trace, again.polls, again.commits)
+    );
+    assert_ne!(first.trace, other.trace);
+}

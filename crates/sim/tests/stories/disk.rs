@@ -1,0 +1,100 @@
+//! A disk that fills up, rots or goes back in time, as a client sees it.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use baton_sim::Stack;
+use baton_sim::sql::{self, Failure, Query, Statement};
+
+use crate::stage::*;
+
+#[test]
+fn a_full_disk_refuses_writes_by_name_and_takes_them_again_once_there_is_room() {
+    tell(Stack::Sql, 3, async |stage| {
+        let mut session = sql::connect(stage, Some(0)).await;
+        session.patience = Duration::from_secs(5);
+        stage.fill_disk();
+        let refusal = loop {
+            let id = session.begin_attempt();
+            let insert = [Statement::sign_ledger(id, &"f".repeat(100))];
+            if let Err(failure) = session.send(id, &insert, true).await {
+                break failure;
+            }
+            millis(20).await;
+        };
+        assert_eq!(refusal.code(), Some("53100"), "{refusal:?}");
+        session.query(&Query::new("SELECT count(*) FROM ledger"), &[]).await.unwrap();
+        stage.mend_disk();
+        within(5000, stage.write_through(0, 0..4)).await;
+    });
+}
+
+/// Every place on storage's disk that holds `text`.
+fn places_of(stage: &Stage, text: &str) -> Vec<(PathBuf, u64)> {
+    let disk = stage.storage.disk();
+    let search = |(path, _): (PathBuf, u64)| {
+        let bytes = disk.read(&path);
+        let found = bytes.windows(text.len()).enumerate().filter(|(_, at)| *at == text.as_bytes());
+        found.map(|(offset, _)| (path.clone(), offset as u64)).collect::<Vec<_>>()
+    };
+    disk.files().into_iter().flat_map(search).collect()
+}
+
+#[test]
+fn a_flipped_bit_in_a_row_is_reported_and_never_served() {
+    const TEXT: &str = "a row that is about to rot";
+    tell(Stack::Sql, 3, async |stage| {
+        let mut session = sql::connect(stage, Some(0)).await;
+        let id = session.begin_attempt();
+        session.send(id, &[Statement::sign_ledger(id, TEXT)], true).await.unwrap();
+        cold_start(stage).await;
+        // Later work takes the block out of the file from which torn writes are repaired.
+        let rewrite = Query::new("INSERT INTO parents VALUES (1)");
+        sql::connect(stage, None).await.query(&rewrite, &[]).await.unwrap();
+        cold_start(stage).await;
+
+        let mut places = places_of(stage, TEXT);
+        places.retain(|(path, _)| path.starts_with("/data/blocks"));
+        assert_eq!(places.len(), 1);
+        let flip =
+            || places.iter().for_each(|(path, at)| stage.storage.disk().flip_bit(path, *at, 0));
+        flip();
+        cold_start(stage).await;
+        let mut session = sql::connect(stage, None).await;
+        let read = session.query(&Query::new("SELECT filler FROM ledger"), &["XX001"]).await;
+        assert_eq!(read.as_ref().map_err(Failure::code), Err(Some("XX001")));
+        session.query(&Query::new("SELECT count(*) FROM registers"), &[]).await.unwrap();
+        assert_ne!(stage.problems().await, Vec::<String>::new());
+        flip();
+        cold_start(stage).await;
+    });
+}
+
+#[test]
+fn running_nodes_refuse_an_older_or_an_empty_folder_and_go_on_with_the_right_one() {
+    for (is_empty, all_have_heard) in [(true, true), (false, true), (false, false)] {
+        tell(Stack::Sql, 3, async move |stage| {
+            let disk = stage.storage.disk();
+            let wrong = if is_empty { Default::default() } else { disk.image() };
+            let mut session = sql::connect(stage, Some(1)).await;
+            stage.write_through(1, 0..4).await;
+            // The node that wrote knows of it at once, and the others with their next heartbeat.
+            millis(if all_have_heard { 100 } else { 0 }).await;
+            stage.view().await;
+            stage.storage.kill();
+            let right = disk.image();
+            disk.restore(wrong);
+            stage.start_storage();
+
+            session.patience = Duration::from_secs(3);
+            let id = session.begin_attempt();
+            assert!(session.send(id, &[Statement::read(0, "")], false).await.is_err());
+            assert!(baton_simhost::times_reached("storage-wrong-folder") > 0);
+            stage.storage.kill();
+            disk.restore(right);
+            if !all_have_heard {
+                stage.machines().into_iter().for_each(baton_simhost::Machine::kill);
+            }
+        });
+    }
+}

@@ -1,0 +1,154 @@
+//! A client that has lost its reply asks what became of its transaction.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_host::{sleep, spawn_task};
+use baton_sim::history::{AttemptId, Ending, Outcome};
+use baton_sim::sql::{self, Session, Statement};
+use baton_sim::{Scenario, Stack};
+use baton_simhost::Machine;
+
+use crate::stage::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Id {
+    /// From `pg_current_xact_id()`, inside the transaction.
+    Current,
+    /// From `baton_next_xact_id()`, before a pipeline that commits by itself.
+    Next,
+}
+
+/// Takes a transaction on node 0 as far as knowing its ID. Returns what is left to send.
+async fn prepare(stage: &Stage, source: Id) -> (Session, AttemptId, Vec<Statement>) {
+    let mut session = sql::connect(stage, Some(0)).await;
+    let id = session.begin_attempt();
+    let work = vec![Statement::write(id, 0, ""), Statement::sign_ledger(id, "")];
+    let rest = match source {
+        Id::Current => {
+            let opening = [vec![Statement::plain("BEGIN"), Statement::show_xid()], work].concat();
+            session.send(id, &opening, false).await.unwrap();
+            vec![Statement::plain("COMMIT")]
+        }
+        Id::Next => {
+            session.ask_next_xid(id).await.unwrap();
+            work
+        }
+    };
+    (session, id, rest)
+}
+
+/// Sends the commit, and calls `race` at a later moment in each round, until the commit has won a
+/// few times. Both outcomes must occur, and the checkers hold each answer to the data.
+fn race_the_commit(race: impl AsyncFn(&Stage, Session, AttemptId) -> Outcome + Copy + 'static) {
+    const LEAD: Duration = Duration::from_micros(800);
+    for source in [Id::Current, Id::Next] {
+        let (commits, mut rounds) = (Rc::new(Cell::new(0)), 0);
+        while commits.get() < 4 {
+            let (commits, delay) = (commits.clone(), Duration::from_micros(200) * rounds);
+            println!("{source:?} ID, round {rounds}");
+            tell_once(Scenario::story(Stack::Sql, 3, rounds.into()), async move |stage| {
+                let asker = sql::connect(stage, Some(1)).await;
+                let (mut session, id, rest) = prepare(stage, source).await;
+                let commit = spawn_task(async move {
+                    sleep(LEAD).await;
+                    session.send(id, &rest, true).await
+                });
+                sleep(delay).await;
+                let outcome = race(stage, asker, id).await;
+                commits.update(|commits| commits + u32::from(outcome == Outcome::Committed));
+                if let Some(code) = commit.await.as_ref().err().and_then(sql::Failure::code) {
+                    // An evicted node closes a session that still holds an unused ID (rule 5).
+                    let closed = matches!((source, code), (Id::Next, "57P01"));
+                    assert!(code == "40001" || closed, "{code}");
+                    assert_eq!(outcome, Outcome::Aborted);
+                }
+            });
+            rounds += 1;
+        }
+        assert!(rounds > commits.get(), "the commit never lost");
+    }
+}
+
+#[test]
+fn a_look_up_races_the_commit() {
+    race_the_commit(async |_, mut asker, id| asker.ask("baton_outcome", id).await.unwrap());
+}
+
+#[test]
+fn a_look_up_races_a_crash_and_the_retirement_of_the_log() {
+    race_the_commit(async |stage, mut asker, id| {
+        stage.machine(0).kill();
+        let outcome = within(1000, asker.ask("baton_outcome", id)).await.unwrap();
+        let keep_asking = async {
+            while !stage.view().await.unretired.is_empty() {
+                assert_eq!(asker.ask("pg_xact_status", id).await, Some(outcome));
+            }
+        };
+        within(1000, keep_asking).await;
+        assert_eq!(sql::look_up(stage, id).await, outcome);
+        outcome
+    });
+}
+
+#[test]
+fn a_look_up_races_a_cold_start() {
+    race_the_commit(async |stage, _, id| {
+        stage.machines().into_iter().chain([stage.storage]).for_each(Machine::cut_power);
+        stage.heal();
+        let outcome = sql::look_up(stage, id).await;
+        cold_start(stage).await;
+        assert_eq!(sql::look_up(stage, id).await, outcome);
+        outcome
+    });
+}
+
+#[test]
+fn a_look_up_waits_for_a_frozen_node_to_be_fenced() {
+    race_the_commit(async |stage, mut asker, id| {
+        stage.machine(0).pause();
+        asker.patience = Duration::from_secs(5);
+        let outcome = asker.ask("baton_outcome", id).await.unwrap();
+        stage.machine(0).resume();
+        outcome
+    });
+}
+
+async fn a_commit_is_stuck_on_its_way_to_storage(stage: &Stage) {
+    let mut neighbour = sql::connect(stage, Some(0)).await;
+    let mut session = sql::connect(stage, Some(0)).await;
+    let id = session.begin_attempt();
+    let filler = "f".repeat(200);
+    let opening =
+        [Statement::plain("BEGIN"), Statement::show_xid(), Statement::write(id, 0, &filler)];
+    session.send(id, &opening, false).await.unwrap();
+
+    // Ticks still pass, and the append does not.
+    stage.machine(0).link_to(stage.storage).hold_large_writes(filler.len());
+    session.patience = Duration::from_millis(10);
+    session.send(id, &[Statement::plain("COMMIT")], true).await.unwrap_err();
+    assert_eq!(stage.history().attempt(id).ending, Ending::Unknown);
+
+    let mut stranger = sql::connect(stage, Some(1)).await;
+    let mut writer = sql::connect(stage, Some(0)).await;
+    let (reading, writing) = (neighbour.begin_attempt(), writer.begin_attempt());
+    let update = [Statement::plain("BEGIN"), Statement::write(writing, 0, "")];
+    let read = [Statement::read(0, "")];
+    let crash = async {
+        millis(20).await;
+        stage.machine(0).cut_power();
+    };
+    let _ = futures::join!(
+        neighbour.send(reading, &read, false),
+        writer.send(writing, &update, false),
+        stranger.ask("pg_xact_status", id),
+        crash
+    );
+    assert_eq!(sql::look_up(stage, id).await, Outcome::Aborted);
+}
+
+#[test]
+fn a_commit_whose_client_has_hung_up_shows_nowhere_until_it_is_durable() {
+    tell(Stack::Sql, 3, a_commit_is_stuck_on_its_way_to_storage);
+}

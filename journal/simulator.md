@@ -1,0 +1,50 @@
+# How the cluster is simulated
+
+## Problem
+
+Baton's worst bugs need a crash at one step of one message exchange. Real processes reach such a
+moment rarely and never twice. We wanted the shipped code, from the PostgreSQL protocol down to
+storage's files, to run under a seed, fast enough for 100,000 runs in one sitting.
+
+## The seam
+
+| Option | Verdict |
+| --- | --- |
+| A platform type as a generic parameter | It would appear in every signature of every crate. |
+| Swap tokio for a simulated one at build time, as madsim does | Tests and the shipped binary would need separate builds of everything, and we need our own disk model and several workers per process anyway. |
+| Free functions over a thread-local platform | **Chosen.** Without the `simulation` feature, the look-up and the marks compile away. |
+
+Disk calls are synchronous. A job in `blocking` therefore runs whole, and a crash from outside could
+never fall between a write and its sync. So the simulated disk can cut the power from inside, after
+a given number of operations. The process finishes its poll as a ghost whose calls have no effect.
+Unwinding it instead would run destructors on half-changed state, and a second panic would end the
+whole sweep. Kills at a `rare!` mark work the same way.
+
+tokio's `watch` channel wakes its waiters in an order drawn from its own generator. The scheduler
+sorts the tasks woken during each poll before it queues them, which makes that harmless.
+
+## The checker
+
+Checking a history for serializability is NP-complete in general. Our registers carry a version and
+their writer's ID, so the order of writes is known, and the check is one topological sort of commits
+and snapshots. Real time needs no edges: each point has the interval in which its client waited, and
+the sort carries the earliest possible instant forward. One pass then covers read committed,
+repeatable read, serializable, row locks and stale reads.
+
+Client histories alone catch a broken rule late, and only if a crash happens to expose it. Watching
+locks, changes, syncs and trims from outside catches most planted bugs in the lock and recovery code
+within the first ten seeds, at the step that broke the rule.
+
+## Two stacks
+
+The block workload was written so that recovery could be tested before SQL existed. It stayed because
+it is several times cheaper per seed, and because a story can pick a block by its master. Both stacks
+share the faults, the history and the checkers.
+
+## What it found
+
+| Finding | Fix |
+| --- | --- |
+| Writers of several blocks starved each other, across nodes or in a thrashing cache (38 of 4,000 seeds) | Blocks are gathered in ascending order, and stay while the rest are fetched. |
+| A joiner that was paused through its admission and its eviction never asked again | It asks again whenever storage does not list it. |
+| After a power cut and a quick reboot of storage, nodes waited 2.5 s on dead connections | A connection with calls pending sends heartbeats. |
