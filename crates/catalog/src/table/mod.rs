@@ -15,7 +15,7 @@ mod write;
 use std::ops::Bound;
 
 use baton_transactions::{Approach, Direction, Found, Sight, Statement};
-use baton_values::{Context, Result, Value};
+use baton_values::{Context, Result, Value, sql_error};
 use smallvec::SmallVec;
 
 pub use build::TreeBuilder;
@@ -127,7 +127,17 @@ impl<'a> Rows<'a> {
     pub async fn lock(&self, key: &[u8], mut approach: Approach) -> Result<Option<LockedRow>> {
         let (mut key, mut moved) = (RowKey::from_slice(key), false);
         loop {
-            match self.statement.lock(self.table.tree, &key, approach).await.or_sql()? {
+            let found = match self.statement.lock(self.table.tree, &key, approach).await {
+                Err(baton_transactions::Error::LockNotAvailable) => {
+                    let name = &self.table.header.name;
+                    return Err(sql_error!(
+                        LOCK_NOT_AVAILABLE,
+                        "could not obtain lock on row in relation \"{name}\""
+                    ));
+                }
+                found => found.or_sql()?,
+            };
+            match found {
                 Found::Row(locked) => {
                     let row = layout::decode(self.table, &locked.value, Wanted::ALL)?;
                     return Ok(Some(LockedRow { key, row, changed: locked.changed || moved }));

@@ -295,15 +295,22 @@ impl Conversation<'_> {
     pub(super) async fn prefetch(&mut self) {
         let mut guesses = SmallVec::<[(Arc<Plan>, usize); 8]>::new();
         let mut parsed: Option<(&[u8], Arc<Source>)> = None;
+        let (mut in_block, mut commits) = (!self.block.is_idle(), false);
         for (at, request) in self.requests.iter().enumerate() {
             self.prefetched = at + 1;
             match request {
                 Request::Bind(bind) => {
-                    let plan = match &parsed {
-                        Some((name, source)) if *name == bind.statement => source.unchecked_plan(),
-                        _ => self.statements.get(&bind.statement[..]).and_then(|it| it.last_plan()),
+                    let (source, plan) = match (&parsed, self.statements.get(&bind.statement[..])) {
+                        (Some((name, source)), _) if *name == bind.statement => {
+                            (source, source.unchecked_plan())
+                        }
+                        (_, Some(prepared)) => (&prepared.source, prepared.last_plan()),
+                        _ => continue,
                     };
                     guesses.extend(plan.map(|plan| (plan, at)));
+                    if let Some(Statement::Control(control)) = source.statement.as_deref() {
+                        in_block = !matches!(control, Control::Commit { chain: false });
+                    }
                 }
                 Request::Parse { statement, sql, param_types } => {
                     let plans = self.state.engine.worker().plans.lock();
@@ -311,17 +318,24 @@ impl Conversation<'_> {
                         str::from_utf8(sql).ok().and_then(|sql| plans.find(sql, param_types));
                     parsed = source.map(|source| (&statement[..], source));
                 }
-                Request::Sync | Request::Flush | Request::Query(_) => break,
+                Request::Sync | Request::Flush | Request::Query(_) => {
+                    commits = !in_block && matches!(request, Request::Sync);
+                    break;
+                }
                 _ => {}
             }
             if guesses.len() == MAX_PREFETCHED {
                 break;
             }
         }
-        if guesses.len() < 2 || self.env.is_none() {
+        let dashes = commits && guesses.iter().any(|(plan, _)| plan.prepared.writes());
+        if guesses.len() < 2 && !dashes || self.env.is_none() {
             return;
         }
         let Ok(env) = self.enter().await else { return };
+        if guesses.len() < 2 {
+            return env.connection.gather(async {}).await;
+        }
         let statement = env.statement();
         let fetches = guesses.iter().map(async |(plan, at)| {
             if let Request::Bind(bind) = &self.requests[*at]
@@ -331,7 +345,11 @@ impl Conversation<'_> {
                 baton_query::prefetch(&*env, &plan.prepared, &params, &statement).await;
             }
         });
-        join_all(fetches).await;
+        if dashes {
+            env.connection.gather(join_all(fetches)).await;
+        } else {
+            join_all(fetches).await;
+        }
     }
 }
 
