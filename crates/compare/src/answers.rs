@@ -1,6 +1,7 @@
 //! Runs generated episodes on both servers, and compares every answer.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use futures::future::{join, try_join, try_join_all};
@@ -21,8 +22,8 @@ pub struct Options {
     /// How many episodes run at once.
     #[arg(long, default_value_t = 4)]
     jobs: usize,
-    /// Show this many differences, the shortest first.
-    #[arg(long, default_value_t = 20)]
+    /// Show this many differences of each kind, the shortest first.
+ #[arg(long, default_value_t = 5)]
     show: usize,
     /// Leave each episode's schema behind.
     #[arg(long)]
@@ -34,7 +35,8 @@ struct Tally {
     statements: u64,
     with_rows: u64,
     errors: u64,
-    differences: Vec<String>,
+    /// Reports, under the SQLSTATEs that the servers gave.
+ differences: BTreeMap<String, Vec<String>>,
 }
 
 async fn run_episode(options: &Options, seed: u64, tally: &RefCell<Tally>) -> anyhow::Result<()> {
@@ -53,7 +55,8 @@ async fn run_episode(options: &Options, seed: u64, tally: &RefCell<Tally>) -> an
             Answer::Error { .. } => tally.errors += 1,
         }
         if actual != expected {
-            tally.differences.push(format!(
+            let kind = format!("{} in PostgreSQL, {} in Baton", expected.state(), actual.state());
+ tally.differences.entry(kind).or_default().push(format!(
                 "seed {seed}: {statement}\n  PostgreSQL: {}\n  Baton:      {}\n",
                 expected.contrast(&actual),
                 actual.contrast(&expected)
@@ -79,8 +82,11 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     };
     let finished = try_join_all((0..options.jobs).map(job)).await;
     let Tally { statements, with_rows, errors, mut differences } = tally.into_inner();
-    differences.sort_by_key(String::len);
-    differences.iter().take(options.show).for_each(|difference| println!("{difference}"));
+    for (kind, reports) in &mut differences {
+ println!("== {} with {kind}\n", reports.len());
+ reports.sort_by_key(String::len);
+ reports.iter().take(options.show).for_each(|report| println!("{report}"));
+ }
     let share = |count: u64| 100.0 * count as f64 / statements as f64;
     println!(
         "seeds {} to {}: {statements} statements, {:.1}% returned or changed rows, {:.1}% failed \
@@ -89,7 +95,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         next_seed.get() - 1,
         share(with_rows),
         share(errors),
-        differences.len()
+        differences.values().map(Vec::len).sum::<usize>()
     );
     finished?;
     ensure!(differences.is_empty(), "the answers differ");

@@ -85,7 +85,11 @@ impl PartialEq for Answer {
 }
 
 impl Answer {
-    /// Shows the part of this answer that sets it apart from `other`.
+    pub fn state(&self) -> &str {
+ match self { Answer::Success(_) => "success", Answer::Error { state, .. } => state }
+ }
+
+ /// Shows the part of this answer that sets it apart from `other`.
     pub fn contrast(&self, other: &Answer) -> String {
         let (Answer::Success(own), Answer::Success(other)) = (self, other) else {
             return self.to_string();
