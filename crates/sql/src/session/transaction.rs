@@ -261,6 +261,7 @@ impl Conversation<'_> {
         env.transaction().rollback();
         env.end();
         self.state.settings.replace(open.settings);
+        self.state.settings.borrow_mut().end_transaction();
         self.state.engine.worker().statistics.lock().rollbacks += 1;
     }
 

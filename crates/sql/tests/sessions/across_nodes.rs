@@ -141,6 +141,9 @@ fn an_index_built_concurrently_misses_no_write() {
     for seed in 0..4 {
         with_two(seed, async |nodes, a, b| {
             a.run("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t SELECT n, n FROM generate_series(1, 3000) n").await;
+            // The build can't pass this row, so for a while it is certainly half done.
+            let mut blocker = nodes[2].connect().await;
+            blocker.run("BEGIN; SELECT FROM t WHERE k = 1501 FOR UPDATE").await;
             // This writer knows nothing of the index.
             b.run("BEGIN; INSERT INTO t VALUES (0, 0)").await;
             a.start_waiting("CREATE UNIQUE INDEX CONCURRENTLY by_v ON t (v)").await;
@@ -153,7 +156,7 @@ fn an_index_built_concurrently_misses_no_write() {
             let write = async {
                 let mut writes = 0;
                 while !built.get() {
-                    let (k, fresh) = (baton_host::random_u64() % 3000, 10_000 + writes);
+                    let (k, fresh) = (baton_host::random_u64() % 1500 * 2, 10_000 + writes);
                     b.run(&match writes % 4 {
                         0 => format!("UPDATE t SET v = {fresh} WHERE k = {k}"),
                         1 => format!("UPDATE t SET k = -{fresh} WHERE k = {k}"),
@@ -162,8 +165,11 @@ fn an_index_built_concurrently_misses_no_write() {
                     })
                     .await;
                     writes += 1;
+                    if writes == 100 {
+                        blocker.run("COMMIT").await;
+                    }
                 }
-                assert!(writes > 4, "the build stopped the writer");
+                assert!(writes >= 100, "the build passed a locked row");
             };
             join(build, write).await;
             assert_eq!(problems(&nodes[2]).await, [""; 0]);
