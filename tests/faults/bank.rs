@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use baton_bench::postgres::{Connection, Failure, Row, Servers};
 use parking_lot::Mutex;
+use tokio::sync::RwLock;
 use tokio::time::{sleep, timeout};
 
 use crate::history::{Account, Ending, History, Loss, Outcome, Read, Write};
@@ -19,6 +20,8 @@ pub struct Bank {
     pub groups: i64,
     pub history: Mutex<History>,
     pub is_closing: AtomicBool,
+    /// Clients pass through it just before they send a commit.
+    pub commit_gate: RwLock<()>,
     start: Instant,
     last_receipt: AtomicI64,
 }
@@ -40,6 +43,7 @@ impl Bank {
             groups,
             history: Mutex::default(),
             is_closing: AtomicBool::new(false),
+            commit_gate: RwLock::default(),
             start: Instant::now(),
             last_receipt: AtomicI64::new(0),
         }
@@ -47,6 +51,11 @@ impl Bank {
 
     pub fn now(&self) -> Duration {
         self.start.elapsed()
+    }
+
+    async fn time_to_commit(&self) -> Duration {
+        drop(self.commit_gate.read().await);
+        self.now()
     }
 
     /// Reads the tables, and asks each node again about every commit that was in doubt and a
@@ -105,16 +114,19 @@ pub struct Client {
 
 impl Client {
     pub async fn run(mut self) {
+        // After a lost connection, a client does not rest until it has committed again.
         let mut was_displaced = false;
         while !self.bank.is_closing.load(Relaxed) {
             let rest = if was_displaced { Duration::ZERO } else { self.habits.rest };
             let mut in_doubt = None;
             let result = match self.server.idle(rest.mul_f64(fastrand::f64())).await {
                 Ok(()) if !was_displaced && fastrand::u8(..3) == 0 => self.read().await,
-                Ok(()) => self.write(&mut in_doubt).await,
+                Ok(()) => self.write(&mut in_doubt).await.map(|outcome| {
+                    was_displaced &= outcome == Outcome::Aborted;
+                }),
                 lost => lost,
             };
-            was_displaced = self.recover(result).await;
+            was_displaced |= self.recover(result).await;
             if let Some(write) = in_doubt {
                 self.look_up(write).await;
             }
@@ -191,7 +203,7 @@ impl Client {
     }
 
     /// Records one attempt, or leaves it in `in_doubt` if its commit went unanswered.
-    async fn write(&mut self, in_doubt: &mut Option<Write>) -> Result<(), Failure> {
+    async fn write(&mut self, in_doubt: &mut Option<Write>) -> Result<Outcome, Failure> {
         let now = self.bank.now();
         let mut write = Write {
             receipt: self.bank.last_receipt.fetch_add(1, Relaxed) + 1,
@@ -213,12 +225,13 @@ impl Client {
             // Like 40001, 57P01 says that the transaction is aborted.
             (Err(failure), Some(_)) if !failure.has_code(&["40001", "40P01", "57P01"]) => {
                 *in_doubt = Some(write);
-                return result;
+                return result.map(|()| Outcome::Aborted);
             }
             _ => {}
         }
+        let outcome = write.outcome;
         self.bank.history.lock().writes.push(write);
-        result
+        result.map(|()| outcome)
     }
 
     /// Mostly a transfer. Now and then one that rolls back, or a lone insert with no BEGIN.
@@ -227,7 +240,7 @@ impl Client {
         let insert = format!("INSERT INTO receipts VALUES ({receipt})");
         if fastrand::u8(..8) == 0 {
             write.xid = Some(server.row("SELECT baton_next_xact_id()").await?.number(0)?);
-            write.commit_sent = Some(self.bank.now());
+            write.commit_sent = Some(self.bank.time_to_commit().await);
             return server.run(&insert).await.map(drop);
         }
         write.xid = Some(server.row("BEGIN; SELECT pg_current_xact_id()").await?.number(0)?);
@@ -250,7 +263,7 @@ impl Client {
         if fastrand::u8(..16) == 0 {
             return server.run("ROLLBACK").await.map(drop);
         }
-        write.commit_sent = Some(self.bank.now());
+        write.commit_sent = Some(self.bank.time_to_commit().await);
         server.run("COMMIT").await.map(drop)
     }
 

@@ -36,6 +36,7 @@ fn each_node_is_killed_in_turn() {
 #[test]
 fn a_frozen_node_wakes_after_its_eviction() {
     play(3, GROUPS, async |stage| {
+        stage.bunch_commits().await;
         let struck = stage.now();
         stage.cluster.freeze(Node(1));
         // Requests gather in its sockets, and some of its clients ask elsewhere for outcomes.
@@ -53,6 +54,7 @@ fn a_node_cut_off_from_storage_confirms_nothing() {
         stage.kill([Node(2)]).await;
         stage.heal().await;
 
+        stage.bunch_commits().await;
         relay.set_cut(true);
         let struck = stage.now();
         sleep(seconds(1.5)).await;
@@ -99,6 +101,7 @@ fn storage_is_killed_and_frozen() {
             stage.kill([Storage]).await;
             stage.heal().await;
         }
+        stage.bunch_commits().await;
         stage.cluster.freeze(Storage);
         sleep(seconds(3.0)).await;
         stage.cluster.wake(Storage);
@@ -118,6 +121,7 @@ fn everything_is_killed() {
 #[test]
 fn a_node_that_is_asked_to_leave_leaves_no_commit_in_doubt() {
     play(3, GROUPS, async |stage| {
+        stage.bunch_commits().await;
         let struck = stage.now();
         stage.cluster.terminate(Node(0));
         stage.cluster.reap(Node(0)).await.unwrap();
@@ -165,10 +169,14 @@ fn two_nodes_die_and_their_orphans_stampede() {
         stage.add_clients((2..nodes).cycle().take(connections - ORPHANS), habits).await;
         stage.commits_on(0..nodes).await;
 
+        stage.bunch_commits().await;
         let struck = stage.now();
         stage.cluster.kill(Node(0));
         sleep(Duration::from_millis(fastrand::u64(..30))).await;
-        stage.kill([Node(0), Node(1)]).await;
+        stage.cluster.kill(Node(1));
+        for victim in [0, 1] {
+            stage.cluster.reap(Node(victim)).await.unwrap();
+        }
         stage.others_carry_on(&[0, 1], struck).await;
         let have_recovered = |stage: &mut Stage| {
             let recovered = stage.recovered(struck);

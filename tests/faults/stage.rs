@@ -53,7 +53,7 @@ pub fn play(nodes: usize, groups: i64, scenario: impl AsyncFnOnce(&mut Stage)) {
         let cluster = LocalCluster::start(program, &folder, nodes, arguments).await.unwrap();
         let bank = Arc::new(Bank::open(&cluster.url(0..nodes), groups).await);
         let mut stage = Stage { cluster, bank, clients: JoinSet::new() };
-        for habits in [LOYAL, LOYAL, SLEEPY, SLEEPY, HASTY] {
+        for habits in [LOYAL, LOYAL, SLEEPY, SLEEPY, HASTY, HASTY, HASTY] {
             stage.add_clients(0..nodes, habits).await;
         }
         stage.commits_on(0..nodes).await;
@@ -134,7 +134,17 @@ impl Stage {
         recoveries.map(|write| (write.client, write.known - struck)).collect()
     }
 
+    /// Holds clients just before their commits, and lets them all go a moment before it returns.
+    /// A fault that strikes then finds commits at every step of their way.
+    pub async fn bunch_commits(&self) {
+        let gate = self.bank.commit_gate.write().await;
+        sleep(Duration::from_millis(30)).await;
+        drop(gate);
+        std::thread::sleep(Duration::from_micros(fastrand::u64(..1000)));
+    }
+
     pub async fn kill(&mut self, processes: impl IntoIterator<Item = Process> + Clone) {
+        self.bunch_commits().await;
         processes.clone().into_iter().for_each(|process| self.cluster.kill(process));
         for process in processes {
             self.cluster.reap(process).await.unwrap();

@@ -96,7 +96,13 @@ impl Session {
         match &result {
             Ok(_) => *fate = Fate::Committed,
             Err(failure) if failure.is_retryable() => *fate = Fate::Aborted,
-            Err(_) => return result.map(drop),
+            Err(failure) => {
+                // Baton sends this only about a transaction that it has aborted.
+                if uses_id && failure.has_code(&["57P01"]) {
+                    *fate = Fate::Aborted;
+                }
+                return result.map(drop);
+            }
         }
         if let Ok(more) = result {
             let (must_write, may_return) = transaction.expected_rows();
