@@ -88,6 +88,11 @@ impl Binder<'_, '_> {
             BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
                 self.junction(expr, op)
             }
+            BinaryOp { left, op: BinaryOperator::Plus | BinaryOperator::Minus, right: _ }
+                if ends_in_loose_prefix(left) =>
+            {
+                Err(SqlError::unsupported("a sum after ~, @, |/ or ||/ without parentheses"))
+            }
             BinaryOp { left, op, right } => {
                 let (name, left) = (operator_name(op)?, self.expr(left)?);
                 if let (true, Subquery(query)) = (is_row(&left), &**right) {
@@ -260,7 +265,7 @@ impl Binder<'_, '_> {
     }
 
     /// Subscripts and fields. Names straight after a bare name are part of a column's name.
-    fn access(&mut self, root: &ast::Expr, mut chain: &[AccessExpr]) -> Result<Expr> {
+    pub(super) fn access(&mut self, root: &ast::Expr, mut chain: &[AccessExpr]) -> Result<Expr> {
         let mut value = match root {
             ast::Expr::Identifier(first) => {
                 let mut names = vec![name(first)];
@@ -340,6 +345,18 @@ impl Binder<'_, '_> {
 pub(super) fn qualifier(table: &ast::ObjectName) -> Result<Vec<Text>> {
     let (schema, name) = qualified_name(table)?;
     Ok(schema.into_iter().chain([name]).collect())
+}
+
+/// PostgreSQL reads `~a + b` as `~(a + b)`, and sqlparser as `(~a) + b`.
+fn ends_in_loose_prefix(mut expr: &ast::Expr) -> bool {
+    use UnaryOperator::{Minus, Plus};
+    loop {
+        match expr {
+            ast::Expr::BinaryOp { right: last, .. }
+            | ast::Expr::UnaryOp { op: Minus | Plus, expr: last } => expr = last,
+            other => return matches!(other, ast::Expr::UnaryOp { .. }),
+        }
+    }
 }
 
 fn null_test(arg: Expr, null: bool) -> Expr {

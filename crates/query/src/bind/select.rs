@@ -112,6 +112,14 @@ impl Binder<'_, '_> {
         let (mut outputs, mut written) = (Vec::with_capacity(items.len()), Vec::new());
         for item in items {
             match item {
+                SelectItem::UnnamedExpr(ast::Expr::CompoundFieldAccess { root, access_chain })
+                    if let [chain @ .., ast::AccessExpr::Dot(ast::Expr::Identifier(last))] =
+                        &access_chain[..]
+                        && last.value == crate::parse::ALL_FIELDS =>
+                {
+                    let record = self.access(root, chain)?;
+                    outputs.extend(self.fields(&record)?);
+                }
                 SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
                     let mut output = self.target(expr)?;
                     if let SelectItem::ExprWithAlias { alias, expr: _ } = item {

@@ -12,7 +12,7 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
-pub(crate) use respell::{EXPRESSION_QUOTE, WEAKER_LOCK};
+pub(crate) use respell::{ALL_FIELDS, EXPRESSION_QUOTE, WEAKER_LOCK};
 
 /// PostgreSQL cuts identifiers to this many bytes.
 const MAX_NAME_BYTES: usize = 63;

@@ -13,6 +13,9 @@ pub(crate) const WEAKER_LOCK: &str = "";
 /// The quote of an identifier in `ON CONFLICT (...)` whose text is an index's expression.
 pub(crate) const EXPRESSION_QUOTE: char = '[';
 
+/// The quoted field name that stands for the `*` of `(record).*`.
+pub(crate) const ALL_FIELDS: &str = "*";
+
 pub(super) fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let mut tokens = Tokens(tokens);
     let mut at = 0;
@@ -52,8 +55,15 @@ impl Tokens {
     }
 
     fn respell_at(&mut self, at: usize) -> Result<()> {
-        if !matches!(self.token(at), Token::Word(_)) {
-            return Ok(());
+        match self.token(at) {
+            Token::Word(_) => {}
+            Token::RParen
+                if *self.token(at + 1) == Token::Period && *self.token(at + 2) == Token::Mul =>
+            {
+                self.replace(at + 2, at + 3, [Token::make_word(ALL_FIELDS, Some('"'))]);
+                return Ok(());
+            }
+            _ => return Ok(()),
         }
         let word = Token::make_keyword;
         let before = at.wrapping_sub(1);
@@ -82,6 +92,20 @@ impl Tokens {
             (K::ON, K::CONFLICT) if *self.token(at + 2) == Token::LParen => {
                 self.conflict_target(at + 3);
             }
+            (K::ANY | K::SOME | K::ALL, _)
+                if !matches!(self.token(before), Token::Word(_))
+                    && *self.token(at + 1) == Token::LParen
+                    && self.keyword(at + 2) == K::VALUES =>
+            {
+                if let Some(end) = self.closing(at + 1) {
+                    self.replace(end, end, [Token::RParen, Token::make_word("list", None)]);
+                    self.replace(
+                        at + 2,
+                        at + 2,
+                        [word("SELECT"), Token::Mul, word("FROM"), Token::LParen],
+                    );
+                }
+            }
             (K::TABLE, _) if self.starts_query(at) => {
                 self.replace(at, at + 1, [word("SELECT"), Token::Mul, word("FROM")]);
             }
@@ -94,6 +118,16 @@ impl Tokens {
             _ => {}
         }
         Ok(())
+    }
+
+    /// The parenthesis that closes the one at `open`.
+    fn closing(&self, open: usize) -> Option<usize> {
+        let mut depth = 0;
+        (open..self.0.len()).find(|at| {
+            depth += i32::from(*self.token(*at) == Token::LParen);
+            depth -= i32::from(*self.token(*at) == Token::RParen);
+            depth == 0
+        })
     }
 
     fn starts_query(&self, at: usize) -> bool {

@@ -1,0 +1,146 @@
+CREATE TABLE t (id int PRIMARY KEY, g int, v int, s text);
+INSERT INTO t VALUES (1, 1, 10, 'a'), (2, 1, 20, 'b'), (3, 2, 20, NULL), (4, 2, NULL, 'd'), (5, NULL, 50, 'a');
+-- => INSERT 0 5
+CREATE TABLE u (id int PRIMARY KEY, t_id int, w numeric(6, 2));
+INSERT INTO u VALUES (1, 1, 1.5), (2, 1, 2.5), (3, 3, NULL), (4, NULL, 4), (5, 9, 5);
+-- => INSERT 0 5
+CREATE TABLE d (id serial PRIMARY KEY, k text UNIQUE, n int NOT NULL DEFAULT 7 CHECK (n < 100), c varchar(3), twice int GENERATED ALWAYS AS (n * 2) STORED);
+INSERT INTO d DEFAULT VALUES RETURNING *;
+-- => 1|NULL|7|NULL|14
+-- => INSERT 0 1
+INSERT INTO d (k, n) VALUES ('a', DEFAULT), ('b', 2.6) RETURNING id, n, twice, (SELECT count(*) FROM d);
+-- => 2|7|14|1
+-- => 3|3|6|1
+-- => INSERT 0 2
+INSERT INTO d (n, k) SELECT '5', 'c' RETURNING d.k;
+-- => c
+-- => INSERT 0 1
+INSERT INTO d (k) VALUES (generate_series(1, 2));
+-- => INSERT 0 2
+INSERT INTO d (n) VALUES (NULL);
+-- => ERROR:  23502
+INSERT INTO d (n) VALUES (100);
+-- => ERROR:  23514
+INSERT INTO d (c) VALUES ('long');
+-- => ERROR:  22001
+INSERT INTO d (n) VALUES (true);
+-- => ERROR:  42804
+INSERT INTO d (twice) VALUES (1);
+-- => ERROR:  428C9
+INSERT INTO d (k, k) VALUES (1, 1);
+-- => ERROR:  42701
+INSERT INTO d (k, n) VALUES (1);
+-- => ERROR:  42601
+INSERT INTO d (nothing) VALUES (1);
+-- => ERROR:  42703
+-- A statement doesn't see its own writes.
+INSERT INTO t SELECT id + 10, g FROM t;
+-- => INSERT 0 5
+UPDATE t SET id = id + 100 WHERE id > 10;
+-- => UPDATE 5
+DELETE FROM t WHERE id > 112 RETURNING id, g;
+-- => 113|2
+-- => 114|2
+-- => 115|NULL
+-- => DELETE 3
+DELETE FROM t AS x WHERE x.id > 5;
+-- => DELETE 2
+UPDATE t SET g = v, v = g WHERE id = 1 RETURNING *;
+-- => 1|10|1|a
+-- => UPDATE 1
+UPDATE t SET (g, v) = (v, g), s = DEFAULT WHERE id = 1 AND v = 1 RETURNING *;
+-- => 1|1|10|NULL
+-- => UPDATE 1
+UPDATE t SET v = 0 WHERE id = 1 AND v = 999;
+-- => UPDATE 0
+UPDATE t SET v = 0 WHERE id = NULL;
+-- => UPDATE 0
+UPDATE t SET (g, v) = (SELECT count(*), max(id) FROM u WHERE t_id = t.id) WHERE id < 3 RETURNING *;
+-- => 1|2|2|NULL
+-- => 2|0|NULL|b
+-- => UPDATE 2
+UPDATE t SET v = 1, v = 2;
+-- => ERROR:  42601
+UPDATE t SET v = sum(v);
+-- => ERROR:  42803
+UPDATE t SET id = 2 WHERE id = 1;
+-- => ERROR:  23505
+UPDATE d SET n = n + 50 WHERE k = 'a' RETURNING twice;
+-- => 114
+-- => UPDATE 1
+UPDATE d SET n = n + 50 WHERE k = 'a';
+-- => ERROR:  23514
+-- A row that joins several is changed once.
+UPDATE t SET v = v + 1000 FROM u WHERE u.t_id = t.id AND t.id = 1 RETURNING t.v, u.t_id;
+-- => 1002|1
+-- => UPDATE 1
+DELETE FROM u USING t WHERE u.t_id = t.id AND t.id = 3 RETURNING u.id, t.v;
+-- => 3|20
+-- => DELETE 1
+UPDATE t SET s = x.s FROM (VALUES (1, 'one'), (2, 'two')) x (id, s) WHERE x.id = t.id;
+-- => UPDATE 2
+SELECT * FROM t ORDER BY id;
+-- => 1|2|1002|one
+-- => 2|0|NULL|two
+-- => 3|2|20|NULL
+-- => 4|2|NULL|d
+-- => 5|NULL|50|a
+-- ON CONFLICT.
+INSERT INTO d (id, k) VALUES (50, 'a'), (51, 'new'), (52, 'new') ON CONFLICT DO NOTHING RETURNING id;
+-- => 51
+-- => INSERT 0 1
+INSERT INTO d AS old (id, k, n) VALUES (53, 'b', 10), (54, 'e', 1) ON CONFLICT (k) DO UPDATE SET n = old.n + excluded.n RETURNING id, n, twice;
+-- => 3|13|26
+-- => 54|1|2
+-- => INSERT 0 2
+INSERT INTO d (id, k) VALUES (55, 'b') ON CONFLICT ON CONSTRAINT d_k_key DO UPDATE SET n = 0 WHERE d.n > 50;
+-- => INSERT 0 0
+INSERT INTO d (id, k) VALUES (1, 'z') ON CONFLICT (id) DO UPDATE SET k = excluded.k, id = 0 RETURNING id, k;
+-- => 0|z
+-- => INSERT 0 1
+INSERT INTO d (id, k) VALUES (56, 'b'), (57, 'b') ON CONFLICT (k) DO UPDATE SET n = 0;
+-- => ERROR:  21000
+INSERT INTO d (id, k) VALUES (58, 'f'), (58, 'g') ON CONFLICT (id) DO UPDATE SET n = 0;
+-- => ERROR:  21000
+INSERT INTO d (id, k) VALUES (0, 'y') ON CONFLICT (k) DO NOTHING;
+-- => ERROR:  23505
+INSERT INTO d (id) VALUES (0) ON CONFLICT (n) DO NOTHING;
+-- => ERROR:  42P10
+INSERT INTO d (id) VALUES (0) ON CONFLICT (id) DO UPDATE SET n = n + 1;
+-- => ERROR:  42702
+CREATE UNIQUE INDEX ON d (lower(c)) WHERE n > 0;
+INSERT INTO d (id, c) VALUES (60, 'Q'), (61, 'q') ON CONFLICT (lower(c)) WHERE n > 0 DO NOTHING;
+-- => INSERT 0 1
+INSERT INTO d (id, c) VALUES (62, 'q') ON CONFLICT (lower(c)) DO NOTHING;
+-- => ERROR:  42P10
+-- The parts of a WITH share one snapshot, and each runs to its end.
+WITH moved AS (DELETE FROM u WHERE t_id = 1 RETURNING *) INSERT INTO t (id, v) SELECT id + 20, w FROM moved RETURNING id, v;
+-- => 21|2
+-- => 22|3
+-- => INSERT 0 2
+WITH unread AS (UPDATE u SET w = 0) SELECT sum(w) FROM u;
+-- => 9.00
+WITH added AS (INSERT INTO u (id) VALUES (6), (7) RETURNING id) SELECT * FROM added LIMIT 1;
+-- => 6
+SELECT * FROM u ORDER BY id;
+-- => 4|NULL|0.00
+-- => 5|9|0.00
+-- => 6|NULL|NULL
+-- => 7|NULL|NULL
+SELECT * FROM (WITH gone AS (DELETE FROM u RETURNING *) SELECT * FROM gone) x;
+-- => ERROR:  0A000
+WITH next AS (SELECT id FROM u ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) UPDATE u SET w = 1 FROM next WHERE u.id = next.id RETURNING u.id;
+-- => 4
+-- => UPDATE 1
+-- Row locks.
+SELECT t.id FROM t JOIN u USING (id) ORDER BY 1 FOR NO KEY UPDATE OF t, u NOWAIT FOR KEY SHARE;
+-- => 4
+-- => 5
+SELECT t.id FROM t LEFT JOIN u USING (id) WHERE id = 1 FOR UPDATE OF t;
+-- => 1
+SELECT t.id FROM t LEFT JOIN u USING (id) FOR UPDATE;
+-- => ERROR:  0A000
+SELECT count(*) FROM t FOR UPDATE;
+-- => ERROR:  0A000
+SELECT 1 FROM t FOR SHARE OF u;
+-- => ERROR:  42P01
