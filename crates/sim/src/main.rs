@@ -6,6 +6,9 @@ use baton_sim::{Scenario, Stack, Sweep, marks};
 use clap::Parser;
 use tracing_subscriber::filter::Targets;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(about = "Runs the whole cluster under seeded faults, and checks every promise")]
 struct Options {

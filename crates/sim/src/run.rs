@@ -6,11 +6,11 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_host::{sleep, timeout};
+use baton_host::{now, sleep, timeout};
 use baton_simhost::random::one_in;
 use futures::future::{Either, join_all, select};
 
-use crate::checks::{self, Checker, Verdict, require, rules};
+use crate::checks::{self, Checker, LONGEST_STALL, Verdict, require, rules};
 use crate::cluster::Cluster;
 use crate::faults::{self, Tally};
 use crate::scenario::{Scenario, Stack};
@@ -90,15 +90,29 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     let clients = cluster.start_clients();
     let tally = faults::inject(cluster).await;
     cluster.heal();
-    let commit = async {
-        while cluster.pace.commits() < cluster.scenario.commits {
-            cluster.pace.rush(40).await;
-        }
-    };
-    step("committing after the faults", commit).await?;
+    keep_committing(cluster).await?;
     cluster.pace.stop();
     step("finishing the clients' transactions", join_all(clients)).await?;
     Ok(tally)
+}
+
+/// Runs the healed cluster up to the scenario's count of commits. It may not stall, nor crawl.
+async fn keep_committing(cluster: &Cluster) -> Verdict {
+    let (scenario, pace) = (&cluster.scenario, &cluster.pace);
+    // SQL transactions may all queue for one row, each holding it through many reads and syncs.
+    let turn = (scenario.host.network_delay.mean() + scenario.host.disk_delay.mean()) * 50;
+    let queueing = if scenario.stack == Stack::Sql { turn } else { Duration::ZERO };
+    let deadline = now() + PATIENCE.max(queueing * scenario.commits as u32);
+    let mut latest = (pace.commits(), now());
+    while latest.0 < scenario.commits {
+        pace.rush(40).await;
+        if pace.commits() > latest.0 {
+            latest = (pace.commits(), now());
+        }
+        require!(Checker::Progress, latest.1.elapsed() <= LONGEST_STALL, "commits have stopped");
+        require!(Checker::Progress, now() <= deadline, "commits crawl, with {} so far", latest.0);
+    }
+    Ok(())
 }
 
 async fn conclude(cluster: &Rc<Cluster>) -> Verdict {

@@ -18,7 +18,7 @@ use super::scram::Scram;
 pub type Rows = Vec<Vec<String>>;
 
 /// SQL, in which `$1` to `$9` stand for the parameters.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Query {
     pub sql: String,
     pub parameters: Vec<String>,
@@ -39,6 +39,12 @@ impl Query {
         parameters.fold(self.sql.clone(), |sql, (n, value)| {
             sql.replace(&format!("${n}"), &format!("'{value}'"))
         })
+    }
+}
+
+impl std::fmt::Debug for Query {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.inlined())
     }
 }
 

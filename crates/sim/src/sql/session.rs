@@ -184,6 +184,8 @@ impl Session {
         let tag = completed.last().map(|(_, tag)| tag.as_str());
         let committed = commits && (tag == Some("COMMIT") || finished && error.is_none());
         let error = error.or((!finished).then_some(Failure::Lost));
+        let (node, took) = (self.node + 1, sent.elapsed());
+        tracing::debug!("{id} on node {node} took {took:?}: {queries:?} {completed:?} {error:?}");
         let unknown = commits && !committed && error == Some(Failure::Lost);
         for (index, statement) in batch.iter().enumerate() {
             let rows = completed.get(index).map(|(rows, _)| rows);
