@@ -1,0 +1,54 @@
+//! Limits on connections.
+
+use std::time::Duration;
+
+use baton_pgwire::Config;
+
+use crate::raw::{Raw, query};
+use crate::{PASSWORD, with_server};
+
+#[test]
+fn a_full_node_sends_clients_to_the_next_host() {
+    with_server(Config { max_connections: 1, ..Config::default() }, async |address| {
+        let first = Raw::session(address).await;
+        let refused = Raw::connect(address).await.log_in("baton", PASSWORD, None).await;
+        assert_eq!(refused, "E(57P03) closed");
+        drop(first);
+        baton_host::sleep(Duration::from_millis(100)).await;
+        Raw::session(address).await;
+    });
+}
+
+#[test]
+fn a_silent_stranger_is_closed_in_time() {
+    with_server(Config::default(), async |address| {
+        let start = baton_host::now();
+        assert_eq!(Raw::connect(address).await.replies().await, "closed");
+        assert_eq!(start.elapsed().as_secs(), Config::default().login_timeout.as_secs());
+    });
+}
+
+#[test]
+fn silent_strangers_neither_keep_others_out_nor_disturb_a_session() {
+    with_server(Config { max_strangers: 4, ..Config::default() }, async |address| {
+        let mut seated = Raw::session(address).await;
+        let mut strangers = Vec::new();
+        for _ in 0..4 {
+            strangers.push(Raw::connect(address).await);
+        }
+        let start = baton_host::now();
+        Raw::session(address).await;
+        assert_eq!(strangers[0].replies().await, "closed");
+        assert!(start.elapsed() < Duration::from_secs(4));
+        assert_eq!(seated.ask(&query("SELECT 1")).await, "T D(1) C Z(I)");
+    });
+}
+
+#[test]
+fn a_stampede_is_served_in_full() {
+    with_server(Config { max_strangers: 8, ..Config::default() }, async |address| {
+        let visit = async |_| Raw::session(address).await.ask(&query("SELECT 1")).await;
+        let replies = futures::future::join_all((0..60).map(visit)).await;
+        assert_eq!(replies, ["T D(1) C Z(I)"; 60]);
+    });
+}

@@ -1,0 +1,125 @@
+//! Startup, passwords and TLS.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use baton_host::TcpStream;
+use baton_pgwire::{Config, Tls};
+use tokio::io::AsyncReadExt;
+use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+
+use crate::raw::{Raw, SSL_REQUEST, message, opening, query, startup};
+use crate::{PASSWORD, with_server};
+
+#[test]
+fn a_wrong_password_and_an_unknown_user_look_alike() {
+    with_server(Config::default(), async |address| {
+        for (user, password) in [("baton", "wrong"), ("baton", ""), ("nobody", PASSWORD)] {
+            assert_eq!(Raw::connect(address).await.log_in(user, password, None).await, "E(28P01)");
+        }
+    });
+}
+
+#[test]
+fn nothing_runs_before_the_password() {
+    with_server(Config::default(), async |address| {
+        let eager = [startup("baton"), query("SELECT 1")].concat();
+        assert_eq!(Raw::connect(address).await.ask(&eager).await, "R E(08P01) closed");
+    });
+}
+
+#[test]
+fn bad_openings_are_refused_at_once() {
+    with_server(Config::default(), async |address| {
+        let huge_password = [startup("baton"), b"p\0\x10\0\0".to_vec()].concat();
+        let other_mechanism = [startup("baton"), message(b'p', b"PLAIN\0\0\0\0\0")].concat();
+        for (bytes, expected) in [
+            (b"GET / HTTP/1.1\r\n".to_vec(), "E(08P01) closed"),
+            (opening(2 << 16, b""), "E(0A000) closed"),
+            (opening(3 << 16, b"\0"), "E(28000) closed"),
+            (opening(3 << 16, b"user\0baton"), "E(08P01) closed"),
+            (huge_password, "R E(54000) closed"),
+            (other_mechanism, "R E(08P01) closed"),
+        ] {
+            assert_eq!(Raw::connect(address).await.ask(&bytes).await, expected);
+        }
+    });
+}
+
+#[test]
+fn a_newer_protocol_is_negotiated_down() {
+    with_server(Config::default(), async |address| {
+        let mut client = Raw::connect(address).await;
+        client.send(&opening(3 << 16 | 9999, b"user\0baton\0_pq_.new\0on\0\0")).await;
+        let offer = b"\0\x03\0\0\0\0\0\x01_pq_.new\0".to_vec();
+        assert_eq!(client.receive().await, Some((b'v', offer)));
+        assert_eq!(client.receive().await.unwrap().0, b'R');
+    });
+}
+
+#[test]
+fn without_a_certificate_tls_is_declined() {
+    with_server(Config::default(), async |address| {
+        let mut client = Raw::connect(address).await;
+        client.send(&opening(SSL_REQUEST, b"")).await;
+        assert_eq!(client.0.read_u8().await.unwrap(), b'N');
+        assert!(client.log_in("baton", PASSWORD, None).await.ends_with("Z(I)"));
+    });
+}
+
+fn with_tls(test: impl AsyncFnOnce(SocketAddr, CertificateDer<'static>) + 'static) {
+    let made = rcgen::generate_simple_self_signed(["db".to_string()]).unwrap();
+    let tls =
+        Tls::from_pem(made.cert.pem().as_bytes(), made.signing_key.serialize_pem().as_bytes());
+    let config = Config { tls: Some(tls.unwrap()), ..Config::default() };
+    with_server(config, async move |address| test(address, made.cert.der().clone()).await);
+}
+
+async fn encrypted(address: SocketAddr, trusted: &CertificateDer<'_>) -> Raw<TlsStream<TcpStream>> {
+    let mut client = Raw::connect(address).await;
+    client.send(&opening(SSL_REQUEST, b"")).await;
+    assert_eq!(client.0.read_u8().await.unwrap(), b'S');
+    let mut roots = RootCertStore::empty();
+    roots.add(trusted.clone()).unwrap();
+    #[allow(deprecated, reason = "the provider that the server uses")]
+    let config = ClientConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()))
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
+    Raw(connector.connect("db".try_into().unwrap(), client.0).await.unwrap())
+}
+
+#[test]
+fn the_password_is_bound_to_the_certificate() {
+    with_tls(async |address, certificate| {
+        let hash = ring::digest::digest(&ring::digest::SHA256, &certificate);
+        for end_point in [None, Some(hash.as_ref())] {
+            let mut client = encrypted(address, &certificate).await;
+            assert!(client.log_in("baton", PASSWORD, end_point).await.ends_with("Z(I)"));
+            assert_eq!(client.ask(&query("SELECT 1")).await, "T D(1) C Z(I)");
+        }
+        let mut intercepted = encrypted(address, &certificate).await;
+        assert_eq!(intercepted.log_in("baton", PASSWORD, Some(&[7; 32])).await, "E(28000)");
+    });
+}
+
+#[test]
+fn a_node_with_a_certificate_takes_nothing_in_the_clear() {
+    with_tls(async |address, _| {
+        assert_eq!(Raw::connect(address).await.ask(&startup("baton")).await, "E(28000) closed");
+        let injected = [opening(SSL_REQUEST, b""), startup("baton")].concat();
+        assert_eq!(Raw::connect(address).await.ask(&injected).await, "E(08P01) closed");
+    });
+}
+
+#[test]
+fn a_bad_certificate_is_named_as_such() {
+    assert!(Tls::self_signed().is_ok());
+    let key = rcgen::KeyPair::generate().unwrap().serialize_pem();
+    let error = Tls::from_pem(b"not a certificate", key.as_bytes()).unwrap_err();
+    assert!(error.to_string().starts_with("the TLS certificate is not in PEM form"));
+}
