@@ -9,7 +9,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use baton_sql::{Client, Disconnected, Reply, Request};
+use baton_sql::{CancelKey, Client, Disconnected, Reply, Request};
 use baton_values::SqlError;
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -38,8 +38,11 @@ pub struct Connection {
     pub output: Vec<u8>,
     /// How much of `output` has been written.
     sent: usize,
-    /// Whether no more requests will come.
+    /// Whether no more requests will be decoded.
     ended: bool,
+    /// Whether the session is itself waiting for the client.
+    receiving: bool,
+    pub key: Option<CancelKey>,
     /// Why the connection must close, if the client is to be told.
     complaint: Option<SqlError>,
 }
@@ -54,6 +57,8 @@ impl Connection {
             output: Vec::new(),
             sent: 0,
             ended: false,
+            receiving: false,
+            key: None,
             complaint: None,
         }
     }
@@ -104,27 +109,39 @@ impl Connection {
         let _gone_either_way = baton_host::timeout(PARTING_TIME, parting).await;
     }
 
-    /// Reads at least one byte.
+    /// Reads ahead while the session is busy. Ready once the client has gone without a goodbye: one
+    /// that says it may mean its last statement to run.
+    pub fn poll_abandoned(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        while !self.receiving && !self.ended && self.input.len() < LARGEST_READ {
+            if ready!(self.poll_read(cx)).is_err() {
+                let said_goodbye = self.input.ends_with(&[decode::TERMINATE, 0, 0, 0, 4]);
+                return if said_goodbye { Poll::Pending } else { Poll::Ready(()) };
+            }
+        }
+        Poll::Pending
+    }
+
     fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+        let read = self.poll_read(cx);
+        if read.is_pending() {
+            self.shrink();
+        }
+        read
+    }
+
+    /// Reads at least one byte.
+    fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
         if self.input.capacity() - self.input.len() < self.read_size / 2 {
             self.input.reserve(self.read_size);
         }
         let room = self.input.capacity() - self.input.len();
         self.input_grew |= self.input.capacity() > 4 * SMALLEST_READ;
-        let read = pin!(self.stream.read_buf(&mut self.input)).poll(cx);
-        match read {
-            Poll::Ready(Ok(0) | Err(_)) => Poll::Ready(Err(Disconnected)),
-            Poll::Ready(Ok(count)) => {
-                if count == room {
-                    self.read_size = (2 * self.read_size).min(LARGEST_READ);
-                }
-                Poll::Ready(Ok(()))
-            }
-            Poll::Pending => {
-                self.shrink();
-                Poll::Pending
-            }
+        match ready!(pin!(self.stream.read_buf(&mut self.input)).poll(cx)) {
+            Ok(0) | Err(_) => return Poll::Ready(Err(Disconnected)),
+            Ok(count) if count == room => self.read_size = (2 * self.read_size).min(LARGEST_READ),
+            Ok(_) => {}
         }
+        Poll::Ready(Ok(()))
     }
 
     /// Gives back large buffers, since the client may now be silent for hours.
@@ -159,7 +176,8 @@ impl Client for Connection {
         let before = into.len();
         while !self.ended {
             self.decode_into(into);
-            if into.len() > before {
+            self.receiving = into.len() == before;
+            if !self.receiving {
                 return Poll::Ready(Ok(()));
             }
             self.ended = self.ended || ready!(self.poll_fill(cx)).is_err();
@@ -168,6 +186,9 @@ impl Client for Connection {
     }
 
     fn reply(&mut self, reply: Reply<'_>) {
+        if let Reply::BackendKey(key) = reply {
+            self.key = Some(key);
+        }
         encode::reply(&mut self.output, reply);
     }
 

@@ -14,6 +14,7 @@ mod encode;
 mod login;
 mod scram;
 mod tls;
+mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,8 +77,8 @@ pub async fn serve(listener: TcpListener, engine: Arc<Engine>, config: Config) {
 
 async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
     // Boxed, so that an idle session doesn't keep the memory of its log-in.
-    if let Some((mut connection, session)) = Box::pin(login.run(socket, &mut pass)).await {
-        session.serve(&mut connection).await;
-        connection.close().await;
+    if let Some((connection, session)) = Box::pin(login.run(socket, &mut pass)).await {
+        let connection = watch::serve(session, connection, &login.engine).await;
+        Box::pin(connection.close()).await;
     }
 }

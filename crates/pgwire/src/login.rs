@@ -18,7 +18,7 @@ use crate::scram;
 const PROTOCOL_OPTION: &str = "_pq_.";
 
 pub struct Login {
-    engine: Arc<Engine>,
+    pub engine: Arc<Engine>,
     config: Config,
     /// Makes up verifiers for users who don't exist.
     decoy_key: hmac::Key,

@@ -12,7 +12,7 @@ fn a_full_node_sends_clients_to_the_next_host() {
     with_server(Config { max_connections: 1, ..Config::default() }, async |address| {
         let first = Raw::session(address).await;
         let refused = Raw::connect(address).await.log_in("baton", PASSWORD, None).await;
-        assert_eq!(refused, "E(57P03) closed");
+        assert_eq!(refused, "E(57P03)");
         drop(first);
         baton_host::sleep(Duration::from_millis(100)).await;
         Raw::session(address).await;

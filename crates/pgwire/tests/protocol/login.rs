@@ -99,7 +99,8 @@ fn the_password_is_bound_to_the_certificate() {
         let hash = ring::digest::digest(&ring::digest::SHA256, &certificate);
         for end_point in [None, Some(hash.as_ref())] {
             let mut client = encrypted(address, &certificate).await;
-            assert!(client.log_in("baton", PASSWORD, end_point).await.ends_with("Z(I)"));
+            let greeting = client.log_in("baton", PASSWORD, end_point).await;
+            assert!(greeting.ends_with("Z(I)"), "{greeting}");
             assert_eq!(client.ask(&query("SELECT 1")).await, "T D(1) C Z(I)");
         }
         let mut intercepted = encrypted(address, &certificate).await;

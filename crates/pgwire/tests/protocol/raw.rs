@@ -57,7 +57,8 @@ impl Raw {
 
     pub async fn session(address: SocketAddr) -> Self {
         let mut client = Self::connect(address).await;
-        assert!(client.log_in("baton", PASSWORD, None).await.ends_with("K Z(I)"));
+        let greeting = client.log_in("baton", PASSWORD, None).await;
+        assert!(greeting.contains(" K ") && greeting.ends_with("Z(I)"), "{greeting}");
         client
     }
 }

@@ -2,22 +2,28 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Edit, Modified, Table, to_sql_error};
+use baton_catalog::{Edit, Modified, Refused, Table, to_sql_error};
 use baton_transactions::{Error, RowLock, Sight, Statement};
 use baton_values::{CastContext, Result, Value, apply_typmod, sql_error};
 
 use super::write::updated;
-use super::writer::Writer;
+use super::writer::{Batch, Writer};
 use super::{Cx, Run};
 use crate::Environment;
 use crate::bind::{self, Binder, Lookups};
 use crate::plan::{ConflictUpdate, Expr, Insert, Node, OnConflict, Rules};
 
+/// A statement that has inserted this many rows inserts the rest in batches.
+const ONE_BY_ONE: usize = 32;
+
 impl<'a> Cx<'a> {
     pub(super) async fn insert(self, input: &'a Node, insert: &'a Insert) -> Result<()> {
         let writer = Writer::new(self, &insert.rules);
         let (mut rows, mut row) = (self.open(input), Vec::with_capacity(insert.values.len()));
-        while rows.next().await? {
+        for _ in 0..if insert.on_conflict.is_some() { usize::MAX } else { ONE_BY_ONE } {
+            if !rows.next().await? {
+                return Ok(());
+            }
             row.clear();
             self.eval_all(&insert.values, &mut row).await?;
             match &insert.on_conflict {
@@ -31,7 +37,38 @@ impl<'a> Cx<'a> {
             self.load(insert.rules.row.all(), row.drain(..));
             self.emit().await?;
         }
-        Ok(())
+        Box::pin(self.insert_in_batches(&writer, insert, async || rows.next().await)).await
+    }
+
+    async fn insert_in_batches(
+        self,
+        writer: &Writer<'_>,
+        insert: &'a Insert,
+        mut next: impl AsyncFnMut() -> Result<bool>,
+    ) -> Result<()> {
+        let mut batch = Batch::default();
+        loop {
+            let mut gather = async || {
+                while !batch.is_full() {
+                    if !next().await? {
+                        return Ok(false);
+                    }
+                    let mut row = Vec::with_capacity(insert.values.len());
+                    self.eval_all(&insert.values, &mut row).await?;
+                    writer.gather(row, &mut batch)?;
+                }
+                Ok::<_, baton_values::SqlError>(true)
+            };
+            // An earlier row's error comes before the one that stopped the gathering.
+            let more = gather().await;
+            for row in writer.insert_all(&mut batch).await? {
+                self.load(insert.rules.row.all(), row);
+                self.emit().await?;
+            }
+            if !more? {
+                return Ok(());
+            }
+        }
     }
 
     /// True if a row was written, which is then in `row`.
@@ -119,6 +156,9 @@ pub struct Loader<'a> {
     rules: Rules,
     columns: Vec<usize>,
     defaults: Vec<(usize, Expr)>,
+    batch: Batch,
+    /// The caller's numbers for the rows in the batch.
+    numbers: Vec<usize>,
 }
 
 impl<'a> Loader<'a> {
@@ -139,11 +179,21 @@ impl<'a> Loader<'a> {
         };
         let (defaults, rules) = bind::run(Lookups::new(env), bind).await?;
         let run = Run { statement: Some(statement), ..Run::bare(env) };
-        Ok(Self { run, rules, columns: columns.to_vec(), defaults })
+        let (batch, numbers) = Default::default();
+        Ok(Self { run, rules, columns: columns.to_vec(), defaults, batch, numbers })
     }
 
-    /// The values have their columns' types, but need not fit their modifiers.
-    pub async fn insert(&self, values: Vec<Value>) -> Result<()> {
+    /// The values have their columns' types, but need not fit their modifiers. Rows are written in
+    /// batches, so an error may be about an earlier one. It names the row by the caller's `number`.
+    pub async fn insert(&mut self, number: usize, values: Vec<Value>) -> Result<(), Refused> {
+        match self.gather(values).await {
+            Ok(()) => self.numbers.push(number),
+            Err(error) => return self.flush().await.and(Err(Refused { row: number, error })),
+        }
+        if self.batch.is_full() { self.flush().await } else { Ok(()) }
+    }
+
+    async fn gather(&mut self, values: Vec<Value>) -> Result<()> {
         let (cx, columns) = (self.run.context(), &self.rules.row.table.columns);
         let mut row = vec![Value::Null; columns.len()];
         for (&at, value) in self.columns.iter().zip(values) {
@@ -153,12 +203,21 @@ impl<'a> Loader<'a> {
         for (at, default) in &self.defaults {
             row[*at] = cx.eval(default).await?;
         }
-        Writer::new(cx, &self.rules).insert(&mut row).await?;
-        cx.step().await
+        cx.step().await?;
+        Writer::new(cx, &self.rules).gather(row, &mut self.batch)
     }
 
-    /// Checks the foreign keys whose parents were not there yet.
-    pub async fn finish(self) -> Result<()> {
+    /// Writes the rows that are waiting.
+    pub async fn flush(&mut self) -> Result<(), Refused> {
+        let numbers = std::mem::take(&mut self.numbers);
+        let writer = Writer::new(self.run.context(), &self.rules);
+        let written = Box::pin(writer.insert_all(&mut self.batch)).await;
+        written.map(drop).map_err(|Refused { row, error }| Refused { row: numbers[row], error })
+    }
+
+    /// Flushes, and checks the foreign keys whose parents were not there yet.
+    pub async fn finish(mut self) -> Result<()> {
+        self.flush().await?;
         self.run.context().settle_references().await
     }
 }

@@ -1,7 +1,7 @@
 //! Writes single rows of one table under its rules: generated columns, NOT NULL, CHECK and
 //! foreign keys.
 
-use baton_catalog::{Column, Conflict, Edit, Modified, Privileges, Rows, Table};
+use baton_catalog::{Column, Conflict, Edit, Modified, Privileges, Refused, Rows, Table};
 use baton_transactions::{Approach, RowLock, Sight, Wait};
 use baton_values::{Result, SqlError, Value, sql_error, to_text};
 
@@ -15,6 +15,19 @@ pub(super) struct Writer<'a> {
     table: &'a Table,
     pub rows: Rows<'a>,
     expressions: TableExpressions<'a>,
+}
+
+/// New rows that have met the constraints that need no waiting, and are yet to be written.
+#[derive(Default)]
+pub(super) struct Batch {
+    rows: Vec<Vec<Value>>,
+    bytes: usize,
+}
+
+impl Batch {
+    pub fn is_full(&self) -> bool {
+        self.bytes >= 128 << 10
+    }
 }
 
 /// Values of `table` for an error's detail, unless the role may not read them.
@@ -101,6 +114,25 @@ impl<'a> Writer<'a> {
         self.complete(row)?;
         self.rows.insert(row, &self.expressions).await?;
         self.follow_up(None, Some(row)).await
+    }
+
+    pub fn gather(&self, mut row: Vec<Value>, batch: &mut Batch) -> Result<()> {
+        self.complete(&mut row)?;
+        batch.bytes += row.iter().map(Value::memory_size).sum::<usize>();
+        batch.rows.push(row);
+        Ok(())
+    }
+
+    /// Inserts the rows of a batch, which is much faster than one by one, and returns them.
+    pub async fn insert_all(&self, batch: &mut Batch) -> Result<Vec<Vec<Value>>, Refused> {
+        let Batch { rows, .. } = std::mem::take(batch);
+        if !rows.is_empty() {
+            self.rows.insert_all(&rows, &self.expressions).await?;
+        }
+        for (at, row) in rows.iter().enumerate() {
+            self.follow_up(None, Some(row)).await.map_err(|error| Refused { row: at, error })?;
+        }
+        Ok(rows)
     }
 
     /// Inserts the row unless it has a duplicate in one of `arbiters`.

@@ -7,7 +7,7 @@ mod options;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_catalog::{OrSqlError, Privileges, Relation, Table};
+use baton_catalog::{OrSqlError, Privileges, Refused, Relation, Table};
 use baton_query::{Expression, Loader, Purpose, parse};
 use baton_transactions::TableLock;
 use baton_values::{
@@ -155,7 +155,7 @@ impl Import<'_> {
         let env = self.env;
         let statement = env.statement();
         env.note_query(&statement).await?;
-        let loader = Loader::new(env, self.table, self.columns, statement).await?;
+        let mut loader = Loader::new(env, self.table, self.columns, statement).await?;
         session.reply(Reply::CopyIn { format: format(self.options), columns: self.columns.len() });
         session.flush_midway().await?;
         let (mut decoder, mut header, mut count) =
@@ -179,32 +179,57 @@ impl Import<'_> {
                 }
             };
             let loaded = async {
-                let last = last?;
-                while decoder.advance(last)? {
-                    match std::mem::replace(&mut header, Header::Absent) {
-                        Header::Absent => count += u64::from(self.load(&decoder, &loader).await?),
-                        Header::Match => self.match_header(&decoder)?,
-                        Header::Present => {}
+                let at_line =
+                    |decoder: &Decoder<'_>, error| Refused { row: decoder.line as usize, error };
+                let last = last.map_err(|error| at_line(&decoder, error))?;
+                loop {
+                    match self.next_row(&mut decoder, &mut header, last).await {
+                        Ok(Some(values)) => loader.insert(decoder.line as usize, values).await?,
+                        Ok(None) if last => return loader.flush().await.map(|()| true),
+                        Ok(None) => return Ok(false),
+                        Err(error) => {
+                            return loader.flush().await.and(Err(at_line(&decoder, error)));
+                        }
                     }
-                    env.connection.pace().await.or_sql()?;
+                    count += 1;
                 }
-                Ok::<_, SqlError>(last)
             };
-            if loaded.await.map_err(|error| self.locate(error, decoder.line))? {
+            if loaded.await.map_err(|refused| self.locate(refused))? {
                 loader.finish().await?;
                 return Ok(count);
             }
         }
     }
 
+    /// The values of the next record that is to be loaded, if all of it has arrived.
+    async fn next_row(
+        &self,
+        decoder: &mut Decoder<'_>,
+        header: &mut Header,
+        last: bool,
+    ) -> Result<Option<Vec<Value>>> {
+        while decoder.advance(last)? {
+            self.env.connection.pace().await.or_sql()?;
+            match std::mem::replace(header, Header::Absent) {
+                Header::Absent => match self.values(decoder).await? {
+                    None => {}
+                    values => return Ok(values),
+                },
+                Header::Match => self.match_header(decoder)?,
+                Header::Present => {}
+            }
+        }
+        Ok(None)
+    }
+
     /// Puts the line in front of what the error says of the column.
-    fn locate(&self, mut error: SqlError, line: u64) -> SqlError {
+    fn locate(&self, Refused { row: line, mut error }: Refused) -> SqlError {
         let column = error.context.take().map(|column| format!(", {column}")).unwrap_or_default();
         error.with_context(format!("COPY {}, line {line}{column}", self.table.name))
     }
 
-    /// False if the `WHERE` leaves the record out.
-    async fn load(&self, record: &Decoder<'_>, loader: &Loader<'_>) -> Result<bool> {
+    /// `None` if the `WHERE` leaves the record out.
+    async fn values(&self, record: &Decoder<'_>) -> Result<Option<Vec<Value>>> {
         self.require_width(record)?;
         let mut values = Vec::with_capacity(self.table.columns.len());
         for (field, &at) in record.fields().zip(self.columns) {
@@ -214,10 +239,10 @@ impl Import<'_> {
             let mut row = vec![Value::Null; self.table.columns.len()];
             self.columns.iter().zip(&values).for_each(|(&at, value)| row[at] = value.clone());
             if !condition.eval(self.env, &row).await?.is_true() {
-                return Ok(false);
+                return Ok(None);
             }
         }
-        loader.insert(values).await.map(|()| true)
+        Ok(Some(values))
     }
 
     fn parse(&self, at: usize, field: &[u8]) -> Result<Value> {

@@ -81,10 +81,10 @@ impl Draft<'_> {
         }
         let all: Vec<_> = (0..self.table.columns.len()).collect();
         let mut rows = plan.start(env, Vec::new(), env.statement()).await?;
-        let loader = Loader::new(&**env, &self.snapshot(), &all, env.statement()).await?;
+        let mut loader = Loader::new(&**env, &self.snapshot(), &all, env.statement()).await?;
         let mut count = 0;
         while let Some(row) = rows.next().await? {
-            loader.insert(row.to_vec()).await?;
+            loader.insert(0, row.to_vec()).await?;
             count += 1;
         }
         loader.finish().await.map(|()| Some(count))
