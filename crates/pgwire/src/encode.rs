@@ -132,6 +132,7 @@ fn report(out: &mut Vec<u8>, kind: u8, severity: &str, error: &SqlError) {
         (b't', error.table.as_deref()),
         (b'c', error.column.as_deref()),
         (b'n', error.constraint.as_deref()),
+        (b'R', error.routine.as_deref()),
     ];
     message(out, kind, |out| {
         for (code, text) in fields {

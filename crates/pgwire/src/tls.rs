@@ -36,9 +36,10 @@ pub enum TlsError {
 impl Tls {
     /// Makes a key, which never leaves memory, and a certificate for it.
     pub fn self_signed() -> Result<Self, TlsError> {
-        let made = rcgen::generate_simple_self_signed(["baton".to_string()])?;
-        let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
-        Self::new(vec![made.cert.der().clone()], key)
+        // Each handshake signs once, and this is the curve that ring is quickest on.
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let certificate = rcgen::CertificateParams::new(["baton".into()])?.self_signed(&key)?;
+        Self::new(vec![certificate.into()], PrivateKeyDer::Pkcs8(key.serialize_der().into()))
     }
 
     /// `chain` has the server's certificate first.

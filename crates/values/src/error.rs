@@ -33,6 +33,8 @@ pub struct ErrorFields {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
+    /// The function of PostgreSQL's that would raise the error, where drivers go by that.
+    pub routine: Option<String>,
 }
 
 macro_rules! setters {
@@ -59,6 +61,7 @@ impl SqlError {
             table: None,
             column: None,
             constraint: None,
+            routine: None,
         }))
     }
 
@@ -74,7 +77,8 @@ impl SqlError {
         with_schema => schema,
         with_table => table,
         with_column => column,
-        with_constraint => constraint
+        with_constraint => constraint,
+        with_routine => routine
     );
 
     #[must_use]

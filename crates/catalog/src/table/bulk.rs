@@ -14,12 +14,6 @@ pub struct Refused {
     pub error: SqlError,
 }
 
-impl From<Refused> for SqlError {
-    fn from(refused: Refused) -> Self {
-        refused.error
-    }
-}
-
 /// The entries for one tree, end to end in one buffer.
 #[derive(Default)]
 struct Entries {

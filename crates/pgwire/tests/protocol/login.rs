@@ -70,11 +70,11 @@ fn without_a_certificate_tls_is_declined() {
 }
 
 fn with_tls(test: impl AsyncFnOnce(SocketAddr, CertificateDer<'static>) + 'static) {
-    let made = rcgen::generate_simple_self_signed(["db".to_string()]).unwrap();
-    let tls =
-        Tls::from_pem(made.cert.pem().as_bytes(), made.signing_key.serialize_pem().as_bytes());
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+    let made = rcgen::CertificateParams::new(["db".into()]).unwrap().self_signed(&key).unwrap();
+    let tls = Tls::from_pem(made.pem().as_bytes(), key.serialize_pem().as_bytes());
     let config = Config { tls: Some(tls.unwrap()), ..Config::default() };
-    with_server(config, async move |address| test(address, made.cert.der().clone()).await);
+    with_server(config, async move |address| test(address, made.der().clone()).await);
 }
 
 async fn encrypted(address: SocketAddr, trusted: &CertificateDer<'_>) -> Raw<TlsStream<TcpStream>> {
@@ -96,7 +96,7 @@ async fn encrypted(address: SocketAddr, trusted: &CertificateDer<'_>) -> Raw<Tls
 #[test]
 fn the_password_is_bound_to_the_certificate() {
     with_tls(async |address, certificate| {
-        let hash = ring::digest::digest(&ring::digest::SHA256, &certificate);
+        let hash = ring::digest::digest(&ring::digest::SHA384, &certificate);
         for end_point in [None, Some(hash.as_ref())] {
             let mut client = encrypted(address, &certificate).await;
             let greeting = client.log_in("baton", PASSWORD, end_point).await;

@@ -61,7 +61,7 @@ impl<'a> Cx<'a> {
             };
             // An earlier row's error comes before the one that stopped the gathering.
             let more = gather().await;
-            for row in writer.insert_all(&mut batch).await? {
+            for row in writer.insert_all(&mut batch).await.map_err(|refused| refused.error)? {
                 self.load(insert.rules.row.all(), row);
                 self.emit().await?;
             }
@@ -217,7 +217,7 @@ impl<'a> Loader<'a> {
 
     /// Flushes, and checks the foreign keys whose parents were not there yet.
     pub async fn finish(mut self) -> Result<()> {
-        self.flush().await?;
+        self.flush().await.map_err(|refused| refused.error)?;
         self.run.context().settle_references().await
     }
 }

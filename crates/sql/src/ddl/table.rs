@@ -84,7 +84,7 @@ impl Draft<'_> {
         let mut loader = Loader::new(&**env, &self.snapshot(), &all, env.statement()).await?;
         let mut count = 0;
         while let Some(row) = rows.next().await? {
-            loader.insert(0, row.to_vec()).await?;
+            loader.insert(0, row.to_vec()).await.map_err(|refused| refused.error)?;
             count += 1;
         }
         loader.finish().await.map(|()| Some(count))

@@ -85,7 +85,8 @@ impl Prepared {
             return Err(sql_error!(
                 FEATURE_NOT_SUPPORTED,
                 "cached plan must not change result type"
-            ));
+            )
+            .with_routine("RevalidateCachedQuery"));
         }
         self.plan.as_ref().expect("it was planned").replace(plan.clone());
         Ok(plan)
