@@ -20,6 +20,11 @@ over 1 ms. In a node, each would hold up all sessions of a worker.
 | Touch the whole `--cache` at start | Takes memory that a small database never needs, and makes every kill as slow as the worst. Not tried. |
 | A side thread that has the kernel populate the next 64 MiB of the heap | Chosen. 1 stall in place of 160, for 64 MiB more resident memory. |
 
+**Freed memory is kept.** Handing it back splits huge pages. Under pgbench, a node's heap was 79%
+on huge pages when mimalloc was told to hand back only whole ones, and 100% when it handed back
+none. Its peak was lower too, 192 MiB against 210 MiB with `--cache 64MiB`. With mimalloc's defaults,
+under Ferrowing, only 35 to 50% of a node's resident memory was on huge pages.
+
 **Set aside.** A second process that shares the address space would make the close take under 1 ms
 at any size. But every node would show twice in `ps`, with the same command line, and killing the
 wrong one would do nothing.

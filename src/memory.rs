@@ -24,8 +24,24 @@ pub fn available() -> u64 {
     container.and_then(|text| text.trim().parse().ok()).map_or(machine, |limit| machine.min(limit))
 }
 
-/// Starts a thread that keeps the next stretch of the heap resident, in proportion to `cache_bytes`.
-pub fn fault_in_ahead(cache_bytes: usize) {
+/// Prepares the heap for a cache that will grow to `cache_bytes`. Call it before any thread starts.
+pub fn prepare(cache_bytes: usize) {
+    keep_freed_memory();
+    fault_in_ahead(cache_bytes);
+}
+
+/// Each stretch that the allocator hands back to the kernel splits a huge page for good, and costs
+/// a slow first touch again. So the heap stays as large as it has ever been.
+#[allow(unsafe_code)]
+fn keep_freed_memory() {
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    const NEVER: std::ffi::c_long = -1;
+    // SAFETY: setting an option races only with other threads, and none has been started yet.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, NEVER) };
+}
+
+/// Starts a thread that keeps the next stretch of the heap resident.
+fn fault_in_ahead(cache_bytes: usize) {
     let ahead = (cache_bytes / 8).min(MOST_AHEAD);
     std::thread::spawn(move || {
         loop {

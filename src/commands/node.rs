@@ -57,7 +57,7 @@ pub fn run(options: Options) -> Result<()> {
     let threads = options.threads.unwrap_or(baton_host::cores().min(8));
     let config = configure(options)?;
     machine::become_server();
-    memory::fault_in_ahead(config.cache.capacity_bytes);
+    memory::prepare(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
         let Some(node) = machine::unless(&mut stop, Node::start(config)).await.transpose()? else {

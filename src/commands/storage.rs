@@ -35,7 +35,7 @@ pub fn run(options: Options) -> Result<()> {
         ..ServerConfig::new(options.dir, options.listen, options::secret()?)
     };
     machine::become_server();
-    memory::fault_in_ahead(bytes);
+    memory::prepare(bytes);
     baton_host::run(options.threads.unwrap_or((baton_host::cores() / 4).clamp(2, 8)), async {
         let stop = machine::stop_signal();
         let server = Server::start(config).await?;

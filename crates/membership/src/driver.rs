@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use crate::datagrams::Datagrams;
 use crate::membership::Shared;
 use crate::protocol::{Effect, Event, Machine};
-use crate::{Life, port};
+use crate::{EndReason, Life, port};
 
 struct Driver {
     shared: Arc<Shared>,
@@ -115,7 +115,10 @@ impl Driver {
             }
             Effect::Ended(reason) => {
                 let life = shared.life.send_replace(None).expect("only a life can end");
-                tracing::warn!(life = %life.id(), %reason, "this life has ended");
+                match reason {
+                    EndReason::Left => tracing::info!(life = %life.id(), "left the cluster"),
+                    _ => tracing::warn!(life = %life.id(), %reason, "this life has ended"),
+                }
                 life.end_for(reason);
             }
             Effect::IdTaken { peer } => tracing::error!(
