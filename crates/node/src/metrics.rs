@@ -5,7 +5,7 @@ use std::fmt::Write;
 use crate::operator::Report;
 
 pub(crate) fn render(report: &Report) -> String {
-    let Report { sql, cache, .. } = report;
+    let Report { sql, cache, transactions, .. } = report;
     let figures = [
         ("can_commit", "1 while this node can commit", report.can_commit.into()),
         ("view", "The number of the newest view", report.view.0.into()),
@@ -25,6 +25,11 @@ pub(crate) fn render(report: &Report) -> String {
         ("blocks_written_total", "Blocks written to storage", cache.blocks_written),
         ("log_bytes_total", "Bytes appended to the log", cache.log_bytes),
         ("log_flushes_total", "Appends to the log", cache.log_flushes),
+        ("ticks_total", "Round trips to the clock", transactions.ticks),
+        ("questions_total", "Questions to other nodes about transactions", transactions.questions),
+        ("lock_waits_total", "Waits for row, table and advisory locks", transactions.lock_waits),
+        ("deadlocks_total", "Deadlocks broken by this node", transactions.deadlocks),
+        ("refetches_total", "Leaves that a pipeline had to fetch again", transactions.refetches),
     ];
     let mut text = Exposition::default();
     for (name, help, value) in figures {

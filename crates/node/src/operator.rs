@@ -48,6 +48,7 @@ pub(crate) struct Report {
     pub members: usize,
     pub sql: baton_sql::Statistics,
     pub cache: baton_cache::Statistics,
+    pub transactions: baton_transactions::Statistics,
     pub recoveries: Vec<RecoveryReport>,
 }
 
@@ -62,6 +63,10 @@ impl Report {
             members: view.members.len(),
             sql: state.engine.statistics(),
             cache: parts.as_ref().map(|parts| parts.cache.statistics()).unwrap_or_default(),
+            transactions: parts
+                .as_ref()
+                .map(|parts| parts.database.statistics())
+                .unwrap_or_default(),
             recoveries: parts.map(|parts| parts.cache.recoveries()).unwrap_or_default(),
         }
     }

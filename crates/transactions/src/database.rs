@@ -18,6 +18,7 @@ use crate::row::history::History;
 use crate::scratch::Scratch;
 use crate::sequences::Sequences;
 use crate::session::Sessions;
+use crate::statistics::{Counter, Statistics};
 use crate::sweeper::Sweeper;
 use crate::{Connection, Error, Result, Xid};
 
@@ -84,6 +85,7 @@ pub struct Node {
     pub cache: Cache,
     pub config: Config,
     pub asked: Asked,
+    pub counters: Statistics<Counter>,
     pub gates: Gates,
     pub history: History,
     pub horizon: Horizon,
@@ -154,6 +156,7 @@ impl Database {
             life: life.clone(),
             cache: cache.clone(),
             asked: Asked::default(),
+            counters: Statistics::default(),
             gates: Gates::default(),
             history: History::default(),
             horizon: Horizon::default(),

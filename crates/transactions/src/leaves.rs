@@ -192,6 +192,7 @@ impl Connection {
                 missing
             };
             baton_host::rare!("gathered-leaf-slips-away");
+            self.node().counters.refetches.add_one();
             let leaf = self.interruptible(Box::pin(forest.write(tree, &key))).await??;
             let mut leaves = self.0.leaves.borrow_mut();
             leaves.keep_gathered(tree, &leaf);

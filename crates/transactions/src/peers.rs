@@ -82,6 +82,7 @@ impl Node {
         if self.life.view().fences(to) {
             return Ok(None);
         }
+        self.counters.questions.add_one();
         self.tell(to, &Message::Question(pending.1, question));
         match answer.await {
             // It has given itself up, and a view will say so.

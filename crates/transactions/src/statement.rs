@@ -152,7 +152,7 @@ impl Statement {
         self.transaction().note_read(sight, || Span::point(tree, key));
         let edit = |base: Option<Base<'_>>| {
             let Base { value, changed, .. } = base.expect("a row was expected");
-            Ok(match decide(Current { value, changed })? {
+            Ok::<_, E>(match decide(Current { value, changed })? {
                 Change::Leave => Edit::Leave,
                 Change::Lock => Edit::Lock,
                 Change::Put(value) if lock == RowLock::Update => {
@@ -163,7 +163,11 @@ impl Statement {
                 Change::Move(key) => Edit::Write(Kind::Move, key.into()),
             })
         };
-        self.transaction().write(request, edit).await
+        Ok(match self.transaction().write(request, edit).await? {
+            // The caller asked for the row by its key, and would not know to check that again.
+            Found::Moved(_) if sight == Sight::ByKey => Found::Absent,
+            found => found,
+        })
     }
 
     pub async fn lock(&self, tree: Tree, key: &[u8], approach: Approach) -> Result<Found<Locked>> {

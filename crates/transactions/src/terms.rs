@@ -82,7 +82,7 @@ pub enum Found<T> {
     /// There is no such row, or it was deleted since the snapshot.
     Absent,
     /// The row's key was updated since the snapshot. Go on with [`Sight::Latest`] at this key,
-    /// and check the condition again.
+    /// and check the condition again. Only with [`Sight::Snapshot`].
     Moved(Vec<u8>),
     /// This statement, or a later one, has already written the row. Never with [`Sight::Latest`].
     AlreadyWritten,

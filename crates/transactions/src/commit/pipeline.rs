@@ -264,6 +264,7 @@ impl Node {
             return Ok(0..0);
         }
         let count = u32::try_from(count).expect("a connection waits for one tick at a time");
+        self.counters.ticks.add_one();
         let first = self.life.storage().tick(count).await.map_err(|_| Error::Evicted)?;
         let end = first.0 + u64::from(count);
         self.pipeline.hear_of(Timestamp(end - 1));

@@ -132,6 +132,7 @@ impl Connection {
         let edge = Edge { session: session.id, serial: self.next_serial(), on, looking: false };
         *session.waiting.lock() = Some(edge);
         let _waiting = Waiting(session);
+        self.node().counters.lock_waits.add_one();
         let watched = async {
             match select(pin!(wait), pin!(self.watch_for_deadlock(edge))).await {
                 Either::Left((result, _)) => result,
@@ -162,7 +163,10 @@ impl Connection {
             set_looking(true);
             let pause = match self.node().look_for_cycle(edge).await {
                 Err(error) => return error,
-                Ok(Finding::Cycle) => return Error::Deadlock,
+                Ok(Finding::Cycle) => {
+                    self.node().counters.deadlocks.add_one();
+                    return Error::Deadlock;
+                }
                 Ok(Finding::AnotherIsLooking) => DEFERENCE,
                 Ok(Finding::NoCycle) => LATER_LOOKS,
             };

@@ -116,6 +116,24 @@ fn a_waiter_follows_its_row_and_not_its_key() {
 }
 
 #[test]
+fn a_write_by_key_does_not_follow_a_row_to_another_key() {
+    near_and_far(async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        assert_eq!(
+            a.change(1, by_key(RowLock::Update), Change::Move(key(7).into())).await,
+            WRITTEN
+        );
+        let waiting = b.run(async |statement, tree| {
+            statement.snapshot().await?;
+            add(statement, tree, 1, Sight::ByKey, 1).await
+        });
+        let waiting = waiting.blocks().await;
+        a.commit().await.unwrap();
+        assert_eq!(waiting.await, Ok(Found::Absent));
+    });
+}
+
+#[test]
 fn an_insert_waits_for_its_rival_and_an_update_does_not() {
     near_and_far(async |cluster| {
         let [a, b, c] = cluster.clients(ReadCommitted).await;

@@ -130,6 +130,39 @@ fn a_crowd_on_one_node_does_not_starve_another_node() {
 }
 
 #[test]
+fn gathered_pipelines_on_hot_rows_share_ticks_and_seldom_ask_other_nodes() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start(3).await;
+        let other = cluster.create_tree().await;
+        let first = cluster.client(0).await;
+        first
+            .run(async move |statement, _| statement.put(other, &key(1), &row(0)).await)
+            .await
+            .unwrap();
+        first.commit().await.unwrap();
+        let trees = [cluster.tree, other];
+        let transfer = async move |connection: Connection| {
+            for _ in 0..50 {
+                let (transaction, at) = (connection.begin(ReadCommitted), key(1));
+                let statement = transaction.statement();
+                connection
+                    .gather(join_all(trees.map(|tree| statement.prefetch(tree, &at, true))))
+                    .await;
+                for tree in trees {
+                    assert_eq!(add(&statement, tree, 1, Sight::ByKey, 1).await, WRITTEN);
+                }
+                transaction.commit().await.unwrap();
+            }
+        };
+        let clients: [_; 12] = cluster.clients(ReadCommitted).await;
+        join_all(clients.iter().map(|client| client.call(transfer))).await;
+        assert_eq!(first.get(1).await, Ok(Some(610)));
+        let counts: Vec<_> = cluster.nodes.iter().map(|node| node.above.statistics()).collect();
+        assert!(counts.iter().all(|node| node.ticks < 150 && node.questions < 20), "{counts:?}");
+    });
+}
+
+#[test]
 fn rolling_back_a_savepoint_frees_its_locks_only() {
     let story = async |cluster: Cluster| {
         let [a, b] = cluster.clients(ReadCommitted).await;

@@ -1,0 +1,38 @@
+//! Counts of what costs a transaction time: round trips and waits.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde::{Deserialize, Serialize};
+
+/// One life's counts, since it began.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Statistics<Count = u64> {
+    /// Round trips to the clock. Each serves a batch of commits and snapshots.
+    pub ticks: Count,
+    /// Questions sent to other nodes, about transactions, waits, table locks and sequences.
+    pub questions: Count,
+    /// Waits for a row, table or advisory lock. One lock may take several.
+    pub lock_waits: Count,
+    pub deadlocks: Count,
+    /// Leaves that a pipeline had to fetch again while it gathered them.
+    pub refetches: Count,
+}
+
+#[derive(Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add_one(&self) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+impl crate::Database {
+    pub fn statistics(&self) -> Statistics {
+        let Statistics { ticks, questions, lock_waits, deadlocks, refetches } = &self.0.counters;
+        let [ticks, questions, lock_waits, deadlocks, refetches] =
+            [ticks, questions, lock_waits, deadlocks, refetches]
+                .map(|counter| counter.0.load(Ordering::Relaxed));
+        Statistics { ticks, questions, lock_waits, deadlocks, refetches }
+    }
+}
