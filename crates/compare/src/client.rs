@@ -49,8 +49,9 @@ struct Binary(String);
 
 impl FromSql<'_> for Binary {
     fn from_sql(ty: &Type, raw: &[u8]) -> Result<Self, Failure> {
-        // Each server has its own OIDs for enums, and an array names its element's.
-        let skipped = if ty.name() == "_mood" { 12 } else { 0 };
+        // An array's header has a flag for NULLs, which PostgreSQL may set when there are none,
+ // and its element's OID, which for an enum is each server's own.
+ let skipped = match ty.name() { "_mood" => 12, name if name.starts_with('_') => 8, _ => 0 };
         Ok(Binary(raw[skipped..].escape_ascii().to_string()))
     }
 

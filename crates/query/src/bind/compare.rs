@@ -10,6 +10,7 @@ use sqlparser::ast::{self, BinaryOperator};
 use super::coerce::types_of;
 use super::literal::array_of;
 use super::{Binder, refuse};
+
 use crate::plan::{Expr, Kind, Op};
 
 pub(super) fn operator_name(op: &BinaryOperator) -> Result<Cow<'static, str>> {
@@ -182,16 +183,27 @@ impl Binder<'_, '_> {
         high: &ast::Expr,
         negated: bool,
     ) -> Result<Expr> {
-        let (names, junction) =
-            if negated { (["<", ">"], Op::Or) } else { ([">=", "<="], Op::And) };
-        let value = self.expr(value)?;
-        self.sharing(vec![value], |binder, value| {
+        let (names, junction, either) =
+            if negated { (["<", ">"], Op::Or, Op::And) } else { ([">=", "<="], Op::And, Op::Or) };
+        let symmetric = lone_argument(low).filter(|call| call.0 == "symmetric");
+        let low = symmetric.as_ref().map_or(low, |call| call.1);
+        let values = vec![self.expr(value)?, self.expr(low)?, self.expr(high)?];
+        let test = |binder: &mut Self, value: &Expr, bounds: [&Expr; 2]| {
             let mut terms = Vec::new();
-            for (name, bound) in names.into_iter().zip([low, high]) {
-                let (value, bound) = (binder.as_inferred(value[0].clone()), binder.expr(bound)?);
+            for (name, bound) in names.into_iter().zip(bounds) {
+                let [value, bound] = [value, bound].map(|side| binder.as_inferred(side.clone()));
                 terms.push(binder.binary(name, value, bound)?);
             }
-            Ok(Expr::test(junction, terms))
+            Ok(Expr::test(junction.clone(), terms))
+        };
+        if symmetric.is_none() {
+            // The bounds are used once, and stay in sight of the planner.
+            let (value, bounds) = (values[..1].to_vec(), [&values[1], &values[2]]);
+            return self.sharing(value, |binder, value| test(binder, &value[0], bounds));
+        }
+        self.sharing(values, |binder, all| {
+            let forward = test(binder, &all[0], [&all[1], &all[2]])?;
+            Ok(Expr::test(either, [forward, test(binder, &all[0], [&all[2], &all[1]])?]))
         })
     }
 
@@ -314,18 +326,19 @@ impl Binder<'_, '_> {
     }
 }
 
-/// After LIKE, sqlparser takes `ALL (x)` and `SOME (x)` for calls.
-fn quantifier(pattern: &ast::Expr) -> Option<(&ast::Expr, bool)> {
+/// The name, in lower case, and the argument of a call that has one argument.
+fn lone_argument(call: &ast::Expr) -> Option<(String, &ast::Expr)> {
     use ast::{FunctionArg::Unnamed, FunctionArgExpr, FunctionArguments};
-    let ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) =
-        pattern
+    let ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) = call
     else {
         return None;
     };
-    match (name.to_string().to_lowercase().as_str(), &list.args[..]) {
-        (word @ ("all" | "some"), [Unnamed(FunctionArgExpr::Expr(array))]) => {
-            Some((array, word == "all"))
-        }
-        _ => None,
-    }
+    let [Unnamed(FunctionArgExpr::Expr(argument))] = &list.args[..] else { return None };
+    Some((name.to_string().to_lowercase(), argument))
+}
+
+/// After LIKE, sqlparser takes `ALL (x)` and `SOME (x)` for calls.
+fn quantifier(pattern: &ast::Expr) -> Option<(&ast::Expr, bool)> {
+    let (word, array) = lone_argument(pattern)?;
+    matches!(word.as_str(), "all" | "some").then_some((array, word == "all"))
 }

@@ -207,7 +207,8 @@ impl Binder<'_, '_> {
             Case { else_result, .. } => {
                 or_weak(else_result.as_deref(), Some(("case".into(), false)))
             }
-            Array(_) => strong("array"),
+            BinaryOp { op: ast::BinaryOperator::Overlaps, .. } => strong("overlaps"),
+Array(_) => strong("array"),
             Tuple(_) => strong("row"),
             Exists { negated: false, .. } => strong("exists"),
             Subquery(query) => {
