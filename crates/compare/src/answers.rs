@@ -23,7 +23,7 @@ pub struct Options {
     #[arg(long, default_value_t = 4)]
     jobs: usize,
     /// Show this many differences of each kind, the shortest first.
- #[arg(long, default_value_t = 5)]
+    #[arg(long, default_value_t = 5)]
     show: usize,
     /// Leave each episode's schema behind.
     #[arg(long)]
@@ -36,7 +36,7 @@ struct Tally {
     with_rows: u64,
     errors: u64,
     /// Reports, under the SQLSTATEs that the servers gave.
- differences: BTreeMap<String, Vec<String>>,
+    differences: BTreeMap<String, Vec<String>>,
 }
 
 async fn run_episode(options: &Options, seed: u64, tally: &RefCell<Tally>) -> anyhow::Result<()> {
@@ -56,7 +56,7 @@ async fn run_episode(options: &Options, seed: u64, tally: &RefCell<Tally>) -> an
         }
         if actual != expected {
             let kind = format!("{} in PostgreSQL, {} in Baton", expected.state(), actual.state());
- tally.differences.entry(kind).or_default().push(format!(
+            tally.differences.entry(kind).or_default().push(format!(
                 "seed {seed}: {statement}\n  PostgreSQL: {}\n  Baton:      {}\n",
                 expected.contrast(&actual),
                 actual.contrast(&expected)
@@ -83,10 +83,10 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let finished = try_join_all((0..options.jobs).map(job)).await;
     let Tally { statements, with_rows, errors, mut differences } = tally.into_inner();
     for (kind, reports) in &mut differences {
- println!("== {} with {kind}\n", reports.len());
- reports.sort_by_key(String::len);
- reports.iter().take(options.show).for_each(|report| println!("{report}"));
- }
+        println!("== {} with {kind}\n", reports.len());
+        reports.sort_by_key(String::len);
+        reports.iter().take(options.show).for_each(|report| println!("{report}"));
+    }
     let share = |count: u64| 100.0 * count as f64 / statements as f64;
     println!(
         "seeds {} to {}: {statements} statements, {:.1}% returned or changed rows, {:.1}% failed \

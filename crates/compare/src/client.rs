@@ -50,8 +50,12 @@ struct Binary(String);
 impl FromSql<'_> for Binary {
     fn from_sql(ty: &Type, raw: &[u8]) -> Result<Self, Failure> {
         // An array's header has a flag for NULLs, which PostgreSQL may set when there are none,
- // and its element's OID, which for an enum is each server's own.
- let skipped = match ty.name() { "_mood" => 12, name if name.starts_with('_') => 8, _ => 0 };
+        // and its element's OID, which for an enum is each server's own.
+        let skipped = match ty.name() {
+            "_mood" => 12,
+            name if name.starts_with('_') => 8,
+            _ => 0,
+        };
         Ok(Binary(raw[skipped..].escape_ascii().to_string()))
     }
 
@@ -87,10 +91,13 @@ impl PartialEq for Answer {
 
 impl Answer {
     pub fn state(&self) -> &str {
- match self { Answer::Success(_) => "success", Answer::Error { state, .. } => state }
- }
+        match self {
+            Answer::Success(_) => "success",
+            Answer::Error { state, .. } => state,
+        }
+    }
 
- /// Shows the part of this answer that sets it apart from `other`.
+    /// Shows the part of this answer that sets it apart from `other`.
     pub fn contrast(&self, other: &Answer) -> String {
         let (Answer::Success(own), Answer::Success(other)) = (self, other) else {
             return self.to_string();

@@ -227,8 +227,20 @@ impl Generator {
         format!("WITH {body} ")
     }
 
+    /// A join sorted by bare columns, whose order an index may give in part.
+    fn sorted_join(&mut self) -> (String, bool) {
+        let (rest, scope) = self.filtered(&[]);
+        let is_canonical =
+            |term: &&Term| term.ty != "json" && canonical(String::new(), term.ty).is_empty();
+        let sortable: Vec<_> = scope.iter().filter(is_canonical).cloned().collect();
+        let mut outputs = self.several(1, 3, |this| this.pick(&sortable));
+        outputs.push(scope[0].clone());
+        (format!("SELECT {} {rest}{}", list(&outputs), self.ordering(outputs.len())), true)
+    }
+
     fn plain_query(&mut self) -> (String, bool) {
-        match self.random.u32(..20) {
+        match self.random.u32(..22) {
+            20.. => self.sorted_join(),
             0..5 => self.table_query(),
             5..10 => {
                 let types = self.several(1, 4, Self::ordered_type);

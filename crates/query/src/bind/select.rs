@@ -208,7 +208,7 @@ impl Binder<'_, '_> {
                 or_weak(else_result.as_deref(), Some(("case".into(), false)))
             }
             BinaryOp { op: ast::BinaryOperator::Overlaps, .. } => strong("overlaps"),
-Array(_) => strong("array"),
+            Array(_) => strong("array"),
             Tuple(_) => strong("row"),
             Exists { negated: false, .. } => strong("exists"),
             Subquery(query) => {

@@ -68,7 +68,6 @@ impl Tokens {
         let word = Token::make_keyword;
         let before = at.wrapping_sub(1);
         let refused = match (self.keyword(at), self.keyword(at + 1)) {
-            
             (K::ROWS, K::FROM) if *self.token(at + 2) == Token::LParen => "ROWS FROM",
             (K::WHERE, K::CURRENT) if self.keyword(at + 2) == K::OF => "WHERE CURRENT OF",
             (K::VARIADIC, _) => "VARIADIC",
@@ -89,7 +88,7 @@ impl Tokens {
             (K::FOR, K::SHARE) => self.lock_clause(at, 2, "SHARE", false),
             (K::FOR, K::READ) if self.keyword(at + 2) == K::ONLY => self.replace(at, at + 3, []),
             (K::BETWEEN, K::SYMMETRIC) => self.symmetric(at + 1),
-(K::BETWEEN, K::ASYMMETRIC) => self.replace(at + 1, at + 2, []),
+            (K::BETWEEN, K::ASYMMETRIC) => self.replace(at + 1, at + 2, []),
             (K::ON, K::CONFLICT) if *self.token(at + 2) == Token::LParen => {
                 self.conflict_target(at + 3);
             }
@@ -143,16 +142,21 @@ impl Tokens {
     /// Brackets the lower bound of BETWEEN SYMMETRIC, so that it is taken for a call.
     fn symmetric(&mut self, at: usize) {
         let (mut depth, mut outside) = (0, 0);
- let and = (at + 1..self.0.len()).find(|&end| { outside += usize::from(depth == 0);
- match (self.token(end), self.keyword(end)) {
+        let and = (at + 1..self.0.len()).find(|&end| {
+            outside += usize::from(depth == 0);
+            match (self.token(end), self.keyword(end)) {
                 (Token::LParen | Token::LBracket, _) | (_, K::CASE) => depth += 1,
                 (Token::RParen | Token::RBracket, _) | (_, K::END) => depth -= 1,
                 _ => {}
             }
             depth == 0 && self.keyword(end) == K::AND
         });
-        let is_bracketed = outside == 2 && *self.token(at + 1) == Token::LParen;
- if let Some(and) = and.filter(|_| !is_bracketed) { self.replace(and, and, [Token::RParen]); self.replace(at + 1, at + 1, [Token::LParen]);
+        let is_bracketed = outside == 2
+            && *self.token(at + 1) == Token::LParen
+            && !matches!(self.keyword(at + 2), K::SELECT | K::WITH | K::VALUES);
+        if let Some(and) = and.filter(|_| !is_bracketed) {
+            self.replace(and, and, [Token::RParen]);
+            self.replace(at + 1, at + 1, [Token::LParen]);
         }
     }
 

@@ -221,14 +221,20 @@ impl Candidate<'_> {
             .chain(tie_breaker.into_iter().flat_map(|key| &key.parts))
             .enumerate();
         let (mut rest, mut backward) = (parts.clone().filter(|(at, _)| !is_pinned(*at)), None);
-        for key in order {
+        for (place, key) in order.iter().enumerate() {
             if parts.clone().any(|(at, part)| is_pinned(at) && self.is_part(at, part, &key.expr)) {
                 continue;
             }
             let Some((at, part)) = rest.next() else {
                 let is_total =
                     self.is_unique(path) && parts.clone().all(|(at, part)| is_never_null(at, part));
-                return (is_total || tie_breaker.is_some()).then_some(backward == Some(true));
+                // The keys so far pick one row, but a join above may pair it with many others.
+                let is_foreign = |slot| self.scan.row.position(slot).is_none();
+                let is_settled = (is_total || tie_breaker.is_some())
+                    && !order[place..]
+                        .iter()
+                        .any(|key| key.expr.reads(is_foreign) || key.expr.is_volatile());
+                return is_settled.then_some(backward == Some(true));
             };
             let SortOrder { descending, nulls_first } = key.order;
             let flipped = descending != part.order.descending;

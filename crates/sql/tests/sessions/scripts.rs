@@ -145,6 +145,7 @@ scripts!(
     query_subqueries,
     query_windows,
     query_writes,
+    query_edges,
     roles,
     sequences,
     settings,
