@@ -8,7 +8,7 @@ use baton_values::{FIRST_USER_OID, Oid, Result, sql_error};
 
 use crate::access::DIRECTORY_LOCK;
 use crate::store::{self, Store};
-use crate::{Access, Directory, OrSqlError, Relation};
+use crate::{Access, DefaultPrivileges, Directory, Header, OrSqlError, Relation};
 
 /// Each OID comes with the next, for an enum's array or an index's constraint. They are in order
 /// of creation across the cluster, since tools list objects that way.
@@ -31,6 +31,44 @@ impl Access {
     /// Whether a relation or an index has this name. Takes no lock.
     pub async fn name_is_taken(&self, schema: Oid, name: &str) -> Result<bool> {
         Ok(self.store().get::<Oid>(&store::name_key(schema, name)).await?.is_some())
+    }
+
+    pub async fn default_privileges(&self) -> Result<Vec<DefaultPrivileges>> {
+        Ok(self.store().get(store::DEFAULT_PRIVILEGES_KEY).await?.unwrap_or_default())
+    }
+
+    /// Takes its turn among the changes of the directory.
+    pub async fn change_default_privileges(
+        &self,
+        change: impl FnOnce(&mut Vec<DefaultPrivileges>) -> Result<()>,
+    ) -> Result<()> {
+        self.lock_directory().await?;
+        let mut defaults = self.default_privileges().await?;
+        change(&mut defaults)?;
+        defaults.retain(|default| !default.acl.grants().is_empty());
+        self.store().put(store::DEFAULT_PRIVILEGES_KEY, &defaults).await
+    }
+
+    /// The header of a relation that `owner` is about to create.
+    pub async fn new_header(
+        &self,
+        schema: Oid,
+        name: &str,
+        owner: Oid,
+        is_sequence: bool,
+    ) -> Result<Header> {
+        let mut header = Header::new(self.new_oid().await?, schema, name, owner);
+        for default in self.default_privileges().await? {
+            if (default.creator, default.sequences) == (owner, is_sequence)
+                && default.schema.is_none_or(|only| only == schema)
+            {
+                for &(grantee, privileges) in default.acl.grants() {
+                    self.pin(grantee).await?;
+                    header.acl.grant(grantee, privileges);
+                }
+            }
+        }
+        Ok(header)
     }
 
     /// Stores a new relation, locked, or fails with `42P07`.
@@ -110,7 +148,7 @@ impl Access {
     /// Keeps a schema, an enum or a role from being dropped before this transaction's new
     /// reference to it is committed. Whoever drops it takes [`Access::seize`] first.
     pub async fn pin(&self, object: Oid) -> Result<()> {
-        if object == crate::SUPERUSER {
+        if matches!(object, crate::SUPERUSER | crate::PUBLIC_ROLE) {
             return Ok(());
         }
         self.lock(object, TableLock::AccessShare, Wait::Block).await?;

@@ -3,6 +3,7 @@
 //! | Key | Value |
 //! | --- | --- |
 //! | `d` | the [`crate::Directory`] |
+//! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `r`, OID | a [`crate::Relation`] |
 //! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
 //!
@@ -20,6 +21,7 @@ use crate::OrSqlError;
 const FORMAT: u8 = 1;
 
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
+pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
 pub(crate) const RELATION_PREFIX: u8 = b'r';
 
 pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {

@@ -1,7 +1,7 @@
 //! What other threads and nodes can see of a connection.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use baton_model::HashMap;
 use parking_lot::Mutex;
@@ -19,6 +19,7 @@ pub struct SessionId(pub u64);
 
 pub struct Session {
     pub id: SessionId,
+    pub user: AtomicU32,
     pub canceled: AtomicBool,
     /// Notified on a cancel, and when the life ends.
     pub interrupted: Notify,
@@ -33,8 +34,8 @@ pub struct Sessions(Mutex<HashMap<SessionId, Arc<Session>>>);
 
 impl Sessions {
     pub fn open(&self, id: SessionId) -> Arc<Session> {
-        let (canceled, interrupted, tables, waiting) = Default::default();
-        let session = Arc::new(Session { id, canceled, interrupted, tables, waiting });
+        let (user, canceled, interrupted, tables, waiting) = Default::default();
+        let session = Arc::new(Session { id, user, canceled, interrupted, tables, waiting });
         self.0.lock().insert(id, session.clone());
         session
     }

@@ -16,7 +16,7 @@ pub use directory::{
     Directory, Enum, INFORMATION_SCHEMA, PG_CATALOG, PUBLIC_SCHEMA, Role, SUPERUSER, Schema,
     ScramVerifier,
 };
-pub use privileges::{Acl, PUBLIC_ROLE, Privileges};
+pub use privileges::{Acl, DefaultPrivileges, PUBLIC_ROLE, Privileges};
 pub use table::{
     Check, Column, ColumnDefault, Deferral, ForeignKey, Identity, Index, IndexKind, IndexPart,
     IndexState, Key, ReferentialAction, Table,

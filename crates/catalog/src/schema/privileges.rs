@@ -38,6 +38,18 @@ impl Privileges {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acl(Vec<(Oid, Privileges)>);
 
+/// What a role's new relations of one kind are granted from the start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DefaultPrivileges {
+    pub oid: Oid,
+    pub creator: Oid,
+    /// `None` for every schema.
+    pub schema: Option<Oid>,
+    /// It is for sequences, or else for tables and views.
+    pub sequences: bool,
+    pub acl: Acl,
+}
+
 impl Acl {
     pub fn grants(&self) -> &[(Oid, Privileges)] {
         &self.0

@@ -1,4 +1,4 @@
-//! `ALTER TABLE`'s changes of columns. They are made one after another, in the order written.
+//! `ALTER TABLE`'s changes of columns. They are made one after another, in PostgreSQL's order.
 
 use baton_catalog::{Column, ColumnDefault, Key, Relation, Table};
 use baton_query::{Purpose, parse, resolve_type};
@@ -31,8 +31,30 @@ pub(super) fn lock_for(changes: &[TableChange]) -> TableLock {
     changes.iter().map(lock).max().unwrap_or(TableLock::AccessExclusive)
 }
 
+/// When a change is made, among those of its statement.
+fn pass(change: &TableChange) -> u8 {
+    use ColumnChange::{Default, DropExpression, DropIdentity, NotNull};
+    match change {
+        TableChange::DropColumn { .. }
+        | TableChange::DropConstraint { .. }
+        | TableChange::Column(
+            _,
+            Default(None) | NotNull(false) | DropIdentity { .. } | DropExpression { .. },
+        ) => 0,
+        TableChange::Column(_, ColumnChange::Type { .. }) => 1,
+        TableChange::AddColumn { .. } => 2,
+        TableChange::Column(_, NotNull(true)) => 3,
+        TableChange::AddConstraint(Constraint { kind: ConstraintKind::Key { .. }, .. }) => 4,
+        TableChange::AddConstraint(_) | TableChange::Column(..) => 5,
+        _ => 6,
+    }
+}
+
 pub(super) async fn run(env: &Env, table: &Table, changes: &[TableChange]) -> Result<()> {
     let mut draft = Draft::of(env, table);
+    draft.require_independent_retypes(changes).await?;
+    let mut changes: Vec<_> = changes.iter().collect();
+    changes.sort_by_key(|change| pass(change));
     for change in changes {
         Box::pin(draft.change(change)).await?;
     }
@@ -85,13 +107,38 @@ impl Draft<'_> {
         }
     }
 
+    /// In PostgreSQL every `USING` of a statement reads the old row. Here each change of type is a
+    /// rewrite of its own, which comes to the same unless one reads what an earlier one changed.
+    async fn require_independent_retypes(&self, changes: &[TableChange]) -> Result<()> {
+        let mut retyped = Vec::new();
+        for change in changes {
+            let TableChange::Column(name, ColumnChange::Type { using, .. }) = change else {
+                continue;
+            };
+            let at = column_position(&self.table, name)?;
+            let mut read = vec![at];
+            if let Some(using) = using {
+                read.extend(self.bind(using, Purpose::Transform, None).await?.columns());
+            }
+            if read.iter().any(|column| retyped.contains(column)) {
+                return Err(SqlError::unsupported(
+                    "a change of type that reads another of the same statement",
+                ));
+            }
+            retyped.push(at);
+        }
+        Ok(())
+    }
+
     fn column_exists(&self, name: &str) -> SqlError {
         let table = &self.table.name;
         sql_error!(DUPLICATE_COLUMN, "column \"{name}\" of relation \"{table}\" already exists")
     }
 
     fn rename_constraint(&mut self, from: &str, to: &str) -> Result<()> {
-        self.require_free_constraint_name(to)?;
+        if has_constraint(&self.table, from) {
+            self.require_free_constraint_name(to)?;
+        }
         let (missing, table) = (self.no_constraint(from), &mut self.table);
         let keys = table.indexes.iter_mut().filter(|it| it.is_constraint()).map(|it| &mut it.name);
         let checks = table.checks.iter_mut().map(|check| &mut check.name);

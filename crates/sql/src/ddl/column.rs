@@ -1,6 +1,6 @@
 //! Defines a column: its type, and where its values come from by default.
 
-use baton_catalog::{Column, ColumnDefault, Header, Identity, Relation};
+use baton_catalog::{Column, ColumnDefault, Identity, Relation};
 use baton_query::{Expression, Purpose, parse, resolve_type};
 use baton_transactions::TableLock;
 use baton_values::{
@@ -90,7 +90,7 @@ impl Draft<'_> {
                 self.give_sequence(at, Some(*identity), options).await
             }
             (Some(Generation::Stored(expr)), None) => {
-                let (sql, _) = stored::expression(self.env, expr).await?;
+                let (sql, _) = self.store(expr).await?;
                 self.table.columns[at].default = Some(ColumnDefault::Generated(sql));
                 Ok(())
             }
@@ -141,7 +141,7 @@ impl Draft<'_> {
 
     pub(super) async fn set_default(&mut self, at: usize, expr: &Expr) -> Result<()> {
         let (env, ty) = (self.env, self.table.columns[at].ty);
-        let (mut sql, mut expr) = stored::expression(env, expr).await?;
+        let (mut sql, mut expr) = self.store(expr).await?;
         let bound = self.bind(&expr, Purpose::Default, Some((ty, NO_TYPMOD))).await?;
         if let Expr::Value(literal) = &expr
             && !matches!(literal.value, ast::Value::Number(..) | ast::Value::Boolean(_))
@@ -152,8 +152,7 @@ impl Draft<'_> {
                 self.table.columns[at].default = None;
                 return Ok(());
             }
-            (sql, _) =
-                stored::expression(env, &parse::expression(&spell(env, ty, &value))?).await?;
+            (sql, _) = self.store(&parse::expression(&spell(env, ty, &value))?).await?;
         }
         let is_next_value = ty.is_integer() && sql.to_ascii_lowercase().starts_with("nextval(");
         self.table.columns[at].default = Some(match stored::sequence_argument(&mut expr) {
@@ -197,8 +196,7 @@ impl Draft<'_> {
             Some(name) => name,
             None => self.unused_name(std::slice::from_ref(&column.name), "seq").await?,
         };
-        let header =
-            Header::new(self.env.access.new_oid().await?, table.schema, &name, table.owner);
+        let header = self.env.access.new_header(table.schema, &name, table.owner, true).await?;
         let sequence = header.oid;
         sequence::create_owned(self.env, header, (table.oid, at), column.ty, options).await?;
         let column = &mut self.table.columns[at];

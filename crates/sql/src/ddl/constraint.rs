@@ -10,7 +10,7 @@ use baton_transactions::TableLock;
 use baton_values::{Cast, CastContext, Function, Oid, Result, SortOrder, SqlError, sql_error};
 
 use super::naming::has_constraint;
-use super::{Draft, drop, granted_table, stored};
+use super::{Draft, drop, granted_table};
 use crate::syntax::{Constraint, ConstraintKind, Reference};
 
 /// Whether the table may have rows.
@@ -39,7 +39,7 @@ impl Draft<'_> {
                 return self.promote_index(index, name, *primary).await;
             }
             ConstraintKind::Check(condition) => {
-                let (expression, condition) = stored::expression(self.env, condition).await?;
+                let (expression, condition) = self.store(condition).await?;
                 let columns_used = self.bind(&condition, Purpose::Check, None).await?.columns();
                 let about = if columns_used.len() == 1 { &columns_used[..] } else { &[] };
                 let name = self.name_or(name, about, "check").await?;

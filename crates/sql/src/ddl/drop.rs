@@ -1,6 +1,6 @@
 //! `DROP`, and what depends on what.
 
-use baton_catalog::{ColumnDefault, Named, Relation, Schema, Table};
+use baton_catalog::{ColumnDefault, DefaultPrivileges, Named, Relation, Schema, Table};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
@@ -270,6 +270,11 @@ impl Dropping {
                 self.relation(env, oid).await?;
             }
         }
+        let forget = |defaults: &mut Vec<DefaultPrivileges>| {
+            defaults.retain(|default| default.schema != Some(schema.oid));
+            Ok(())
+        };
+        env.access.change_default_privileges(forget).await?;
         for found in env.access.directory().enums.iter().filter(|it| it.schema == schema.oid) {
             self.allow(env, format!("type {}", found.definition.name))?;
             Box::pin(self.enum_type(env, found.oid)).await?;

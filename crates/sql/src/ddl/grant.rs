@@ -1,6 +1,6 @@
 //! `GRANT` and `REVOKE`. Only an object's owner may do either.
 
-use baton_catalog::{Acl, Named, PUBLIC_ROLE, Privileges, Relation};
+use baton_catalog::{Acl, DefaultPrivileges, Named, PUBLIC_ROLE, Privileges, Relation};
 use baton_transactions::TableLock;
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
@@ -21,7 +21,7 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
     for name in &grant.grantees {
         grantees.push(if name == "public" { PUBLIC_ROLE } else { role::resolve(env, name)? });
     }
-    for &grantee in grantees.iter().filter(|grantee| **grantee != PUBLIC_ROLE) {
+    for &grantee in &grantees {
         env.access.pin(grantee).await?;
     }
     let on_relation = |relation: &mut Relation| {
@@ -68,6 +68,29 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
                 applied?;
             }
         }
+        GrantTarget::Future { creators, schemas, sequences } => {
+            let mut scopes = Vec::new();
+            for name in schemas {
+                let schema =
+                    env.access.directory().schema_named(name).ok_or_else(|| no_schema(name))?.oid;
+                scopes.push(Some(env.access.pin(schema).await.map(|()| schema)?));
+            }
+            for name in creators {
+                let creator = role::resolve(env, name)?;
+                require_owner(env, creator, "the objects of role", name)?;
+                env.access.pin(creator).await?;
+                for &schema in if scopes.is_empty() { &[None] } else { &scopes[..] } {
+                    let (oid, acl) = (env.access.new_oid().await?, Acl::default());
+                    let blank =
+                        DefaultPrivileges { oid, creator, schema, sequences: *sequences, acl };
+                    env.access
+                        .change_default_privileges(|all| {
+                            apply_to_future(grant, &grantees, blank, all)
+                        })
+                        .await?;
+                }
+            }
+        }
         GrantTarget::Connect(databases) => {
             if let Some(other) = databases.iter().find(|name| *name != DATABASE) {
                 return Err(sql_error!(
@@ -79,6 +102,20 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
         GrantTarget::Roles(_) => unreachable!("it was dealt with above"),
     }
     Ok(())
+}
+
+fn apply_to_future(
+    grant: &Grant,
+    grantees: &[Oid],
+    blank: DefaultPrivileges,
+    defaults: &mut Vec<DefaultPrivileges>,
+) -> Result<()> {
+    let scope = |it: &DefaultPrivileges| (it.creator, it.schema, it.sequences);
+    let existing = defaults.extract_if(.., |it| scope(it) == scope(&blank)).next();
+    let mut default = existing.unwrap_or(blank);
+    let all =
+        if default.sequences { Privileges::ALL_ON_SEQUENCE } else { Privileges::ALL_ON_TABLE };
+    apply(grant, grantees, all, default.creator, &mut default.acl).map(|()| defaults.push(default))
 }
 
 /// `all` is every privilege that this kind of object has.

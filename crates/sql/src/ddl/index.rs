@@ -16,8 +16,7 @@ use sqlparser::ast::Expr;
 use super::constraint::positions;
 use super::drop::Dropping;
 use super::{
-    Draft, Env, find_owned, name_taken, no_relation, owned_table, require_kind, skip_or_fail,
-    stored,
+    Draft, Env, find_owned, name_taken, no_relation, owned_table, require_kind, skip_or_fail, view,
 };
 use crate::syntax::{CreateIndex, Kind, Name};
 
@@ -52,7 +51,7 @@ impl Draft<'_> {
     async fn define_index(&self, create: &CreateIndex) -> Result<Index> {
         let (mut parts, mut labels, mut read) = (Vec::new(), Vec::new(), Vec::new());
         for item in &create.items {
-            let (sql, expr) = stored::expression(self.env, &item.key).await?;
+            let (sql, expr) = self.store(&item.key).await?;
             let bound = self.bind(&expr, Purpose::IndexKey, None).await?;
             let (key, label) = match (&expr, &bound.columns()[..]) {
                 (Expr::Identifier(name), &[column]) => (Key::Column(column), parse::name(name)),
@@ -68,7 +67,7 @@ impl Draft<'_> {
         }
         let mut predicate = None;
         if let Some(condition) = &create.predicate {
-            let (sql, condition) = stored::expression(self.env, condition).await?;
+            let (sql, condition) = self.store(condition).await?;
             read.extend(self.bind(&condition, Purpose::IndexPredicate, None).await?.columns());
             predicate = Some(sql);
         }
@@ -147,6 +146,13 @@ impl Draft<'_> {
         let Some(index) = self.table.indexes.extract_if(.., |index| index.oid == oid).next() else {
             return Ok(());
         };
+        if index.kind == IndexKind::PrimaryKey {
+            // A view that groups by the key may read the table's other columns.
+            self.save().await?;
+            for view in view::broken_views(env, table).await? {
+                dropping.relation(env, view.oid).await?;
+            }
+        }
         if index.tree == self.table.tree {
             return self.rewrite(&old, None).await;
         }

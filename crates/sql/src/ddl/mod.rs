@@ -19,6 +19,7 @@ mod role;
 mod sequence;
 mod stored;
 mod table;
+mod times;
 mod view;
 
 use std::rc::Rc;
@@ -29,7 +30,7 @@ use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use crate::environment::Environment;
-use crate::syntax::{Alteration, Ddl, GrantTarget, Kind, Name};
+use crate::syntax::{Alteration, Ddl, Grant, GrantTarget, Kind, Name};
 
 type Env = Rc<Environment>;
 
@@ -47,7 +48,7 @@ pub(crate) async fn run(env: &Env, ddl: &Ddl) -> Result<String> {
         Ddl::CreateIndex(create) => Box::pin(index::create(env, create)).await?,
         Ddl::CreateView(create) => Box::pin(view::create(env, create)).await?,
         Ddl::CreateSequence { name, if_not_exists, options } => {
-            if let Some(header) = new_header(env, name, *if_not_exists).await? {
+            if let Some(header) = new_header(env, Kind::Sequence, name, *if_not_exists).await? {
                 Box::pin(sequence::create(env, header, options)).await?;
             }
         }
@@ -86,6 +87,9 @@ pub(crate) fn tag(ddl: &Ddl) -> String {
         Ddl::Truncate { .. } => ("TRUNCATE", Some(Kind::Table)),
         Ddl::Comment { .. } => ("COMMENT", None),
         Ddl::Reindex { .. } => ("REINDEX", None),
+        Ddl::Grant(Grant { target: GrantTarget::Future { .. }, .. }) => {
+            ("ALTER DEFAULT PRIVILEGES", None)
+        }
         Ddl::Grant(grant) => (
             if grant.revoke { "REVOKE" } else { "GRANT" },
             matches!(grant.target, GrantTarget::Roles(_)).then_some(Kind::Role),
@@ -252,7 +256,12 @@ async fn creation_schema(env: &Env, qualifier: Option<&str>) -> Result<Oid> {
 }
 
 /// The header of a new relation. `None` if it exists, and that is to be passed over.
-async fn new_header(env: &Env, name: &Name, if_not_exists: bool) -> Result<Option<Header>> {
+async fn new_header(
+    env: &Env,
+    kind: Kind,
+    name: &Name,
+    if_not_exists: bool,
+) -> Result<Option<Header>> {
     let schema = creation_schema(env, name.qualifier()).await?;
     if env.access.name_is_taken(schema, &name.name).await? {
         return skip_or_fail(env, if_not_exists, name_taken(&name.name)).map(|()| None);
@@ -260,7 +269,10 @@ async fn new_header(env: &Env, name: &Name, if_not_exists: bool) -> Result<Optio
     if env.access.directory().enum_named(schema, &name.name).is_some() {
         return Err(sql_error!(DUPLICATE_OBJECT, "type \"{}\" already exists", name.name));
     }
-    Ok(Some(Header::new(env.access.new_oid().await?, schema, &name.name, env.access.role())))
+    env.access
+        .new_header(schema, &name.name, env.access.role(), kind == Kind::Sequence)
+        .await
+        .map(Some)
 }
 
 fn name_taken(name: &str) -> SqlError {

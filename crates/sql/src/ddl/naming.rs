@@ -30,7 +30,13 @@ pub(super) fn has_constraint(table: &Table, name: &str) -> bool {
 impl Draft<'_> {
     /// A name that no relation of the schema and no constraint of the table has.
     pub(super) async fn unused_name(&self, columns: &[String], label: &str) -> Result<String> {
-        let (table, columns) = (&self.table, columns.join("_"));
+        let numbered = columns.iter().enumerate().map(|(at, name)| {
+            match columns[..at].iter().filter(|earlier| *earlier == name).count() {
+                0 => name.clone(),
+                repeats => format!("{name}{repeats}"),
+            }
+        });
+        let (table, columns) = (&self.table, numbered.collect::<Vec<_>>().join("_"));
         let mut name = compose(&table.name, &columns, label);
         let mut attempt = 0;
         while has_constraint(table, &name)

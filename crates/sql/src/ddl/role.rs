@@ -162,6 +162,7 @@ pub(super) async fn drop(env: &Env, name: &str) -> Found {
         (env.access.directory(), |owner: Oid, acl: &Acl| owner == oid || !acl.of(oid).is_empty());
     if oid == SUPERUSER
         || directory.schemas.iter().any(|schema| has(schema.owner, &schema.acl))
+        || env.access.default_privileges().await?.iter().any(|it| has(it.creator, &it.acl))
         || directory.enums.iter().any(|found| found.owner == oid)
         || !relations_where(env, |relation| has(relation.owner, &relation.acl)).await?.is_empty()
     {

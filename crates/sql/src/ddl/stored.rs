@@ -16,7 +16,7 @@ use sqlparser::ast::{
     ObjectName, TableAlias, TableFactor, Value, VisitMut, VisitorMut,
 };
 
-use super::Env;
+use super::{Draft, Env, times};
 use crate::syntax::{Name, read_name};
 
 /// One use of a name in stored text.
@@ -72,13 +72,17 @@ fn object_name(name: &Name) -> ObjectName {
 
 impl Uses<'_> {
     fn data_type(&mut self, ty: &mut DataType) {
-        let is_built_in = !matches!(parse_type(&ty.to_string()), Ok(None));
+        let is_built_in = matches!(parse_type(&ty.to_string()), Ok(Some(_)));
         match ty {
             DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => self.data_type(element),
             DataType::Custom(object, _) if !is_built_in => {
                 let Some(mut name) = name_of(object) else { return };
                 (self.visit)(Use::Type(&mut name));
                 *object = object_name(&name);
+            }
+            // PostgreSQL shows type names in lower case, and tools compare them as text.
+            _ if is_built_in => {
+                *ty = DataType::Custom(Ident::new(ty.to_string().to_lowercase()).into(), Vec::new())
             }
             _ => {}
         }
@@ -199,35 +203,47 @@ async fn qualify(env: &Env, tree: &mut impl VisitMut) -> Result<()> {
     Ok(())
 }
 
-/// Refuses the rare tree whose text would read back as something else.
-fn spell<T: Display>(tree: &T, read: impl Fn(&str) -> Result<T>) -> Result<String> {
+/// The tree's text, and what that reads back as. The rare one that would change is refused.
+fn spell<T: Display + VisitMut>(tree: &T, read: impl Fn(&str) -> Result<T>) -> Result<(String, T)> {
     let text = tree.to_string();
-    match read(&text) {
-        Ok(again) if again.to_string() == text => Ok(text),
-        _ => Err(SqlError::unsupported(format_args!("storing \"{text}\" in a definition"))),
+    let refusal = || SqlError::unsupported(format_args!("storing \"{text}\" in a definition"));
+    let mut again = read(&text).map_err(|_| refusal())?;
+    each_use(&mut again, &mut |_| {});
+    if again.to_string() != text {
+        return Err(refusal());
     }
+    read(&text).map(|tree| (text, tree))
 }
 
-/// An expression as it is stored, and as it will be read back.
-pub(super) async fn expression(env: &Env, mut expr: &Expr) -> Result<(String, Expr)> {
-    while let Expr::Nested(inner) = expr {
-        expr = inner;
-    }
-    let mut expr = expr.clone();
-    qualify(env, &mut expr).await?;
-    each_use(&mut expr, &mut |found| {
-        if let Use::Column(column) = found
-            && let Expr::CompoundIdentifier(parts) = column
-        {
-            *column = Expr::Identifier(parts.pop().expect("a name has a part"));
+impl Draft<'_> {
+    /// An expression over the table as it is stored, and as it will be read back.
+    pub(super) async fn store(&self, mut expr: &Expr) -> Result<(String, Expr)> {
+        while let Expr::Nested(inner) = expr {
+            expr = inner;
         }
-    });
-    Ok((spell(&expr, parse::expression)?, expr))
+        let mut expr = expr.clone();
+        qualify(self.env, &mut expr).await?;
+        each_use(&mut expr, &mut |found| {
+            if let Use::Column(column) = found
+                && let Expr::CompoundIdentifier(parts) = column
+            {
+                *column = Expr::Identifier(parts.pop().expect("a name has a part"));
+            }
+        });
+        let table = object_name(&full_name(self.env, self.table.schema, &self.table.name));
+        let as_query = async |expr: &Expr| {
+            self.save().await?;
+            parse::query(&format!("SELECT {expr} FROM {table}"))
+        };
+        times::fix(self.env, &mut expr, as_query).await?;
+        spell(&expr, parse::expression)
+    }
 }
 
 pub(super) async fn query(env: &Env, mut query: Box<ast::Query>) -> Result<String> {
     qualify(env, &mut query).await?;
-    spell(&query, parse::query)
+    times::fix(env, &mut query, async |query| Ok(query.clone())).await?;
+    Ok(spell(&query, parse::query)?.0)
 }
 
 fn expressions_of(table: &mut Table) -> impl Iterator<Item = &mut String> {

@@ -9,11 +9,12 @@ use baton_values::{Result, sql_error};
 
 use super::{Draft, Env, granted_table, is_owned_by, new_header, relations_where, sequence};
 use crate::session::Plan;
-use crate::syntax::{ConstraintKind, CreateTable, Name, Query, SequenceOption};
+use crate::syntax::{ConstraintKind, CreateTable, Kind, Name, Query, SequenceOption};
 
 /// Returns how many rows it was filled with, if it was.
 pub(super) async fn create(env: &Env, create: &CreateTable) -> Result<Option<u64>> {
-    let Some(header) = new_header(env, &create.name, create.if_not_exists).await? else {
+    let Some(header) = new_header(env, Kind::Table, &create.name, create.if_not_exists).await?
+    else {
         return Ok(None);
     };
     let tree = env.transaction().create_tree().await.or_sql()?;

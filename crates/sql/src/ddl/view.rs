@@ -63,7 +63,9 @@ async fn header(env: &Env, create: &CreateView, columns: &[Column]) -> Result<He
         false => None,
     };
     match old {
-        None => Ok(new_header(env, &name, false).await?.expect("it is not passed over")),
+        None => {
+            Ok(new_header(env, Kind::View, &name, false).await?.expect("it is not passed over"))
+        }
         Some(Named::Relation(Relation::View(old))) => {
             let kept = |(old, new): (&Column, &Column)| {
                 (&old.name, old.ty, old.typmod) == (&new.name, new.ty, new.typmod)
@@ -145,7 +147,7 @@ fn reference(prefix: &[Ident], column: &str) -> SelectItem {
     })
 }
 
-async fn plan(env: &Env, query: Box<ast::Query>) -> Result<Arc<Plan>> {
+pub(super) async fn plan(env: &Env, query: Box<ast::Query>) -> Result<Arc<Plan>> {
     Plan::new(env, &Query { tree: ast::Statement::Query(query), mentions_regclass: false }, &[])
         .await
 }

@@ -77,7 +77,12 @@ impl Environment {
             "baton_next_xact_id" => Value::Xid8(connection.next_xid().0),
             "pg_xact_status" => spell(connection.status(Xid(args[0].as_xid8())).await.or_sql()?),
             "txid_status" => spell(connection.status(Xid(args[0].as_int() as u64)).await.or_sql()?),
-            "baton_outcome" => spell(connection.outcome(Xid(args[0].as_xid8())).await.or_sql()?),
+            "baton_outcome" if directory.is_superuser(self.access.role()) => {
+                spell(connection.outcome(Xid(args[0].as_xid8())).await.or_sql()?)
+            }
+            "baton_outcome" => {
+                spell(connection.outcome_sparing_others(Xid(args[0].as_xid8())).await.or_sql()?)
+            }
             "version" => {
                 format!("PostgreSQL {SERVER_VERSION} on {}", std::env::consts::ARCH).into()
             }

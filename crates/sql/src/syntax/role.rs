@@ -40,6 +40,12 @@ pub enum GrantTarget {
     },
     Schemas(Vec<String>),
     Roles(Vec<String>),
+    /// What these roles will create, in these schemas or else in any.
+    Future {
+        creators: Vec<String>,
+        schemas: Vec<String>,
+        sequences: bool,
+    },
     /// `CONNECT`, which every role that may log in has.
     Connect(Vec<String>),
 }
@@ -87,7 +93,39 @@ impl Reader {
         Ok(options)
     }
 
+    pub(super) fn default_privileges(&mut self) -> Result<Ddl> {
+        let (mut creators, mut schemas) = (vec!["current_user".to_owned()], Vec::new());
+        let revoke = loop {
+            if self.take("FOR ROLE") || self.take("FOR USER") {
+                creators = self.list(Self::role)?;
+            } else if self.take("IN SCHEMA") {
+                schemas = self.list(Self::identifier)?;
+            } else {
+                let verb = self.choose(&[("GRANT", false), ("REVOKE", true)]);
+                break verb.ok_or_else(|| self.unexpected())?;
+            }
+        };
+        let grant = self.grant_on(revoke, |this| {
+            match this.choose(&[("TABLES", false), ("SEQUENCES", true)]) {
+                Some(sequences) => Ok(GrantTarget::Future { creators, schemas, sequences }),
+                None => unsupported(format_args!("a default privilege on {}", this.word()?)),
+            }
+        })?;
+        match grant.target {
+            GrantTarget::Future { .. } => Ok(Ddl::Grant(grant)),
+            _ => Err(self.unexpected()),
+        }
+    }
+
     pub(super) fn grant(&mut self, revoke: bool) -> Result<Ddl> {
+        self.grant_on(revoke, Self::grant_target).map(Ddl::Grant)
+    }
+
+    fn grant_on(
+        &mut self,
+        revoke: bool,
+        target: impl FnOnce(&mut Self) -> Result<GrantTarget>,
+    ) -> Result<Grant> {
         self.refuse(&["GRANT OPTION FOR", "ADMIN OPTION FOR"])?;
         let all = self.take("ALL PRIVILEGES") || self.take("ALL");
         let words = if all { Vec::new() } else { self.list(Self::word)? };
@@ -102,7 +140,7 @@ impl Reader {
         } else if !revoke && words == ["connect"] && self.take("DATABASE") {
             (None, GrantTarget::Connect(self.list(Self::identifier)?))
         } else {
-            let target = self.grant_target()?;
+            let target = target(self)?;
             let named = words.iter().map(|word| {
                 Privileges::from_name(&word.to_ascii_uppercase()).ok_or_else(|| {
                     baton_values::sql_error!(SYNTAX_ERROR, "unrecognized privilege type \"{word}\"")
@@ -117,7 +155,7 @@ impl Reader {
         if revoke {
             self.cascade();
         }
-        Ok(Ddl::Grant(Grant { revoke, privileges, target, grantees }))
+        Ok(Grant { revoke, privileges, target, grantees })
     }
 
     fn grant_target(&mut self) -> Result<GrantTarget> {

@@ -142,6 +142,7 @@ impl Reader {
         type Read = fn(&mut Reader) -> Result<Ddl>;
         let readers: &[(&str, Read)] = &[
             ("CREATE", Self::create),
+            ("ALTER DEFAULT PRIVILEGES", Self::default_privileges),
             ("ALTER", Self::alter),
             ("DROP", Self::drop),
             ("TRUNCATE", Self::truncate),
@@ -156,7 +157,7 @@ impl Reader {
     /// The kind of object that `verb` is about.
     fn kind(&mut self, verb: &str) -> Result<Kind> {
         const OTHERS: &str = "ACCESS METHOD,AGGREGATE,CAST,COLLATION,CONSTRAINT,CONVERSION,DATABASE,\
-            DEFAULT PRIVILEGES,DOMAIN,EVENT TRIGGER,EXTENSION,FOREIGN,FUNCTION,GLOBAL,LANGUAGE,\
+            DOMAIN,EVENT TRIGGER,EXTENSION,FOREIGN,FUNCTION,GLOBAL,LANGUAGE,\
             LARGE OBJECT,LOCAL,MATERIALIZED VIEW,OPERATOR,OWNED,POLICY,PROCEDURE,PUBLICATION,\
             RECURSIVE VIEW,ROUTINE,RULE,SERVER,STATISTICS,SUBSCRIPTION,SYSTEM,TABLESPACE,TEMP,\
             TEMPORARY,TEXT SEARCH,TRANSFORM,TRIGGER,USER MAPPING";

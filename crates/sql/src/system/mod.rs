@@ -75,6 +75,7 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
         "pg_auth_members" => source.memberships(out),
         "pg_description" => source.descriptions(out),
         "pg_init_privs" => source.initial_privileges(out),
+        "pg_default_acl" => source.default_privileges(out).await?,
         "pg_database" => directory::database(out),
         "pg_am" => directory::access_methods(out),
         "pg_tablespace" => directory::tablespace(out),

@@ -6,7 +6,7 @@ use baton_values::{Oid, Result, Type, Value, sql_error};
 use super::Source;
 use super::directory::DATABASE_OID;
 use super::listing::{columns_of, missing};
-use super::table::array;
+use super::table::{Output, array, row};
 use crate::DATABASE;
 
 pub fn all_on(relation: &Relation) -> Privileges {
@@ -59,6 +59,29 @@ impl Source<'_> {
 
     pub(super) fn schema_acl(&self, schema: &Schema) -> Option<Value> {
         self.acl(schema.owner, Privileges::ALL_ON_SCHEMA, &schema.acl)
+    }
+
+    /// A list for every schema is whole, and one for a single schema adds to that.
+    pub(super) async fn default_privileges(&self, out: &mut Output) -> Result<()> {
+        for default in self.env.access.default_privileges().await? {
+            let (kind, all) = match default.sequences {
+                true => ("S", Privileges::ALL_ON_SEQUENCE),
+                false => ("r", Privileges::ALL_ON_TABLE),
+            };
+            let own = default.schema.is_none().then_some((default.creator, all));
+            let grants = own.iter().chain(default.acl.grants());
+            let items =
+                grants.map(|(to, held)| self.acl_item(*to, &held.letters(), default.creator));
+            row!(
+                out,
+                oid = default.oid,
+                defaclrole = default.creator,
+                defaclnamespace = default.schema.unwrap_or(0),
+                defaclobjtype = kind,
+                defaclacl = array(items)
+            );
+        }
+        Ok(())
     }
 
     /// `acldefault`: what a missing list stands for.

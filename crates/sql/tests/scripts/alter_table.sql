@@ -146,3 +146,9 @@ INSERT INTO i (k) VALUES (0) RETURNING v;
 -- => INSERT 0 1
 SELECT nextval('i_k_seq');
 -- => ERROR:  42P01
+-- Drops come first and constraints last, whatever the order in which they are written.
+CREATE TABLE o (a text DEFAULT 'x', CONSTRAINT c CHECK (a <> ''));
+ALTER TABLE o ADD PRIMARY KEY (id), ADD CONSTRAINT c CHECK (a > 0), ALTER a SET DEFAULT 1, ALTER a TYPE int USING 1, ADD id serial, DROP CONSTRAINT c, ALTER a DROP DEFAULT;
+INSERT INTO o DEFAULT VALUES RETURNING *;
+-- => 1|1
+-- => INSERT 0 1

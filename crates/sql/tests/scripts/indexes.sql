@@ -105,3 +105,26 @@ DROP TABLE sooner;
 SELECT * FROM sooner;
 -- => ERROR:  42809
 DROP INDEX t_lower_idx, big;
+-- A time in a definition keeps the zone in which it was written.
+SET timezone = 'Asia/Tokyo';
+CREATE TABLE e (k int, at timestamptz DEFAULT '2024-01-01', CHECK (at < timestamptz '2024-01-02' AND k::text <> '2024-01-01'));
+CREATE UNIQUE INDEX ON e (k) WHERE at >= '2024-01-01';
+CREATE VIEW since AS SELECT count(*) FROM e WHERE at >= '2024-01-01' AND at <> ALL ('{2024-01-01 01:00}');
+SET timezone = UTC;
+INSERT INTO e VALUES (1, DEFAULT), (2, '2023-12-31 16:00') RETURNING at;
+-- => 2023-12-31 15:00:00+00
+-- => 2023-12-31 16:00:00+00
+-- => INSERT 0 2
+INSERT INTO e VALUES (1, '2023-12-31 20:00');
+-- => ERROR:  23505
+INSERT INTO e VALUES (3, '2024-01-01 20:00');
+-- => ERROR:  23514
+SELECT * FROM since;
+-- => 1
+CREATE TABLE d (a varchar(5) DEFAULT 'x', b int[] DEFAULT '{}', c bool DEFAULT 'no', e char(2) DEFAULT 'y', f int DEFAULT '7');
+SELECT column_default FROM information_schema.columns WHERE table_name = 'd' ORDER BY column_name;
+-- => 'x'::character varying
+-- => '{}'::integer[]
+-- => false
+-- => 'y'::bpchar
+-- => 7

@@ -10,14 +10,13 @@ SELECT - 2 ^ 2, 2 ^ 3 ^ 2, 2 + 3 * 4, -2147483648, pg_typeof(-2147483648), pg_ty
 SELECT 1 IS DISTINCT FROM 2 AND 1 IS NOT DISTINCT FROM 2, NULL IS DISTINCT FROM 1 OR false;
 -- => f|t
 SELECT NOT 1 = 2, NOT true AND false, 1 = 1 IS TRUE;
--- => ERROR:  42601
+-- => t|f|t
 SELECT 'a' || 'b' = 'ab', 'a' || 1 + 2, 1 + 2 || 'a', 5 & 3 | 8, 1 << 2 + 1, ~1 * 2, @ -3, |/ 9;
--- => t|a3|3a|9|8|-3|2|4
+-- => t|a3|3a|9|8|-3|3|3
 SELECT 'a' ~ 'b' = false, 'a' LIKE 'a' = true, 1 BETWEEN 0 AND 2 = true;
--- => t|t|t|t
+-- => t|t|t
 SELECT 1 OPERATOR(pg_catalog.+) 2 * 3, 2 * 3 OPERATOR(pg_catalog.=) 6, 'a' || 'b' COLLATE "C";
 -- => 7|t|ab
--- => ERROR:  22P02
 SELECT 1 ISNULL, NULL ISNULL, 1 NOTNULL, NULL::bool IS UNKNOWN, NULL IS NOT TRUE;
 -- => f|t|t|t|t
 SELECT timestamp '2020-01-01' + interval '1' day AT TIME ZONE 'UTC';

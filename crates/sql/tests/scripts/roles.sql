@@ -111,3 +111,27 @@ DROP ROLE app;
 DROP ROLE IF EXISTS app;
 DROP ROLE baton;
 -- => ERROR:  55006
+-- Privileges on what is yet to be made.
+CREATE ROLE later;
+ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT, INSERT ON TABLES TO later;
+ALTER DEFAULT PRIVILEGES FOR ROLE baton GRANT USAGE ON SEQUENCES TO later;
+SELECT defaclobjtype, defaclacl FROM pg_default_acl ORDER BY 1;
+-- => S|{baton=rwU/baton,later=U/baton}
+-- => r|{later=ar/baton}
+CREATE TABLE t (k serial);
+ALTER DEFAULT PRIVILEGES IN SCHEMA public REVOKE ALL ON TABLES FROM later;
+CREATE TABLE u (k int);
+SET ROLE later;
+INSERT INTO t DEFAULT VALUES RETURNING k, currval('t_k_seq');
+-- => 1|1
+-- => INSERT 0 1
+SELECT * FROM u;
+-- => ERROR:  42501
+ALTER DEFAULT PRIVILEGES FOR ROLE baton GRANT ALL ON TABLES TO later;
+-- => ERROR:  42501
+RESET ROLE;
+DROP TABLE t;
+DROP ROLE later;
+-- => ERROR:  2BP01
+ALTER DEFAULT PRIVILEGES REVOKE ALL ON SEQUENCES FROM later;
+DROP ROLE later;

@@ -68,3 +68,10 @@ CREATE VIEW last AS SELECT k FROM other.u UNION SELECT k FROM renamed;
 DROP SCHEMA other CASCADE;
 SELECT * FROM last;
 -- => ERROR:  42P01
+-- A view that groups by a primary key needs it.
+CREATE VIEW grouped AS SELECT k, value FROM renamed GROUP BY k;
+ALTER TABLE renamed DROP CONSTRAINT t_pkey;
+-- => ERROR:  2BP01
+ALTER TABLE renamed DROP CONSTRAINT t_pkey CASCADE;
+SELECT * FROM grouped;
+-- => ERROR:  42P01

@@ -214,6 +214,30 @@ fn a_pipelined_read_sees_what_was_committed_before_it_arrived_or_while_it_waited
 }
 
 #[test]
+fn baton_outcome_aborts_only_the_work_of_the_same_login() {
+    with_two(1, async |nodes, admin, _| {
+        admin.run("CREATE USER ann; CREATE USER bob").await;
+        let login = async |node: &Node, user| {
+            node.connect_with(&[("user", user), ("database", "baton")]).await.unwrap()
+        };
+        let mut ann = login(&nodes[0], "ann").await;
+        for (asker, commit, outcome) in
+            [("bob", "COMMIT", "committed"), ("ann", "ERROR:  40001", "aborted")]
+        {
+            let xid = ann.ask("BEGIN; SELECT pg_current_xact_id()").await;
+            let mut asker = login(&nodes[1], asker).await;
+            asker.send([query(&format!(
+                "SELECT baton_outcome('{}')",
+                xid.split(", ").nth(1).unwrap()
+            ))]);
+            baton_host::sleep(std::time::Duration::from_millis(100)).await;
+            assert_eq!(ann.ask("COMMIT").await, commit);
+            assert_eq!(asker.answer().await, format!("{outcome}, SELECT 1"));
+        }
+    });
+}
+
+#[test]
 fn table_and_advisory_locks_hold_across_nodes() {
     with_two(1, async |_, a, b| {
         a.run("CREATE TABLE t (k int)").await;

@@ -4,6 +4,7 @@
 //! transaction had not asked for its timestamp when the question arrived, or got a higher one than
 //! the asker's, so it holds only for snapshots taken before the question was sent (rule 20).
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use baton_model::Timestamp;
@@ -32,8 +33,9 @@ pub enum Inquiry {
     AsOf(Timestamp),
     /// Once it has ended, or its count of releases differs from this.
     Release(u64),
-    /// Once it has ended. It is aborted unless it has reached its commit.
-    Decide,
+    /// Once it has ended. It is aborted unless it has reached its commit, or is not the work of the
+    /// user that is named here.
+    Decide(Option<u32>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +91,11 @@ impl Node {
             return Err(Error::FutureXid(xid));
         }
         if let Some(writer) = self.writers.get(xid) {
-            if matches!(inquiry, Inquiry::Decide) {
+            let is_by = |user| {
+                let session = self.sessions.get(writer.session);
+                session.is_none_or(|session| session.user.load(Ordering::Relaxed) == user)
+            };
+            if matches!(inquiry, Inquiry::Decide(user) if user.is_none_or(is_by)) {
                 self.writers.abort(&writer);
             }
             return Ok(writer.progress.until(|progress| inquiry.answer(*progress)).await);
@@ -109,7 +115,17 @@ impl Connection {
 
     /// `baton_outcome()`. It never answers [`Status::InProgress`].
     pub async fn outcome(&self, xid: Xid) -> Result<Status> {
-        self.look_up(xid, Inquiry::Decide).await
+        self.look_up(xid, Inquiry::Decide(None)).await
+    }
+
+    /// Like [`Self::outcome`], but it waits for another user's transaction and never aborts it.
+    pub async fn outcome_sparing_others(&self, xid: Xid) -> Result<Status> {
+        self.look_up(xid, Inquiry::Decide(Some(self.0.session.user.load(Ordering::Relaxed)))).await
+    }
+
+    /// Says whose work this connection does, by any number that the caller chooses.
+    pub fn set_user(&self, user: u32) {
+        self.0.session.user.store(user, Ordering::Relaxed);
     }
 
     async fn look_up(&self, xid: Xid, inquiry: Inquiry) -> Result<Status> {
