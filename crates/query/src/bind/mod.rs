@@ -137,6 +137,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             root: bound.node,
             outputs: bound.columns.into_iter().map(|output| output.expr).collect(),
             subqueries: std::mem::take(&mut self.subqueries),
+            joined: Vec::new(),
             slots: self.slots.len(),
         };
         let relations = std::mem::take(&mut self.relations);

@@ -95,7 +95,8 @@ impl Binder<'_, '_> {
             for expr in later {
                 self.regroup(expr, &mut grouping)?;
             }
-            let aggregate = Operator::Aggregate { keys: grouping.keys, calls: aggregates };
+            let aggregate =
+                Operator::Aggregate { keys: grouping.keys, calls: aggregates, sorted: false };
             node = expand(node, early).then(aggregate).filter(group_conditions);
         }
         self.deepen(windows.len())?;

@@ -46,14 +46,11 @@ impl Binder<'_, '_> {
         };
         node.each_expr(&mut note);
         note(&mut output);
-        let volatile = node.is_volatile() || output.is_volatile();
-        let always_runs =
-            volatile && outer.iter().any(|slot| self.slots[slot.0].source != Source::Other);
+        let is_correlated = outer.iter().any(|slot| self.slots[slot.0].source != Source::Other);
+        let volatile = is_correlated && (node.is_volatile() || output.is_volatile());
         let id = SubqueryId(self.subqueries.len());
-        let used = Expr::new(
-            Kind::Subquery(Box::new(SubqueryUse { id, outer, volatile, always_runs })),
-            output.ty,
-        );
+        let used =
+            Expr::new(Kind::Subquery(Box::new(SubqueryUse { id, outer, volatile })), output.ty);
         let used = match kind {
             SubqueryKind::Scalar | SubqueryKind::Exists => used.with_typmod(output.typmod),
             _ => Expr { ty: output.ty.array().unwrap_or(Type::AnyArray), ..used },
@@ -68,7 +65,7 @@ impl Binder<'_, '_> {
         check_width(width, outputs.len())?;
         let row = self.row(outputs);
         let row = self.add_subquery(SubqueryKind::Scalar, node, row);
-        if matches!(&row.kind, Kind::Subquery(used) if used.always_runs) {
+        if matches!(&row.kind, Kind::Subquery(used) if used.volatile) {
             return Err(SqlError::unsupported("a volatile correlated subquery of several columns"));
         }
         Ok(self.fields(&row)?.into_iter().map(|field| field.expr).collect())

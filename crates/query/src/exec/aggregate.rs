@@ -1,4 +1,5 @@
-//! Groups rows by hashing their keys. Groups come out in the order of their first rows.
+//! Groups rows by hashing their keys. Groups come out in the order of their first rows, and one by
+//! one if the rows are sorted.
 
 use std::rc::Rc;
 
@@ -39,6 +40,7 @@ impl<'a> Cx<'a> {
         input: &'a Node,
         keys: &'a [(Slot, Expr)],
         calls: &'a [(Slot, AggregateCall)],
+        sorted: bool,
     ) -> Result<()> {
         let orders: Vec<_> = calls.iter().map(|(_, call)| input_order(call)).collect();
         let start = || {
@@ -67,6 +69,13 @@ impl<'a> Cx<'a> {
                 self.eval_all(keys.iter().map(|(_, key)| key), &mut row).await?;
                 group = positions.get(&row[..]).copied().unwrap_or(groups.len());
             }
+            if sorted && group == 1 {
+                self.emit_groups(keys, calls, groups.drain(..), states.drain(..)).await?;
+                // A key's slot may be the input's own, which expects to find it as it left it.
+                self.load(keys.iter().map(|(slot, _)| *slot), row.iter().cloned());
+                (group, memory) = (0, Reservation::default());
+                positions.clear();
+            }
             if group == groups.len() {
                 self.reserve(&mut memory, row_size(&row) + STATE_SIZE * calls.len())?;
                 groups.push(row.drain(..).collect());
@@ -88,7 +97,16 @@ impl<'a> Cx<'a> {
             }
         }
         drop(positions);
-        let mut states = states.into_iter();
+        self.emit_groups(keys, calls, groups.into_iter(), states.into_iter()).await
+    }
+
+    async fn emit_groups(
+        self,
+        keys: &[(Slot, Expr)],
+        calls: &[(Slot, AggregateCall)],
+        groups: impl Iterator<Item = Rc<[Value]>>,
+        mut states: impl Iterator<Item = State<'_>>,
+    ) -> Result<()> {
         for key in groups {
             self.load(keys.iter().map(|(slot, _)| *slot), key.iter().cloned());
             for ((slot, call), State { mut accumulator, held }) in calls.iter().zip(&mut states) {

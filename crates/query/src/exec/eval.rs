@@ -259,6 +259,17 @@ impl<'v> Inputs<'v> {
                 Value::Record(record) => record.fields[*at].clone(),
                 _ => Value::Null,
             },
+            Op::FieldOfEach(at) => {
+                let records = self.borrow(&args[0], progress)?;
+                Value::array(
+                    records
+                        .as_array()
+                        .items
+                        .iter()
+                        .map(|item| item.as_record().fields[*at].clone())
+                        .collect(),
+                )
+            }
             Op::Subscript => {
                 subscript(&*self.borrow(&args[0], progress)?, &self.eval(&args[1], progress)?)
             }

@@ -138,8 +138,8 @@ impl<'a> Cx<'a> {
                 None => self.nested_loop(join, inputs).boxed_local(),
                 Some(keys) => self.hash_join(join, keys, inputs).boxed_local(),
             },
-            Operator::Aggregate { keys, calls } => {
-                self.aggregate(&inputs[0], keys, calls).boxed_local()
+            Operator::Aggregate { keys, calls, sorted } => {
+                self.aggregate(&inputs[0], keys, calls, *sorted).boxed_local()
             }
             Operator::Window(window) => self.window(&inputs[0], window).boxed_local(),
             Operator::Sort(keys) => self.sort(&inputs[0], keys, wanted).boxed_local(),

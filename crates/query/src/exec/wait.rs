@@ -17,7 +17,7 @@ impl Kept {
     pub fn value(&self, used: &SubqueryUse, frame: &[Value]) -> Option<Value> {
         let holds =
             used.outer.iter().zip(&self.outer).all(|(slot, then)| identical(&frame[slot.0], then));
-        (holds && !used.always_runs).then(|| self.value.clone())
+        (holds && !used.volatile).then(|| self.value.clone())
     }
 }
 

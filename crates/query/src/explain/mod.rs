@@ -109,7 +109,7 @@ pub(crate) fn describe(
         Printer { names: Names::new(context, plan), options, measurements, lines: Vec::new() };
     printer.node(&plan.root, None);
     for (at, subquery) in plan.subqueries.iter().enumerate() {
-        if !subquery.node.is_single() {
+        if !subquery.node.is_single() && !plan.joined.contains(&SubqueryId(at)) {
             printer.lines.push(format!("  SubPlan {}", at + 1));
             printer.node(&subquery.node, Some(4));
         }
@@ -222,9 +222,16 @@ impl Printer<'_> {
                     (Some(_), _) => format!("Hash {kind:?} Join"),
                 }
             }
-            Operator::Aggregate { keys, .. } => {
+            Operator::Aggregate { keys, sorted, .. } => {
                 details.push(("Group Key", names.list(keys.iter().map(|(_, key)| key), ", ")));
-                if keys.is_empty() { "Aggregate" } else { "HashAggregate" }.to_owned()
+                let method = if keys.is_empty() {
+                    ""
+                } else if *sorted {
+                    "Group"
+                } else {
+                    "Hash"
+                };
+                format!("{method}Aggregate")
             }
             Operator::Window(window) => {
                 details.push(("Partition Key", names.list(&window.partition, ", ")));

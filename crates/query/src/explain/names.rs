@@ -51,7 +51,7 @@ impl<'a> Names<'a> {
                 scan.row.all().zip(names).collect()
             }
             Operator::Extend(values) => spelled(values),
-            Operator::Aggregate { keys, calls } => {
+            Operator::Aggregate { keys, calls, .. } => {
                 let call = |(slot, call): &(Slot, AggregateCall)| {
                     let args = if call.args.is_empty() {
                         "*".to_owned()
@@ -150,6 +150,7 @@ impl<'a> Names<'a> {
             Op::With => format!("({} FOR {})", arg(1), arg(0)),
             Op::Array => format!("ARRAY[{}]", self.list(args, ", ")),
             Op::Field(at) => format!("({}).f{}", arg(0), at + 1),
+            Op::FieldOfEach(at) => format!("({})[:].f{}", arg(0), at + 1),
             Op::Subscript => format!("{}[{}]", arg(0), arg(1)),
             Op::Slice { .. } => call("SLICE"),
             Op::Row(_) => call("ROW"),

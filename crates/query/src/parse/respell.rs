@@ -106,6 +106,14 @@ impl Tokens {
                     );
                 }
             }
+            // sqlparser takes only a bare comparison before ANY or ALL.
+            (K::OPERATOR, _)
+                if self.is_word(at + 2, "pg_catalog")
+                    && *self.token(at + 5) == Token::RParen
+                    && matches!(self.keyword(at + 6), K::ANY | K::SOME | K::ALL) =>
+            {
+                self.replace(at, at + 6, [self.token(at + 4).clone()]);
+            }
             (K::TABLE, _) if self.starts_query(at) => {
                 self.replace(at, at + 1, [word("SELECT"), Token::Mul, word("FROM")]);
             }

@@ -78,6 +78,8 @@ pub enum Op {
     Array,
     Row(Shape),
     Field(usize),
+    /// The array of one field of each record in an array.
+    FieldOfEach(usize),
     Subscript,
     /// The array, and then whichever bounds are given.
     Slice {
@@ -91,9 +93,8 @@ pub struct SubqueryUse {
     pub id: SubqueryId,
     /// The slots of enclosing queries that it reads.
     pub outer: Vec<Slot>,
+    /// No result of it may be used twice. One that is not correlated runs once, whatever it calls.
     pub volatile: bool,
-    /// It is volatile and correlated, so no result of it may be used twice.
-    pub always_runs: bool,
 }
 
 /// A value that equals another only if nothing can tell them apart, unlike `1.0` and `1.00`.

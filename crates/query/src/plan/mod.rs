@@ -23,6 +23,8 @@ pub struct Plan {
     pub outputs: Vec<Expr>,
     /// A subquery comes before those that contain it.
     pub subqueries: Vec<Subquery>,
+    /// The subqueries that the planner has made joins of. Only a re-check still runs them.
+    pub joined: Vec<SubqueryId>,
     pub slots: usize,
 }
 

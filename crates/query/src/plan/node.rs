@@ -38,6 +38,8 @@ pub enum Operator {
     Aggregate {
         keys: Vec<(Slot, Expr)>,
         calls: Vec<(Slot, AggregateCall)>,
+        /// Each group's rows arrive together.
+        sorted: bool,
     },
     Window(Window),
     Sort(Vec<SortKey>),
@@ -236,7 +238,7 @@ impl Operator {
                 firsts(calls, visit);
                 ordinality.iter().copied().for_each(visit);
             }
-            Operator::Aggregate { keys, calls } => {
+            Operator::Aggregate { keys, calls, .. } => {
                 firsts(keys, visit);
                 firsts(calls, visit);
             }
@@ -276,7 +278,7 @@ impl Operator {
                 let keys = join.hash_keys.iter_mut().flatten().flatten();
                 keys.chain(&mut join.conditions).for_each(visit);
             }
-            Operator::Aggregate { keys, calls } => {
+            Operator::Aggregate { keys, calls, .. } => {
                 keys.iter_mut().for_each(|(_, expr)| visit(expr));
                 calls.iter_mut().flat_map(|(_, call)| call.exprs()).for_each(visit);
             }

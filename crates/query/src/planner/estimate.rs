@@ -9,7 +9,7 @@ const OTHER_ROWS: f64 = 100.0;
 /// What sorting costs for each row.
 const SORT_COST: f64 = 3.0;
 /// The share of its rows that a query with a LIMIT is taken to read.
-const LIMITED_SHARE: f64 = 0.01;
+const LIMITED_SHARE: f64 = 0.08;
 
 #[derive(Clone, Copy)]
 pub(super) struct Estimate {
@@ -34,6 +34,7 @@ impl Estimate {
     pub fn total(&self, goal: &Goal) -> f64 {
         match (self.is_ordered, goal.is_limited) {
             _ if goal.order.is_empty() => self.cost,
+            (is_ordered, _) if goal.is_optional => self.cost * if is_ordered { 0.99 } else { 1.0 },
             (true, true) => self.cost * LIMITED_SHARE + self.cost.min(10.0),
             (true, false) => self.cost,
             (false, _) => self.cost + self.rows * SORT_COST,

@@ -11,18 +11,16 @@ use crate::plan::*;
 
 /// Up to this many inputs, each is tried as the first. The rest of an order is always greedy.
 const MAX_TRIED: usize = 10;
-/// With fewer rows to filter, EXISTS runs its subquery for each instead of hashing it.
-const MIN_SEMI_JOIN_ROWS: f64 = 10.0;
 
 /// An input of a join, not yet planned.
-struct Input {
-    node: Node,
+pub(super) struct Input {
+    pub node: Node,
     /// The slots that it reads.
     reads: Vec<Slot>,
     is_volatile: bool,
     /// The conditions that read no other input.
-    conditions: Vec<Expr>,
-    alone: Estimate,
+    pub conditions: Vec<Expr>,
+    pub alone: Estimate,
 }
 
 /// One way to join an input to what comes before.
@@ -34,19 +32,19 @@ struct Step {
 }
 
 impl Input {
-    fn new(mut node: Node, conditions: Vec<Expr>) -> Self {
+    pub fn new(mut node: Node, conditions: Vec<Expr>) -> Self {
         let mut reads = Vec::new();
         node.each_expr(&mut |expr| expr.each_slot(|slot| reads.push(slot)));
         let alone = estimate(&node, conditions.clone(), &Goal::default());
         Self { is_volatile: node.is_volatile(), node, reads, conditions, alone }
     }
 
-    fn depends_on(&self, other: &Node) -> bool {
+    pub fn depends_on(&self, other: &Node) -> bool {
         self.reads.iter().any(|slot| other.defines(*slot))
     }
 
     /// Whether to loop, and the outcome of joining it to `outer` by `links`.
-    fn join_to(&self, outer: Estimate, links: &[Expr], is_lateral: bool) -> (bool, Estimate) {
+    pub fn join_to(&self, outer: Estimate, links: &[Expr], is_lateral: bool) -> (bool, Estimate) {
         let probe = match links {
             [] => self.alone,
             _ => estimate(&self.node, [&self.conditions, links].concat(), &Goal::default()),
@@ -176,7 +174,7 @@ fn hash_join(kind: JoinKind, left: Node, right: Node, mut conditions: Vec<Expr>)
 }
 
 /// If `condition` equates a value of `left` with one of `right`, which operand is the former.
-fn equated_side(condition: &Expr, left: &Node, right: &Node) -> Option<usize> {
+pub(super) fn equated_side(condition: &Expr, left: &Node, right: &Node) -> Option<usize> {
     let Kind::Apply(Op::Compare(Comparison::Eq), operands) = &condition.kind else { return None };
     let reads = |at: usize| (left.feeds(&operands[at]), right.feeds(&operands[at]));
     (0..2).find(|&at| {
@@ -217,7 +215,7 @@ impl Planner<'_> {
         planned
     }
 
-    fn attach(
+    pub(super) fn attach(
         &mut self,
         left: Node,
         kind: JoinKind,
@@ -259,52 +257,5 @@ impl Planner<'_> {
         let left = self.plan(left, on_left, &left_goal);
         let node = self.attach(left.node, kind, &mut right, links, is_loop);
         Planned { node: filter(node, above), is_ordered: left.is_ordered }
-    }
-
-    /// Like [`filter`], but an EXISTS that has no index to use becomes a hash join.
-    pub(super) fn filter_with_semi_joins(
-        &mut self,
-        node: Node,
-        mut conditions: Vec<Expr>,
-        rows: f64,
-    ) -> Node {
-        let mut joins = Vec::new();
-        if rows >= MIN_SEMI_JOIN_ROWS {
-            conditions.retain(|condition| {
-                let join = self.as_semi_join(&node, condition, rows);
-                join.map(|join| joins.push(join)).is_none()
-            });
-        }
-        let node = filter(node, conditions);
-        joins.into_iter().fold(node, |node, (kind, mut inner, links)| {
-            self.attach(node, kind, &mut inner, links, false)
-        })
-    }
-
-    fn as_semi_join(
-        &self,
-        outer: &Node,
-        condition: &Expr,
-        rows: f64,
-    ) -> Option<(JoinKind, Input, Vec<Expr>)> {
-        let (kind, exists) = match &condition.kind {
-            Kind::Apply(Op::Not, negated) => (JoinKind::Anti, &negated[0]),
-            _ => (JoinKind::Semi, condition),
-        };
-        let Kind::Subquery(used) = &exists.kind else { return None };
-        let Subquery {
-            kind: SubqueryKind::Exists,
-            node: Node { operator: Operator::Filter(filter), inputs },
-            ..
-        } = &self.subqueries[used.id.0]
-        else {
-            return None;
-        };
-        let (links, own): (Vec<_>, _) = filter.iter().cloned().partition(|link| outer.feeds(link));
-        let inner = Input::new(inputs[0].clone(), own);
-        let has_key = links.iter().any(|link| equated_side(link, outer, &inner.node).is_some());
-        let (is_loop, _) =
-            inner.join_to(Estimate::new(rows, rows), &links, inner.depends_on(outer));
-        (has_key && !is_loop && !used.volatile).then_some((kind, inner, links))
     }
 }

@@ -8,14 +8,16 @@
 //! conditions down to the scans, and picks their indexes (`path`) and the joins (`join`).
 
 mod estimate;
+mod exists;
 mod fold;
+mod group;
 mod join;
 mod path;
 mod prune;
 mod push;
 mod term;
 
-use baton_values::{Context, Result, SortOrder, Type};
+use baton_values::{Context, Result};
 
 use crate::plan::*;
 
@@ -25,6 +27,8 @@ struct Goal {
     order: Vec<SortKey>,
     /// Only the first few will be read.
     is_limited: bool,
+    /// Nothing has to be sorted if the order is not met.
+    is_optional: bool,
 }
 
 struct Planned {
@@ -36,16 +40,18 @@ struct Planned {
 struct Planner<'a> {
     /// Those that the tree may use, not yet planned.
     subqueries: &'a [Subquery],
+    joined: &'a mut Vec<SubqueryId>,
 }
 
 /// Fails if a constant can't be computed.
 pub(crate) fn plan(context: &dyn Context, plan: &mut Plan) -> Result<()> {
     prune::prune(context, plan)?;
-    let mut planner = Planner { subqueries: &plan.subqueries };
+    let mut planner = Planner { subqueries: &plan.subqueries, joined: &mut plan.joined };
     plan.root = planner.plan_whole(plan.root.take());
     for at in (0..plan.subqueries.len()).rev() {
         let (inner, rest) = plan.subqueries.split_at_mut(at);
-        rest[0].node = Planner { subqueries: inner }.plan_whole(rest[0].node.take());
+        rest[0].node =
+            Planner { subqueries: inner, joined: &mut plan.joined }.plan_whole(rest[0].node.take());
     }
     if let Operator::Change(change) = &mut plan.root.operator {
         let assigned = change.assignments.iter().flatten().map(|(_, value)| value);
@@ -83,15 +89,18 @@ impl Planner<'_> {
             Operator::Change(change) => {
                 node.inputs.push(node.inputs[0].recheck(&[change.old.key()]))
             }
-            Operator::Aggregate { keys, calls } if keys.is_empty() => {
-                if let Some(extremes) = extremes(&node.inputs[0], calls) {
+            Operator::Aggregate { keys, calls, .. } if keys.is_empty() => {
+                if let Some(extremes) = group::extremes(&node.inputs[0], calls) {
                     node.inputs[0] = extremes;
                 }
             }
             _ => {}
         }
         let (passed, kept) = push::through(&node, conditions);
-        let inner_goal = push::goal_below(&node, goal, kept.is_empty());
+        let (inner_goal, meets_goal) = match &node.operator {
+            Operator::Aggregate { keys, .. } => group::grouped_order(&node, keys, goal),
+            _ => (push::goal_below(&node, goal, kept.is_empty()), true),
+        };
         let (main, mut is_ordered) = (node.main_input(), false);
         for (at, passed) in passed.into_iter().enumerate() {
             let goal = if Some(at) == main { &inner_goal } else { &Goal::default() };
@@ -99,11 +108,14 @@ impl Planner<'_> {
             is_ordered = input.is_ordered && !goal.order.is_empty();
             node.inputs[at] = input.node;
         }
-        if let Operator::Sort(_) = node.operator {
-            if is_ordered {
-                node = node.inputs.swap_remove(0);
+        match &mut node.operator {
+            Operator::Sort(_) if is_ordered => {
+                (node, is_ordered) = (node.inputs.swap_remove(0), false)
             }
-            is_ordered = false;
+            Operator::Aggregate { sorted, .. } => {
+                (*sorted, is_ordered) = (is_ordered, is_ordered && meets_goal)
+            }
+            _ => {}
         }
         Planned { node: filter(node, kept), is_ordered }
     }
@@ -122,38 +134,4 @@ fn filter(node: Node, mut conditions: Vec<Expr>) -> Node {
         true => node,
         false => Node::single().filter(gates).join(JoinKind::Inner, node, Vec::new()),
     }
-}
-
-/// If every aggregate is the `min` or `max` of an indexed column, just the rows at the index's ends.
-fn extremes(input: &Node, calls: &[(Slot, AggregateCall)]) -> Option<Node> {
-    let (mut inputs, mut column) = (Vec::new(), None::<&Expr>);
-    for (_, call) in calls {
-        let order = match call.function.name {
-            "min" => SortOrder::ASCENDING,
-            "max" => SortOrder::DESCENDING,
-            _ => return None,
-        };
-        let value = &call.args[0];
-        let is_another = column.replace(value).is_some_and(|other| !other.same_as(value));
-        if is_another
-            || call.filter.is_some()
-            || !call.order.is_empty()
-            || value.as_slot().is_none()
-        {
-            return None;
-        }
-        // NULLs are filtered out, so they may be at either end.
-        let orders = [order, SortOrder { nulls_first: !order.nulls_first, ..order }];
-        let keys = orders.map(|order| vec![SortKey { expr: value.clone(), order }]);
-        let keys = keys.into_iter().find(|keys| {
-            let goal = Goal { order: keys.clone(), is_limited: true };
-            estimate::estimate(input, Vec::new(), &goal).is_ordered
-        })?;
-        let first =
-            Limit { count: Some(Expr::constant(1, Type::Int8)), offset: None, ties: Vec::new() };
-        let present = input.clone().filter(vec![value.clone().into_not_null_test()]);
-        inputs.push(present.then(Operator::Sort(keys)).then(Operator::Limit(Box::new(first))));
-    }
-    let slot = column?.as_slot().filter(|slot| input.defines(*slot))?;
-    (!inputs[0].is_volatile()).then(|| Node::concatenate(inputs, vec![slot]))
 }

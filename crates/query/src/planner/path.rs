@@ -62,11 +62,15 @@ impl Planner<'_> {
         mut conditions: Vec<Expr>,
         goal: &Goal,
     ) -> Planned {
-        let Operator::Scan(scan) = &mut node.operator else { unreachable!("called on a scan") };
+        let Operator::Scan(scan) = &node.operator else { unreachable!("called on a scan") };
         let Choice { mut path, served, estimate } = choose(scan, &conditions, goal);
-        if let Some((at, either)) = alternatives(scan, &conditions)
-            && either.total(goal) < estimate.total(goal)
-        {
+        let either = alternatives(scan, &conditions);
+        let either = either.filter(|(_, either)| either.total(goal) < estimate.total(goal));
+        let cost = either.map_or(estimate, |(_, either)| either).total(goal);
+        if let Some(node) = self.lead_with_exists(&node, &conditions, goal, cost) {
+            return Planned { node, is_ordered: false };
+        }
+        if let Some((at, _)) = either {
             let node = self.plan_alternatives(&node, &conditions.remove(at));
             return Planned { node: filter(node, conditions), is_ordered: false };
         }
@@ -75,7 +79,9 @@ impl Planner<'_> {
             let is_served = |_: &mut Expr| positions.next().is_some_and(|at| served.contains(&at));
             path.conditions = conditions.extract_if(.., is_served).collect();
         }
-        scan.path = path;
+        if let Operator::Scan(scan) = &mut node.operator {
+            scan.path = path;
+        }
         let node = match estimate.is_ordered {
             true => filter(node, conditions),
             false => self.filter_with_semi_joins(node, conditions, estimate.rows),
@@ -140,6 +146,15 @@ impl Candidate<'_> {
                 path.equal.push(found);
                 continue;
             }
+            // Lists that come from the fields of rows are not combined, as their product is large.
+            let among = terms().find_map(|(_, term)| match term {
+                Term::Among(values) => Some(KeyMatch::AnyOf(values)),
+                _ => None,
+            });
+            if let Some(among) = among {
+                path.equal.push(among);
+                break;
+            }
             for (position, term) in terms() {
                 let limit = |value, inclusive| KeyLimit { value, inclusive };
                 match term {
@@ -149,9 +164,9 @@ impl Candidate<'_> {
                     Term::Upper(value, inclusive) => {
                         path.upper.push(limit(value.into_owned(), inclusive))
                     }
-                    Term::Prefix(from, below) => {
-                        path.lower.push(limit(from, true));
-                        path.upper.extend(below.map(|below| limit(below, false)));
+                    Term::Within(from, to) => {
+                        path.lower.extend(from.map(|from| limit(from, true)));
+                        path.upper.extend(to.map(|to| limit(to, true)));
                         continue;
                     }
                     _ => continue,

@@ -44,7 +44,7 @@ fn below(node: &Node, expr: &Expr) -> Option<Expr> {
     };
     let passes = match &node.operator {
         Operator::Extend(values) => return in_terms_of(expr, |slot| value_of(values, slot)),
-        Operator::Aggregate { keys, calls } => {
+        Operator::Aggregate { keys, calls, .. } => {
             let reads_call = expr.reads(|slot| calls.iter().any(|call| call.0 == slot));
             let key = |slot| value_of(keys, slot).filter(|key| key.as_slot() != Some(slot));
             return in_terms_of(expr, key).filter(|_| !keys.is_empty() && !reads_call);
@@ -89,21 +89,22 @@ fn in_terms_of<'e>(expr: &Expr, definition: impl Fn(Slot) -> Option<&'e Expr>) -
 /// What to ask of the node's main input. If that comes in order, so do the node's rows, unless it
 /// is a sort.
 pub(super) fn goal_below(node: &Node, goal: &Goal, is_unfiltered: bool) -> Goal {
-    let is_limited = goal.is_limited && is_unfiltered;
+    let (is_limited, is_optional) = (goal.is_limited && is_unfiltered, false);
     match &node.operator {
-        Operator::Sort(keys) => Goal { order: keys.clone(), is_limited },
-        Operator::Limit(limit) => Goal { order: Vec::new(), is_limited: limit.count.is_some() },
+        Operator::Sort(keys) => Goal { order: keys.clone(), is_limited, is_optional },
+        Operator::Limit(limit) => Goal { is_limited: limit.count.is_some(), ..Goal::default() },
         Operator::Lock(_) | Operator::Distinct { sorted: true, .. } => {
-            Goal { order: Vec::new(), is_limited }
+            Goal { is_limited, ..Goal::default() }
         }
         Operator::Extend(_) | Operator::With { .. } | Operator::Distinct { sorted: false, .. } => {
-            let key =
-                |key: &SortKey| Some(SortKey { expr: below(node, &key.expr)?, order: key.order });
-            Goal {
-                order: goal.order.iter().map(key).collect::<Option<_>>().unwrap_or_default(),
-                is_limited,
-            }
+            Goal { order: order_below(node, &goal.order), is_limited, ..*goal }
         }
         _ => Goal::default(),
     }
+}
+
+/// `order` as the node's main input can compute it, or else nothing.
+pub(super) fn order_below(node: &Node, order: &[SortKey]) -> Vec<SortKey> {
+    let key = |key: &SortKey| Some(SortKey { expr: below(node, &key.expr)?, order: key.order });
+    order.iter().map(key).collect::<Option<_>>().unwrap_or_default()
 }

@@ -1,6 +1,6 @@
 //! What one condition says about one part of an index, and about NULLs.
 
-use baton_values::{Comparison, Type, Value};
+use baton_values::{Comparison, Function, Interval, Type, Value};
 
 use crate::plan::{Expr, Kind, Op};
 
@@ -11,8 +11,10 @@ pub(super) enum Term<'e> {
     Null,
     Lower(Operand<'e>, bool),
     Upper(Operand<'e>, bool),
-    /// The part is within these, from and below, but the condition must still be tested.
-    Prefix(Expr, Option<Expr>),
+    /// The part is in this array, but the condition must still be tested.
+    Among(Expr),
+    /// The part is between these, but the condition must still be tested.
+    Within(Option<Expr>, Option<Expr>),
 }
 
 pub(super) type Operand<'e> = std::borrow::Cow<'e, Expr>;
@@ -30,6 +32,14 @@ pub(super) fn term<'e>(
     let Kind::Apply(op, args) = &condition.kind else { return None };
     let restricts = |part, value| is_part(part) && is_fixed(value);
     match (op, &args[..]) {
+        (Op::Compare(comparison), [cast, value]) if is_zoned(cast, is_part) && is_fixed(value) => {
+            use Comparison::*;
+            let from = shifted(value, "-").filter(|_| matches!(comparison, Eq | Gt | Ge));
+            Some(Term::Within(
+                from,
+                shifted(value, "+").filter(|_| matches!(comparison, Eq | Lt | Le)),
+            ))
+        }
         (Op::Compare(comparison), [left, right]) => {
             let (value, flipped) = match restricts(left, right) {
                 true => (Operand::Borrowed(right), false),
@@ -54,13 +64,33 @@ pub(super) fn term<'e>(
         (Op::Quantified { all: false }, [part, array, test]) if restricts(part, array) => {
             test.is_element_equality().then_some(Term::AnyOf(Operand::Borrowed(array)))
         }
+        (Op::InSet { rows: true }, [row, set])
+            if is_fixed(set) && matches!(row.kind, Kind::Apply(Op::Row(_), _)) =>
+        {
+            let field = Op::FieldOfEach(row.args().iter().position(is_part)?);
+            Some(Term::Among(Expr::apply(field, vec![set.clone()], Type::AnyArray)))
+        }
         (Op::Or, _) => {
-            let value = |alternative| match term(alternative, is_part, is_fixed)? {
-                Term::Equal(value) => Some(value.into_owned()),
-                _ => None,
+            let mut is_exact = true;
+            let value = |alternative: &'e Expr| {
+                let is_compound = matches!(alternative.kind, Kind::Apply(Op::And, _));
+                is_exact &= !is_compound;
+                let parts = if is_compound {
+                    alternative.args()
+                } else {
+                    std::slice::from_ref(alternative)
+                };
+                parts.iter().find_map(|part| match term(part, is_part, is_fixed)? {
+                    Term::Equal(value) => Some(value.into_owned()),
+                    _ => None,
+                })
             };
-            let values = args.iter().map(value).collect::<Option<_>>()?;
-            Some(Term::AnyOf(Operand::Owned(Expr::apply(Op::Array, values, Type::AnyArray))))
+            let values = Expr::apply(
+                Op::Array,
+                args.iter().map(value).collect::<Option<_>>()?,
+                Type::AnyArray,
+            );
+            Some(if is_exact { Term::AnyOf(Operand::Owned(values)) } else { Term::Among(values) })
         }
         (Op::Call(like), [part, pattern])
             if like.name == "~~" && part.ty == Type::Text && is_part(part) =>
@@ -71,10 +101,24 @@ pub(super) fn term<'e>(
             let head = &prefix[..prefix.len() - last.len_utf8()];
             let beyond = char::from_u32(u32::from(last) + 1).map(|next| format!("{head}{next}"));
             let text = |text: &str| Expr::constant(text, Type::Text);
-            Some(Term::Prefix(text(prefix), beyond.as_deref().map(text)))
+            Some(Term::Within(Some(text(prefix)), beyond.as_deref().map(text)))
         }
         _ => None,
     }
+}
+
+/// Whether `expr` is the part, a `timestamp`, taken to be in the session's time zone.
+fn is_zoned(expr: &Expr, is_part: &impl Fn(&Expr) -> bool) -> bool {
+    matches!(&expr.kind, Kind::Apply(Op::Cast(cast), args)
+        if (cast.from, cast.to) == (Type::Timestamp, Type::Timestamptz) && is_part(&args[0]))
+}
+
+/// A `timestamptz` moved by more than any time zone is from UTC.
+fn shifted(time: &Expr, sign: &str) -> Option<Expr> {
+    let margin = Interval { months: 0, days: 0, micros: 16 * 3_600_000_000 };
+    let function = Function::operator(sign, &[Type::Timestamp, Type::Interval]).ok()?;
+    let args = vec![time.clone(), Expr::constant(margin, Type::Interval)];
+    Some(Expr::apply(Op::Call(Box::new(function)), args, Type::Timestamp))
 }
 
 /// Whether `condition` can't be true while the values that `is_null` knows are NULL.

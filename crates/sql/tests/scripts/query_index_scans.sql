@@ -76,3 +76,33 @@ UPDATE t SET b = 9 WHERE a = 2 OR s = 'k1';
 -- => UPDATE 10
 SELECT sum(a), sum(b) FROM t;
 -- => 90|150
+SELECT array_agg(id ORDER BY id) FROM t WHERE (a, b) IN (SELECT a, b FROM t WHERE id IN (2, 3, 5));
+-- => {1,2,3,5,9,13,17,21,22,23,25,29,33,37}
+SELECT array_agg(id ORDER BY id) FROM t WHERE (a, c) IN ((2, '0'), (2, '1'), (3, '1'), (5, '1'), (6, '1'), (7, '1'), (8, '1'), (9, '1'), (NULL, '1'));
+-- => {1,9,10,13,21,22,25,33,34,37}
+SELECT id FROM t WHERE EXISTS (SELECT FROM t x WHERE x.a = t.id AND x.c = '1') ORDER BY id;
+-- => 2
+-- => 3
+-- => 4
+SELECT a, count(*), sum(id) FROM t GROUP BY a ORDER BY a DESC LIMIT 3;
+-- => NULL|10|220
+-- => 4|10|210
+-- => 3|10|200
+SELECT x.id, x.s, count(y.id) FROM t x LEFT JOIN t y ON y.a = x.id WHERE x.id < 6 GROUP BY x.id ORDER BY x.id;
+-- => 1|k1|0
+-- => 2|k2|10
+-- => 3|k3|10
+-- => 4|k4|10
+-- => 5|k5|0
+-- A subquery that is not correlated runs once, even if it is volatile.
+UPDATE t SET b = -1 WHERE id IN (SELECT id FROM t WHERE b > 0 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED);
+-- => UPDATE 2
+SELECT id FROM t WHERE b = -1 ORDER BY id;
+-- => 1
+-- => 2
+CREATE TABLE moments (at timestamp PRIMARY KEY);
+INSERT INTO moments SELECT generate_series(timestamp '2020-01-01', '2020-01-05', '1 hour');
+-- => INSERT 0 97
+SET timezone = 'Pacific/Kiritimati';
+SELECT min(at), max(at), count(*) FROM moments WHERE at > timestamptz '2020-01-02 00:00+00' AND at <= timestamptz '2020-01-03 00:00+00';
+-- => 2020-01-02 15:00:00|2020-01-03 14:00:00|24

@@ -4,5 +4,7 @@ mod across_nodes;
 mod copy;
 mod harness;
 mod lives;
+mod plans;
 mod protocol;
+mod rechecks;
 mod scripts;

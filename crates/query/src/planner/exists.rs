@@ -1,0 +1,98 @@
+//! Turns a correlated EXISTS on a scan into a join, where running it for each row would be slow.
+
+use super::estimate::{Estimate, estimate};
+use super::join::{Input, equated_side};
+use super::{Goal, Planner, filter};
+use crate::plan::*;
+
+/// With fewer rows to filter, EXISTS runs its subquery for each.
+const MIN_ROWS: f64 = 10.0;
+
+/// A subquery whose WHERE alone ties it to the outer rows.
+struct Exists {
+    id: SubqueryId,
+    kind: JoinKind,
+    inner: Input,
+    links: Vec<Expr>,
+}
+
+impl Planner<'_> {
+    fn exists(&self, outer: &Node, condition: &Expr) -> Option<Exists> {
+        let (kind, exists) = match &condition.kind {
+            Kind::Apply(Op::Not, negated) => (JoinKind::Anti, &negated[0]),
+            _ => (JoinKind::Semi, condition),
+        };
+        let Kind::Subquery(used) = &exists.kind else { return None };
+        let Subquery { kind: SubqueryKind::Exists, node, .. } = &self.subqueries[used.id.0] else {
+            return None;
+        };
+        let Operator::Filter(conditions) = &node.operator else { return None };
+        let (links, own): (Vec<_>, _) = conditions.iter().cloned().partition(|c| outer.feeds(c));
+        let inner = Input::new(node.inputs[0].clone(), own);
+        let has_key = links.iter().any(|link| equated_side(link, outer, &inner.node).is_some());
+        (has_key && !used.volatile && !inner.depends_on(outer)).then_some(Exists {
+            id: used.id,
+            kind,
+            inner,
+            links,
+        })
+    }
+
+    /// If an EXISTS has few rows that lead to the scan's by an index, reads those first.
+    /// `cost` is that of the best plan otherwise.
+    pub(super) fn lead_with_exists(
+        &mut self,
+        scan: &Node,
+        conditions: &[Expr],
+        goal: &Goal,
+        cost: f64,
+    ) -> Option<Node> {
+        (0..conditions.len()).find_map(|at| {
+            let Exists { id, kind, inner, links } = self.exists(scan, &conditions[at])?;
+            let key =
+                |link: &Expr| Some(link.args()[equated_side(link, &inner.node, scan)?].clone());
+            let keys = links.iter().map(key).collect::<Option<Vec<_>>>()?;
+            let rest = [&conditions[..at], &conditions[at + 1..], &links].concat();
+            let probe = estimate(scan, rest.clone(), &Goal::default());
+            let led = Estimate::new(
+                inner.alone.rows * probe.rows,
+                inner.alone.cost + inner.alone.rows * probe.cost,
+            );
+            (kind == JoinKind::Semi && led.total(goal) < cost).then(|| {
+                self.joined.push(id);
+                let first = self.plan(inner.node, inner.conditions, &Goal::default()).node;
+                let second = self.plan(scan.clone(), rest, &Goal::default()).node;
+                first.then(Operator::Distinct { keys, sorted: false }).join(
+                    JoinKind::Inner,
+                    second,
+                    Vec::new(),
+                )
+            })
+        })
+    }
+
+    /// Like [`filter`], but an EXISTS that has no index to use becomes a hash join.
+    pub(super) fn filter_with_semi_joins(
+        &mut self,
+        node: Node,
+        mut conditions: Vec<Expr>,
+        rows: f64,
+    ) -> Node {
+        let mut joins = Vec::new();
+        let hashes = |exists: &Exists| {
+            !exists.inner.join_to(Estimate::new(rows, rows), &exists.links, false).0
+        };
+        if rows >= MIN_ROWS {
+            conditions.retain(|condition| {
+                self.exists(&node, condition).filter(hashes).map(|join| joins.push(join)).is_none()
+            });
+        }
+        joins.into_iter().fold(
+            filter(node, conditions),
+            |node, Exists { id, kind, mut inner, links }| {
+                self.joined.push(id);
+                self.attach(node, kind, &mut inner, links, false)
+            },
+        )
+    }
+}

@@ -1,0 +1,150 @@
+//! Which indexes and joins the planner chooses, as EXPLAIN shows them.
+
+use crate::harness::with_session;
+
+const SCHEMA: &str = "
+    CREATE TABLE account (
+        id int PRIMARY KEY, owner int, code char(8), email varchar(50) UNIQUE, opened timestamp,
+        state int
+    );
+    CREATE INDEX by_code ON account (code);
+    CREATE INDEX by_opened ON account (opened);
+    CREATE INDEX by_email ON account (lower(email));
+    CREATE INDEX waiting ON account (owner) WHERE state = 0;
+    CREATE TABLE ledger (id bigint PRIMARY KEY, payer int, payee int, amount int, at timestamptz);
+    CREATE INDEX by_payer ON ledger (payer, at);
+    CREATE INDEX by_payee ON ledger (payee)";
+
+/// Each case is a statement and its operators, from the top down.
+fn check(cases: &'static [(&str, &str)]) {
+    with_session(async move |session| {
+        session.run(SCHEMA).await;
+        for (statement, expected) in cases {
+            let plan =
+                session.exchange([crate::harness::query(&format!("EXPLAIN {statement}"))]).await;
+            let operators =
+                plan.iter().filter(|line| !line.contains(": ") && !line.starts_with(['<', 'E']));
+            let operators = operators.map(|line| match line.split_once(" using ") {
+                Some((scan, index)) if scan.ends_with("Backward") => {
+                    format!("-{}", first_word(index))
+                }
+                Some((_, index)) => first_word(index).to_owned(),
+                None => line.trim_start_matches([' ', '-', '>']).to_owned(),
+            });
+            assert_eq!(
+                operators.collect::<Vec<_>>().join(", "),
+                *expected,
+                "{statement}: {plan:#?}"
+            );
+        }
+    });
+}
+
+fn first_word(text: &str) -> &str {
+    text.split(' ').next().unwrap()
+}
+
+#[test]
+fn conditions_find_their_indexes() {
+    check(&[
+        ("SELECT * FROM account WHERE id = 1::int8", "account_pkey"),
+        ("SELECT * FROM account WHERE code = 'x'::varchar", "by_code"),
+        ("SELECT * FROM account WHERE id BETWEEN 1 AND 9", "account_pkey"),
+        ("SELECT * FROM account WHERE id = ANY ('{1,2}') AND code = 'x'", "account_pkey"),
+        ("SELECT * FROM account WHERE email LIKE 'a%'", "account_email_key"),
+        ("SELECT * FROM account WHERE lower(email) = 'a'", "by_email"),
+        ("SELECT * FROM account WHERE opened > now()", "by_opened"),
+        ("SELECT * FROM account WHERE owner = 1 AND state = 0", "waiting"),
+        ("SELECT * FROM account WHERE owner = 1", "Seq Scan on account"),
+        ("SELECT * FROM ledger WHERE payer = 1 OR payee = 1", "Append, by_payer, by_payee"),
+        (
+            "SELECT * FROM ledger WHERE (payer, amount) IN (VALUES (1, 2))",
+            "by_payer, SubPlan 1, Values Scan",
+        ),
+    ]);
+}
+
+#[test]
+fn an_index_gives_the_order_in_either_direction() {
+    check(&[
+        ("SELECT * FROM ledger WHERE payer = 1 ORDER BY at DESC LIMIT 10", "Limit, -by_payer"),
+        ("SELECT * FROM ledger WHERE payee = 1 ORDER BY id LIMIT 10", "Limit, by_payee"),
+        ("SELECT * FROM ledger WHERE payer = 1 ORDER BY id LIMIT 10", "Limit, Sort, by_payer"),
+        (
+            "SELECT * FROM ledger WHERE (payer, at) > (1, now()) ORDER BY payer, at LIMIT 1",
+            "Limit, by_payer",
+        ),
+        (
+            "SELECT min(id), max(id) FROM account",
+            "Aggregate, Append, Limit, account_pkey, Limit, -account_pkey",
+        ),
+        ("SELECT id, count(*) FROM account GROUP BY id", "GroupAggregate, account_pkey"),
+        (
+            "SELECT payee, sum(amount) FROM ledger GROUP BY payee",
+            "HashAggregate, Seq Scan on ledger",
+        ),
+    ]);
+}
+
+#[test]
+fn joins_start_from_the_fewest_rows() {
+    check(&[
+        (
+            "SELECT * FROM ledger, account a WHERE a.id = payer AND email = 'x'",
+            "Nested Loop, account_email_key, by_payer",
+        ),
+        (
+            "SELECT * FROM account a JOIN ledger l ON a.id = payer ORDER BY l.id DESC LIMIT 5",
+            "Limit, Nested Loop, -ledger_pkey, account_pkey",
+        ),
+        (
+            "SELECT * FROM ledger LEFT JOIN account ON owner = amount",
+            "Hash Left Join, Seq Scan on ledger, Seq Scan on account",
+        ),
+        (
+            "SELECT * FROM account a LEFT JOIN (SELECT payer, sum(amount) FROM ledger GROUP BY 1) s ON payer = a.id WHERE a.id = 4",
+            "Nested Loop Left Join, account_pkey, GroupAggregate, by_payer",
+        ),
+        (
+            "SELECT * FROM account a WHERE NOT EXISTS (SELECT FROM ledger WHERE amount = a.id)",
+            "Hash Anti Join, Seq Scan on account a, Seq Scan on ledger",
+        ),
+        (
+            "SELECT * FROM account a WHERE EXISTS (SELECT FROM ledger WHERE payer = a.id AND payee = 7)",
+            "Nested Loop, Unique, by_payee, account_pkey",
+        ),
+    ]);
+}
+
+#[test]
+fn writes_use_indexes_too() {
+    check(&[
+        (
+            "UPDATE account SET state = state + 1 WHERE id = 1 AND state > 0",
+            "Update on account by key, account_pkey",
+        ),
+        (
+            "DELETE FROM ledger USING account a WHERE payee = a.id AND email = 'x'",
+            "Delete on ledger, Nested Loop, account_email_key, by_payee",
+        ),
+        (
+            "UPDATE account SET state = 1 WHERE id IN (SELECT id FROM account WHERE state = 0 ORDER BY owner LIMIT 1 FOR UPDATE SKIP LOCKED)",
+            "Update on account, account_pkey, SubPlan 1, Limit, LockRows, waiting",
+        ),
+    ]);
+}
+
+#[test]
+fn analyze_runs_the_statement_and_counts_its_rows() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (n int); EXPLAIN INSERT INTO t VALUES (0)").await;
+        let insert = "INSERT INTO t SELECT n FROM generate_series(1, 10) n WHERE n > 7";
+        let plan =
+            session.ask(&format!("EXPLAIN (ANALYZE, TIMING OFF, SUMMARY OFF) {insert}")).await;
+        assert!(
+            plan.contains("Function Scan on generate_series (actual rows=3 loops=1)"),
+            "{plan}"
+        );
+        assert_eq!(session.ask("SELECT sum(n) FROM t").await, "27, SELECT 1");
+    });
+}

@@ -1,0 +1,105 @@
+//! Read committed's re-check: what a statement does with a row that changed while it waited.
+
+use crate::harness::Cluster;
+
+/// One node's open transaction runs `first`. Another node's `second` waits for it to commit.
+fn check(first: &'static str, second: &'static str, expected: &'static str) {
+    baton_simhost::run(1, async move {
+        let cluster = Cluster::new();
+        let mut a = cluster.start_node(1).await.connect().await;
+        let mut b = cluster.start_node(2).await.connect().await;
+        a.run(
+            "CREATE TABLE t (id int PRIMARY KEY, code text UNIQUE, v int);
+             CREATE TABLE u (v int PRIMARY KEY, name text);
+             CREATE TABLE child (t int REFERENCES t ON DELETE CASCADE, n int);
+             INSERT INTO t VALUES (1, 'a', 10), (2, 'b', 20);
+             INSERT INTO u VALUES (10, 'ten'), (11, 'eleven'), (20, 'twenty');
+             INSERT INTO child VALUES (2, 0)",
+        )
+        .await;
+        a.run(&format!("BEGIN; {first}")).await;
+        b.start_waiting(second).await;
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, expected, "{first}, then {second}");
+    });
+}
+
+const RAISE: &str = "UPDATE t SET v = 11 WHERE id = 1";
+
+#[test]
+fn an_update_computes_from_the_newest_version() {
+    check(RAISE, "UPDATE t SET v = v * 2 WHERE id = 1 RETURNING v", "22, UPDATE 1");
+    check(RAISE, "UPDATE t SET v = v * 2 RETURNING v", "22, 40, UPDATE 2");
+    check(
+        RAISE,
+        "UPDATE t SET code = (SELECT name FROM u WHERE u.v = t.v) WHERE code = 'a' RETURNING code",
+        "eleven, UPDATE 1",
+    );
+}
+
+#[test]
+fn a_row_that_no_longer_passes_is_left_out() {
+    check(RAISE, "UPDATE t SET v = 0 WHERE id = 1 AND v = 10", "UPDATE 0");
+    check(RAISE, "DELETE FROM t WHERE v % 10 = 0 RETURNING id", "2, DELETE 1");
+    check(
+        RAISE,
+        "SELECT id FROM t WHERE v IN (10, 20) ORDER BY v LIMIT 1 FOR UPDATE",
+        "2, SELECT 1",
+    );
+    check("UPDATE t SET code = 'z' WHERE id = 1", "DELETE FROM t WHERE code = 'a'", "DELETE 0");
+    check("DELETE FROM t WHERE id = 1", "SELECT id FROM t FOR SHARE", "2, SELECT 1");
+}
+
+#[test]
+fn a_locking_query_shows_the_newest_version_in_its_old_place() {
+    check(
+        "UPDATE t SET v = 30 WHERE id = 1",
+        "SELECT v + 1 FROM t ORDER BY 1 FOR UPDATE",
+        "31, 21, SELECT 2",
+    );
+}
+
+#[test]
+fn the_rows_that_were_joined_stay_as_they_were() {
+    check(
+        RAISE,
+        "UPDATE t SET code = name FROM u WHERE u.v = t.v RETURNING name",
+        "twenty, UPDATE 1",
+    );
+    check(
+        RAISE,
+        "SELECT t.v, name FROM t LEFT JOIN u USING (v) WHERE id = 1 FOR UPDATE OF t",
+        "11|NULL, SELECT 1",
+    );
+}
+
+#[test]
+fn a_row_is_followed_to_its_new_key() {
+    let moves = "UPDATE t SET id = 5 WHERE id = 1";
+    check(moves, "UPDATE t SET v = 0 WHERE code = 'a' RETURNING id", "5, UPDATE 1");
+    check(moves, "UPDATE t SET v = 0 WHERE id = 1", "UPDATE 0");
+}
+
+#[test]
+fn an_upsert_decides_by_what_commits() {
+    let upsert = "INSERT INTO t VALUES (7, 'a', 1) ON CONFLICT (code) DO UPDATE SET v = t.v + 1 RETURNING id, v";
+    check(RAISE, upsert, "1|12, INSERT 0 1");
+    check("UPDATE t SET code = 'z' WHERE id = 1", upsert, "7|1, INSERT 0 1");
+    check("DELETE FROM t WHERE id = 1", upsert, "7|1, INSERT 0 1");
+}
+
+#[test]
+fn no_child_is_left_without_its_parent() {
+    check("DELETE FROM t WHERE id = 1", "INSERT INTO child VALUES (1)", "ERROR:  23503");
+    check("INSERT INTO child VALUES (1)", "UPDATE t SET id = 9 WHERE id = 1", "ERROR:  23503");
+    check(
+        "INSERT INTO child VALUES (1)",
+        "DELETE FROM t WHERE id = 1; SELECT t FROM child",
+        "DELETE 1, 2, SELECT 1",
+    );
+    check(
+        "UPDATE child SET t = 1",
+        "DELETE FROM t WHERE id = 2; SELECT t FROM child",
+        "DELETE 1, 1, SELECT 1",
+    );
+}
