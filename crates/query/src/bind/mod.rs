@@ -36,7 +36,7 @@ pub use literal::resolve_type;
 pub(crate) use lookups::{Lookups, run};
 use scope::{Level, Place, SlotInfo};
 
-use crate::plan::{Expr, Node, Plan, Shape, Subquery};
+use crate::plan::{Expr, Kind, Node, Plan, Shape, Subquery};
 use crate::{Column, Command, Environment};
 
 /// Levels of expressions, queries and joins within each other, views and CTEs included. Planning
@@ -133,13 +133,16 @@ impl<'a, 'e> Binder<'a, 'e> {
         };
         let has_rows = command == Command::Select || !bound.columns.is_empty();
         let columns = has_rows.then(|| bound.columns.iter().map(describe).collect());
-        let plan = Plan {
+        let mut plan = Plan {
             root: bound.node,
             outputs: bound.columns.into_iter().map(|output| output.expr).collect(),
             subqueries: std::mem::take(&mut self.subqueries),
             joined: Vec::new(),
             slots: self.slots.len(),
         };
+        if !parameters.is_empty() {
+            check_all_typed(&mut plan)?;
+        }
         let relations = std::mem::take(&mut self.relations);
         Ok(Statement { plan, command, parameters, columns, relations })
     }
@@ -169,6 +172,28 @@ impl<'a, 'e> Binder<'a, 'e> {
         }
         Ok(())
     }
+}
+
+/// Fails if a parameter stands untyped in one place, though a later one gave it a type.
+fn check_all_typed(plan: &mut Plan) -> Result<()> {
+    let mut is_untyped = false;
+    let mut check = |expr: &mut Expr| {
+        is_untyped |=
+            expr.any(&mut |part| part.ty == Type::Unknown && matches!(part.kind, Kind::Param(_)));
+    };
+    plan.root.each_expr(&mut check);
+    plan.outputs.iter_mut().for_each(&mut check);
+    for subquery in &mut plan.subqueries {
+        subquery.node.each_expr(&mut check);
+        check(&mut subquery.output);
+    }
+    if is_untyped {
+        return Err(sql_error!(
+            AMBIGUOUS_PARAMETER,
+            "could not determine the data type of a parameter"
+        ));
+    }
+    Ok(())
 }
 
 fn command(statement: &ast::Statement) -> Command {
