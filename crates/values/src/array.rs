@@ -79,7 +79,7 @@ pub fn slice(array: &Value, from: Option<&Value>, to: Option<&Value>) -> Value {
 }
 
 /// `SET array[index] = item`. The array grows to reach `index`, with NULLs in between.
-pub fn assign_element(array: &Value, index: &Value, item: Value) -> Result<Value> {
+pub(crate) fn assign_element(array: &Value, index: &Value, item: Value) -> Result<Value> {
     let &Value::Int(index) = index else {
         return Err(sql_error!(
             NULL_VALUE_NOT_ALLOWED,

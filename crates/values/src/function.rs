@@ -55,6 +55,12 @@ pub fn function_kind(name: &str) -> Option<FunctionKind> {
     }
 }
 
+/// The function behind `SET array[index] = item`, which takes those three.
+pub const SET_ELEMENT: &str = "set element";
+/// The function behind each column of `json_to_record`. It takes an object, a key, and a NULL of
+/// the column's type.
+pub const RECORD_FIELD: &str = "record field";
+
 /// A resolved operator or scalar function. Equal when they compute the same thing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Function {
@@ -161,6 +167,11 @@ impl Aggregate {
         let (definition, overload) = REGISTRY.aggregates.resolve(name, args)?;
         let (arg_types, result) = (overload.arg_types, overload.result);
         Ok(Aggregate { name: definition.name, arg_types, result, definition })
+    }
+
+    /// Whether it is called with WITHIN GROUP, whose sorted expression is its last argument.
+    pub fn is_ordered_set(&self) -> bool {
+        matches!(self.name, "mode" | "percentile_cont" | "percentile_disc")
     }
 
     pub fn start(&self) -> Box<dyn Accumulator> {

@@ -23,7 +23,7 @@ mod types;
 mod typmod;
 mod value;
 
-pub use array::{assign_element, slice, subscript};
+pub use array::{slice, subscript};
 pub use cast::{Cast, CastContext, common_type};
 pub use codec::binary::{parse_binary, write_binary};
 pub use codec::key::{SortOrder, encode_key};
@@ -32,8 +32,8 @@ pub use codec::text::{check_utf8, parse_literal, parse_text, to_text, write_text
 pub use context::{Context, EnumType, NoSession};
 pub use error::{ErrorFields, Result, SqlError};
 pub use function::{
-    Accumulator, Aggregate, Comparison, Function, FunctionKind, Rows, SetFunction, Volatility,
-    function_kind,
+    Accumulator, Aggregate, Comparison, Function, FunctionKind, RECORD_FIELD, Rows, SET_ELEMENT,
+    SetFunction, Volatility, function_kind,
 };
 pub use json::Jsonb;
 pub use limits::{MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE};

@@ -21,8 +21,22 @@ pub(super) struct Grouping {
 impl Binder<'_, '_> {
     /// Resolves an aggregate and binds its arguments, in a window or not.
     pub(super) fn aggregate(&mut self, call: &Call) -> Result<AggregateCall> {
-        let args = self.arguments(call.args)?;
+        let mut args = self.arguments(call.args)?;
+        let direct = args.len();
+        args.extend(self.exprs(call.within_group.iter().map(|item| &item.expr))?);
         let function = Aggregate::resolve(&call.name, &types_of(&args))?;
+        if function.is_ordered_set() || !call.within_group.is_empty() {
+            let is_plain = !call.distinct && call.order.is_empty() && call.within_group.len() == 1;
+            if !function.is_ordered_set() || !is_plain {
+                return Err(sql_error!(
+                    WRONG_OBJECT_TYPE,
+                    "{} is not called in this way",
+                    call.name
+                ));
+            }
+            let varies = |arg: &Expr| arg.is_volatile() || arg.reads(|slot| self.is_local(slot));
+            refuse([(args[..direct].iter().any(varies), "a percentile that is not fixed")])?;
+        }
         if args.is_empty() && !call.star {
             let name = &call.name;
             return Err(sql_error!(
@@ -33,6 +47,9 @@ impl Binder<'_, '_> {
         let written = args.clone();
         let mut args = self.coerce_each(args, &function.arg_types)?;
         let mut order = Vec::new();
+        for (item, sorted) in call.within_group.iter().zip(&args[direct..]) {
+            order.push(self.sort_key(sorted.clone(), item)?);
+        }
         for item in call.order {
             let expr = self.expr(&item.expr)?;
             if call.distinct && !written.iter().any(|arg| arg.same_as(&expr)) {

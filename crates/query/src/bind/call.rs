@@ -22,6 +22,7 @@ pub(super) struct Call<'x> {
     pub star: bool,
     pub distinct: bool,
     pub order: &'x [ast::OrderByExpr],
+    pub within_group: &'x [ast::OrderByExpr],
     pub filter: Option<&'x ast::Expr>,
 }
 
@@ -50,7 +51,7 @@ impl Binder<'_, '_> {
         refuse([
             (*uses_odbc_syntax, "ODBC's call syntax"),
             (*parameters != FunctionArguments::None, "a parametric function"),
-            (!within_group.is_empty(), "WITHIN GROUP"),
+            (!within_group.is_empty() && over.is_some(), "WITHIN GROUP with OVER"),
             (null_treatment.is_some(), "IGNORE NULLS"),
         ])?;
         let name = function_name(name)?;
@@ -76,6 +77,7 @@ impl Binder<'_, '_> {
             star,
             distinct: *duplicate_treatment == Some(ast::DuplicateTreatment::Distinct),
             order,
+            within_group,
             filter: filter.as_deref(),
         };
         match (over, function_kind(&call.name)) {
@@ -102,7 +104,8 @@ impl Binder<'_, '_> {
     }
 
     fn plain_call(&mut self, call: &Call) -> Result<Expr> {
-        let Call { name, args, star, distinct, order, filter } = call;
+        let Call { name, args, star, distinct, order, within_group, filter } = call;
+        refuse([(!within_group.is_empty(), "WITHIN GROUP after this function")])?;
         if window::is_window_function(name) {
             return Err(sql_error!(
                 WRONG_OBJECT_TYPE,

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use baton_catalog::{Column, Identity, Privileges, Relation, Table};
 use baton_transactions::TableLock;
-use baton_values::{Result, SqlError, sql_error};
+use baton_values::{Result, SET_ELEMENT, SqlError, Type, sql_error};
 use sqlparser::ast::{self, AssignmentTarget};
 
 use super::from::{Named, named, table_item};
 use super::{Binder, Bound, Output, Place, name, refuse};
+use crate::parse::{self, EXPRESSION_QUOTE};
 use crate::plan::{Change, Expr, Kind, Node, Operator, TableSlots};
 
 pub(super) fn is_default(expr: &ast::Expr) -> bool {
@@ -30,6 +31,24 @@ pub(super) fn target_column(table: &Table, column: &ast::ObjectName) -> Result<u
         return Err(sql_error!(DATATYPE_MISMATCH, "column \"{name}\" has no fields to assign to"));
     }
     Ok(at)
+}
+
+/// The column and the index, if `target` is an array's element.
+fn target_element(table: &Table, target: &AssignmentTarget) -> Result<Option<(usize, ast::Expr)>> {
+    let AssignmentTarget::ColumnName(column) = target else { return Ok(None) };
+    let quoted = column.0[0].as_ident().filter(|ident| ident.quote_style == Some(EXPRESSION_QUOTE));
+    let Some(quoted) = quoted else { return Ok(None) };
+    if let ast::Expr::CompoundFieldAccess { root, access_chain } = parse::expression(&quoted.value)?
+        && let ast::Expr::Identifier(array) = *root
+        && let [ast::AccessExpr::Subscript(ast::Subscript::Index { index })] = &access_chain[..]
+    {
+        return Ok(Some((target_column(table, &array.into())?, index.clone())));
+    }
+    Err(SqlError::unsupported("assigning to a slice"))
+}
+
+fn assigned_twice(column: &Column) -> SqlError {
+    sql_error!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name)
 }
 
 pub(super) fn only_default(column: &Column) -> SqlError {
@@ -202,7 +221,25 @@ impl Binder<'_, '_> {
         items: &[ast::Assignment],
     ) -> Result<Vec<(usize, Expr)>> {
         let mut assignments = Vec::<(usize, Expr)>::new();
+        let mut has_elements = Vec::new();
         for ast::Assignment { target, value } in items {
+            if let Some((at, index)) = target_element(table, target)? {
+                // Several elements of one array may be set, each on top of the one before.
+                let earlier = assignments.iter().position(|(other, _)| *other == at);
+                let array = match earlier {
+                    Some(place) if has_elements.contains(&at) => assignments.remove(place).1,
+                    Some(_) => return Err(assigned_twice(&table.columns[at])),
+                    None => self.target_value(at),
+                };
+                let set = |binder: &mut Self| {
+                    binder.set_element(&table.columns[at], array, &index, value)
+                };
+                assignments.push((at, self.in_place(Place::Clause("UPDATE"), set)?));
+                has_elements.push(at);
+                self.deepen(has_elements.len())?;
+                self.depth -= has_elements.len();
+                continue;
+            }
             let columns = match target {
                 AssignmentTarget::ColumnName(column) => std::slice::from_ref(column),
                 AssignmentTarget::Tuple(columns) => columns,
@@ -215,11 +252,7 @@ impl Binder<'_, '_> {
                 let at = target_column(table, column)?;
                 let column = &table.columns[at];
                 if assignments.iter().any(|(earlier, _)| *earlier == at) {
-                    let name = &column.name;
-                    return Err(sql_error!(
-                        SYNTAX_ERROR,
-                        "multiple assignments to same column \"{name}\""
-                    ));
+                    return Err(assigned_twice(column));
                 }
                 let is_given = value.is_some();
                 assignments.push((at, self.column_value(table, at, value)?));
@@ -231,6 +264,34 @@ impl Binder<'_, '_> {
             }
         }
         Ok(assignments)
+    }
+
+    /// What a column of the table that is being changed holds beforehand.
+    fn target_value(&mut self, column: usize) -> Expr {
+        let mut outputs = self.level().items[0].columns.iter();
+        let found = outputs.find(|output| output.origin.is_some_and(|origin| origin.1 == column));
+        let value = found.expect("the target has the column").expr.clone();
+        value.each_slot(|slot| self.slots[slot.0].named = true);
+        value
+    }
+
+    fn set_element(
+        &mut self,
+        column: &Column,
+        array: Expr,
+        index: &ast::Expr,
+        item: &ast::Expr,
+    ) -> Result<Expr> {
+        refuse([(column.ty == Type::Jsonb, "assigning to a subscript of jsonb")])?;
+        let Some(element) = column.ty.element() else {
+            return Err(sql_error!(DATATYPE_MISMATCH, "cannot subscript type {}", column.ty));
+        };
+        if column.is_generated() {
+            return Err(only_default(column));
+        }
+        let (index, item) = (self.array_index(index)?, self.expr(item)?);
+        let item = self.assign(item, (element, column.typmod), &column.name)?;
+        self.scalar(SET_ELEMENT, vec![array, index, item])
     }
 
     /// `None` for DEFAULT.

@@ -7,6 +7,7 @@ use baton_values::{FunctionKind, Oid, Result, SqlError, Text, Type, function_kin
 use sqlparser::ast::{self, TableFactor};
 
 use super::call::function_name;
+use super::json::record_source;
 use super::scope::{Item, Source};
 use super::{Binder, Bound, Output, Place, name, qualified_name, refuse};
 use crate::parse;
@@ -144,7 +145,9 @@ impl Binder<'_, '_> {
             }
             (_, other) => return Err(SqlError::unsupported(format!("{other} in FROM"))),
         };
-        rename(&mut item.columns, alias)?;
+        if item.relation.is_some() || item.name.as_deref().and_then(record_source).is_none() {
+            rename(&mut item.columns, alias)?;
+        }
         item.name = alias.map(|alias| name(&alias.name)).or(item.name);
         item.slots = first..self.slots.len();
         self.add_item(item)?;
@@ -250,7 +253,12 @@ impl Binder<'_, '_> {
         let plain = |name: &Text, expr| Output { name: name.clone(), expr, origin: None };
         let ordinality = with_ordinality.then(|| self.new_slot(Source::Input));
         let (mut columns, mut values) = (Vec::new(), Vec::new());
-        let node = if function_kind(&function) == Some(FunctionKind::Set) {
+        let node = if let Some(source) = record_source(&function) {
+            refuse([(with_ordinality, "WITH ORDINALITY after a column definition list")])?;
+            let node;
+            (node, columns) = self.json_records(source, args, alias)?;
+            node
+        } else if function_kind(&function) == Some(FunctionKind::Set) {
             // `unnest(a, b)` is `unnest(a)` beside `unnest(b)`.
             let is_zip = function == "unnest" && args.len() > 1;
             let lists =
@@ -279,7 +287,7 @@ impl Binder<'_, '_> {
         columns.extend(
             ordinality.map(|slot| plain(&"ordinality".into(), Expr::slot(slot, Type::Int8))),
         );
-        let is_scalar = columns.len() == 1;
+        let is_scalar = columns.len() == 1 && record_source(&function).is_none();
         Ok((node.extend(values), Item { is_scalar, ..Item::new(Some(function), columns) }))
     }
 }

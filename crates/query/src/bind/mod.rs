@@ -15,6 +15,7 @@ mod expr;
 mod from;
 mod insert;
 mod join;
+mod json;
 mod literal;
 mod lock;
 mod lookups;

@@ -10,7 +10,8 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 /// The first part of the `OF` name that turns FOR UPDATE into FOR NO KEY UPDATE, and FOR SHARE
 /// into FOR KEY SHARE. Clients can't write an empty identifier.
 pub(crate) const WEAKER_LOCK: &str = "";
-/// The quote of an identifier in `ON CONFLICT (...)` whose text is an index's expression.
+/// The quote of an identifier whose text is an expression: an index's in `ON CONFLICT (...)`, or
+/// an array's element after SET.
 pub(crate) const EXPRESSION_QUOTE: char = '[';
 
 /// The quoted field name that stands for the `*` of `(record).*`.
@@ -63,6 +64,13 @@ impl Tokens {
                 self.replace(at + 2, at + 3, [Token::make_word(ALL_FIELDS, Some('"'))]);
                 return Ok(());
             }
+            Token::Tilde
+            | Token::TildeAsterisk
+            | Token::ExclamationMarkTilde
+            | Token::ExclamationMarkTildeAsterisk => {
+                self.match_operator(at);
+                return Ok(());
+            }
             _ => return Ok(()),
         }
         let word = Token::make_keyword;
@@ -88,6 +96,18 @@ impl Tokens {
             (K::FOR, K::SHARE) => self.lock_clause(at, 2, "SHARE", false),
             (K::FOR, K::READ) if self.keyword(at + 2) == K::ONLY => self.replace(at, at + 3, []),
             (K::BETWEEN, K::SYMMETRIC) => self.symmetric(at + 1),
+            (K::SET, _) => self.assigned_elements(at + 1),
+            (K::SUBSTRING, _) if *self.token(at + 1) == Token::LParen => {
+                self.substring_similar(at + 2)
+            }
+            (K::INTERVAL, _)
+                if *self.token(at + 1) == Token::LParen
+                    && matches!(self.token(at + 4), Token::SingleQuotedString(_)) =>
+            {
+                // sqlparser would drop the precision of `INTERVAL(3) '...'`.
+                self.0[at..at + 5].rotate_right(1);
+                self.replace(at + 1, at + 1, [Token::DoubleColon]);
+            }
             (K::BETWEEN, K::ASYMMETRIC) => self.replace(at + 1, at + 2, []),
             (K::ON, K::CONFLICT) if *self.token(at + 2) == Token::LParen => {
                 self.conflict_target(at + 3);
@@ -128,16 +148,6 @@ impl Tokens {
         Ok(())
     }
 
-    /// The parenthesis that closes the one at `open`.
-    fn closing(&self, open: usize) -> Option<usize> {
-        let mut depth = 0;
-        (open..self.0.len()).find(|at| {
-            depth += i32::from(*self.token(*at) == Token::LParen);
-            depth -= i32::from(*self.token(*at) == Token::RParen);
-            depth == 0
-        })
-    }
-
     fn starts_query(&self, at: usize) -> bool {
         at == 0
             || matches!(self.token(at - 1), Token::LParen | Token::RParen)
@@ -147,25 +157,83 @@ impl Tokens {
             )
     }
 
-    /// Brackets the lower bound of BETWEEN SYMMETRIC, so that it is taken for a call.
-    fn symmetric(&mut self, at: usize) {
-        let (mut depth, mut outside) = (0, 0);
-        let and = (at + 1..self.0.len()).find(|&end| {
-            outside += usize::from(depth == 0);
-            match (self.token(end), self.keyword(end)) {
-                (Token::LParen | Token::LBracket, _) | (_, K::CASE) => depth += 1,
-                (Token::RParen | Token::RBracket, _) | (_, K::END) => depth -= 1,
+    /// The places from `start` on that no brackets or CASE enclose, up to the one that closes them all.
+    fn outermost(&self, start: usize) -> impl Iterator<Item = usize> {
+        let places = (start..self.0.len()).scan(0, |depth, at| {
+            let before = *depth;
+            match (self.token(at), self.keyword(at)) {
+                (Token::LParen | Token::LBracket, _) | (_, K::CASE) => *depth += 1,
+                (Token::RParen | Token::RBracket, _) | (_, K::END) => *depth -= 1,
                 _ => {}
             }
-            depth == 0 && self.keyword(end) == K::AND
+            (before >= 0).then_some((at, before))
         });
-        let is_bracketed = outside == 2
-            && *self.token(at + 1) == Token::LParen
+        places.filter(|place| place.1 == 0).map(|place| place.0)
+    }
+
+    /// The parenthesis that closes the one at `open`.
+    fn closing(&self, open: usize) -> Option<usize> {
+        self.outermost(open + 1).find(|at| *self.token(*at) == Token::RParen)
+    }
+
+    /// Brackets the lower bound of BETWEEN SYMMETRIC, so that it is taken for a call.
+    fn symmetric(&mut self, at: usize) {
+        let and = self.outermost(at + 1).enumerate().find(|(_, end)| self.keyword(*end) == K::AND);
+        let is_bracketed = *self.token(at + 1) == Token::LParen
             && !matches!(self.keyword(at + 2), K::SELECT | K::WITH | K::VALUES);
-        if let Some(and) = and.filter(|_| !is_bracketed) {
+        if let Some((_, and)) = and.filter(|(before, _)| *before > 1 || !is_bracketed) {
             self.replace(and, and, [Token::RParen]);
             self.replace(at + 1, at + 1, [Token::LParen]);
         }
+    }
+
+    /// Gives an infix `~` the precedence of other operators. sqlparser gives it that of `=`.
+    fn match_operator(&mut self, at: usize) {
+        let before = at.wrapping_sub(1);
+        let is_infix = match self.token(before) {
+            Token::RParen
+            | Token::RBracket
+            | Token::SingleQuotedString(_)
+            | Token::Placeholder(_) => true,
+            Token::Word(word) => {
+                matches!(word.keyword, K::NoKeyword | K::TEXT | K::NAME | K::VALUE)
+            }
+            _ => false,
+        };
+        let is_quantified = matches!(self.keyword(at + 1), K::ANY | K::SOME | K::ALL);
+        if is_infix && !is_quantified && *self.token(at + 1) != Token::RParen {
+            self.0[at].token = Token::CustomBinaryOperator(self.token(at).to_string());
+        }
+    }
+
+    /// Turns `a SIMILAR b ESCAPE c` into `a FROM b FOR c`.
+    fn substring_similar(&mut self, start: usize) {
+        let find = |keyword| self.outermost(start).find(|at| self.keyword(*at) == keyword);
+        if let (Some(similar), Some(escape), None) =
+            (find(K::SIMILAR), find(K::ESCAPE), find(K::TO))
+        {
+            self.0[similar].token = Token::make_keyword("FROM");
+            self.0[escape].token = Token::make_keyword("FOR");
+        }
+    }
+
+    /// Turns each `array[index]` that the list after SET assigns to into one identifier.
+    fn assigned_elements(&mut self, start: usize) {
+        let is_end = |at| matches!(self.keyword(at), K::WHERE | K::RETURNING | K::SET);
+        let is_from = |at| self.keyword(at) == K::FROM && self.keyword(at - 1) != K::DISTINCT;
+        let list: Vec<_> =
+            self.outermost(start).take_while(|at| !is_end(*at) && !is_from(*at)).collect();
+        for &[name, open, next] in list.array_windows().rev() {
+            let is_target = name == start || *self.token(name - 1) == Token::Comma;
+            if is_target && *self.token(open) == Token::LBracket && *self.token(next) == Token::Eq {
+                self.quote_expression(name, next);
+            }
+        }
+    }
+
+    fn quote_expression(&mut self, start: usize, end: usize) {
+        let text: Vec<_> = (start..end).map(|at| source(self.token(at))).collect();
+        self.replace(start, end, [Token::make_word(&text.join(" "), Some(EXPRESSION_QUOTE))]);
     }
 
     /// Writes one clause for each table of `FOR ... OF a, b`, and marks the weaker modes.
@@ -211,9 +279,7 @@ impl Tokens {
                 Token::EOF => return,
                 Token::Comma | Token::RParen if depth == 0 => {
                     if at > start + 1 {
-                        let text: Vec<_> = (start..at).map(|i| source(self.token(i))).collect();
-                        let item = Token::make_word(&text.join(" "), Some(EXPRESSION_QUOTE));
-                        self.replace(start, at, [item]);
+                        self.quote_expression(start, at);
                         at = start + 1;
                     }
                     if last {

@@ -189,6 +189,10 @@ pub fn register(r: &mut Registry) {
         })
         .takes_nulls();
     }
+    r.add(crate::SET_ELEMENT, &[AnyArray, Int4, AnyElement], AnyArray, |c| {
+        crate::array::assign_element(&c.args[0], &c.args[1], c.args[2].clone())
+    })
+    .takes_nulls();
     r.add("trim_array", &[AnyArray, Int4], AnyArray, |c| {
         let items = &c.array(0).items;
         let kept = usize::try_from(c.int(1)).ok().and_then(|cut| items.len().checked_sub(cut));

@@ -4,7 +4,7 @@ use crate::Type::{Bool, Int4, Json, Text};
 use crate::array::json_index;
 use crate::json::parse::{Outline, outline};
 use crate::registry::{Call, Registry};
-use crate::{Jsonb, Result, SqlError, Type, Value, sql_error};
+use crate::{Context, Jsonb, Result, SqlError, Type, Value, parse_text, sql_error};
 
 const JSONB: Type = Type::Jsonb;
 
@@ -75,6 +75,22 @@ impl<'a> Node<'a> {
             }
             .map(Node::Written),
         })
+    }
+
+    /// As a column of `json_to_record`.
+    fn into_column(self, cx: &dyn Context, ty: Type) -> Result<Value> {
+        let text = self.into_value(Text)?;
+        match (self.items()?, self, ty) {
+            _ if text.is_null() => Ok(text),
+            (Some(items), _, Type::Array(_)) => {
+                let element = ty.element().expect("an array type");
+                let items = items.into_iter().map(|item| item.into_column(cx, element));
+                Value::array(items.collect::<Result<_>>()?).checked()
+            }
+            (_, Node::Tree(json), Json | JSONB) => parse_text(cx, ty, &json.to_text()),
+            (_, Node::Written(json), Json | JSONB) => parse_text(cx, ty, json),
+            _ => parse_text(cx, ty, text.as_str()),
+        }
     }
 
     /// As JSON, or as text, in which a string has no quotes and `null` is NULL.
@@ -214,6 +230,13 @@ pub fn register(r: &mut Registry) {
         r.add_set(name("object_keys"), &[ty], Text, |c| {
             Ok(members(c)?.into_iter().map(|member| Ok(member.0.into())).collect::<Vec<_>>())
         });
+        r.add(crate::RECORD_FIELD, &[ty, Text, Type::AnyElement], Type::AnyElement, |c| {
+            let Some(key) = c.optional(0).and(c.optional(1)) else { return Ok(None) };
+            let found = members(c)?.into_iter().rfind(|member| member.0 == key.as_str());
+            found.map(|member| member.1.into_column(c.cx, c.result)).transpose()
+        })
+        .takes_nulls()
+        .stable();
         r.add(name("array_length"), &[ty], Int4, |c| Ok(items(c)?.len() as i64));
         r.add(name("typeof"), &[ty], Text, |c| Ok(kind(&c.args[0])));
     }

@@ -12,6 +12,7 @@ mod json_access;
 mod json_build;
 mod json_edit;
 mod math;
+mod ordered;
 mod patterns;
 mod printing;
 mod series;
@@ -34,6 +35,7 @@ pub fn register(registry: &mut Registry) {
     json_build::register(registry);
     json_edit::register(registry);
     math::register(registry);
+    ordered::register(registry);
     patterns::register(registry);
     printing::register(registry);
     series::register(registry);

@@ -33,11 +33,10 @@ const MISSING: &str = "\
     daterange inet_client_addr int4range int8range is_normalized isempty json_populate_record \
     json_populate_recordset json_to_record json_to_recordset jsonb_path_exists jsonb_path_match \
     jsonb_path_query jsonb_path_query_array jsonb_path_query_first jsonb_populate_record \
-    jsonb_populate_recordset jsonb_set_lax jsonb_to_record jsonb_to_recordset mode normalize \
-    numrange parse_ident percentile_cont percentile_disc pg_column_size pg_notify pg_size_bytes \
-    phraseto_tsquery plainto_tsquery point range_agg setseed setweight sind tand timeofday \
-    to_ascii to_tsquery to_tsvector ts_headline ts_rank tsrange tstzrange unistr \
-    websearch_to_tsquery xmlagg xpath";
+    jsonb_populate_recordset jsonb_set_lax jsonb_to_record jsonb_to_recordset normalize numrange \
+    parse_ident pg_column_size pg_notify pg_size_bytes phraseto_tsquery plainto_tsquery point \
+    range_agg setseed setweight sind tand timeofday to_ascii to_tsquery to_tsvector ts_headline \
+    ts_rank tsrange tstzrange unistr websearch_to_tsquery xmlagg xpath";
 
 pub type ScalarBody = Box<dyn Fn(&Call<'_>) -> Result<Value> + Send + Sync>;
 pub type SetBody = Box<dyn Fn(&Call<'_>) -> Result<Rows> + Send + Sync>;

@@ -1,0 +1,53 @@
+//! `json_to_record` and its kin, whose columns are defined where they are called.
+
+use baton_values::{RECORD_FIELD, Result, Type, sql_error};
+use sqlparser::ast;
+
+use super::scope::Source;
+use super::{Binder, Output, name, resolve_type};
+use crate::plan::{Expr, Node, Operator};
+
+/// The type of such a function's argument, and whether that is an array of objects.
+pub(super) fn record_source(function: &str) -> Option<(Type, bool)> {
+    Some(match function {
+        "json_to_record" => (Type::Json, false),
+        "jsonb_to_record" => (Type::Jsonb, false),
+        "json_to_recordset" => (Type::Json, true),
+        "jsonb_to_recordset" => (Type::Jsonb, true),
+        _ => return None,
+    })
+}
+
+impl Binder<'_, '_> {
+    pub(super) fn json_records(
+        &mut self,
+        (ty, is_set): (Type, bool),
+        args: Vec<Expr>,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(Node, Vec<Output>)> {
+        let json = match <[Expr; 1]>::try_from(args) {
+            Ok([json]) if json.ty == ty || json.ty == Type::Unknown => self.coerce(json, ty)?,
+            _ => return Err(sql_error!(UNDEFINED_FUNCTION, "this function takes one {ty}")),
+        };
+        let slot = self.new_slot(Source::Input);
+        let node = if is_set {
+            let (call, _) = self.set_call(&format!("{ty}_array_elements"), vec![json])?;
+            Node::single().then(Operator::Expand { calls: vec![(slot, call)], ordinality: None })
+        } else {
+            Node::single().extend(vec![(slot, json)])
+        };
+        let undefined = || sql_error!(SYNTAX_ERROR, "a column definition list is required");
+        let definitions = alias.map(|alias| &alias.columns).filter(|list| !list.is_empty());
+        let mut columns = Vec::new();
+        for definition in definitions.ok_or_else(undefined)? {
+            let target =
+                resolve_type(self.env, definition.data_type.as_ref().ok_or_else(undefined)?)?;
+            let name = name(&definition.name);
+            let key = Expr::constant(name.clone(), Type::Text);
+            let field =
+                self.scalar(RECORD_FIELD, vec![Expr::slot(slot, ty), key, Expr::null(target.0)])?;
+            columns.push(Output { expr: self.assign(field, target, &name)?, name, origin: None });
+        }
+        Ok((node, columns))
+    }
+}
