@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::books::Books;
 use crate::client::{Client, Session};
-use crate::options::Workload;
+use crate::options::{DEFAULT_TIMEOUT_MS, Workload};
 use crate::postgres::{Failure, Servers};
 use crate::workload::Generator;
 use crate::{millis, schema};
@@ -140,7 +140,7 @@ impl Load {
             servers,
             stepwise: workload.stepwise,
             looks_up_outcomes: gives_ids && !workload.no_outcomes,
-            timeout: Duration::from_millis(workload.timeout_ms.unwrap_or(30_000)),
+            timeout: Duration::from_millis(workload.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)),
             is_stopping: AtomicBool::new(false),
             stopping: Notify::new(),
             retries: AtomicU64::new(0),

@@ -7,6 +7,8 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
 
+pub const DEFAULT_TIMEOUT_MS: u64 = 30_000;
+
 #[derive(Args, Debug)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Options {
@@ -64,7 +66,7 @@ pub struct Workload {
     /// Do not ask Baton for transaction IDs, without which a lost commit cannot be looked up
     #[arg(long)]
     pub no_outcomes: bool,
-    /// Give up on a silent server after this many milliseconds [default: 30000, in a failover 1000]
+    /// Give up on a silent server after this many milliseconds [default: 30000, or 1000 if nodes are frozen]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub timeout_ms: Option<u64>,
     /// [default: new for each run]

@@ -10,7 +10,7 @@ use crate::millis;
 
 const PANEL_WIDTH: f64 = 430.0;
 const PANEL_HEIGHT: f64 = 150.0;
-const PHASE_COLOURS: [&str; 4] = ["#d1495b", "#edae49", "#00798c", "#9aa5b1"];
+const PHASE_COLOURS: [&str; 5] = ["#d1495b", "#edae49", "#00798c", "#9aa5b1", "#5b6570"];
 
 /// Maps a time in the panel's unit, and a share of its height, to the page.
 struct Panel {
@@ -125,28 +125,25 @@ pub fn draw(samples: &[Sample], episodes: &[Episode], waits: &[Waits]) -> String
     if let Some((episode, waits)) = worst {
         let struck = episode.down.start;
         let shown = Duration::from_secs_f64((pause(waits) * 3.0).max(600.0) / 1000.0);
-        let period = struck.saturating_sub(shown / 4)..struck + shown;
+        let period = struck.saturating_sub(shown / 4)..end.min(struck + shown);
         let close = svg.column(580.0, samples, period, |time| millis(time) - millis(struck));
         let title = format!("The worst fault ({}), in milliseconds", episode.fault);
         svg.text((close.left, 24.0), BOLD, &title);
         svg.line(PHASE_COLOURS[0], [(close.x(0.0), close.top), (close.x(0.0), 415.0)]);
-        let mut from = 0.0;
+        // The later phases overlap, so each is drawn from the new view to its end.
+        let fenced = episode.phases.first().map_or(0.0, |phase| phase.ends_ms);
         for ((phase, colour), row) in episode.phases.iter().zip(PHASE_COLOURS).zip(0..) {
             let top = 440.0 + 15.0 * f64::from(row);
-            let span = close.x(phase.ends_ms.min(from))..close.x(phase.ends_ms);
+            let from = if row == 0 { 0.0 } else { fenced };
+            let span = close.x(from)..close.x(phase.ends_ms);
             let label = format!("{}: {:.0} ms", phase.name, phase.ends_ms);
-            if span.end < close.left + PANEL_WIDTH - 150.0 {
-                svg.text((span.end + 6.0, top + 9.0), "", &label);
-            } else {
-                svg.text((span.start - 6.0, top + 9.0), "text-anchor='end'", &label);
-            }
+            svg.text((close.x(0.0) - 6.0, top + 9.0), "text-anchor='end'", &label);
             svg.band(colour, span, top, 10.0);
-            from = phase.ends_ms;
         }
     }
     format!(
-        "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 1040 510' font-family='sans-serif' \
-         font-size='11' fill='#222'>\n<rect width='1040' height='510' fill='white'/>\n{}</svg>\n",
+        "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 1040 525' font-family='sans-serif' \
+         font-size='11' fill='#222'>\n<rect width='1040' height='525' fill='white'/>\n{}</svg>\n",
         svg.0
     )
 }

@@ -15,7 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
 use crate::load::Load;
-use crate::options::{Failover, Fault};
+use crate::options::{DEFAULT_TIMEOUT_MS, Failover, Fault};
 use crate::postgres::Servers;
 use crate::{LocalCluster, Process};
 use observers::{Bystanders, Views};
@@ -34,7 +34,9 @@ pub async fn run(mut options: Failover) -> Result<()> {
         options.nodes >= 4 || !options.faults.contains(&Fault::DoubleKill),
         "a double kill leaves half of the nodes only if there are at least 4"
     );
-    options.workload.timeout_ms.get_or_insert(1000);
+    let timeout_ms =
+        if options.faults.contains(&Fault::Freeze) { 1000 } else { DEFAULT_TIMEOUT_MS };
+    options.workload.timeout_ms.get_or_insert(timeout_ms);
     // A signal drops the measurement, and with it the cluster's processes and its folder.
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

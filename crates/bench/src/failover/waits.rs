@@ -23,7 +23,8 @@ pub struct Phase {
 }
 
 impl Phase {
-    pub const NAMES: [&str; 4] = ["detect and fence", "remaster", "replay", "retire the log"];
+    pub const NAMES: [&str; 5] =
+        ["detect and fence", "remaster", "scan the log", "replay the rest", "retire the log"];
 
     pub fn new(name: &'static str, ends: Duration) -> Self {
         Self { name, ends_ms: millis(ends) }

@@ -7,10 +7,12 @@ use baton_host::TcpStream;
 use baton_model::{BlockId, LifeId};
 use baton_wire::{Receiver, Secret, WireError};
 
+use super::ServerError;
 use super::clients::{Client, Replier};
 use super::service::Service;
+use crate::history::WrongFolder;
 use crate::protocol::{
-    Answer, Greeting, Hello, MAX_APPEND, MAX_LOG_READ, MAX_TICKS, MAX_VERSIONS, MAX_WRITE,
+    Answer, BEAT, Greeting, Hello, MAX_APPEND, MAX_LOG_READ, MAX_TICKS, MAX_VERSIONS, MAX_WRITE,
     PROTOCOL, Purpose, Request, ToServer, Welcome,
 };
 use crate::{Error, Verification};
@@ -35,10 +37,13 @@ pub async fn accept(service: Arc<Service>, secret: Secret, stream: TcpStream, id
     let progress = service.health.progress();
     if let Some(Err(wrong)) = hello.witness.map(|seen| service.history.check(&seen, progress)) {
         baton_host::rare!("storage-wrong-folder");
-        tracing::debug!("{peer} refuses this folder: {wrong}");
         sender.send(&Greeting::Err(wrong));
         // The client closes the connection once it has read why.
-        let _ = baton_host::timeout(HELLO_TIMEOUT, receiver.recv::<ToServer>()).await;
+        let _ = baton_host::timeout(BEAT, receiver.recv::<ToServer>()).await;
+        // Nodes that saw less would accept this folder, and could evict the one that knows better.
+        if wrong == WrongFolder::Older {
+            service.health.fail(ServerError::Older(peer));
+        }
         return;
     }
 

@@ -4,6 +4,7 @@
 //! server, and so does any failed sync, because the kernel may have dropped the data (rule 3).
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -32,6 +33,11 @@ pub enum ServerError {
         "the folder has format {found}, and this release reads format {known}: use the release that wrote it"
     )]
     Format { found: u32, known: u32 },
+    #[error(
+        "this folder lacks writes that storage confirmed to the client at {0}, so it is an older \
+         copy: start on the right folder, or stop every node to go on from this one"
+    )]
+    Older(SocketAddr),
     #[error("a block size of {0} is not a power of two from 64 to 65536")]
     BlockSize(usize),
 }
@@ -105,12 +111,17 @@ impl Health {
                     baton_host::sleep(RETRY_WHEN_FULL).await;
                 }
                 Err(error) => {
-                    self.failure.lock().get_or_insert(error);
-                    self.failed.notify_waiters();
+                    self.fail(error);
                     return std::future::pending().await;
                 }
             }
         }
+    }
+
+    /// Has the server stop.
+    pub fn fail(&self, error: ServerError) {
+        self.failure.lock().get_or_insert(error);
+        self.failed.notify_waiters();
     }
 
     pub async fn failure(&self) -> ServerError {

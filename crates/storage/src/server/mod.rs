@@ -117,7 +117,7 @@ impl Server {
         self.address
     }
 
-    /// Serves until the disk fails, then drops every client. The process should then exit.
+    /// Serves until the disk fails or the folder proves to be an older copy, then drops every client. The process should then exit.
     pub async fn run(self) -> ServerError {
         let error = self.service.health.failure().await;
         drop(self.listening);

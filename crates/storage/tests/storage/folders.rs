@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use baton_model::Lsn;
-use baton_simhost::DiskImage;
+use baton_simhost::{DiskImage, Machine};
 use baton_storage::Session;
 
 use crate::rig::{Rig, admit, page, pause};
 
 /// Restarts the server on a disk from before `write`, which must be refused with `cause`.
+/// An older copy stops the server as well.
 fn is_refused(is_empty: bool, write: impl AsyncFn(&Session) + 'static, cause: &'static str) {
     baton_simhost::run(1, async move {
         let (rig, storage, session) = Rig::with_session().await;
@@ -25,11 +26,18 @@ fn is_refused(is_empty: bool, write: impl AsyncFn(&Session) + 'static, cause: &'
 
         restart_on(older);
         // A client that knows no better moves the wrong folder on.
-        let naive = admit(&rig.connect().await).await;
-        naive.append(Lsn(0), vec![1; 50_000].into()).await.unwrap();
+        let (link, local) = (Machine::current().link_to(rig.machine), rig.clone());
+        link.cut();
+        let naive = async move {
+            let session = admit(&local.connect().await).await;
+            session.append(Lsn(0), vec![1; 50_000].into()).await
+        };
+        assert_eq!(rig.machine.call(naive).await, Some(Ok(())));
+        link.heal();
         let mut tick = Box::pin(session.tick(1));
         assert!(baton_host::timeout(Duration::from_secs(5), &mut tick).await.is_err());
-        assert!(storage.trouble().unwrap().contains(cause), "{:?}", storage.trouble());
+        let said = if is_empty { storage.trouble() } else { rig.stopped_by() };
+        assert!(said.as_ref().unwrap().contains(cause), "{said:?}");
 
         restart_on(current);
         tick.await.unwrap();
