@@ -112,7 +112,11 @@ impl Session {
             }
         }
         if uses_id {
-            self.receive_id().await?;
+            match self.receive_id().await {
+                // The question arrived inside the block that had just failed.
+                Err(failure) if result.is_err() && failure.has_code(&["25P02"]) => {}
+                other => other?,
+            }
         }
         result.map(drop)
     }

@@ -31,6 +31,8 @@ pub struct Cluster {
     pub(crate) pace: Pace,
     pub(crate) violation: SetOnce<Violation>,
     pub(crate) disk_has_been_full: Cell<bool>,
+    /// While set, storage may stop because its folder is an older copy.
+    pub folder_is_older: Cell<bool>,
     /// Storage may stop itself, because its disk has failed.
     pub(crate) disk_has_failed: Cell<bool>,
     history: RefCell<History>,
@@ -63,6 +65,7 @@ impl Cluster {
             pace: Pace::default(),
             violation: SetOnce::new(),
             disk_has_been_full: Cell::new(false),
+            folder_is_older: Cell::new(false),
             disk_has_failed: Cell::new(false),
             history: RefCell::default(),
             observer: OnceCell::new(),

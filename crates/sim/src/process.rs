@@ -37,6 +37,9 @@ pub async fn storage(cluster: Rc<Cluster>) {
         Err(error) => error,
     };
     tracing::info!(%error, "storage stops");
+    if cluster.folder_is_older.get() && matches!(error, baton_storage::ServerError::Older(_)) {
+        return;
+    }
     if cluster.disk_has_failed.get() || cluster.disk_has_been_full.get() {
         supervise(&cluster, Cluster::start_storage);
     } else if cluster.storage.is_running() {

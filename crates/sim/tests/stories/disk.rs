@@ -84,14 +84,17 @@ fn running_nodes_refuse_an_older_or_an_empty_folder_and_go_on_with_the_right_one
             stage.storage.kill();
             let right = disk.image();
             disk.restore(wrong);
+            stage.folder_is_older.set(!is_empty);
             stage.start_storage();
 
             session.patience = Duration::from_secs(3);
             let id = session.begin_attempt();
             assert!(session.send(id, &[Statement::read(0, "")], false).await.is_err());
             assert!(baton_simhost::times_reached("storage-wrong-folder") > 0);
+            assert_eq!(stage.storage.is_running(), is_empty, "an older copy must stop the server");
             stage.storage.kill();
             disk.restore(right);
+            stage.folder_is_older.set(false);
             if !all_have_heard {
                 stage.machines().into_iter().for_each(baton_simhost::Machine::kill);
             }
