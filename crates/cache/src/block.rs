@@ -33,6 +33,7 @@ impl Block {
 impl Deref for Block {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         self.0.page.body()
     }
@@ -52,6 +53,7 @@ impl BlockMut {
         Self { cache: cache.clone(), copy: Some(copy), edits: Edits::default() }
     }
 
+    #[inline]
     fn copy(&self) -> &Copy {
         self.copy.as_ref().expect("the block is pinned")
     }
@@ -143,6 +145,7 @@ impl BlockMut {
 impl Deref for BlockMut {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         self.copy().page.body()
     }

@@ -43,6 +43,7 @@ impl Page {
         Self { id, version, body: body.into() }
     }
 
+    #[inline]
     pub fn body(&self) -> &[u8] {
         &self.body
     }

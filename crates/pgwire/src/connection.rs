@@ -157,6 +157,9 @@ impl Connection {
 
     fn decode_into(&mut self, into: &mut VecDeque<Request>) {
         for _ in 0..MAX_BATCH {
+            if let Some(data) = decode::copy_data(&mut self.input) {
+                into.push_back(Request::CopyData(data));
+            }
             match decode::frame(&mut self.input, decode::session_limit) {
                 Ok(None) => return,
                 Ok(Some((decode::TERMINATE, _))) => return self.ended = true,

@@ -1,4 +1,4 @@
-//! Decoding what a client sends. Nothing here does I/O or copies a value.
+//! Decoding what a client sends. Nothing here does I/O, and values are slices of the input.
 //!
 //! A message with a sound frame and a bad body is an ordinary error, which the session reports in
 //! its turn. A bad frame ends the connection, since the next message can't be found.
@@ -100,6 +100,20 @@ pub fn frame(
     }
     input.advance(HEADER);
     Ok(Some((kind, Body(if len == 0 { Bytes::new() } else { input.split_to(len).freeze() }))))
+}
+
+/// Takes all the whole `CopyData` messages off the front of `input` as one. libpq sends one for
+/// each row, and where they are cut means nothing.
+pub fn copy_data(input: &mut BytesMut) -> Option<Bytes> {
+    let (mut read, mut joined) = (0, 0);
+    while let Some(&[b'd', ref len @ ..]) = input[read..].first_chunk::<HEADER>()
+        && let len @ 4..=MAX_SMALL_MESSAGE = u32::from_be_bytes(*len) as usize
+        && read + len < input.len()
+    {
+        input.copy_within(read + HEADER..=read + len, joined);
+        (read, joined) = (read + len + 1, joined + len - 4);
+    }
+    (read > 0).then(|| input.split_to(read).freeze().slice(..joined))
 }
 
 /// Appends what one message asks for.

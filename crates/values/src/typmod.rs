@@ -1,7 +1,5 @@
 //! Types as SQL spells them, and their modifiers: lengths, precisions and scales.
 
-use std::iter::repeat_n;
-
 use crate::time::{FULL_RANGE, RANGES, round_micros, timestamp};
 use crate::{CastContext, Context, Result, SqlError, Text, Type, Value, quote_ident, sql_error};
 
@@ -172,10 +170,13 @@ fn fit_string(mut text: Text, ty: Type, length: usize, context: CastContext) -> 
         }
         text.truncate(cut);
     } else if ty == Type::Bpchar && count < length {
-        let mut padded = String::with_capacity(text.len() + length - count);
+        const SPACES: &str = "                                                                ";
+        let mut padded = Text::with_capacity(text.len() + length - count);
         padded.push_str(&text);
-        padded.extend(repeat_n(' ', length - count));
-        text = padded.into();
+        for filled in (count..length).step_by(SPACES.len()) {
+            padded.push_str(&SPACES[..SPACES.len().min(length - filled)]);
+        }
+        text = padded;
     }
     Ok(text)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::{Edit, Modified, Refused, Table, to_sql_error};
 use baton_transactions::{Error, RowLock, Sight, Statement};
-use baton_values::{CastContext, Result, Value, apply_typmod, sql_error};
+use baton_values::{Result, Value, sql_error};
 
 use super::write::updated;
 use super::writer::{Batch, Writer};
@@ -183,7 +183,7 @@ impl<'a> Loader<'a> {
         Ok(Self { run, rules, columns: columns.to_vec(), defaults, batch, numbers })
     }
 
-    /// The values have their columns' types, but need not fit their modifiers. Rows are written in
+    /// The values have their columns' types, and fit their modifiers. Rows are written in
     /// batches, so an error may be about an earlier one. It names the row by the caller's `number`.
     pub async fn insert(&mut self, number: usize, values: Vec<Value>) -> Result<(), Refused> {
         match self.gather(values).await {
@@ -194,11 +194,11 @@ impl<'a> Loader<'a> {
     }
 
     async fn gather(&mut self, values: Vec<Value>) -> Result<()> {
-        let (cx, columns) = (self.run.context(), &self.rules.row.table.columns);
-        let mut row = vec![Value::Null; columns.len()];
-        for (&at, value) in self.columns.iter().zip(values) {
-            row[at] =
-                apply_typmod(value, columns[at].ty, columns[at].typmod, CastContext::Assignment)?;
+        let (cx, width) = (self.run.context(), self.rules.row.table.columns.len());
+        let mut row = values;
+        if !self.columns.iter().copied().eq(0..width) {
+            let values = std::mem::replace(&mut row, vec![Value::Null; width]);
+            self.columns.iter().zip(values).for_each(|(&at, value)| row[at] = value);
         }
         for (at, default) in &self.defaults {
             row[*at] = cx.eval(default).await?;
