@@ -86,6 +86,9 @@ pub enum IndexKind {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexState {
+    /// Writers remove entries and add none, since others who don't know of the index yet would
+    /// leave those behind.
+    Announced,
     /// Writers keep it up, but it may lack older rows, so no query may read it.
     Building,
     Ready,

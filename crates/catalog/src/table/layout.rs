@@ -77,6 +77,20 @@ pub(super) fn entry(
     row: &[Value],
     expressions: &dyn IndexExpressions,
 ) -> Result<Option<Entry>> {
+    match table.indexes[at].state {
+        crate::IndexState::Announced => Ok(None),
+        _ => possible_entry(table, at, row_key, row, expressions),
+    }
+}
+
+/// The entry that any writer may have given the row, whatever state it saw the index in.
+pub(super) fn possible_entry(
+    table: &Table,
+    at: usize,
+    row_key: &[u8],
+    row: &[Value],
+    expressions: &dyn IndexExpressions,
+) -> Result<Option<Entry>> {
     let index = &table.indexes[at];
     if index.predicate.is_some() && !expressions.predicate(at, row)? {
         return Ok(None);

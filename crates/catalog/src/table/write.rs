@@ -180,7 +180,7 @@ impl Rows<'_> {
             {
                 continue;
             }
-            let before = layout::entry(self.table, at, key, old, expressions)?;
+            let before = layout::possible_entry(self.table, at, key, old, expressions)?;
             let after = match new {
                 Some(new) => {
                     layout::entry(self.table, at, new_key.unwrap_or(key), new, expressions)?
@@ -263,7 +263,7 @@ impl Rows<'_> {
     async fn delete_entry(&self, at: usize, entry: &Entry) -> Result<()> {
         let index = &self.table.indexes[at];
         // In a unique index that is still being built, the key may be another row's.
-        if index.state == crate::IndexState::Building {
+        if index.state != crate::IndexState::Ready {
             let held = self.statement.get(index.tree, &entry.key, Sight::Latest).await.or_sql()?;
             if held.is_none_or(|held| held.value != entry.value) {
                 return Ok(());

@@ -42,7 +42,7 @@ pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
         return draft.save().await;
     }
     let (tree, oid) = (env.transaction().create_tree().await.or_sql()?, index.oid);
-    draft.table.indexes.push(Index { tree, state: IndexState::Building, ..index });
+    draft.table.indexes.push(Index { tree, state: IndexState::Announced, ..index });
     draft.save().await?;
     Backfill { env, table: draft.table.oid, index: oid }.run().await
 }
@@ -183,9 +183,10 @@ pub(super) async fn reindex(env: &Env, kind: Kind, name: &Name) -> Result<()> {
 
 /// Fills an index while writers go on.
 ///
-/// Once the index is published as `Building` and every writer that started without it has ended,
-/// each change of a row keeps that row's entry right. What is left are the rows that nobody has
-/// changed since. Each is entered under its own lock, so that it can't change meanwhile.
+/// The index is published as `Announced` and then as `Building`, each time waiting for the writers
+/// that started before. So nobody adds an entry while there is a writer who would not remove it,
+/// and in the end each change of a row keeps that row's entry right. What is left are the rows that
+/// nobody has changed since. Each is entered under its own lock, so that it can't change meanwhile.
 struct Backfill<'e> {
     env: &'e Env,
     table: Oid,
@@ -196,10 +197,15 @@ impl Backfill<'_> {
     /// Leaves its last transaction, which makes the index ready, for the session to commit.
     async fn run(&self) -> Result<()> {
         let env = self.env;
-        self.next_transaction(TableLock::AccessShare).await?;
-        if !baton_host::planted!("index-built-before-old-writers-end") {
-            env.transaction().wait_for_users(self.table.into(), TableLock::Share).await.or_sql()?;
+        self.outwait_writers().await?;
+        let (table, at) = self.next_transaction(TableLock::ShareUpdateExclusive).await?;
+        // A rewrite of the table may have made it ready.
+        if table.indexes[at].state == IndexState::Announced {
+            let mut draft = Draft::of(env, &table);
+            draft.table.indexes[at].state = IndexState::Building;
+            draft.save().await?;
         }
+        self.outwait_writers().await?;
         let (mut after, mut tree) = (None, None);
         loop {
             let (table, at) = self.next_transaction(TableLock::RowShare).await?;
@@ -223,6 +229,15 @@ impl Backfill<'_> {
         draft.table.indexes[at].state = IndexState::Ready;
         draft.table.indexes[at].complete_since = Some(env.statement().snapshot().await.or_sql()?);
         draft.save().await
+    }
+
+    /// Commits, and waits for the writers that may not have seen that commit.
+    async fn outwait_writers(&self) -> Result<()> {
+        self.next_transaction(TableLock::AccessShare).await?;
+        if baton_host::planted!("index-built-before-old-writers-end") {
+            return Ok(());
+        }
+        self.env.transaction().wait_for_users(self.table.into(), TableLock::Share).await.or_sql()
     }
 
     /// Returns the keys that it found no row to lock at.
