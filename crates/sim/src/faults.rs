@@ -20,6 +20,8 @@ pub enum Fault {
     /// Two or three nodes crash, each while the one before is being recovered.
     CrashSeveral,
     CrashEverything,
+    /// A node's appends are stuck on their way while its ticks pass, and then it loses power.
+    CrashBehindLog,
     /// A node crashes, and then a process dies or freezes at a rarely reached mark.
     StrikeAtMark,
     Pause,
@@ -49,6 +51,9 @@ const STORM: &[Fault] = &[
     CrashSeveral,
     CrashSeveral,
     CrashEverything,
+    CrashBehindLog,
+    CrashBehindLog,
+    CrashBehindLog,
     StrikeAtMark,
     StrikeAtMark,
     StrikeAtMark,
@@ -71,6 +76,9 @@ const STORM: &[Fault] = &[
     FillDisk,
     SkewClock,
 ];
+
+/// Roughly, in bytes on the wire. A tick is smaller.
+const SMALLEST_APPEND: usize = 64;
 
 pub type Tally = BTreeMap<Fault, u64>;
 
@@ -178,6 +186,13 @@ impl Injector {
                 }
             }
             CrashEverything => cluster.machines().into_iter().chain([storage]).for_each(crash),
+            CrashBehindLog => {
+                links.push(node.link_to(storage));
+                links[0].hold_large_writes(SMALLEST_APPEND);
+                sleep(millis(1..30)).await;
+                node.cut_power();
+                links[0].reset_connections();
+            }
             StrikeAtMark => {
                 self.ambushes.update(|left| left + 1 + below(2));
                 if !one_in(4) {
@@ -239,7 +254,10 @@ impl Injector {
             StrikeAtMark => Machine::all().for_each(Machine::resume),
             _ => {}
         }
-        if matches!(fault, Crash | CrashSeveral | CrashEverything | StrikeAtMark | Leave) {
+        if matches!(
+            fault,
+            Crash | CrashSeveral | CrashBehindLog | CrashEverything | StrikeAtMark | Leave
+        ) {
             for index in self.some_nodes(cluster.scenario.nodes) {
                 cluster.start_node(index);
                 sleep(pick(&[Duration::ZERO, millis(0..5)])).await;

@@ -84,6 +84,7 @@ async fn whole_node(cluster: &Cluster, node: usize, config: baton_membership::Co
     if scenario.tiny_transaction_limits {
         config.transactions = baton_transactions::Config::tiny();
     }
+    config.transactions.max_snapshot_age = scenario.snapshot_lifetime;
     let running = Rc::new(baton_node::Node::start(config).await?);
     let weak = Rc::downgrade(&running);
     slot.current.replace(Some(Box::new(move || {

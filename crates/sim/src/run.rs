@@ -18,6 +18,8 @@ use crate::{blocks, sql};
 
 /// How long a healthy cluster gets for each step that the simulator waits on.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// On average, over all the clients of a healthy cluster.
+const SLOWEST_COMMIT: Duration = Duration::from_millis(30);
 const LONGEST_SCRIPT: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
@@ -93,16 +95,18 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     keep_committing(cluster).await?;
     cluster.pace.stop();
     step("finishing the clients' transactions", join_all(clients)).await?;
+    if cluster.scenario.stack == Stack::Sql {
+        step("recovering", cluster.whole()).await?;
+        sprint(cluster).await?;
+    }
     Ok(tally)
 }
 
-/// Runs the healed cluster up to the scenario's count of commits. It may not stall, nor crawl.
+/// Runs the healed cluster up to the scenario's count of commits. It may not stall, and blocks may
+/// not crawl. Random SQL may, since its clients dawdle and deadlock: [`sprint`] times that stack.
 async fn keep_committing(cluster: &Cluster) -> Verdict {
     let (scenario, pace) = (&cluster.scenario, &cluster.pace);
-    // SQL transactions may all queue for one row, each holding it through many reads and syncs.
-    let turn = (scenario.host.network_delay.mean() + scenario.host.disk_delay.mean()) * 50;
-    let queueing = if scenario.stack == Stack::Sql { turn } else { Duration::ZERO };
-    let deadline = now() + PATIENCE.max(queueing * scenario.commits as u32);
+    let deadline = now() + SLOWEST_COMMIT * scenario.commits as u32;
     let mut latest = (pace.commits(), now());
     while latest.0 < scenario.commits {
         pace.rush(40).await;
@@ -110,8 +114,23 @@ async fn keep_committing(cluster: &Cluster) -> Verdict {
             latest = (pace.commits(), now());
         }
         require!(Checker::Progress, latest.1.elapsed() <= LONGEST_STALL, "commits have stopped");
-        require!(Checker::Progress, now() <= deadline, "commits crawl, with {} so far", latest.0);
+        let in_time = scenario.stack == Stack::Sql || now() <= deadline;
+        require!(Checker::Progress, in_time, "commits crawl, with {} so far", latest.0);
     }
+    Ok(())
+}
+
+/// Every node at once runs short transactions, which share blocks but cannot deadlock.
+async fn sprint(cluster: &Rc<Cluster>) -> Verdict {
+    let scenario = &cluster.scenario;
+    let each = 64usize.div_ceil(scenario.nodes);
+    let run = async |node| {
+        let key = node as u64 % scenario.registers;
+        sql::write_repeatedly(cluster, node, key..key + 1, each).await;
+    };
+    let limit = SLOWEST_COMMIT * (each * scenario.nodes) as u32;
+    let finished = timeout(limit, join_all((0..scenario.nodes).map(run))).await;
+    require!(Checker::Progress, finished.is_ok(), "short transactions crawl");
     Ok(())
 }
 

@@ -45,6 +45,8 @@ pub struct Scenario {
     pub longest_filler: u64,
     pub changes_schema: bool,
     pub tiny_transaction_limits: bool,
+    /// Older snapshots may lose their row versions.
+    pub snapshot_lifetime: Duration,
     pub weather: Weather,
     pub faults: usize,
     /// The run goes on until this many writing transactions have been acknowledged.
@@ -85,6 +87,7 @@ impl Scenario {
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
             commits: 1000,
+            snapshot_lifetime: Duration::from_millis(pick(&[60, 3_600_000, 3_600_000])),
         }
     }
 
@@ -111,6 +114,7 @@ impl Scenario {
             weather: Weather::Storm,
             faults: 0,
             commits: 0,
+            snapshot_lifetime: Duration::from_secs(3600),
         }
     }
 

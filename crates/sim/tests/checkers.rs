@@ -54,7 +54,7 @@ fn register(key: u64, (version, writer): (u64, u64)) -> Register {
 
 #[test]
 fn a_read_may_miss_a_commit_only_until_it_is_acknowledged() {
-    for (start, verdict) in [(9, None), (11, Some(Checker::Visibility))] {
+    for (start, verdict) in [(9, None), (10, Some(Checker::Visibility))] {
         let mut story = Story::new();
         story.commit(0, 10, &[], X);
         story.read(start, 20, &[(X, FIRST)]);

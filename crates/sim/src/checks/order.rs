@@ -113,7 +113,7 @@ impl Order {
         while let Some(id) = ready.pop() {
             require!(
                 Checker::Visibility,
-                instants[id] <= self.points[id].within.end,
+                pushed_by[id].is_none() || instants[id] < self.points[id].within.end,
                 "the first of these ended before the last began: {}",
                 self.describe(std::iter::successors(Some(id), |&id| pushed_by[id]))
             );

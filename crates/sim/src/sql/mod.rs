@@ -4,6 +4,7 @@ mod connection;
 mod program;
 mod scram;
 mod session;
+mod statement;
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -16,13 +17,15 @@ use crate::checks::{Checker, Verdict, require};
 use crate::cluster::Cluster;
 use crate::history::{AttemptId, Ending, FinalState, Outcome, Row};
 use crate::scenario::Weather;
-use program::{Author, SCHEMA, SCRATCH, TABLES};
+use program::Author;
 use session::number;
+use statement::{SCHEMA, SCRATCH, TABLES};
 
 pub use connection::{Failure, Query};
-pub use program::{Delivery, Program, Statement};
+pub use program::{Delivery, Program};
 pub use scram::PASSWORD;
 pub use session::Session;
+pub use statement::Statement;
 
 /// Connects to `node`, or to any node, however long that takes.
 pub async fn connect(cluster: &Rc<Cluster>, node: Option<usize>) -> Session {
@@ -85,6 +88,12 @@ pub async fn client(cluster: Rc<Cluster>) {
             pry(&cluster, &mut session).await;
             continue;
         }
+        if cluster.scenario.changes_schema && one_in(200) {
+            let sql = "CREATE INDEX CONCURRENTLY IF NOT EXISTS by_version ON registers (version)";
+            // Another client may make or drop it meanwhile.
+            let _ = session.query(&Query::new(sql), &["42P07", "42704"]).await;
+            continue;
+        }
         let id = session.begin_attempt();
         let program = Author { scenario: &cluster.scenario, id, own_rows: &own_rows }.draw();
         if cluster.scenario.weather == Weather::Storm && one_in(100) {
@@ -122,14 +131,22 @@ async fn pry(cluster: &Cluster, session: &mut Session) {
     }
 }
 
-/// Shows that `node` commits, and that no register is left locked.
-pub async fn write_through(cluster: &Rc<Cluster>, node: usize, keys: Range<u64>) {
+/// Commits `times` transactions on `node`, each of which writes the registers and signs the ledger.
+pub async fn write_repeatedly(
+    cluster: &Rc<Cluster>,
+    node: usize,
+    keys: Range<u64>,
+    mut times: usize,
+) {
     let write = async |session: &mut Session| {
-        let id = session.begin_attempt();
-        let writes = keys.clone().map(|key| Statement::write(id, key, ""));
-        let statements = writes.chain([Statement::sign_ledger(id, "")]).collect();
-        let ending = session.run(id, Program::autocommit(statements)).await;
-        matches!(ending, Ending::Acknowledged(_)).then_some(())
+        while times > 0 {
+            let id = session.begin_attempt();
+            let writes = keys.clone().map(|key| Statement::write(id, key, ""));
+            let statements = writes.chain([Statement::sign_ledger(id, "")]).collect();
+            let ending = session.run(id, Program::autocommit(statements)).await;
+            times -= matches!(ending, Ending::Acknowledged(_)).then_some(1)?;
+        }
+        Some(())
     };
     persist(cluster, Some(node), write).await;
 }

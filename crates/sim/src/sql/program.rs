@@ -1,111 +1,13 @@
-//! The schema, and the random transactions that clients run on it.
+//! The random transactions that clients run.
 
-use baton_simhost::random::{below, one_in, pick, within};
+use std::time::Duration;
+
+use baton_simhost::random::{below, millis, one_in, pick, within};
 
 use super::connection::Query;
+use super::statement::{Meaning, SCRATCH, Statement};
 use crate::history::{AttemptId, Isolation, Row};
 use crate::scenario::Scenario;
-
-pub const SCHEMA: &[&str] = &[
-    "CREATE TABLE registers (key int PRIMARY KEY, version bigint NOT NULL DEFAULT 0,
-        writer bigint NOT NULL DEFAULT 0, previous bigint, filler text)",
-    "CREATE INDEX registers_by_writer ON registers (writer)",
-    "CREATE TABLE ledger (id bigint PRIMARY KEY, serial bigserial, filler text)",
-    "CREATE TABLE claims (id bigint PRIMARY KEY, name int UNIQUE)",
-    "CREATE TABLE parents (name int PRIMARY KEY)",
-    "CREATE TABLE children (id bigint, parent int REFERENCES parents)",
-];
-
-/// The tables whose rows the history follows.
-pub const TABLES: [&str; 3] = ["ledger", "claims", "children"];
-/// Stands for the tables named `scratch_<attempt>`, each of which counts as a row.
-pub const SCRATCH: &str = "scratch";
-
-const READ: &str = "SELECT key, version, writer FROM registers";
-
-/// What a statement's success says for the history.
-#[derive(Clone, Debug)]
-pub enum Meaning {
-    Nothing,
-    /// Returns the register as it was.
-    Writes(u64),
-    /// Returns exactly these registers, in any order.
-    Reads {
-        keys: std::ops::Range<u64>,
-        locked: bool,
-    },
-    ShowsXid,
-    /// Returns a sequence value, if anything.
-    Adds(Row),
-    Removes(Row),
-    /// Returns the IDs of the rows that it removed from this table.
-    RemovesReturned(&'static str),
-    /// Returns what breaks a constraint.
-    Audits,
-    Savepoint,
-    RollbackToSavepoint,
-}
-
-#[derive(Clone, Debug)]
-pub struct Statement {
-    pub query: Query,
-    pub meaning: Meaning,
-    /// A SQLSTATE that the data may rightly cause.
-    pub may_fail: Option<&'static str>,
-}
-
-impl Statement {
-    pub fn plain(sql: impl Into<String>) -> Self {
-        Self::new(Query::new(sql), Meaning::Nothing)
-    }
-
-    fn new(query: Query, meaning: Meaning) -> Self {
-        Self { query, meaning, may_fail: None }
-    }
-
-    fn or(self, code: &'static str) -> Self {
-        Self { may_fail: Some(code), ..self }
-    }
-
-    pub fn show_xid() -> Self {
-        Self::new(Query::new("SELECT pg_current_xact_id()"), Meaning::ShowsXid)
-    }
-
-    pub fn write(id: AttemptId, key: u64, filler: &str) -> Self {
-        let sql = "UPDATE registers SET version = version + 1, previous = writer, writer = $1, \
-                   filler = $2 WHERE key = $3 RETURNING key, version - 1, previous";
-        Self::new(Query::new(sql).bind(id.0).bind(filler).bind(key), Meaning::Writes(key))
-    }
-
-    pub fn read(key: u64, lock: &str) -> Self {
-        let meaning = Meaning::Reads { keys: key..key + 1, locked: !lock.is_empty() };
-        Self::new(Query::new(format!("{READ} WHERE key = $1 {lock}")).bind(key), meaning)
-    }
-
-    pub fn scan(keys: std::ops::Range<u64>) -> Self {
-        let order = pick(&["", "ORDER BY key DESC"]);
-        let query = Query::new(format!("{READ} WHERE key >= $1 AND key < $2 {order}"));
-        Self::new(query.bind(keys.start).bind(keys.end), Meaning::Reads { keys, locked: false })
-    }
-
-    fn scan_by_writer(registers: u64) -> Self {
-        let query = Query::new(format!("{READ} WHERE writer >= 0 ORDER BY writer"));
-        Self::new(query, Meaning::Reads { keys: 0..registers, locked: false })
-    }
-
-    pub fn sign_ledger(id: AttemptId, filler: &str) -> Self {
-        let query = Query::new("INSERT INTO ledger (id, filler) VALUES ($1, $2) RETURNING serial");
-        Self::new(query.bind(id.0).bind(filler), Meaning::Adds(Row { table: "ledger", id }))
-    }
-
-    fn remove(row: Row) -> Self {
-        let query = match row.table {
-            SCRATCH => Query::new(format!("DROP TABLE scratch_{}", row.id.0)),
-            table => Query::new(format!("DELETE FROM {table} WHERE id = $1")).bind(row.id.0),
-        };
-        Self::new(query, Meaning::Removes(row))
-    }
-}
 
 /// How a transaction's statements are sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,12 +28,20 @@ pub struct Program {
     pub asks_next_xid: bool,
     pub statements: Vec<Statement>,
     pub rolls_back: bool,
+    /// A pause before one of the statements that are sent one by one.
+    pub dawdle: Duration,
 }
 
 impl Program {
     pub fn autocommit(statements: Vec<Statement>) -> Self {
-        let (isolation, delivery) = (Isolation::ReadCommitted, Delivery::Autocommit);
-        Self { isolation, delivery, asks_next_xid: false, statements, rolls_back: false }
+        Self {
+            isolation: Isolation::ReadCommitted,
+            delivery: Delivery::Autocommit,
+            asks_next_xid: false,
+            statements,
+            rolls_back: false,
+            dawdle: Duration::ZERO,
+        }
     }
 }
 
@@ -145,29 +55,37 @@ pub struct Author<'a> {
 impl Author<'_> {
     pub fn draw(&self) -> Program {
         use {Delivery::*, Isolation::*};
-        let mut delivery = pick(&[OneByOne, Pipelined, Pipelined, Autocommit]);
-        let (statements, writes) = match below(20) {
-            0..3 => ((0..=below(3)).map(|_| self.read()).collect(), false),
-            3 | 4 => {
-                delivery = OneByOne;
-                (self.constrained(), true)
-            }
-            5 if self.scenario.changes_schema && one_in(3) => {
-                delivery = OneByOne;
-                (self.schema_change(), true)
-            }
-            _ => (self.payment(delivery), true),
-        };
-        let isolation = match delivery {
-            Autocommit => ReadCommitted,
-            _ => pick(&[ReadCommitted, ReadCommitted, RepeatableRead, Serializable]),
-        };
-        let rolls_back = delivery != Autocommit && one_in(20);
-        let mut program =
-            Program { isolation, delivery, asks_next_xid: false, statements, rolls_back };
-        if writes {
-            self.make_traceable(&mut program);
+        let mut program = Program::autocommit(Vec::new());
+        program.delivery = pick(&[OneByOne, Pipelined, Pipelined, Autocommit]);
+        if program.delivery != Autocommit {
+            program.isolation = pick(&[ReadCommitted, ReadCommitted, RepeatableRead, Serializable]);
+            program.rolls_back = one_in(20);
         }
+        if one_in(40) {
+            program.dawdle = millis(0..pick(&[10, 100, 500]));
+        }
+        let kind = below(100);
+        if kind < 12 {
+            program.statements = (0..=below(3)).map(|_| self.read()).collect();
+            return program;
+        }
+        if kind < 14 {
+            let (statements, dawdle) = (self.report(), millis(0..pick(&[20, 300])));
+            let isolation = pick(&[RepeatableRead, Serializable]);
+            return Program { delivery: OneByOne, isolation, statements, dawdle, ..program };
+        }
+        // These must see each reply before they commit, or the history would not know what they did.
+        let careful = match kind {
+            14..24 => Some(self.constrained()),
+            24..28 => Some(self.take_seat(&mut program.isolation)),
+            28..30 if self.scenario.changes_schema => Some(self.schema_change()),
+            _ => None,
+        };
+        if careful.is_some() {
+            program.delivery = OneByOne;
+        }
+        program.statements = careful.unwrap_or_else(|| self.payment(program.delivery));
+        self.make_traceable(&mut program);
         program
     }
 
@@ -196,14 +114,19 @@ impl Author<'_> {
     }
 
     fn write(&self, key: u64) -> Statement {
-        Statement::write(self.id, key, &self.filler())
+        let (id, filler) = (self.id, self.filler());
+        match below(32) {
+            0 => Statement::write_range(id, key..self.scenario.registers.min(key + 4), &filler),
+            1 | 2 => Statement::upsert(id, key, &filler),
+            _ => Statement::write(id, key, &filler),
+        }
     }
 
     fn read(&self) -> Statement {
         let (key, registers) = (self.scenario.pick_register(), self.scenario.registers);
         match below(16) {
             0 => Statement::scan(0..registers),
-            1 => Statement::scan_by_writer(registers),
+            1 => Statement::scan_by(pick(&["writer", "version"]), registers),
             2..6 => Statement::scan(key..registers.min(key + 8)),
             _ => Statement::read(key, ""),
         }
@@ -238,6 +161,35 @@ impl Author<'_> {
             let old = self.own_rows.iter().filter(|row| row.table != SCRATCH).take(below(12));
             statements.extend(old.copied().map(Statement::remove));
         }
+        statements
+    }
+
+    /// Reads the same things twice, while writers split, merge and prune the leaves.
+    fn report(&self) -> Vec<Statement> {
+        let table = pick(&["ledger", "ledger", "claims", "children"]);
+        let query = Query::new(format!("SELECT count(*), sum(id) FROM {table}"));
+        let total = Statement::new(query, Meaning::Repeats);
+        vec![self.read(), total.clone(), total, self.read()]
+    }
+
+    /// Replaces whoever has a seat. No constraint keeps two out of one: each has its own guard.
+    fn take_seat(&self, isolation: &mut Isolation) -> Vec<Statement> {
+        let (name, level, guard) = pick(&[
+            (0, Isolation::ReadCommitted, "SELECT pg_advisory_xact_lock(1)"),
+            (1, Isolation::ReadCommitted, "LOCK TABLE seats IN SHARE ROW EXCLUSIVE MODE"),
+            (2, Isolation::Serializable, "SELECT 1"),
+        ]);
+        *isolation = level;
+        let audit = Query::new("SELECT name FROM seats GROUP BY name HAVING count(*) > 1");
+        let vacate = Query::new("DELETE FROM seats WHERE name = $1 RETURNING id").bind(name);
+        let sit = Query::new("INSERT INTO seats VALUES ($1, $2)").bind(self.id.0).bind(name);
+        let mut statements = vec![
+            Statement::plain(guard),
+            Statement::new(audit, Meaning::Audits),
+            Statement::new(vacate, Meaning::RemovesReturned("seats")),
+        ];
+        let row = Row { table: "seats", id: self.id };
+        statements.extend((!one_in(3)).then(|| Statement::new(sit, Meaning::Adds(row))));
         statements
     }
 

@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_host::{Instant, now, timeout};
-use baton_simhost::random::{one_in, pick};
+use baton_host::{Instant, now, sleep, timeout};
+use baton_simhost::random::{below, one_in, pick};
 
 use super::connection::{Connection, Failure, Protocol, Query, Replies, Rows};
-use super::program::{Delivery, Meaning, Program, Statement};
+use super::program::{Delivery, Program};
+use super::statement::{Meaning, Statement};
 use crate::checks::{Checker, LONGEST_STALL, Verdict, require};
 use crate::cluster::Cluster;
 use crate::history::{
@@ -29,6 +30,8 @@ pub struct Session {
     pub patience: Duration,
     /// How many writes the current attempt had made at its last savepoint, and readings.
     savepoint: (usize, usize),
+    /// What an attempt was last told by a statement that must repeat.
+    told: Option<(AttemptId, Rows)>,
 }
 
 pub fn number(text: &str) -> u64 {
@@ -45,8 +48,14 @@ impl Session {
             Weather::Storm => Duration::from_millis(pick(&[200, 1000, 8000])),
             Weather::Outages => LONGEST_STALL * 2,
         };
-        let mut session =
-            Self { cluster: cluster.clone(), node, connection: None, patience, savepoint: (0, 0) };
+        let mut session = Self {
+            cluster: cluster.clone(),
+            node,
+            connection: None,
+            patience,
+            savepoint: (0, 0),
+            told: None,
+        };
         let protocol = if one_in(5) { Protocol::Simple } else { Protocol::Prepared };
         let sent = now();
         let opened = timeout(patience, Connection::open(cluster.sql_address(node), protocol)).await;
@@ -91,6 +100,8 @@ impl Session {
     pub async fn query(&mut self, query: &Query, excused: &[&str]) -> Result<Rows, Failure> {
         let (sent, connection) = (now(), self.connection.as_mut().ok_or(Failure::Lost)?);
         let result = timeout(self.patience, connection.query(query)).await;
+        let (node, took) = (self.node + 1, sent.elapsed());
+        tracing::debug!("a query on node {node} took {took:?}: {query:?} {result:?}");
         self.judge(sent, result.unwrap_or(Err(Failure::Lost)), excused)
     }
 
@@ -141,7 +152,8 @@ impl Session {
     }
 
     async fn send_program(&mut self, id: AttemptId, program: Program) -> Result<(), Failure> {
-        let Program { isolation, delivery, asks_next_xid, mut statements, rolls_back } = program;
+        let Program { isolation, delivery, asks_next_xid, mut statements, rolls_back, dawdle } =
+            program;
         if asks_next_xid {
             self.ask_next_xid(id).await?;
         }
@@ -155,8 +167,12 @@ impl Session {
             statements.push(Statement::plain(if rolls_back { "ROLLBACK" } else { "COMMIT" }));
         }
         let last = if delivery == Delivery::OneByOne { statements.len() - 1 } else { 0 };
-        for statement in statements[..last].chunks(1) {
+        let pause_after = below(last.max(1));
+        for (index, statement) in statements[..last].chunks(1).enumerate() {
             self.send(id, statement, false).await?;
+            if index == pause_after && !dawdle.is_zero() {
+                sleep(dawdle).await;
+            }
         }
         self.send(id, &statements[last..], !rolls_back).await
     }
@@ -226,7 +242,7 @@ impl Session {
         }
         let attempt = history.attempt(id);
         let mut look = |keys: Range<u64>, locked| {
-            let Some(rows) = rows else { return Ok(None) };
+            let Some(rows) = rows else { return Ok(Vec::new()) };
             let mut registers: Vec<_> = rows.iter().map(|row| register(row)).collect();
             registers.sort_by_key(|register| register.key);
             let complete = registers.iter().map(|register| register.key).eq(keys.clone());
@@ -239,15 +255,23 @@ impl Session {
                 };
                 require!(Checker::Isolation, fits, "{id} wrote {own:?}, and then saw {seen:?}");
             }
-            let version = registers.first().map(|register| register.version);
+            let versions: Vec<_> = registers.iter().map(|register| register.version).collect();
             attempt.readings.push(Reading { during: during.clone(), registers, locked });
-            Verdict::Ok(version)
+            Verdict::Ok(versions)
         };
         match *meaning {
             Meaning::Nothing => {}
-            Meaning::Writes(key) => {
-                let version = look(key..key + 1, true)?.map(|replaced| replaced + 1);
-                attempt.writes.push(Write { key, version });
+            Meaning::Writes(ref keys) => {
+                let mut versions = look(keys.clone(), true)?.into_iter().map(|old| old + 1);
+                attempt
+                    .writes
+                    .extend(keys.clone().map(|key| Write { key, version: versions.next() }));
+            }
+            Meaning::Repeats => {
+                let now = rows.map(|rows| (id, rows.clone()));
+                let before = std::mem::replace(&mut self.told, now).filter(|(told, _)| *told == id);
+                let same = before.is_none() || before == self.told;
+                require!(Checker::Isolation, same, "{before:?} became {rows:?}");
             }
             Meaning::Reads { ref keys, locked } => drop(look(keys.clone(), locked)?),
             Meaning::ShowsXid => attempt.xid = attempt.xid.or(first_column.min()),

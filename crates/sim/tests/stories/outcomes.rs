@@ -150,5 +150,34 @@ async fn a_commit_is_stuck_on_its_way_to_storage(stage: &Stage) {
 
 #[test]
 fn a_commit_whose_client_has_hung_up_shows_nowhere_until_it_is_durable() {
-    tell(Stack::Sql, 3, a_commit_is_stuck_on_its_way_to_storage);
+    let story = a_commit_is_stuck_on_its_way_to_storage;
+    tell(Stack::Sql, 3, story);
+    for bug in ["rule-18-reply-before-durable", "rule-18-answer-before-durable"] {
+        expose(bug, Stack::Sql, 3, story);
+    }
+}
+
+async fn a_commit_reaches_storage_and_its_acknowledgement_does_not(stage: &Stage) {
+    let (mut session, id, commit) = prepare(stage, Id::Current).await;
+    let (node, storage) = (stage.machine(0), stage.storage);
+    let life = u64::from(stage.current(0).unwrap().0.id().0);
+    millis(100).await;
+    let mut cut = Some(storage.link_to(node));
+    baton_simhost::on_observation(move |name, numbers| {
+        if let Some(link) = cut.take_if(|_| name == "log-durable" && numbers[0] == life) {
+            link.cut();
+        }
+    });
+    session.patience = Duration::from_secs(5);
+    assert_eq!(session.send(id, &commit, true).await, Err(sql::Failure::Lost));
+    assert_eq!(sql::look_up(stage, id).await, Outcome::Committed);
+}
+
+#[test]
+fn a_node_that_does_not_know_an_outcome_hangs_up_and_does_not_call_it_aborted() {
+    let story = a_commit_reaches_storage_and_its_acknowledgement_does_not;
+    tell(Stack::Sql, 3, story);
+    for bug in ["rule-5-unknown-called-aborted", "rule-5-unknown-commit-called-aborted"] {
+        expose(bug, Stack::Sql, 3, story);
+    }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use baton_host::spawn_task;
 use baton_sim::Stack;
+use baton_sim::checks::Checker;
 use baton_sim::history::{AttemptId, Ending};
 use baton_sim::sql::{self, Failure, Session, Statement};
 use futures::future::join_all;
@@ -57,23 +58,37 @@ async fn a_node_is_left_behind_with_a_warm_cache(stage: &Stage) {
 
 #[test]
 fn a_node_that_wakes_after_its_eviction_serves_nothing_from_its_cache() {
-    tell(Stack::Sql, 3, a_node_is_left_behind_with_a_warm_cache);
+    let story = a_node_is_left_behind_with_a_warm_cache;
+    tell(Stack::Sql, 3, story);
+    for bug in ["rule-17-reply-unconfirmed", "rule-17-reply-without-round-trip"] {
+        assert_eq!(expose(bug, Stack::Sql, 3, story).checker, Checker::Visibility);
+    }
+}
+
+async fn a_node_is_evicted_and_comes_back(stage: &Stage) {
+    let (mut session, id) = open_transaction(stage, 0, 0).await;
+    let mut tied = sql::connect(stage, Some(0)).await;
+    let lock = sql::Query::new("SELECT pg_advisory_lock(1)");
+    tied.query(&lock, &[]).await.unwrap();
+    stage.machine(0).pause();
+    evicted(stage, 0).await;
+    stage.machine(0).resume();
+    stage.whole().await;
+
+    let closed = tied.query(&lock, &[]).await;
+    assert_eq!(closed.as_ref().map_err(Failure::code), Err(Some("57P01")));
+    let refused = session.send(id, &[Statement::plain("COMMIT")], true).await;
+    assert_eq!(refused.as_ref().map_err(Failure::code), Err(Some("40001")));
+    let id = session.begin_attempt();
+    session.send(id, &[Statement::write(id, 0, "")], true).await.unwrap();
 }
 
 #[test]
-fn an_evicted_node_keeps_its_clients_and_fails_their_open_transactions() {
-    tell(Stack::Sql, 3, async |stage| {
-        let (mut session, id) = open_transaction(stage, 0, 0).await;
-        stage.machine(0).pause();
-        evicted(stage, 0).await;
-        stage.machine(0).resume();
-        stage.whole().await;
-        let refused = session.send(id, &[Statement::plain("COMMIT")], true).await;
-        assert_eq!(refused.as_ref().map_err(Failure::code), Err(Some("40001")));
-
-        let id = session.begin_attempt();
-        session.send(id, &[Statement::write(id, 0, "")], true).await.unwrap();
-    });
+fn an_evicted_node_fails_open_transactions_and_closes_only_the_sessions_tied_to_its_life() {
+    tell(Stack::Sql, 3, a_node_is_evicted_and_comes_back);
+    for bug in ["rule-5-transaction-goes-on", "rule-5-tied-session-stays"] {
+        expose(bug, Stack::Sql, 3, a_node_is_evicted_and_comes_back);
+    }
 }
 
 #[test]
