@@ -20,14 +20,6 @@ fn with_two(
     });
 }
 
-async fn problems(node: &Node) -> Vec<String> {
-    let engine = node.engine.clone();
-    node.machine
-        .call(async move { baton_sql::check_indexes(&engine).await.unwrap() })
-        .await
-        .unwrap()
-}
-
 #[test]
 fn ddl_is_hidden_until_it_commits_and_then_seen_at_once() {
     with_two(1, async |_, a, b| {
@@ -172,7 +164,7 @@ fn an_index_built_concurrently_misses_no_write() {
                 assert!(writes >= 100, "the build passed a locked row");
             };
             join(build, write).await;
-            assert_eq!(problems(&nodes[2]).await, [""; 0]);
+            assert_eq!(nodes[2].check_indexes().await, [""; 0]);
         });
     }
 }
@@ -184,7 +176,7 @@ fn an_index_too_big_to_sort_in_memory_is_merged_from_runs() {
         a.run("CREATE TABLE t AS SELECT n * 7919 % 35000 AS v FROM generate_series(1, 35000) n")
             .await;
         a.run("CREATE UNIQUE INDEX ON t (v, repeat('x', 1000 + v * 0))").await;
-        assert_eq!(problems(&nodes[0]).await, [""; 0]);
+        assert_eq!(nodes[0].check_indexes().await, [""; 0]);
         assert_eq!(
             a.ask("CREATE UNIQUE INDEX ON t ((v % 34999), repeat('x', 1000 + v * 0))").await,
             "ERROR:  23505"

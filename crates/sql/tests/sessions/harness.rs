@@ -78,6 +78,14 @@ impl Node {
         self.machine.call(async move { life.end("a test ended it") }).await;
     }
 
+    pub async fn check_indexes(&self) -> Vec<String> {
+        let engine = self.engine.clone();
+        self.machine
+            .call(async move { baton_sql::check_indexes(&engine).await.unwrap() })
+            .await
+            .unwrap()
+    }
+
     pub async fn connect(&self) -> Connection {
         self.connect_with(&[("user", "baton")]).await.expect("the superuser connects")
     }
