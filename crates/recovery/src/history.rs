@@ -3,11 +3,14 @@
 use baton_host::{planted, rare};
 use baton_log::{BadRecord, Change};
 use baton_model::{BlockId, BlockMap, Page, Version};
+use bytes::Bytes;
 
 /// The changes that all unretired logs made to one block, encoded, in no order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct History {
-    changes: Vec<u8>,
+    /// Those of its whole bucket. Picking them out is left to the replay, so that pass one, which
+    /// requests wait for, neither copies nor allocates for each block.
+    changes: Bytes,
     last_version: Version,
 }
 
@@ -17,15 +20,16 @@ impl History {
     }
 }
 
-/// Adds encoded changes to the histories of their blocks.
-pub fn index(histories: &mut BlockMap<History>, mut changes: &[u8]) -> Result<(), BadRecord> {
-    while !changes.is_empty() {
-        let change = Change::decode(&mut changes)?;
-        let history = histories.entry(change.block).or_default();
-        history.last_version = history.last_version.max(change.version);
-        change.encode(&mut history.changes);
+/// The history of each block that one bucket's encoded changes name.
+pub fn index(changes: Bytes) -> Result<BlockMap<History>, BadRecord> {
+    let (mut histories, mut rest) = (BlockMap::default(), &changes[..]);
+    while !rest.is_empty() {
+        let Change { block, version, .. } = Change::decode(&mut rest)?;
+        let new = || History { changes: changes.clone(), last_version: version };
+        let history = histories.entry(block).or_insert_with(new);
+        history.last_version = history.last_version.max(version);
     }
-    Ok(())
+    Ok(histories)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -57,11 +61,13 @@ pub fn replay(
     let from_past_image = image.is_some();
     let mut page = image.unwrap_or(stored);
 
-    let (mut rest, mut changes) = (history.changes.as_slice(), Vec::new());
+    let (mut rest, mut changes) = (&history.changes[..], Vec::new());
     while !rest.is_empty() {
-        changes.push(Change::decode(&mut rest)?);
+        let change = Change::decode(&mut rest)?;
+        if change.block == page.id && change.version > page.version {
+            changes.push(change);
+        }
     }
-    changes.retain(|change| change.version > page.version);
     changes.sort_unstable_by_key(|change| change.version);
     if from_past_image && !changes.is_empty() {
         rare!("replay builds on a past image");
@@ -93,15 +99,16 @@ mod tests {
     }
 
     fn history(versions: &[u8]) -> History {
-        let (mut encoded, mut histories) = (Vec::new(), BlockMap::default());
+        let mut encoded = Vec::new();
         for &version in versions {
             let mut edits = Edits::default();
             edits.put(&mut page(version - 1), version.into(), &[version]);
             let version = Version(version.into());
             Change { block: BLOCK, version, edits: edits.as_bytes() }.encode(&mut encoded);
+            Change { block: BLOCK.next(), version: version.next(), edits: &[] }
+                .encode(&mut encoded);
         }
-        index(&mut histories, &encoded).unwrap();
-        histories.remove(&BLOCK).unwrap_or_default()
+        index(encoded.into()).unwrap().remove(&BLOCK).unwrap_or_default()
     }
 
     #[test]

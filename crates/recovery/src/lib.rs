@@ -14,4 +14,4 @@ mod history;
 mod scan;
 
 pub use history::{History, ReplayError, Replayed, index, replay};
-pub use scan::{Message, Sorter, stripes};
+pub use scan::{Lot, Message, Sorter, stripes};

@@ -11,11 +11,25 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// Encoded changes, for buckets that the receiver masters.
-    Found(Vec<(BucketId, Bytes)>),
+    Found(Lot),
     /// The sender has sent all of its share, or could not read it.
     Scanned(Result<(), String>),
     /// To the oldest member: storage holds every dead change in the sender's buckets.
     Settled,
+}
+
+/// The changes of many buckets in one buffer, since each bucket has only a few.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lot {
+    lengths: Vec<(BucketId, usize)>,
+    changes: Bytes,
+}
+
+impl Lot {
+    pub fn by_bucket(self) -> impl Iterator<Item = (BucketId, Bytes)> {
+        let Self { lengths, mut changes } = self;
+        lengths.into_iter().map(move |(bucket, length)| (bucket, changes.split_to(length)))
+    }
 }
 
 /// The parts of a log that reader number `reader` of `readers` must read. Stripes are counted from
@@ -58,17 +72,23 @@ impl<'a> Sorter<'a> {
     }
 
     /// Takes what has been sorted, as one message for each master.
-    pub fn drain(&mut self) -> impl Iterator<Item = (LifeId, Message)> + use<> {
+    pub fn drain(&mut self) -> Vec<(LifeId, Message)> {
         let mut by_master = std::collections::BTreeMap::<_, Vec<_>>::new();
-        for (bucket, changes) in self.buckets.iter_mut().enumerate() {
+        for (bucket, changes) in (0..).map(BucketId).zip(&self.buckets) {
             if !changes.is_empty() {
-                let bucket = BucketId(bucket as u16);
-                let found = by_master.entry(self.view.assignment(bucket).master).or_default();
-                found.push((bucket, std::mem::take(changes).into()));
+                let master = self.view.assignment(bucket).master;
+                by_master.entry(master).or_default().push((bucket, changes.len()));
             }
         }
+        let found = |(master, lengths): (LifeId, Vec<(BucketId, usize)>)| {
+            let mut changes = Vec::with_capacity(lengths.iter().map(|(_, length)| length).sum());
+            for (bucket, _) in &lengths {
+                changes.append(&mut self.buckets[usize::from(bucket.0)]);
+            }
+            (master, Message::Found(Lot { lengths, changes: changes.into() }))
+        };
         self.bytes = 0;
-        by_master.into_iter().map(|(master, found)| (master, Message::Found(found)))
+        by_master.into_iter().map(found).collect()
     }
 }
 

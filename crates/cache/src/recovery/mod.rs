@@ -81,7 +81,7 @@ impl Recovery {
 }
 
 impl Cache {
-    /// Ends the last view's run, and opens the mailbox of this one's.
+    /// Ends the last view's run, opens the mailbox of this one's, and starts to read the logs.
     pub(crate) fn prepare_recovery(&self, view: &Arc<View>) -> Run {
         let ((sender, messages), (run, abort)) =
             (mpsc::unbounded_channel(), AbortHandle::new_pair());
@@ -90,6 +90,9 @@ impl Cache {
             last.run.abort();
         }
         self.0.recovery.reports.lock().begin(view);
+        if !view.unretired.is_empty() {
+            self.start_reading(view);
+        }
         Run { view: view.clone(), inbox: Inbox { messages, settled: 0 }, abort }
     }
 

@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_model::{BlockMap, BucketId, HashMap, LifeId, Lsn, View};
+use baton_model::{BucketId, HashMap, LifeId, Lsn, View};
 use baton_recovery::{Message, Sorter, index, stripes};
 use bytes::Bytes;
-use futures::future::{join, join_all, try_join_all};
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
 
@@ -16,27 +16,40 @@ use crate::Cache;
 const READS_IN_FLIGHT: usize = 4;
 /// Sorted changes go to their masters in lots of about this size.
 const LOT: usize = 2 << 20;
+/// How much is indexed before the worker's other tasks get a turn: about a millisecond's work.
+const TURN: usize = 1 << 20;
 
 impl Cache {
-    pub(super) async fn scan(&self, view: &Arc<View>, inbox: &mut Inbox) -> Result<(), String> {
-        let share = async {
-            let result = self.read_share(view).await;
+    /// Reads this node's share, and sends it to the masters. It needs no bucket of this node, so it
+    /// runs on another worker while this one adopts the view.
+    pub(super) fn start_reading(&self, view: &Arc<View>) {
+        let (cache, view) = (self.clone(), view.clone());
+        let worker = (baton_host::worker() + 1) % baton_host::workers();
+        self.0.life.spawn_on(worker, async move || {
+            let result = cache.read_share(&view).await;
             for member in view.lives() {
-                self.tell(member, view.number, Message::Scanned(result.clone()));
+                cache.tell(member, view.number, Message::Scanned(result.clone()));
             }
-        };
-        let ((), (mut found, result)) = join(share, gather(view, inbox)).await;
+        });
+    }
+
+    pub(super) async fn scan(&self, view: &Arc<View>, inbox: &mut Inbox) -> Result<(), String> {
+        let (mut found, result) = gather(view, inbox).await;
         let buckets = self.mastered(view).into_iter();
         let buckets = buckets.map(|id| (id, found.remove(&id).unwrap_or_default())).collect();
         let (view, outcome) = (view.number, result.clone());
         self.spread(buckets, async move |cache: Self, buckets: Vec<(BucketId, Vec<Bytes>)>| {
-            for (id, lots) in buckets {
-                let mut histories = BlockMap::default();
-                for lot in &lots {
-                    index(&mut histories, lot).expect("a member sends whole changes");
-                }
+            let mut since_yield = 0;
+            for (id, parts) in buckets {
+                let changes = Bytes::from(parts.concat());
+                since_yield += changes.len();
+                let histories = index(changes).expect("a member sends whole changes");
                 let scan = outcome.clone().map(|()| histories);
                 cache.latch(id, |shard| shard.bucket.scanned(view, scan));
+                if since_yield >= TURN {
+                    since_yield = 0;
+                    baton_host::yield_now().await;
+                }
             }
         })
         .await;
@@ -67,7 +80,9 @@ impl Cache {
         let reads = stream::iter(share).map(|(log, stripe)| life.storage().read_log(log, stripe));
         let (mut reads, mut sorter) = (reads.buffer_unordered(READS_IN_FLIGHT), Sorter::new(view));
         let send = |sorter: &mut Sorter| {
-            sorter.drain().for_each(|(master, found)| self.tell(master, view.number, found));
+            for (master, found) in sorter.drain() {
+                self.tell(master, view.number, found);
+            }
         };
         while let Some(appends) = reads.next().await {
             if life.view().number != view.number {
@@ -114,8 +129,8 @@ async fn gather(
     let mut awaited: Vec<_> = view.lives().collect();
     while !awaited.is_empty() {
         match inbox.next().await {
-            (_, Message::Found(lots)) => {
-                lots.into_iter().for_each(|(id, lot)| found.entry(id).or_default().push(lot));
+            (_, Message::Found(lot)) => {
+                lot.by_bucket().for_each(|(id, part)| found.entry(id).or_default().push(part));
             }
             (from, Message::Scanned(share)) => {
                 awaited.retain(|&member| member != from);

@@ -7,8 +7,8 @@ use std::task::Poll;
 use baton_locks::{Bucket, CheckpointPolicy, Copy, Effect, Envelope, Mode, Roster, Ticket, Want};
 use baton_log::{Change, Edits};
 use baton_model::{
-    Assignment, BlockId, BlockMap, BucketId, LifeId, Lsn, Member, NodeId, Page, Slot, Version,
-    View, ViewNumber,
+    Assignment, BlockId, BucketId, LifeId, Lsn, Member, NodeId, Page, Slot, Version, View,
+    ViewNumber,
 };
 
 const BLOCK: BlockId = BlockId(0);
@@ -233,12 +233,11 @@ impl World {
             }
             Action::Finish(life, at) => self.finish(life, at),
             Action::Scan(life) => {
-                let (view, mut histories) = (self.nodes[&life].view.clone(), BlockMap::default());
-                for log in view.unretired.iter().map(|dead| &self.logs[dead]) {
-                    for &version in &log.changes[log.trimmed..] {
-                        baton_recovery::index(&mut histories, &self.change(version)).unwrap();
-                    }
-                }
+                let view = self.nodes[&life].view.clone();
+                let logs = view.unretired.iter().map(|dead| &self.logs[dead]);
+                let versions = logs.flat_map(|log| &log.changes[log.trimmed..]);
+                let changes = versions.flat_map(|&version| self.change(version));
+                let histories = baton_recovery::index(changes.collect()).unwrap();
                 self.on(life, |node| node.bucket.scanned(view.number, Ok(histories)));
             }
             Action::Settle(life) => self.on(life, |node| {
