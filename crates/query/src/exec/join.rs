@@ -3,6 +3,10 @@
 //! Nobody knows beforehand which input of a hash join is the smaller. So both are read in turns
 //! until one ends. That one is hashed, and the other streams past it. Memory is therefore at most
 //! about twice the smaller input.
+//!
+//! Nor does anybody know whether a long loop of look-ups costs more than hashing the inner table.
+//! So an adaptive join spends as much on reading that table as on its look-ups, and turns to the
+//! hash if it gets to the end. It then takes at most about twice the time of the better choice.
 
 use baton_model::HashMap;
 use baton_values::{Result, Value};
@@ -15,6 +19,12 @@ use crate::plan::{Expr, Join, JoinKind, Node, Slot};
 
 /// In bytes of rows.
 const HEAD_START: usize = 32 << 10;
+/// An adaptive join reads nothing but what it looks up until it has done this many look-ups.
+const FREE_LOOKUPS: usize = 500;
+/// About how many rows can be scanned and kept in the time of one look-up.
+const ROWS_PER_LOOKUP: usize = 16;
+/// With more bytes of rows than this to hash, an adaptive join stays a loop.
+const MAX_ADAPTIVE_SIZE: usize = 128 << 20;
 
 /// One input of a hash join.
 struct Side<'a> {
@@ -39,29 +49,102 @@ struct Hashed<'r> {
 
 impl<'a> Cx<'a> {
     pub(super) async fn nested_loop(self, join: &'a Join, inputs: &'a [Node]) -> Result<()> {
-        let is_outer = match join.kind {
-            JoinKind::Inner => false,
-            JoinKind::Left => true,
-            JoinKind::Full | JoinKind::Semi | JoinKind::Anti => {
-                unreachable!("{:?} joins hash", join.kind)
-            }
-        };
-        let inner_slots = if is_outer { inputs[1].row_slots() } else { Vec::new() };
         let mut outer = self.open(&inputs[0]);
+        let inner_slots =
+            if join.kind == JoinKind::Left { inputs[1].row_slots() } else { Vec::new() };
         while outer.next().await? {
-            let (mut inner, mut is_matched) = (self.open(&inputs[1]), false);
-            while inner.next().await? {
-                if self.holds(&join.conditions).await? {
-                    is_matched = true;
-                    self.emit().await?;
+            self.loop_once(join.kind, &inputs[1], &join.conditions, &inner_slots).await?;
+        }
+        Ok(())
+    }
+
+    /// Joins the outer row that is in the frame.
+    async fn loop_once(
+        self,
+        kind: JoinKind,
+        inner: &'a Node,
+        conditions: &'a [Expr],
+        inner_slots: &[Slot],
+    ) -> Result<()> {
+        assert_ne!(kind, JoinKind::Full, "a full join hashes");
+        let (mut rows, mut is_matched) = (self.open(inner), false);
+        while rows.next().await? {
+            if self.holds(conditions).await? {
+                is_matched = true;
+                if !kind.emits_pairs() {
+                    break;
                 }
-            }
-            if is_outer && !is_matched {
-                self.clear(&inner_slots);
                 self.emit().await?;
             }
         }
+        if kind.emits_alone(0, is_matched) {
+            self.clear(inner_slots);
+            self.emit().await?;
+        }
         Ok(())
+    }
+
+    /// Starts as a nested loop over `inputs[2]`, and goes on as a hash join if it gets to the end
+    /// of `inputs[1]`. The two fill the same slots, and each row of a scan fills them all anew.
+    pub(super) async fn adaptive_join(
+        self,
+        join: &'a Join,
+        keys: &'a [Vec<Expr>; 2],
+        inputs: &'a [Node],
+    ) -> Result<()> {
+        let [mut outer, whole] = self.sides(join, keys, inputs);
+        let (inner_slots, mut whole) = (whole.slots.clone(), Some((whole, Reservation::default())));
+        let (mut key, mut lookups) = (Vec::new(), 0);
+        let (built, _memory) = 'looping: loop {
+            if !outer.rows.next().await? {
+                return Ok(());
+            }
+            self.loop_once(join.kind, &inputs[2], &[], &inner_slots).await?;
+            lookups += 1;
+            for _ in 0..if lookups > FREE_LOOKUPS { ROWS_PER_LOOKUP } else { 0 } {
+                let Some((side, memory)) = &mut whole else { break };
+                let Some(size) = self.keep_next(side).await? else {
+                    break 'looping whole.take().expect("it is being read");
+                };
+                if side.size > MAX_ADAPTIVE_SIZE || self.reserve(memory, size).is_err() {
+                    whole = None;
+                }
+            }
+        };
+        let mut hashed = self.hash(&built.kept, built.keys.len()).await?;
+        while outer.rows.next().await? {
+            key.clear();
+            self.eval_all(outer.keys, &mut key).await?;
+            let is_matched = self.probe(join, &mut hashed, &built, &key).await?;
+            self.settle(&outer, is_matched, &built.slots).await?;
+        }
+        Ok(())
+    }
+
+    fn sides(self, join: &Join, keys: &'a [Vec<Expr>; 2], inputs: &'a [Node]) -> [Side<'a>; 2] {
+        [0, 1].map(|at| Side {
+            rows: self.open(&inputs[at]),
+            keys: &keys[at],
+            slots: inputs[at].row_slots(),
+            kept: Vec::new(),
+            size: 0,
+            emits_matched: join.kind.emits_alone(at, true),
+            emits_unmatched: join.kind.emits_alone(at, false),
+        })
+    }
+
+    /// Reads and keeps a side's next row, and returns its size. `None` at the end.
+    async fn keep_next(self, side: &mut Side<'a>) -> Result<Option<usize>> {
+        if !side.rows.next().await? {
+            return Ok(None);
+        }
+        let mut row = Vec::with_capacity(side.keys.len() + side.slots.len());
+        self.eval_all(side.keys, &mut row).await?;
+        self.save(&side.slots, &mut row);
+        let size = row_size(&row);
+        side.size += size;
+        side.kept.push(row.into());
+        Ok(Some(size))
     }
 
     pub(super) async fn hash_join(
@@ -70,30 +153,15 @@ impl<'a> Cx<'a> {
         keys: &'a [Vec<Expr>; 2],
         inputs: &'a [Node],
     ) -> Result<()> {
-        use JoinKind::*;
-        let mut sides = [0, 1].map(|at| Side {
-            rows: self.open(&inputs[at]),
-            keys: &keys[at],
-            slots: inputs[at].row_slots(),
-            kept: Vec::new(),
-            size: 0,
-            emits_matched: (join.kind, at) == (Semi, 0),
-            emits_unmatched: matches!((join.kind, at), (Left | Anti, 0) | (Full, _)),
-        });
+        let mut sides = self.sides(join, keys, inputs);
         let (mut memory, mut row) = (Reservation::default(), Vec::new());
         let smaller = loop {
             // The right side has a head start, so that small joins keep the left side's order.
             let at = usize::from(sides[1].size <= sides[0].size + HEAD_START && sides[0].size > 0);
-            let side = &mut sides[at];
-            if !side.rows.next().await? {
-                break at;
+            match self.keep_next(&mut sides[at]).await? {
+                Some(size) => self.reserve(&mut memory, size)?,
+                None => break at,
             }
-            self.eval_all(side.keys, &mut row).await?;
-            self.save(&side.slots, &mut row);
-            let size = row_size(&row);
-            side.size += size;
-            self.reserve(&mut memory, size)?;
-            side.kept.push(row.drain(..).collect());
         };
         sides.swap(0, smaller);
         let [built, mut streamed] = sides;
@@ -146,7 +214,7 @@ impl<'a> Cx<'a> {
         built: &Side<'_>,
         key: &[Value],
     ) -> Result<bool> {
-        let emits_pairs = !matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
+        let emits_pairs = join.kind.emits_pairs();
         let marks_built = built.emits_matched || built.emits_unmatched;
         let (mut candidate, mut is_matched) = (hashed.first.get(key).copied(), false);
         while let Some(at) = candidate {

@@ -136,6 +136,9 @@ impl<'a> Cx<'a> {
             }
             Operator::Join(join) => match &join.hash_keys {
                 None => self.nested_loop(join, inputs).boxed_local(),
+                Some(keys) if inputs.len() > 2 => {
+                    self.adaptive_join(join, keys, inputs).boxed_local()
+                }
                 Some(keys) => self.hash_join(join, keys, inputs).boxed_local(),
             },
             Operator::Aggregate { keys, calls, sorted } => {

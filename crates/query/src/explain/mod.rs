@@ -215,11 +215,12 @@ impl Printer<'_> {
                     .map(|(left, right)| format!("({} = {})", names.expr(left), names.expr(right)));
                 details.push(("Hash Cond", pairs.collect::<Vec<_>>().join(" AND ")));
                 details.push(("Join Filter", names.list(conditions, " AND ")));
+                let method = if node.inputs.len() > 2 { "Adaptive" } else { "Hash" };
                 match (hash_keys, kind) {
                     (None, JoinKind::Inner) => "Nested Loop".to_owned(),
                     (None, _) => format!("Nested Loop {kind:?} Join"),
-                    (Some(_), JoinKind::Inner) => "Hash Join".to_owned(),
-                    (Some(_), _) => format!("Hash {kind:?} Join"),
+                    (Some(_), JoinKind::Inner) => format!("{method} Join"),
+                    (Some(_), _) => format!("{method} {kind:?} Join"),
                 }
             }
             Operator::Aggregate { keys, sorted, .. } => {

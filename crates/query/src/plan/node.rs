@@ -173,6 +173,7 @@ impl Node {
             Operator::Join(Join { kind: JoinKind::Semi | JoinKind::Anti, .. })
             | Operator::Lock(_)
             | Operator::Change(_) => &self.inputs[..1],
+            Operator::Join(_) => &self.inputs[..2],
             _ => &self.inputs[..],
         };
         carried.iter().for_each(|input| input.push_row_slots(slots));

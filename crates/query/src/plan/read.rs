@@ -122,12 +122,28 @@ pub enum JoinKind {
     Anti,
 }
 
+impl JoinKind {
+    pub fn emits_pairs(self) -> bool {
+        !matches!(self, JoinKind::Semi | JoinKind::Anti)
+    }
+
+    /// Whether a row of this input is emitted by itself, once it is known whether it has a match.
+    pub fn emits_alone(self, input: usize, is_matched: bool) -> bool {
+        use JoinKind::*;
+        matches!(
+            (self, input, is_matched),
+            (Semi, 0, true) | (Left | Anti, 0, false) | (Full, _, false)
+        )
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Join {
     pub kind: JoinKind,
     pub conditions: Vec<Expr>,
     /// `None` runs the right input anew for each left row. Otherwise rows match when these
-    /// expressions of the left and the right are equal, and each input runs once.
+    /// expressions of the left and the right are equal, and each input runs once. A third input
+    /// makes the join adaptive: it looks up one left row's matches among the right's rows.
     pub hash_keys: Option<[Vec<Expr>; 2]>,
 }
 

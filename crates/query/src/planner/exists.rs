@@ -1,7 +1,7 @@
 //! Turns a correlated EXISTS on a scan into a join, where running it for each row would be slow.
 
 use super::estimate::{Estimate, estimate};
-use super::join::{Input, equated_side};
+use super::join::{Input, Method, equated_side};
 use super::{Goal, Planner, filter};
 use crate::plan::*;
 
@@ -71,7 +71,7 @@ impl Planner<'_> {
         })
     }
 
-    /// Like [`filter`], but an EXISTS that has no index to use becomes a hash join.
+    /// Like [`filter`], but an EXISTS that has many rows to test or no index to use becomes a join.
     pub(super) fn filter_with_semi_joins(
         &mut self,
         node: Node,
@@ -79,20 +79,20 @@ impl Planner<'_> {
         rows: f64,
     ) -> Node {
         let mut joins = Vec::new();
-        let hashes = |exists: &Exists| {
-            !exists.inner.join_to(Estimate::new(rows, rows), &exists.links, false).0
-        };
         if rows >= MIN_ROWS {
             conditions.retain(|condition| {
-                self.exists(&node, condition).filter(hashes).map(|join| joins.push(join)).is_none()
+                let Some(exists) = self.exists(&node, condition) else { return true };
+                let (method, _) =
+                    exists.inner.join_to(Estimate::new(rows, rows), &exists.links, false);
+                joins.extend((method != Method::Loop).then_some((exists, method)));
+                method == Method::Loop
             });
         }
-        joins.into_iter().fold(
-            filter(node, conditions),
-            |node, Exists { id, kind, mut inner, links }| {
-                self.joined.push(id);
-                self.attach(node, kind, &mut inner, links, false)
-            },
-        )
+        let mut node = filter(node, conditions);
+        for (Exists { id, kind, mut inner, links }, method) in joins {
+            self.joined.push(id);
+            node = self.attach(node, kind, &mut inner, links, method);
+        }
+        node
     }
 }

@@ -11,6 +11,16 @@ use crate::plan::*;
 
 /// Up to this many inputs, each is tried as the first. The rest of an order is always greedy.
 const MAX_TRIED: usize = 10;
+/// With fewer outer rows, a loop of look-ups is not made adaptive.
+const MIN_ADAPTIVE_ROWS: f64 = 500.0;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Method {
+    Loop,
+    /// A loop that may turn into a hash join. Either way it keeps the outer rows' order.
+    Adaptive,
+    Hash,
+}
 
 /// An input of a join, not yet planned.
 pub(super) struct Input {
@@ -27,7 +37,7 @@ pub(super) struct Input {
 #[derive(Clone, Copy)]
 struct Step {
     input: usize,
-    is_loop: bool,
+    method: Method,
     result: Estimate,
 }
 
@@ -43,30 +53,30 @@ impl Input {
         self.reads.iter().any(|slot| other.defines(*slot))
     }
 
-    /// Whether to loop, and the outcome of joining it to `outer` by `links`.
-    pub fn join_to(&self, outer: Estimate, links: &[Expr], is_lateral: bool) -> (bool, Estimate) {
+    /// How to join it to `outer` by `links`, and the outcome.
+    pub fn join_to(&self, outer: Estimate, links: &[Expr], is_lateral: bool) -> (Method, Estimate) {
         let probe = match links {
             [] => self.alone,
             _ => estimate(&self.node, [&self.conditions, links].concat(), &Goal::default()),
         };
         let is_cheap = probe.cost * 4.0 < self.alone.cost || probe.cost <= 6.0 || outer.rows <= 1.0;
+        let has_key = links
+            .iter()
+            .any(|link| matches!(link.kind, Kind::Apply(Op::Compare(Comparison::Eq), _)));
         if is_lateral || is_cheap && !self.is_volatile {
-            let rows = outer.rows * probe.rows;
-            return (true, Estimate { rows, cost: outer.cost + outer.rows * probe.cost, ..outer });
+            let is_adaptive = outer.rows >= MIN_ADAPTIVE_ROWS
+                && matches!(self.node.operator, Operator::Scan(_))
+                && !self.conditions.iter().chain(links).any(Expr::may_wait);
+            let (rows, cost) = (outer.rows * probe.rows, outer.cost + outer.rows * probe.cost);
+            return (
+                if is_adaptive { Method::Adaptive } else { Method::Loop },
+                Estimate { rows, cost, ..outer },
+            );
         }
-        let is_equality =
-            |link: &Expr| matches!(link.kind, Kind::Apply(Op::Compare(Comparison::Eq), _));
-        let pairs = match links.iter().any(is_equality) {
-            true => outer.rows.max(self.alone.rows),
-            false => outer.rows * self.alone.rows,
-        };
-        (
-            false,
-            Estimate::new(
-                pairs,
-                outer.cost + self.alone.cost + outer.rows + self.alone.rows + pairs,
-            ),
-        )
+        let pairs =
+            if has_key { outer.rows.max(self.alone.rows) } else { outer.rows * self.alone.rows };
+        let cost = outer.cost + self.alone.cost + outer.rows + self.alone.rows + pairs;
+        (Method::Hash, Estimate::new(pairs, cost))
     }
 }
 
@@ -108,7 +118,7 @@ impl InnerJoin {
     fn order(&self, goal: &Goal) -> Vec<Step> {
         let start = |input: usize| {
             let Input { node, conditions, .. } = &self.inputs[input];
-            Step { input, is_loop: true, result: estimate(node, conditions.clone(), goal) }
+            Step { input, method: Method::Loop, result: estimate(node, conditions.clone(), goal) }
         };
         let independent = (0..self.inputs.len()).filter(|at| self.needs[*at].is_empty());
         let mut starts: Vec<_> = independent.map(start).collect();
@@ -129,9 +139,9 @@ impl InnerJoin {
                 .filter(|at| !is_there(at) && self.needs[*at].iter().all(is_there));
             let step = |input: usize| {
                 let (so_far, links) = (steps[steps.len() - 1].result, self.links_to(input, &steps));
-                let (is_loop, result) =
+                let (method, result) =
                     self.inputs[input].join_to(so_far, &links, !self.needs[input].is_empty());
-                Step { input, is_loop, result }
+                Step { input, method, result }
             };
             let burden = |step: &Step| step.result.cost + step.result.rows;
             match ready.map(step).min_by(|a, b| burden(a).total_cmp(&burden(b))) {
@@ -182,6 +192,16 @@ pub(super) fn equated_side(condition: &Expr, left: &Node, right: &Node) -> Optio
     })
 }
 
+/// Whether a hash finds a row's matches as directly as the look-up `inner` does.
+fn is_hashable(outer: &Node, inner: &Node) -> bool {
+    let is_key = |c: &Expr| !outer.feeds(c) || equated_side(c, outer, inner).is_some();
+    inner.any(&mut |node| {
+        matches!(&node.operator, Operator::Scan(scan) if scan.path.as_ref().is_some_and(|path| {
+            path.conditions.iter().all(is_key) && path.conditions.iter().any(|c| outer.feeds(c))
+        }))
+    })
+}
+
 impl Planner<'_> {
     pub(super) fn plan_join(
         &mut self,
@@ -202,7 +222,7 @@ impl Planner<'_> {
 
     fn plan_inner_join(&mut self, mut join: InnerJoin, goal: &Goal) -> Planned {
         let steps = join.order(goal);
-        let keeps_order = steps.iter().all(|step| step.is_loop);
+        let keeps_order = steps.iter().all(|step| step.method != Method::Hash);
         let first = &mut join.inputs[steps[0].input];
         let first_goal = if keeps_order { goal.clone() } else { Goal::default() };
         let mut planned =
@@ -210,7 +230,7 @@ impl Planner<'_> {
         for (at, step) in steps.iter().enumerate().skip(1) {
             let links = join.links_to(step.input, &steps[..at]);
             let input = &mut join.inputs[step.input];
-            planned.node = self.attach(planned.node, JoinKind::Inner, input, links, step.is_loop);
+            planned.node = self.attach(planned.node, JoinKind::Inner, input, links, step.method);
         }
         planned
     }
@@ -221,19 +241,23 @@ impl Planner<'_> {
         kind: JoinKind,
         right: &mut Input,
         links: Vec<Expr>,
-        is_loop: bool,
+        method: Method,
     ) -> Node {
-        let (node, mut conditions) = (right.node.take(), std::mem::take(&mut right.conditions));
-        if !is_loop {
-            return hash_join(
-                kind,
-                left,
-                self.plan(node, conditions, &Goal::default()).node,
-                links,
-            );
-        }
-        conditions.extend(links);
-        left.join(kind, self.plan(node, conditions, &Goal::default()).node, Vec::new())
+        let (node, conditions) = (right.node.take(), std::mem::take(&mut right.conditions));
+        let mut look_up =
+            |node| self.plan(node, [&conditions[..], &links].concat(), &Goal::default()).node;
+        let looked_up = match method {
+            Method::Loop => return left.join(kind, look_up(node), Vec::new()),
+            Method::Adaptive => match look_up(node.clone()) {
+                inner if is_hashable(&left, &inner) => Some(inner),
+                inner => return left.join(kind, inner, Vec::new()),
+            },
+            Method::Hash => None,
+        };
+        let mut join =
+            hash_join(kind, left, self.plan(node, conditions, &Goal::default()).node, links);
+        join.inputs.extend(looked_up);
+        join
     }
 
     fn plan_outer_join(&mut self, mut node: Node, mut above: Vec<Expr>, goal: &Goal) -> Planned {
@@ -252,10 +276,10 @@ impl Planner<'_> {
             links.extract_if(.., |link| !left.feeds(link) && !link.is_volatile()).collect();
         let mut right = Input::new(right, on_right);
         let outer = estimate(&left, on_left.clone(), goal);
-        let (is_loop, _) = right.join_to(outer, &links, right.depends_on(&left));
-        let left_goal = if is_loop { goal.clone() } else { Goal::default() };
+        let (method, _) = right.join_to(outer, &links, right.depends_on(&left));
+        let left_goal = if method != Method::Hash { goal.clone() } else { Goal::default() };
         let left = self.plan(left, on_left, &left_goal);
-        let node = self.attach(left.node, kind, &mut right, links, is_loop);
+        let node = self.attach(left.node, kind, &mut right, links, method);
         Planned { node: filter(node, above), is_ordered: left.is_ordered }
     }
 }

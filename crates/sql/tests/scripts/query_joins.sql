@@ -162,3 +162,19 @@ SELECT * FROM totals WHERE total > 3 ORDER BY t_id NULLS FIRST;
 -- => NULL|4.00
 -- => 1|4.00
 -- => 9|5.00
+-- A long loop of look-ups turns into a hash join part of the way through.
+CREATE TABLE big (id int PRIMARY KEY, t_id int);
+INSERT INTO big SELECT n, nullif(n % 11, 10) FROM generate_series(1, 2000) n;
+-- => INSERT 0 2000
+SELECT count(*), sum(big.id), sum(t.v) FROM big JOIN t ON t.id = t_id AND t.v < big.id WHERE big.id > 0;
+-- => 718|726558|17860
+SELECT count(*), count(t.id), count(s) FROM big LEFT JOIN t ON t.id = t_id AND t.g = 2;
+-- => 2000|364|182
+SELECT count(*) FROM big WHERE EXISTS (SELECT FROM t WHERE id = t_id AND v > 10);
+-- => 546
+SELECT count(*) FROM big WHERE NOT EXISTS (SELECT FROM t WHERE id = t_id AND v > big.id / 100);
+-- => 1363
+SELECT big.id, s FROM big JOIN t ON t.id = t_id ORDER BY big.id DESC LIMIT 3 OFFSET 800;
+-- => 236|a
+-- => 235|d
+-- => 234|NULL

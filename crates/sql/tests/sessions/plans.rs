@@ -95,7 +95,7 @@ fn joins_start_from_the_fewest_rows() {
         ),
         (
             "SELECT * FROM account a JOIN ledger l ON a.id = payer ORDER BY l.id DESC LIMIT 5",
-            "Limit, Nested Loop, -ledger_pkey, account_pkey",
+            "Limit, Adaptive Join, -ledger_pkey, Seq Scan on account a, account_pkey",
         ),
         (
             "SELECT * FROM ledger LEFT JOIN account ON owner = amount",
