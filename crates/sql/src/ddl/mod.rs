@@ -73,7 +73,7 @@ pub(crate) async fn run(env: &Env, ddl: &Ddl) -> Result<String> {
     Ok(tag)
 }
 
-pub(crate) fn tag(ddl: &Ddl) -> String {
+fn tag(ddl: &Ddl) -> String {
     let (verb, kind) = match ddl {
         Ddl::CreateTable(_) => ("CREATE", Some(Kind::Table)),
         Ddl::CreateIndex(_) => ("CREATE", Some(Kind::Index)),

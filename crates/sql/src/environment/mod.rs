@@ -144,10 +144,15 @@ impl Environment {
     /// Starts the clock of a statement, and brings its settings and the directory up to date.
     pub async fn start_statement(&self) -> Result<()> {
         self.apply_settings();
-        self.connection.start_request(self.session.settings.borrow().current.statement_timeout);
+        self.start_clock();
         self.listing.take();
         self.last_read.take();
         self.access.refresh_once().await
+    }
+
+    /// Starts the statement timeout anew, and forgets a cancel that came too late for its target.
+    pub fn start_clock(&self) {
+        self.connection.start_request(self.session.settings.borrow().current.statement_timeout);
     }
 
     /// Above read committed, a transaction's first query takes its snapshot, whatever it reads.

@@ -10,6 +10,7 @@ use baton_values::{Result, Text, Value, sql_error};
 use futures::FutureExt;
 
 use super::output::Sink;
+use super::plan::Source;
 use super::portal::{Prepared, Progress};
 use super::{Conversation, Outcome, Plan};
 use crate::engine::Phase;
@@ -46,9 +47,9 @@ impl Conversation<'_> {
         if statements.is_empty() {
             self.client.reply(Reply::EmptyQuery);
         }
-        let text = sql[..sql.floor_char_boundary(1024)].into();
+        let text = Source::shown(&sql[..sql.floor_char_boundary(1024)], &statements).into();
         for (number, statement) in statements.iter().enumerate() {
-            self.show_activity(&text, statement);
+            self.show_activity(&text);
             let mut sink = Sink::simple(statements.len() > 1);
             let ran = self.run(statement, None, Vec::new(), &mut sink).await?;
             // The last tag says that the implicit transaction has committed.
@@ -60,13 +61,10 @@ impl Conversation<'_> {
         Ok(())
     }
 
-    pub(super) fn show_activity(&self, text: &Arc<str>, statement: &Statement) {
+    pub(super) fn show_activity(&self, text: &Arc<str>) {
         let now = self.state.statement_time.get();
         let mut activity = self.state.handle.activity.lock();
-        activity.query = Some(match statement {
-            Statement::Ddl(ddl) if ddl.may_hold_password() => ddl::tag(ddl).into(),
-            _ => text.clone(),
-        });
+        activity.query = Some(text.clone());
         (activity.phase, activity.phase_started) = (Phase::Active, now);
         activity.query_started = Some(now);
         activity.transaction_started.get_or_insert(now);

@@ -83,6 +83,13 @@ impl Source {
         Self { text, declared, statement, shared: Mutex::default() }
     }
 
+    /// What other sessions may see of a text.
+    pub fn shown<'t>(text: &'t str, statements: &[Statement]) -> &'t str {
+        let is_secret =
+            |it: &Statement| matches!(it, Statement::Ddl(ddl) if ddl.may_hold_password());
+        if statements.iter().any(is_secret) { "-- it may hold a password" } else { text }
+    }
+
     /// The part of the statement that takes its parameters.
     pub fn query(&self) -> Option<&Query> {
         match &**self.statement.as_ref()? {
@@ -148,8 +155,9 @@ impl PlanCache {
             ty => Ok(ty.filter(|ty| *ty != Type::Unknown)),
         };
         let declared = oids.iter().map(declare).collect::<Result<_>>()?;
+        let text = Source::shown(text, &statements);
         let statement = statements.pop().map(Arc::new);
-        // DDL is never repeated, and may hold a password.
+        // DDL is seldom repeated, and its text may have been withheld.
         let is_ddl = matches!(statement.as_deref(), Some(Statement::Ddl(_)));
         let source = Arc::new(Source::new(text.into(), declared, statement));
         if text.len() <= LONGEST_CACHED && !is_ddl && !oids.contains(&Type::Unknown.oid()) {

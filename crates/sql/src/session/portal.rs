@@ -95,7 +95,9 @@ impl Prepared {
 
 impl Conversation<'_> {
     pub(super) async fn parse(&mut self, name: &[u8], sql: &str, oids: &[u32]) -> Outcome {
-        self.statements.remove(&b""[..]);
+        if name.is_empty() {
+            self.statements.remove(name);
+        }
         let source = self.state.engine.worker().plans.lock().source(sql, oids)?;
         self.refuse_if_failed(&source)?;
         let prepared = if source.query().is_some() {
@@ -251,7 +253,7 @@ impl Conversation<'_> {
             self.client.reply(Reply::EmptyQuery);
             return Ok(());
         };
-        self.show_activity(&prepared.source.text, statement);
+        self.show_activity(&prepared.source.text);
         let progress = match progress {
             Progress::Bound(params) => {
                 let ran = self.run(statement, Some(&prepared), params, &mut sink).await?;
@@ -334,6 +336,7 @@ impl Conversation<'_> {
             return;
         }
         let Ok(env) = self.enter().await else { return };
+        env.start_clock();
         if guesses.len() < 2 {
             return env.connection.gather(async {}).await;
         }

@@ -286,6 +286,7 @@ impl Conversation<'_> {
         self.require_life()?;
         let (Some(env), Some(_)) = (self.env.clone(), &self.block.open) else { return Ok(()) };
         self.portals.clear();
+        env.start_clock();
         if !self.cursors.is_empty() || !env.deferred.is_empty() {
             self.expect_data(&env);
             Box::pin(self.finish_deferred_work(&env)).await?;

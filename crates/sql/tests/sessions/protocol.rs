@@ -164,6 +164,41 @@ fn timeouts_end_statements_and_idle_sessions() {
 }
 
 #[test]
+fn the_unnamed_statement_outlasts_the_parse_of_a_named_one() {
+    with_session(async |session| {
+        session.send([
+            parse("", "SELECT 1"),
+            parse("other", "SELECT 2"),
+            bind("", "", &[]),
+            execute("", 0),
+            Sync,
+        ]);
+        assert_eq!(session.answer().await, "1, SELECT 1");
+    });
+}
+
+#[test]
+fn a_commit_is_not_failed_by_an_earlier_statements_timeout() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (k int PRIMARY KEY REFERENCES t INITIALLY DEFERRED)").await;
+        session.run("BEGIN ISOLATION LEVEL SERIALIZABLE; SET statement_timeout = 500").await;
+        session.run("TABLE t; INSERT INTO t VALUES (1)").await;
+        baton_host::sleep(Duration::from_secs(1)).await;
+        assert_eq!(session.ask("COMMIT").await, "COMMIT");
+    });
+}
+
+#[test]
+fn a_password_is_not_shown_as_activity() {
+    with_session(async |session| {
+        let shown = session
+            .ask("CREATE USER u PASSWORD 'secret'; SELECT query FROM pg_stat_activity")
+            .await;
+        assert_eq!(shown, "CREATE ROLE, -- it may hold a password, SELECT 1");
+    });
+}
+
+#[test]
 fn a_login_is_checked_and_its_options_become_defaults() {
     baton_simhost::run(1, async {
         let node = Cluster::new().start_node(1).await;
