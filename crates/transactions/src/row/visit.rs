@@ -252,7 +252,8 @@ impl Attempt<'_> {
         let queues = queues && !(self.let_through && rival.life() == self.node.id);
         let wait = self.request.wait;
         let next = match wait {
-            Wait::Block if queues && !self.reach_gate() => Next::Queue,
+            Wait::Block if is_dashing && self.spins > 0 && rival.life() == self.node.id => Next::Spin(rival),
+Wait::Block if queues && !self.reach_gate() => Next::Queue,
             Wait::Block => {
                 if queues && rival.life() != self.node.id {
                     self.claim(leaf, cell, litter)?;

@@ -23,6 +23,8 @@ use crate::row::tidy::Litter;
 use crate::spans::Span;
 use crate::{Error, Found, Isolation, Result, Transaction, Wait, Xid};
 
+const MAX_SPINS: u8 = 8;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Expects {
     /// With no live row, the answer is [`Found::Absent`], and an open insert is not waited for.
@@ -87,7 +89,9 @@ pub enum Next {
     Queue,
     /// Find out about the transactions that were unknown.
     Learn,
-    /// Wait for this transaction to let go.
+    /// This local transaction may let go within microseconds.
+Spin(Xid),
+/// Wait for this transaction to let go.
     Await(Xid),
     /// Wait until this local transaction can be stamped.
     AwaitRecord(Xid),
@@ -110,6 +114,8 @@ pub struct Attempt<'a> {
     /// It has already had to ask about this row once.
     pub has_asked: bool,
     pub has_waited: bool,
+/// How many more rivals it may spin for before it sleeps.
+pub spins: u8,
     /// It was let through the row's gate along with the first.
     pub let_through: bool,
     /// Where the row was at the last visit.
@@ -147,7 +153,7 @@ impl Transaction {
             place: None,
             claimed: false,
             has_asked: false,
-            has_waited: false,
+            has_waited: false, spins: MAX_SPINS,
             let_through: false,
             leaf: None,
             fetched: None,
@@ -208,7 +214,11 @@ impl<'a> Attempt<'a> {
                     (self.place, self.let_through) = (None, true);
                 }
             }
-            Next::Learn => {
+            Next::Spin(xid) => {
+let is_over = node.writers.get(xid).is_none_or(|rival| rival.outspin());
+self.spins = if is_over { self.spins - 1 } else { 0 };
+}
+Next::Learn => {
                 self.has_asked = true;
                 connection.interruptible(self.knowledge.learn(node)).await??;
             }
