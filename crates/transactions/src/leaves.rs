@@ -1,20 +1,27 @@
 //! The leaves that a connection keeps on its node, from its prefetch until its commit stamps them.
 //!
-//! A transaction that waits for a block while it holds a hot row makes every node wait with it,
-//! and the queue that forms never drains. So a pipeline that will commit without hearing from its
+//! A transaction that waits for a block while it holds a hot row makes every node wait with it, and
+//! the queue that forms never drains. So a pipeline that will commit without hearing from its
 //! client *gathers* its leaves before its first row lock: it waits until all are here at one
-//! moment. It then *dashes* to its commit, holding its locks for microseconds. A dashing
-//! transaction takes a free row without queueing, since the cache already gives nodes their turns.
+//! moment, with its rows free. It then *dashes* to its commit, holding its locks for microseconds.
+//! A dashing transaction takes a free row without queueing, since the cache already gives nodes
+//! their turns.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use baton_cache::Linger;
 use baton_model::BlockId;
 use baton_tree::{Forest, LeafMut, Tree};
 use futures::FutureExt;
 
+use crate::commit::knowledge::LATEST;
+use crate::commit::status::Inquiry;
+use crate::database::Node;
+use crate::row::cell;
+use crate::session::SessionId;
 use crate::spans::Key;
-use crate::{Connection, Result, Statement};
+use crate::{Connection, Result, Statement, Xid};
 
 const MAX_KEPT: usize = 16;
 /// A longer pipeline is prefetched but not gathered.
@@ -25,6 +32,8 @@ const MAX_FETCHES: u8 = 24;
 /// outlast another hot leaf's round of the nodes, so it rises with each few failures.
 const PATIENCE: u8 = 2;
 const MOST_PATIENCE: u8 = 5;
+/// How long a pipeline waits for a row's holder before it takes its first lock all the same.
+const GIVE_WAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Pace {
@@ -44,6 +53,8 @@ pub struct Leaves {
     fetching: usize,
     /// How many leaves have been fetched again.
     fetches: u8,
+    /// It has given way to a slow transaction, and will not do so again.
+    is_impatient: bool,
     pace: Pace,
 }
 
@@ -75,7 +86,7 @@ impl Leaves {
     /// Ends the pipeline, and returns what it was keeping.
     pub fn finish(&mut self) -> Vec<Linger> {
         self.wanted.clear();
-        (self.fetches, self.pace) = (0, Pace::Walking);
+        (self.fetches, self.is_impatient, self.pace) = (0, false, Pace::Walking);
         self.kept.drain(..).map(|(_, linger)| linger).collect()
     }
 
@@ -95,13 +106,14 @@ impl Leaves {
         kept.find_map(|(_, linger)| forest.try_write(tree, linger.id(), key))
     }
 
-    /// Whether a leaf other than `pinned` has gone, and it is not too late to gather again.
-    pub fn should_gather(&mut self, forest: &Forest, pinned: BlockId) -> bool {
-        let has_gone =
-            |&(id, ..): &(BlockId, _, _)| id != pinned && forest.cache().try_write(id).is_none();
-        let should = self.pace == Pace::Gathered
-            && self.fetches < MAX_FETCHES
-            && self.wanted.iter().any(has_gone);
+    /// After a wait for one row: whether anything else is now in the way, and it is not too late to
+    /// gather again.
+    pub fn should_gather(&mut self, node: &Node, own: SessionId, pinned: BlockId) -> bool {
+        let is_unready = |(id, tree, key): &(BlockId, Tree, Key)| {
+            let is_ready = |leaf| self.is_impatient || rival(node, own, &leaf, key).is_none();
+            *id != pinned && !node.forest().try_write(*tree, *id, key).is_some_and(is_ready)
+        };
+        let should = self.may_gather() && self.wanted.iter().any(is_unready);
         if should {
             self.fetches += 1;
             self.loosen();
@@ -109,26 +121,40 @@ impl Leaves {
         should
     }
 
-    /// Keeps the wanted leaves below the first that is missing, and returns that one's key. Since
-    /// all nodes go in this one order, they never wait for each other in a circle.
-    fn keep_wanted(&mut self, forest: &Forest) -> Option<(Tree, Key)> {
+    fn may_gather(&self) -> bool {
+        self.pace == Pace::Gathered && self.fetches < MAX_FETCHES
+    }
+
+    /// Keeps the wanted leaves below the first that is missing. Since all nodes go in this one
+    /// order, they never wait for each other in a circle.
+    fn keep_wanted(&mut self, node: &Node, own: SessionId) -> Option<Obstacle> {
         self.wanted.sort_unstable_by_key(|&(leaf, ..)| leaf);
         for index in 0..self.wanted.len() {
             let (id, tree, ref key) = self.wanted[index];
-            // A leaf that was kept before a wait may have gone all the same.
-            if self.fetches == 0 && self.has(id) {
-                continue;
-            }
-            match forest.try_write(tree, id, key) {
-                Some(leaf) => self.keep_gathered(tree, &leaf),
-                None => {
-                    self.kept.retain(|(_, kept)| kept.id() < id);
-                    return Some((tree, key.clone()));
-                }
+            let Some(leaf) = node.forest().try_write(tree, id, key) else {
+                self.kept.retain(|(_, kept)| kept.id() < id);
+                return Some(Obstacle::Missing(tree, key.clone()));
+            };
+            let rival = rival(node, own, &leaf, key).filter(|_| !self.is_impatient);
+            self.keep_gathered(tree, &leaf);
+            if let Some(xid) = rival {
+                return Some(Obstacle::Rival(xid));
             }
         }
         None
     }
+}
+
+enum Obstacle {
+    Missing(Tree, Key),
+    Rival(Xid),
+}
+
+/// Another transaction that has written the row, and may not have let go.
+fn rival(node: &Node, own: SessionId, leaf: &LeafMut<'_>, key: &[u8]) -> Option<Xid> {
+    let xid = cell::newest_writer(leaf.get(key)?)?;
+    let is_own = || node.writers.get(xid).is_some_and(|writer| writer.session == own);
+    (!node.standing(xid, LATEST).has_let_go() && !is_own()).then_some(xid)
 }
 
 struct Fetching<'c>(&'c Connection);
@@ -180,26 +206,51 @@ impl Connection {
     }
 
     pub(crate) async fn gather_again(&self) -> Result<()> {
-        let forest = self.node().forest();
         loop {
-            let (tree, key) = {
+            let obstacle = {
                 let mut leaves = self.0.leaves.borrow_mut();
-                if leaves.pace != Pace::Gathered || leaves.fetches >= MAX_FETCHES {
-                    return Ok(());
-                }
-                let Some(missing) = leaves.keep_wanted(forest) else { return Ok(()) };
+                let obstacle =
+                    leaves.may_gather().then(|| leaves.keep_wanted(self.node(), self.0.session.id));
+                let Some(obstacle) = obstacle.flatten() else { return Ok(()) };
                 leaves.fetches += 1;
-                missing
+                obstacle
             };
-            baton_host::rare!("gathered-leaf-slips-away");
-            self.node().counters.refetches.add_one();
-            let leaf = self.interruptible(Box::pin(forest.write(tree, &key))).await??;
-            let mut leaves = self.0.leaves.borrow_mut();
-            leaves.keep_gathered(tree, &leaf);
-            let moved =
-                leaves.wanted.iter_mut().filter(|wanted| (wanted.1, &wanted.2) == (tree, &key));
-            moved.for_each(|wanted| wanted.0 = leaf.block().id());
+            match obstacle {
+                Obstacle::Missing(tree, key) => Box::pin(self.fetch_again(tree, &key)).await?,
+                Obstacle::Rival(xid) => Box::pin(self.give_way_to(xid)).await?,
+            }
         }
+    }
+
+    async fn fetch_again(&self, tree: Tree, key: &[u8]) -> Result<()> {
+        baton_host::rare!("gathered-leaf-slips-away");
+        self.node().counters.refetches.add_one();
+        let leaf = self.interruptible(self.node().forest().write(tree, key)).await??;
+        let mut leaves = self.0.leaves.borrow_mut();
+        leaves.keep_gathered(tree, &leaf);
+        let moved = leaves.wanted.iter_mut().filter(|wanted| (wanted.1, &*wanted.2) == (tree, key));
+        moved.for_each(|wanted| wanted.0 = leaf.block().id());
+        Ok(())
+    }
+
+    /// Waits a while for a row's holder, with no lock taken. If it is slow, the pipeline goes on,
+    /// and queues for the row like any other transaction.
+    async fn give_way_to(&self, xid: Xid) -> Result<()> {
+        let node = self.node();
+        if node.writers.get(xid).is_some_and(|rival| rival.outspin()) {
+            return Ok(());
+        }
+        if xid.life() != node.id {
+            self.interruptible(node.inquire(xid, Inquiry::AsOf(LATEST))).await??;
+        }
+        if !node.standing(xid, LATEST).has_let_go() {
+            self.0.leaves.borrow_mut().loosen();
+            let waiting = baton_host::timeout(GIVE_WAY, node.released(xid, 0));
+            if self.interruptible(waiting).await?.is_err() {
+                self.0.leaves.borrow_mut().is_impatient = true;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -163,7 +163,9 @@ impl Transaction {
             return Err(Error::DiskFull);
         }
         let writer = self.connection().take_writer()?;
-if self.connection().0.leaves.borrow().is_dashing() { writer.dashing_on.get_or_init(baton_host::worker); }
+        if self.connection().0.leaves.borrow().is_dashing() {
+            writer.dashing_on.get_or_init(baton_host::worker);
+        }
         Ok(self.0.writer.get_or_init(|| writer))
     }
 

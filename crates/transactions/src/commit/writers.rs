@@ -41,8 +41,8 @@ pub struct Writer {
     pub xid: Xid,
     pub session: SessionId,
     pub progress: Watched<Progress>,
-/// Its worker, if it is dashing to its commit.
-pub dashing_on: OnceLock<usize>,
+    /// Its worker, if it is dashing to its commit.
+    pub dashing_on: OnceLock<usize>,
 }
 
 impl Writer {
@@ -61,17 +61,18 @@ impl Writer {
     }
 
     /// If it is dashing on another thread, waits for its commit without sleeping, and says whether
-/// that came. A sleeper would wake only after all its worker's other tasks, with its own locks
-/// held meanwhile.
-pub fn outspin(&self) -> bool {
-let has_let_go = |_| {
-(0..32).for_each(|_| std::hint::spin_loop());
-self.phase() != Phase::Running
-};
-self.dashing_on.get().is_some_and(|&worker| worker != baton_host::worker()) && (0..SPINS).any(has_let_go)
-}
+    /// that came. A sleeper would wake only after all its worker's other tasks, with its own locks
+    /// held meanwhile.
+    pub fn outspin(&self) -> bool {
+        let has_let_go = |_| {
+            (0..32).for_each(|_| std::hint::spin_loop());
+            self.phase() != Phase::Running
+        };
+        self.dashing_on.get().is_some_and(|&worker| worker != baton_host::worker())
+            && (0..SPINS).any(has_let_go)
+    }
 
-/// Has those who wait for it look at their rows again. Call it after the rows have changed.
+    /// Has those who wait for it look at their rows again. Call it after the rows have changed.
     pub fn release_some(&self) {
         self.progress.update(|progress| progress.releases += 1);
     }
@@ -112,7 +113,8 @@ impl Writers {
 
     pub fn begin(&self, session: SessionId) -> Arc<Writer> {
         let progress = Watched::new(Progress { phase: Phase::Running, releases: 0 });
-        let mut writer = Arc::new(Writer { xid: Xid(0), session, progress, dashing_on: OnceLock::new() });
+        let mut writer =
+            Arc::new(Writer { xid: Xid(0), session, progress, dashing_on: OnceLock::new() });
         let mut next = self.next_serial.lock();
         Arc::get_mut(&mut writer).expect("not shared yet").xid = Xid::new(self.life, *next);
         self.shard(writer.xid).active.insert(writer.xid, writer.clone());

@@ -68,6 +68,18 @@ impl Drop for Waiting<'_> {
 }
 
 impl Node {
+    /// Waits until a transaction has let go, or its count of releases is not `seen`.
+    pub async fn released(&self, xid: Xid, seen: u64) -> Result<Report> {
+        let Some(writer) = self.writers.get(xid) else {
+            return self.inquire(xid, Inquiry::Release(seen)).await;
+        };
+        let done = |&mut Progress { phase, releases }: &mut Progress| {
+            let holds = matches!(phase, Phase::Running | Phase::Certifying(_));
+            (releases != seen || !holds).then_some(Report::Open { releases })
+        };
+        Ok(writer.progress.until(done).await)
+    }
+
     /// The wait of the session behind one of this node's parties.
     pub fn edge_from(&self, party: Party) -> Option<Edge> {
         let session = match party {
@@ -185,20 +197,10 @@ impl Connection {
     ) -> Result<Report> {
         let node = self.node();
         let seen = awaited.0.filter(|&(last, _)| last == xid).map_or(0, |(_, seen)| seen);
-        let released = async {
-            if xid.life() == node.id
-                && let Some(writer) = node.writers.get(xid)
-            {
-                let done = |&mut Progress { phase, releases }: &mut Progress| {
-                    let holds = matches!(phase, Phase::Running | Phase::Certifying(_));
-                    (releases != seen || !holds).then_some(Report::Open { releases })
-                };
-                return Ok(writer.progress.until(done).await);
-            }
-            // The other node may need the leaves that this connection is keeping here.
+        if xid.life() != node.id {
             self.0.leaves.borrow_mut().loosen();
-            node.inquire(xid, Inquiry::Release(seen)).await
-        };
+        }
+        let released = node.released(xid, seen);
         let report = self.wait_for(Party::Transaction(xid, seen), since, released).await?;
         if let Report::Open { releases } = report {
             awaited.0 = Some((xid, releases));

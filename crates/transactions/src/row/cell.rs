@@ -167,6 +167,12 @@ impl Settled {
     }
 }
 
+/// The author of a cell's newest version, if that is an intent and the cell has no lockers.
+pub fn newest_writer(cell: &[u8]) -> Option<Xid> {
+    let mut input = Input(cell);
+    input.byte().filter(|tag| tag & (LOCKER | STAMPED) == 0).and(input.fixed()).map(Xid)
+}
+
 impl<'a> Cell<'a> {
     pub fn parse(stored: &'a [u8]) -> Result<Self> {
         let (mut cell, mut input) = (Self::default(), Input(stored));

@@ -90,7 +90,12 @@ impl Attempt<'_> {
             if !is_duplicate && let Some(next) = self.contend(leaf, &mut cell, &litter)? {
                 return Ok(next);
             }
-            if self.has_waited && self.leaves().should_gather(self.node.forest(), leaf.block().id())
+            if self.has_waited
+                && self.leaves().should_gather(
+                    self.node,
+                    self.transaction.connection().0.session.id,
+                    leaf.block().id(),
+                )
             {
                 self.begin_turn();
                 return Ok(Next::Gather);
@@ -252,8 +257,10 @@ impl Attempt<'_> {
         let queues = queues && !(self.let_through && rival.life() == self.node.id);
         let wait = self.request.wait;
         let next = match wait {
-            Wait::Block if is_dashing && self.spins > 0 && rival.life() == self.node.id => Next::Spin(rival),
-Wait::Block if queues && !self.reach_gate() => Next::Queue,
+            Wait::Block if is_dashing && self.spins > 0 && rival.life() == self.node.id => {
+                Next::Spin(rival)
+            }
+            Wait::Block if queues && !self.reach_gate() => Next::Queue,
             Wait::Block => {
                 if queues && rival.life() != self.node.id {
                     self.claim(leaf, cell, litter)?;

@@ -90,8 +90,8 @@ pub enum Next {
     /// Find out about the transactions that were unknown.
     Learn,
     /// This local transaction may let go within microseconds.
-Spin(Xid),
-/// Wait for this transaction to let go.
+    Spin(Xid),
+    /// Wait for this transaction to let go.
     Await(Xid),
     /// Wait until this local transaction can be stamped.
     AwaitRecord(Xid),
@@ -114,8 +114,8 @@ pub struct Attempt<'a> {
     /// It has already had to ask about this row once.
     pub has_asked: bool,
     pub has_waited: bool,
-/// How many more rivals it may spin for before it sleeps.
-pub spins: u8,
+    /// How many more rivals it may spin for before it sleeps.
+    pub spins: u8,
     /// It was let through the row's gate along with the first.
     pub let_through: bool,
     /// Where the row was at the last visit.
@@ -153,7 +153,8 @@ impl Transaction {
             place: None,
             claimed: false,
             has_asked: false,
-            has_waited: false, spins: MAX_SPINS,
+            has_waited: false,
+            spins: MAX_SPINS,
             let_through: false,
             leaf: None,
             fetched: None,
@@ -215,10 +216,10 @@ impl<'a> Attempt<'a> {
                 }
             }
             Next::Spin(xid) => {
-let is_over = node.writers.get(xid).is_none_or(|rival| rival.outspin());
-self.spins = if is_over { self.spins - 1 } else { 0 };
-}
-Next::Learn => {
+                let is_over = node.writers.get(xid).is_none_or(|rival| rival.outspin());
+                self.spins = if is_over { self.spins - 1 } else { 0 };
+            }
+            Next::Learn => {
                 self.has_asked = true;
                 connection.interruptible(self.knowledge.learn(node)).await??;
             }
