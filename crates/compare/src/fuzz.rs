@@ -9,7 +9,6 @@ use fastrand::Rng;
 use crate::client::{Answer, Connection};
 use crate::generate::{Statement, episode};
 
-const SCHEMA: &str = "compare_fuzz";
 /// Five times the statement timeout that each session sets.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -139,6 +138,7 @@ fn damage(random: &mut Rng, sql: &str, donor: &str) -> String {
 
 struct Session {
     connection: Connection,
+    schema: String,
     sent: usize,
     accepted: usize,
 }
@@ -163,7 +163,7 @@ impl Session {
     }
 
     async fn start_afresh(&mut self) -> anyhow::Result<()> {
-        let reset = format!("DROP SCHEMA {SCHEMA} CASCADE; CREATE SCHEMA {SCHEMA}");
+        let reset = format!("DROP SCHEMA {0} CASCADE; CREATE SCHEMA {0}", self.schema);
         self.send("ROLLBACK".into()).await?;
         self.send(reset).await?;
         self.send("SET statement_timeout = 2000".into()).await
@@ -171,8 +171,9 @@ impl Session {
 }
 
 pub async fn run(options: &Options) -> anyhow::Result<()> {
-    let connection = Connection::open(&options.baton, SCHEMA).await?;
-    let mut session = Session { connection, sent: 0, accepted: 0 };
+    let schema = format!("compare_fuzz_{}", options.seed);
+    let connection = Connection::open(&options.baton, &schema).await?;
+    let mut session = Session { connection, schema, sent: 0, accepted: 0 };
     for seed in options.seed.. {
         session.start_afresh().await?;
         if session.sent >= options.statements {
@@ -205,5 +206,5 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         "{} statements were answered, {} of them without an error",
         session.sent, session.accepted
     );
-    session.connection.close(SCHEMA).await
+    session.connection.close(&session.schema).await
 }

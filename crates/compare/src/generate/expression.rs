@@ -111,8 +111,27 @@ impl Generator {
         format!("{} {}", column.sql, self.fill(form, column.ty, &[], 0))
     }
 
+    /// Tests that an index of several columns could serve together.
+    fn composite_restriction(&mut self, scope: &[Term]) -> String {
+        let keys: Vec<_> = scope.iter().filter(|term| term.ty != "json").collect();
+        if keys.is_empty() {
+            return "true".into();
+        }
+        let [(a, x), (b, y)] = [(); 2].map(|()| {
+            let column = self.pick(&keys);
+            (&column.sql, self.fill("{'T}", column.ty, &[], 0))
+        });
+        let test = self.one_of("<|<=|>|>=");
+        match self.random.u32(..4) {
+            0 => format!("({a} = {x} OR {b} {test} {y})"),
+            1 => format!("{a} >= {x} AND {b} {test} {y}"),
+            _ => format!("({a}, {b}) {test} ({x}, {y})"),
+        }
+    }
+
     pub(super) fn condition(&mut self, scope: &[Term]) -> String {
-        match self.random.u32(..20) {
+        match self.random.u32(..22) {
+            20.. => self.composite_restriction(scope),
             0..6 => self.restriction(scope),
             6 => format!("{} AND {}", self.restriction(scope), self.restriction(scope)),
             7..11 => {

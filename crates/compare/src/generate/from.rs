@@ -19,6 +19,28 @@ impl Generator {
         (format!("{} {alias}", table.name), qualified(&alias, &table.terms()))
     }
 
+    /// Like [`Self::table_source`], but sometimes the large table.
+    pub(super) fn lone_source(&mut self) -> (String, Vec<Term>) {
+        let Some(table) = self.large.clone().filter(|_| self.chance(30)) else {
+            return self.table_source();
+        };
+        let alias = self.name("r");
+        (format!("{} {alias}", table.name), qualified(&alias, &table.terms()))
+    }
+
+    /// Two tables, either of which may be large, joined by columns that repeat little.
+    fn key_join(&mut self) -> (String, Vec<Term>) {
+        let ((left, mut columns), (right, added)) = (self.lone_source(), self.lone_source());
+        let kind = self.one_of("JOIN|LEFT JOIN|RIGHT JOIN|FULL JOIN");
+        let link = match self.random.usize(..4) {
+            3 => "USING (id)".into(),
+            column => format!("ON {} = {}", columns[column].sql, added[0].sql),
+        };
+        columns.extend(added);
+
+        (format!("{left} {kind} {right} {link}"), columns)
+    }
+
     /// One relation, which may refer to `outer`.
     fn source(&mut self, outer: &[Term]) -> (String, Vec<Term>) {
         let alias = self.name("r");
@@ -75,6 +97,9 @@ impl Generator {
 
     /// A FROM clause without its keyword, and the columns that it brings into scope.
     pub(super) fn sources(&mut self, outer: &[Term]) -> (String, Vec<Term>) {
+        if std::mem::take(&mut self.is_outermost) && self.chance(10) {
+            return self.key_join();
+        }
         let (mut sql, mut columns) = self.source(outer);
         let joins = if outer.is_empty() {
             self.pick(&[0, 0, 0, 1, 1, 2])

@@ -61,12 +61,16 @@ impl fmt::Display for Statement {
 struct Generator {
     random: fastrand::Rng,
     tables: Vec<Table>,
+    /// A table of about a thousand rows, which is joined only by keys.
+    large: Option<Table>,
     /// Views, and the common table expressions in scope: a name and its columns.
     views: Vec<(String, Vec<Term>)>,
     /// The values of the parameters of the statement being made, if it may have any.
     parameters: Option<Vec<String>>,
     /// How many more subqueries the statement being made may have.
     subqueries: u32,
+    /// Whether the next FROM clause is that of the statement itself.
+    is_outermost: bool,
     names: u32,
     in_transaction: bool,
     statements: Vec<Statement>,
@@ -153,9 +157,11 @@ pub fn episode(seed: u64) -> Vec<Statement> {
     let mut generator = Generator {
         random: fastrand::Rng::with_seed(seed),
         tables: Vec::new(),
+        large: None,
         views: Vec::new(),
         parameters: None,
         subqueries: 0,
+        is_outermost: false,
         names: 0,
         in_transaction: false,
         statements: Vec::new(),

@@ -176,7 +176,8 @@ impl Generator {
 
     /// A query of one table, which an index may serve or order.
     fn table_query(&mut self) -> (String, bool) {
-        let (from, columns) = self.table_source();
+        self.is_outermost = false;
+        let (from, columns) = self.lone_source();
         let key = &columns[0].sql;
         let kind = self.random.u32(..10);
         // A risky expression gets no WHERE, or the planner could decide whether it runs at all.
@@ -253,6 +254,7 @@ impl Generator {
             _ => {
                 let (rest, scope) =
                     if self.chance(85) { self.filtered(&[]) } else { Default::default() };
+                self.is_outermost = false;
                 let output = |this: &mut Self| {
                     let (ty, depth) = (this.any_type(), this.random.u32(1..=3));
                     this.expression(ty, &scope, depth)
@@ -268,7 +270,9 @@ impl Generator {
         if !with.is_empty() {
             self.views.drain(..views.len());
         }
+        self.is_outermost = true;
         let (sql, is_ordered) = self.plain_query();
+        self.is_outermost = false;
         self.views = views;
         (with + &sql, is_ordered)
     }

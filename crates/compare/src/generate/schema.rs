@@ -17,6 +17,7 @@ pub struct Column {
     pub ty: Type,
     /// Whether a constraint may refuse its values.
     pub is_constrained: bool,
+    is_required: bool,
 }
 
 #[derive(Clone)]
@@ -57,7 +58,15 @@ impl Generator {
             _ => String::new(),
         };
         let definition = format!("{name} {declared}{default}{constraint}");
-        (Column { name, ty, is_constrained: !constraint.is_empty() }, definition)
+        (
+            Column {
+                name,
+                ty,
+                is_constrained: !constraint.is_empty(),
+                is_required: constraint == " NOT NULL",
+            },
+            definition,
+        )
     }
 
     fn create_table(&mut self) {
@@ -66,7 +75,7 @@ impl Generator {
             Some(parent) if self.chance(60) => {
                 let actions =
                     self.one_of("| ON DELETE CASCADE| ON DELETE SET NULL ON UPDATE CASCADE");
-                format!(" REFERENCES {parent}{actions}")
+                format!(" REFERENCES {parent} (id){actions}")
             }
             _ => String::new(),
         };
@@ -74,18 +83,42 @@ impl Generator {
             name: name.into(),
             ty: "int4",
             is_constrained: true,
+            is_required: false,
         });
         let (added, definitions): (Vec<_>, Vec<_>) =
             self.several(4, 9, Self::column).into_iter().unzip();
+        // Baton stores rows in the order of their primary key, so keys of each shape are tried.
+        let key = match added.iter().find(|column| column.is_required && column.ty != "json") {
+            Some(first) if self.chance(60) => {
+                format!("PRIMARY KEY ({}, id), UNIQUE (id)", first.name)
+            }
+            _ => self.one_of("PRIMARY KEY (id)|PRIMARY KEY (id)|UNIQUE (id)").into(),
+        };
         self.command(format!(
-            "CREATE TABLE {name} (id int PRIMARY KEY, parent int{reference}, code int UNIQUE, {})",
+            "CREATE TABLE {name} (id int NOT NULL, parent int{reference}, code int UNIQUE, {}, {key})",
             definitions.join(", ")
         ));
         self.tables.push(Table { name, columns: [&fixed, &added[..]].concat(), next_id: 0 });
     }
 
-    fn create_index(&mut self) {
-        let (table, name) = (self.any_table(), self.name("i"));
+    /// Repeats the rows of a table, so that they fill many blocks and have long runs of equal values.
+    fn create_large_table(&mut self) {
+        let (model, name) = (self.any_table(), self.name("t"));
+        let rest = super::list(&model.terms()[FIXED..]);
+        self.command(format!(
+            "CREATE TABLE {name} AS SELECT id + {ROWS} * copy AS id, parent, code + copy AS code, {rest} \
+             FROM {}, generate_series(0, 59) copy",
+            model.name
+        ));
+        let key = self.one_of("PRIMARY KEY|UNIQUE");
+        self.command(format!("ALTER TABLE {name} ADD {key} (id)"));
+        let table = Table { name, ..model };
+        self.several(2, 4, |this| this.create_index(&table));
+        self.large = Some(table);
+    }
+
+    fn create_index(&mut self, table: &Table) {
+        let name = self.name("i");
         let keys: Vec<_> = table.columns.iter().filter(|column| column.ty != "json").collect();
         let key = |this: &mut Self| {
             let column = this.pick(&keys);
@@ -105,11 +138,12 @@ impl Generator {
         self.command("CREATE TYPE mood AS ENUM ('sad', 'ok', 'happy')");
         for table in 0..3 {
             self.create_table();
-            self.create_index();
-            let fill = self.fill_table(table);
+            let (made, fill) = (self.tables[table].clone(), self.fill_table(table));
+            self.create_index(&made);
             self.command(fill);
-            self.create_index();
+            self.create_index(&made);
         }
+        self.create_large_table();
         let (name, types) = (self.name("v"), ["int4", self.ordered_type(), self.ordered_type()]);
         let query = self.typed_query(&types, &[]).0;
         // The second branch keeps the view from being empty.
@@ -143,7 +177,7 @@ impl Generator {
                 format!("RENAME COLUMN {column} TO {name}")
             }
             4 => format!("ALTER COLUMN {column} SET DEFAULT {}", quote(&self.text_of(ty))),
-            5 => return self.create_index(),
+            5 => return self.create_index(&table),
             _ => {
                 let (mut added, definition) = self.column();
                 let name = added.name.replace('f', "g");
