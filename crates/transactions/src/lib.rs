@@ -38,6 +38,7 @@ pub use connection::{Connection, Timeouts};
 pub use database::{Config, Database};
 pub use error::{CommitError, Error, Result};
 pub use locks::advisory::{AdvisoryKey, AdvisoryMode};
+pub use locks::deadlock::LockWait;
 pub use locks::mode::{RowLock, TableLock};
 pub use locks::tables::SchemaVersion;
 pub use row::scan::{Entry, Scan};

@@ -15,6 +15,7 @@ use crate::database::Node;
 use crate::locks::deadlock::{Edge, Party};
 use crate::locks::mode::Mode;
 use crate::locks::tables::User;
+use crate::session::SessionId;
 use crate::{Error, Result, Xid};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -22,6 +23,7 @@ pub enum Question {
     Status(Xid, Inquiry),
     /// What is this party waiting for?
     WaitsFor(Party),
+    Behind(Party),
     /// Who uses this table in a way that conflicts with this mode?
     Users(u64, Mode),
     /// Answer when this use of a table has ended.
@@ -33,6 +35,7 @@ pub enum Question {
 pub enum Answer {
     Status(Report),
     WaitsFor(Option<Edge>),
+    Behind(Option<SessionId>),
     Users(Vec<User>),
     Done,
 }
@@ -97,6 +100,7 @@ impl Node {
     async fn answer(&self, question: Question) -> Result<Answer> {
         Ok(match question {
             Question::Status(xid, inquiry) => Answer::Status(self.report(xid, inquiry).await?),
+            Question::Behind(party) => Answer::Behind(self.session_behind(party)),
             Question::WaitsFor(party) => Answer::WaitsFor(self.edge_from(party)),
             Question::Users(table, mode) => Answer::Users(self.users(table, mode)),
             Question::Outwait(user) => {

@@ -102,6 +102,14 @@ impl Draft<'_> {
                 Box::pin(self.drop_constraint(name, &dropping)).await
             }
             TableChange::ValidateConstraint(name) => Box::pin(self.validate(name)).await,
+            TableChange::DeferConstraint(name, deferral) => {
+                let error = match has_constraint(&self.table, name) {
+                    true => sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a foreign key"),
+                    false => self.no_constraint(name),
+                };
+                let key = self.table.foreign_keys.iter_mut().find(|key| key.name == *name);
+                key.map(|key| key.deferral = *deferral).ok_or(error)
+            }
             TableChange::RenameConstraint { from, to } => self.rename_constraint(from, to),
             TableChange::Tune => Ok(()),
         }

@@ -75,6 +75,7 @@ pub(crate) async fn run(env: &Env, ddl: &Ddl) -> Result<String> {
 
 fn tag(ddl: &Ddl) -> String {
     let (verb, kind) = match ddl {
+        Ddl::CreateTable(create) if create.from_query.is_some() => ("CREATE TABLE AS", None),
         Ddl::CreateTable(_) => ("CREATE", Some(Kind::Table)),
         Ddl::CreateIndex(_) => ("CREATE", Some(Kind::Index)),
         Ddl::CreateView(_) => ("CREATE", Some(Kind::View)),

@@ -226,6 +226,7 @@ impl Draft<'_> {
         each_use(&mut expr, &mut |found| {
             if let Use::Column(column) = found
                 && let Expr::CompoundIdentifier(parts) = column
+                && matches!(&parts[..], [table, _] if parse::name(table) == self.table.name)
             {
                 *column = Expr::Identifier(parts.pop().expect("a name has a part"));
             }

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub(crate) use peers::{Answer, Peers, Question};
-pub(crate) use registry::{Activity, Handle, Phase, Registry, Signal};
+pub(crate) use registry::{Activity, Handle, Phase, Registry, SHOWN_QUERY_BYTES, Signal, Which};
 pub use statistics::Statistics;
 
 use crate::session::PlanCache;

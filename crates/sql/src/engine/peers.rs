@@ -12,14 +12,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::{Activity, Registry, Signal};
+use super::{Activity, Registry, Signal, Which};
 use crate::CancelKey;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
     Statistics,
     Recoveries,
-    Activity,
+    Activity(Which),
     Checkpoint,
     /// The asker has checked that it may.
     Interrupt {
@@ -131,19 +131,12 @@ impl Peers {
     }
 
     async fn answer(&self, question: Question) -> Answer {
-        /// As PostgreSQL's `track_activity_query_size`.
-        const QUERY_BYTES: usize = 1024;
         match question {
             Question::Statistics => Answer::Statistics(self.cache.statistics()),
             Question::Recoveries => Answer::Recoveries(self.cache.recoveries()),
-            Question::Activity => {
-                let sessions = self.sessions.all().into_iter().map(|session| {
-                    let activity = session.activity.lock().clone();
-                    let cut = |text: Arc<str>| text[..text.floor_char_boundary(QUERY_BYTES)].into();
-                    Activity { query: activity.query.clone().map(cut), ..activity }
-                });
-                Answer::Activity(sessions.collect())
-            }
+            Question::Activity(which) => Answer::Activity(
+                self.sessions.all().iter().filter_map(|it| it.report(which)).collect(),
+            ),
             Question::Checkpoint => match self.cache.checkpoint().await {
                 Ok(()) => Answer::Done,
                 Err(error) => Answer::Failed(error.to_string()),

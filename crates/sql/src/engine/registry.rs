@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use baton_model::NodeId;
-use baton_transactions::Canceller;
+use baton_transactions::{Canceller, LockWait};
 use baton_values::Oid;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -16,6 +16,17 @@ use crate::CancelKey;
 
 /// A session's process ID is its node's ID times this, plus a serial number.
 const PIDS_PER_NODE: i32 = 1_000_000;
+
+/// How much of a statement's text others see, as in PostgreSQL.
+pub(crate) const SHOWN_QUERY_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Which {
+    All,
+    Pid(i32),
+    /// By the number under which it holds locks.
+    Connection(u64),
+}
 
 pub(crate) struct Registry {
     node: NodeId,
@@ -59,6 +70,8 @@ pub(crate) struct Activity {
     pub transaction_started: Option<i64>,
     pub query_started: Option<i64>,
     pub phase_started: i64,
+    /// Known only in what [`Handle::report`] returns.
+    pub lock_wait: Option<LockWait>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +149,21 @@ impl Registry {
 }
 
 impl Handle {
+    /// What the session is doing, if it is among those wanted.
+    pub fn report(&self, wanted: Which) -> Option<Activity> {
+        let canceller = self.canceller.lock().clone();
+        let is_wanted = match wanted {
+            Which::All => true,
+            Which::Pid(pid) => pid == self.key.pid,
+            Which::Connection(id) => canceller.as_ref().is_some_and(|it| it.connection() == id),
+        };
+        let mut activity = is_wanted.then(|| self.activity.lock().clone())?;
+        activity.query =
+            activity.query.map(|it| it[..it.floor_char_boundary(SHOWN_QUERY_BYTES)].into());
+        activity.lock_wait = canceller.and_then(|canceller| canceller.lock_wait());
+        Some(activity)
+    }
+
     pub fn send(&self, signal: Signal) {
         self.signal.fetch_max(signal as u8, Ordering::SeqCst);
         if signal == Signal::Terminate {

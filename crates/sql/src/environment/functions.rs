@@ -8,7 +8,7 @@ use baton_values::{Result, Value, sql_error};
 
 use super::{Environment, declare_functions};
 use crate::DATABASE;
-use crate::engine::{Answer, Question};
+use crate::engine::{Activity, Answer, Question, Which};
 use crate::settings::SERVER_VERSION;
 use crate::syntax::SettingScope;
 
@@ -26,6 +26,7 @@ declare_functions! {
     getdatabaseencoding() -> Name, Stable;
     pg_is_in_recovery() -> Bool, Volatile;
     pg_backend_pid() -> Int4, Stable;
+    pg_blocking_pids(Int4) -> Array(Int4.oid()), Volatile;
     pg_cancel_backend(Int4) -> Bool, Volatile;
     pg_terminate_backend(Int4) -> Bool, Volatile;
     pg_sleep(Float8) -> Void, Volatile;
@@ -120,6 +121,7 @@ impl Environment {
                 held.map_err(|error| to_sql_error(error.into()))?;
                 Value::VOID
             }
+            "pg_blocking_pids" => self.blocking_pids(args[0].as_int() as i32).await?,
             "pg_cancel_backend" => self.interrupt(args[0].as_int() as i32, false).await?.into(),
             "pg_terminate_backend" => self.interrupt(args[0].as_int() as i32, true).await?.into(),
             "pg_sleep" => {
@@ -163,12 +165,7 @@ impl Environment {
 
     /// Cancels or ends a session on any node, if it belongs to a role whose rights this one has.
     async fn interrupt(&self, pid: i32, terminate: bool) -> Result<bool> {
-        let answers = self.ask_all(Question::Activity).await?;
-        let target = answers.iter().find_map(|(_, answer)| match answer {
-            Answer::Activity(sessions) => sessions.iter().find(|session| session.pid == pid),
-            _ => None,
-        });
-        let Some(target) = target else {
+        let Some(target) = self.sessions(Which::Pid(pid)).await?.pop() else {
             self.session.notice(sql_error!(WARNING, "PID {pid} is not a session"));
             return Ok(false);
         };
@@ -180,6 +177,28 @@ impl Environment {
             return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{message}"));
         }
         self.ask_all(Question::Interrupt { pid, terminate }).await.map(|_| true)
+    }
+
+    /// The session that one waits for, which may itself be only ahead in a queue.
+    async fn blocking_pids(&self, pid: i32) -> Result<Value> {
+        let wait = self.sessions(Which::Pid(pid)).await?.pop().and_then(|waiter| waiter.lock_wait);
+        let mut blockers = Vec::new();
+        if let Some(wait) = wait
+            && let Some(blocker) = self.connection.blocker(wait).await.or_sql()?
+        {
+            blockers = self.sessions(Which::Connection(blocker)).await?;
+        }
+        Ok(Value::array(blockers.iter().map(|blocker| blocker.pid.into()).collect()))
+    }
+
+    /// Those of every node.
+    pub async fn sessions(&self, which: Which) -> Result<Vec<Activity>> {
+        let answers = self.ask_all(Question::Activity(which)).await?.into_iter();
+        let sessions = answers.flat_map(|(_, answer)| match answer {
+            Answer::Activity(sessions) => sessions,
+            _ => Vec::new(),
+        });
+        Ok(sessions.collect())
     }
 
     pub async fn ask_all(&self, question: Question) -> Result<Vec<(baton_model::Member, Answer)>> {

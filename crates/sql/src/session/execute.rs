@@ -13,7 +13,7 @@ use super::output::Sink;
 use super::plan::Source;
 use super::portal::{Prepared, Progress};
 use super::{Conversation, Outcome, Plan};
-use crate::engine::Phase;
+use crate::engine::{Phase, SHOWN_QUERY_BYTES};
 use crate::environment::Environment;
 use crate::syntax::{self, Query, Statement};
 use crate::{Reply, TransactionStatus, copy, ddl};
@@ -47,7 +47,8 @@ impl Conversation<'_> {
         if statements.is_empty() {
             self.client.reply(Reply::EmptyQuery);
         }
-        let text = Source::shown(&sql[..sql.floor_char_boundary(1024)], &statements).into();
+        let text =
+            Source::shown(&sql[..sql.floor_char_boundary(SHOWN_QUERY_BYTES)], &statements).into();
         for (number, statement) in statements.iter().enumerate() {
             self.show_activity(&text);
             let mut sink = Sink::simple(statements.len() > 1);

@@ -233,10 +233,13 @@ impl Reader {
         let scope = if local { SettingScope::Transaction } else { SettingScope::Session };
         self.refuse(&["TIME ZONE INTERVAL", "XML OPTION"])?;
         let bare = ["TIME ZONE", "SESSION AUTHORIZATION", "ROLE"].iter().any(|it| self.at(it));
-        let alias = self.choose(&[("SCHEMA", "search_path"), ("NAMES", "client_encoding")]);
-        let name = alias.map_or_else(|| self.setting(), |name| Ok(name.to_owned()))?;
+        if let Some(name) = self.choose(&[("SCHEMA", "search_path"), ("NAMES", "client_encoding")])
+        {
+            return Ok(Command::Set { scope, name: name.to_owned(), values: vec![self.string()?] });
+        }
+        let name = self.setting()?;
         self.refuse(&["FROM CURRENT"])?;
-        if !self.take("TO") && !self.take_token(&Token::Eq) && !bare && alias.is_none() {
+        if !self.take("TO") && !self.take_token(&Token::Eq) && !bare {
             return Err(self.unexpected());
         }
         let default = self.take("DEFAULT") || name == "timezone" && self.take("LOCAL");

@@ -80,6 +80,7 @@ pub enum TableChange {
         cascade: bool,
     },
     ValidateConstraint(String),
+    DeferConstraint(String, Deferral),
     RenameConstraint {
         from: String,
         to: String,
@@ -254,8 +255,8 @@ impl Reader {
         Ok(Reference { table, columns, match_full, on_update, on_delete, deferral })
     }
 
-    /// Reads the attributes that end a constraint.
-    fn constraint(&mut self, name: Option<String>, mut kind: ConstraintKind) -> Result<Constraint> {
+    /// What ends a constraint: when it is checked, and whether it says `NOT VALID`.
+    fn attributes(&mut self) -> Result<(Deferral, bool)> {
         let (mut deferrable, mut deferred, mut not_valid) = (None, false, false);
         loop {
             if let Some(said) = self.choose(&[("DEFERRABLE", true), ("NOT DEFERRABLE", false)]) {
@@ -277,6 +278,11 @@ impl Reader {
             (Some(true), false) => Deferral::InitiallyImmediate,
             (_, false) => Deferral::NotDeferrable,
         };
+        Ok((deferral, not_valid))
+    }
+
+    fn constraint(&mut self, name: Option<String>, mut kind: ConstraintKind) -> Result<Constraint> {
+        let (deferral, not_valid) = self.attributes()?;
         match &mut kind {
             ConstraintKind::Foreign { to, .. } => to.deferral = deferral,
             _ if deferral != Deferral::NotDeferrable => {
@@ -320,7 +326,13 @@ impl Reader {
         if let Some(name) = self.after("VALIDATE CONSTRAINT", Self::identifier)? {
             return Ok(TableChange::ValidateConstraint(name));
         }
-        if !self.at("ALTER CONSTRAINT") && self.take("ALTER") {
+        if let Some(name) = self.after("ALTER CONSTRAINT", Self::identifier)? {
+            return match self.attributes()? {
+                (deferral, false) => Ok(TableChange::DeferConstraint(name, deferral)),
+                (_, true) => unsupported("making a constraint NOT VALID"),
+            };
+        }
+        if self.take("ALTER") {
             self.take("COLUMN");
             let name = self.identifier()?;
             return Ok(match self.column_change()? {
@@ -335,7 +347,7 @@ impl Reader {
         if self.take("SET LOGGED") || self.take("SET WITHOUT OIDS") {
             return Ok(TableChange::Tune);
         }
-        const OTHERS: &str = "ALTER ATTACH CLUSTER DETACH DISABLE ENABLE FORCE INHERIT NO NOT OF \
+        const OTHERS: &str = "ATTACH CLUSTER DETACH DISABLE ENABLE FORCE INHERIT NO NOT OF \
             OWNER REPLICA SET";
         match OTHERS.split(' ').find(|word| self.at(word)) {
             Some(word) => unsupported(format_args!("ALTER TABLE ... {word} {}", self.peek(1))),

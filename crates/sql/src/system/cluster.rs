@@ -8,7 +8,7 @@ use baton_values::{Result, Value, timestamp_from_unix_micros};
 use super::directory::DATABASE_OID;
 use super::table::{Output, array, row, set};
 use crate::DATABASE;
-use crate::engine::{Answer, Phase, Question};
+use crate::engine::{Answer, Phase, Question, Which};
 use crate::environment::Environment;
 use crate::settings::{Form, KNOWN, duration};
 
@@ -68,42 +68,36 @@ pub async fn recoveries(env: &Environment, out: &mut Output) -> Result<()> {
 /// The sessions of all nodes. What one is doing is shown only to those with its role's rights.
 pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
     let directory = env.access.directory();
-    for (_, answer) in env.ask_all(Question::Activity).await? {
-        let Answer::Activity(sessions) = answer else { continue };
-        for session in sessions {
-            row!(
-                out,
-                datid = DATABASE_OID,
-                datname = DATABASE,
-                node_id = i32::from(session.node.0)
-            );
-            set!(out, pid = session.pid, application_name = session.application);
-            set!(
-                out,
-                usesysid = session.role,
-                usename = directory.role(session.role).map(|it| &it.name)
-            );
-            if !directory.acts_as(env.access.role(), session.role) {
-                set!(out, query = "<insufficient privilege>");
-                continue;
-            }
-            let state = match session.phase {
-                Phase::Idle => "idle",
-                Phase::Active => "active",
-                Phase::IdleInTransaction => "idle in transaction",
-                Phase::IdleInFailedTransaction => "idle in transaction (aborted)",
-            };
-            set!(
-                out,
-                backend_type = "client backend",
-                backend_start = Value::Timestamp(session.connected),
-                xact_start = session.transaction_started.map(Value::Timestamp),
-                query_start = session.query_started.map(Value::Timestamp),
-                state_change = Value::Timestamp(session.phase_started),
-                state = state,
-                query = session.query.as_deref().unwrap_or_default(),
-            );
+    for session in env.sessions(Which::All).await? {
+        row!(out, datid = DATABASE_OID, datname = DATABASE, node_id = i32::from(session.node.0));
+        set!(out, pid = session.pid, application_name = session.application);
+        set!(
+            out,
+            usesysid = session.role,
+            usename = directory.role(session.role).map(|it| &it.name)
+        );
+        if !directory.acts_as(env.access.role(), session.role) {
+            set!(out, query = "<insufficient privilege>");
+            continue;
         }
+        let state = match session.phase {
+            Phase::Idle => "idle",
+            Phase::Active => "active",
+            Phase::IdleInTransaction => "idle in transaction",
+            Phase::IdleInFailedTransaction => "idle in transaction (aborted)",
+        };
+        set!(
+            out,
+            backend_type = "client backend",
+            backend_start = Value::Timestamp(session.connected),
+            xact_start = session.transaction_started.map(Value::Timestamp),
+            query_start = session.query_started.map(Value::Timestamp),
+            state_change = Value::Timestamp(session.phase_started),
+            state = state,
+            query = session.query.as_deref().unwrap_or_default(),
+            wait_event_type = session.lock_wait.map(|_| "Lock"),
+            wait_event = session.lock_wait.map(|wait| wait.event()),
+        );
     }
     Ok(())
 }

@@ -7,12 +7,20 @@ use futures::future::join;
 
 use crate::harness::*;
 
+thread_local! {
+    static PLANTED: Cell<Option<&'static str>> = const { Cell::new(None) };
+}
+
 /// Runs a test with three nodes, and a session on each of the first two.
 fn with_two(
     seed: u64,
     test: impl AsyncFnOnce(&[Node], &mut Connection, &mut Connection) + 'static,
 ) {
-    baton_simhost::run(seed, async move {
+    let config = baton_simhost::Config {
+        planted: PLANTED.get().map(Into::into),
+        ..baton_simhost::Config::new(seed)
+    };
+    baton_simhost::run_with(config, async move {
         let cluster = Cluster::new();
         let nodes =
             [cluster.start_node(1).await, cluster.start_node(2).await, cluster.start_node(3).await];
@@ -264,4 +272,46 @@ fn a_session_is_interrupted_from_another_node_only_by_who_may() {
         b.run(&format!("SELECT pg_terminate_backend({pid})")).await;
         assert_eq!(a.answer().await, "FATAL:  57P01, <closed>");
     });
+}
+
+#[test]
+fn an_operator_sees_who_waits_for_whom() {
+    with_two(1, async |nodes, a, b| {
+        a.run("SET application_name = holder; CREATE TABLE t AS SELECT 1 AS v").await;
+        let mut operator = nodes[2].connect().await;
+        let waits = "SELECT waiter.node_id, waiter.wait_event, blocker.application_name \
+            FROM pg_stat_activity waiter, pg_stat_activity blocker \
+            WHERE waiter.wait_event_type = 'Lock' AND blocker.pid = ANY (pg_blocking_pids(waiter.pid))";
+        for (statement, event) in
+            [("UPDATE t SET v = 3", "transactionid"), ("TRUNCATE t", "relation")]
+        {
+            a.run("BEGIN; UPDATE t SET v = 2").await;
+            b.start_waiting(statement).await;
+            assert_eq!(operator.ask(waits).await, format!("2|{event}|holder, SELECT 1"));
+            a.run("COMMIT").await;
+            b.answer().await;
+            assert_eq!(operator.ask(waits).await, "SELECT 0");
+        }
+    });
+}
+
+#[test]
+#[should_panic = "INSERT 0 1"]
+fn a_stale_plan_is_noticed() {
+    PLANTED.set(Some("rule-23-stale-plan"));
+    ddl_is_hidden_until_it_commits_and_then_seen_at_once();
+}
+
+#[test]
+#[should_panic = "0, SELECT 1"]
+fn a_snapshot_older_than_its_request_is_noticed() {
+    PLANTED.set(Some("rule-20-snapshot-shared-with-later-request"));
+    a_pipelined_read_sees_what_was_committed_before_it_arrived_or_while_it_waited();
+}
+
+#[test]
+#[should_panic = "index by_v disagrees"]
+fn an_index_that_misses_an_old_writer_is_noticed() {
+    PLANTED.set(Some("index-built-before-old-writers-end"));
+    an_index_built_concurrently_misses_no_write();
 }

@@ -19,7 +19,7 @@ use crate::commit::writers::{Phase, Progress};
 use crate::database::Node;
 use crate::locks::tables::User;
 use crate::peers::{Answer, Question};
-use crate::session::{Session, SessionId};
+use crate::session::{Canceller, Session, SessionId};
 use crate::{Connection, Error, Result, Xid};
 
 /// When two sessions find one cycle at once, one of them gives the other this long to break it.
@@ -35,6 +35,41 @@ pub enum Party {
     /// Whoever is first at a gate.
     Gate(LifeId, u64),
     TableUser(User),
+}
+
+impl Party {
+    fn life(self) -> LifeId {
+        match self {
+            Party::Transaction(xid, _) => xid.life(),
+            Party::Gate(life, _) | Party::TableUser(User { life, .. }) => life,
+        }
+    }
+}
+
+/// What a connection was waiting for when an operator looked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LockWait(Party);
+
+impl LockWait {
+    /// The nearest of PostgreSQL's names for what is waited for.
+    pub fn event(self) -> &'static str {
+        match self.0 {
+            Party::Transaction(..) => "transactionid",
+            Party::Gate(..) => "tuple",
+            Party::TableUser(_) => "relation",
+        }
+    }
+}
+
+impl Canceller {
+    /// Names the connection within the cluster.
+    pub fn connection(&self) -> u64 {
+        self.0.id.0
+    }
+
+    pub fn lock_wait(&self) -> Option<LockWait> {
+        self.0.waiting.lock().map(|edge| LockWait(edge.on))
+    }
 }
 
 /// One wait of one session.
@@ -82,7 +117,11 @@ impl Node {
 
     /// The wait of the session behind one of this node's parties.
     pub fn edge_from(&self, party: Party) -> Option<Edge> {
-        let session = match party {
+        *self.sessions.get(self.session_behind(party)?)?.waiting.lock()
+    }
+
+    pub fn session_behind(&self, party: Party) -> Option<SessionId> {
+        Some(match party {
             Party::Transaction(xid, seen) => {
                 let writer = self.writers.get(xid)?;
                 let Progress { phase, releases } = *writer.progress.lock();
@@ -90,19 +129,14 @@ impl Node {
             }
             Party::Gate(_, gate) => self.gates.first(gate)?,
             Party::TableUser(user) => self.is_using(user).then_some(user.session)?,
-        };
-        *self.sessions.get(session)?.waiting.lock()
+        })
     }
 
     /// The waits that lead from `start` back to it, if any do.
     async fn follow_chain(&self, start: Edge) -> Result<Option<Vec<Edge>>> {
         let (mut chain, mut on) = (Vec::<Edge>::new(), start.on);
         loop {
-            let life = match on {
-                Party::Transaction(xid, _) => xid.life(),
-                Party::Gate(life, _) | Party::TableUser(User { life, .. }) => life,
-            };
-            match self.ask(life, Question::WaitsFor(on)).await? {
+            match self.ask(on.life(), Question::WaitsFor(on)).await? {
                 Some(Answer::WaitsFor(Some(edge))) if edge.session == start.session => {
                     return Ok(Some(chain).filter(|chain| !chain.is_empty()));
                 }
@@ -132,6 +166,15 @@ impl Node {
 }
 
 impl Connection {
+    /// The [`Canceller::connection`] that a wait is for, unless that has let go by now.
+    pub async fn blocker(&self, LockWait(party): LockWait) -> Result<Option<u64>> {
+        let answer = self.node().ask(party.life(), Question::Behind(party));
+        Ok(match self.interruptible(answer).await?? {
+            Some(Answer::Behind(session)) => session.map(|session| session.0),
+            _ => None,
+        })
+    }
+
     /// Runs a wait for a lock that has been wanted since `since`, under the lock timeout and the
     /// search for deadlocks.
     pub(crate) async fn wait_for<T>(
