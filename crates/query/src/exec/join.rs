@@ -8,12 +8,11 @@
 //! So an adaptive join spends as much on reading that table as on its look-ups, and turns to the
 //! hash if it gets to the end. It then takes at most about twice the time of the better choice.
 
-use baton_model::HashMap;
 use baton_values::{Result, Value};
 
 use super::memory::row_size;
 use super::relay::Stream;
-use super::sort::Row;
+use super::table::{KeyIndex, RowList};
 use super::{Cx, Reservation};
 use crate::plan::{Expr, Join, JoinKind, Node, Slot};
 
@@ -32,7 +31,8 @@ struct Side<'a> {
     keys: &'a [Expr],
     slots: Vec<Slot>,
     /// The rows read so far: each one's keys, and then its slots.
-    kept: Vec<Row>,
+    kept: RowList,
+    scratch: Vec<Value>,
     size: usize,
     /// What to emit for a row of this side once it is known whether it has a match.
     emits_matched: bool,
@@ -41,9 +41,7 @@ struct Side<'a> {
 
 /// The hashed side. Rows with equal keys are chained in the order in which they came.
 struct Hashed<'r> {
-    rows: &'r [Row],
-    first: HashMap<&'r [Value], usize>,
-    next: Vec<Option<usize>>,
+    index: KeyIndex<'r>,
     is_matched: Vec<bool>,
 }
 
@@ -111,7 +109,7 @@ impl<'a> Cx<'a> {
                 }
             }
         };
-        let mut hashed = self.hash(&built.kept, built.keys.len()).await?;
+        let mut hashed = self.hash(&built.kept).await?;
         while outer.rows.next().await? {
             key.clear();
             self.eval_all(outer.keys, &mut key).await?;
@@ -122,11 +120,13 @@ impl<'a> Cx<'a> {
     }
 
     fn sides(self, join: &Join, keys: &'a [Vec<Expr>; 2], inputs: &'a [Node]) -> [Side<'a>; 2] {
+        let slots = [0, 1].map(|at| inputs[at].row_slots());
         [0, 1].map(|at| Side {
             rows: self.open(&inputs[at]),
             keys: &keys[at],
-            slots: inputs[at].row_slots(),
-            kept: Vec::new(),
+            slots: slots[at].clone(),
+            kept: RowList::new(keys[at].len(), slots[at].len()),
+            scratch: Vec::new(),
             size: 0,
             emits_matched: join.kind.emits_alone(at, true),
             emits_unmatched: join.kind.emits_alone(at, false),
@@ -138,12 +138,11 @@ impl<'a> Cx<'a> {
         if !side.rows.next().await? {
             return Ok(None);
         }
-        let mut row = Vec::with_capacity(side.keys.len() + side.slots.len());
-        self.eval_all(side.keys, &mut row).await?;
-        self.save(&side.slots, &mut row);
-        let size = row_size(&row);
+        self.eval_all(side.keys, &mut side.scratch).await?;
+        self.save(&side.slots, &mut side.scratch);
+        let size = row_size(&side.scratch);
         side.size += size;
-        side.kept.push(row.into());
+        side.kept.push(&mut side.scratch);
         Ok(Some(size))
     }
 
@@ -165,18 +164,17 @@ impl<'a> Cx<'a> {
         };
         sides.swap(0, smaller);
         let [built, mut streamed] = sides;
-        if built.kept.is_empty() && !streamed.emits_unmatched {
+        if built.kept.len() == 0 && !streamed.emits_unmatched {
             return Ok(());
         }
-        let width = built.keys.len();
-        let mut hashed = self.hash(&built.kept, width).await?;
+        let mut hashed = self.hash(&built.kept).await?;
         // The kept rows come first. The last of them leaves the slots as the stream expects them.
-        let mut kept = std::mem::take(&mut streamed.kept).into_iter();
+        let mut kept = 0..streamed.kept.len();
         loop {
             row.clear();
-            if let Some(earlier) = kept.next() {
-                self.restore(&streamed.slots, &earlier[width..]);
-                row.extend_from_slice(&earlier[..width]);
+            if let Some((key, rest)) = kept.next().map(|at| streamed.kept.get(at)) {
+                self.restore(&streamed.slots, rest);
+                row.extend_from_slice(key);
             } else if streamed.rows.next().await? {
                 self.eval_all(streamed.keys, &mut row).await?;
             } else {
@@ -186,24 +184,21 @@ impl<'a> Cx<'a> {
             self.settle(&streamed, is_matched, &built.slots).await?;
         }
         if built.emits_matched || built.emits_unmatched {
-            for (row, is_matched) in built.kept.iter().zip(hashed.is_matched) {
-                self.restore(&built.slots, &row[width..]);
+            for (at, is_matched) in hashed.is_matched.into_iter().enumerate() {
+                self.restore(&built.slots, built.kept.get(at).1);
                 self.settle(&built, is_matched, &streamed.slots).await?;
             }
         }
         Ok(())
     }
 
-    async fn hash(self, rows: &[Row], width: usize) -> Result<Hashed<'_>> {
-        let (mut first, mut next) = (HashMap::default(), vec![None; rows.len()]);
-        first.reserve(rows.len());
-        for (at, row) in rows.iter().enumerate().rev() {
-            if !row[..width].iter().any(Value::is_null) {
-                next[at] = first.insert(&row[..width], at);
-            }
+    async fn hash(self, rows: &RowList) -> Result<Hashed<'_>> {
+        let mut index = KeyIndex::new(rows);
+        for at in (0..rows.len()).rev() {
+            index.add(at);
             self.step().await?;
         }
-        Ok(Hashed { rows, first, next, is_matched: vec![false; rows.len()] })
+        Ok(Hashed { index, is_matched: vec![false; rows.len()] })
     }
 
     /// Finds the matches of the streamed row that is in the frame, and says whether it has any.
@@ -216,17 +211,16 @@ impl<'a> Cx<'a> {
     ) -> Result<bool> {
         let emits_pairs = join.kind.emits_pairs();
         let marks_built = built.emits_matched || built.emits_unmatched;
-        let (mut candidate, mut is_matched) = (hashed.first.get(key).copied(), false);
-        while let Some(at) = candidate {
-            candidate = hashed.next[at];
+        let mut is_matched = false;
+        for at in hashed.index.find(key) {
             self.step().await?;
-            if !emits_pairs && hashed.is_matched[at] && marks_built {
+            if !emits_pairs && marks_built && hashed.is_matched[at] {
                 if join.conditions.is_empty() {
                     break;
                 }
                 continue;
             }
-            self.restore(&built.slots, &hashed.rows[at][key.len()..]);
+            self.restore(&built.slots, built.kept.get(at).1);
             if self.holds(&join.conditions).await? {
                 (is_matched, hashed.is_matched[at]) = (true, true);
                 if emits_pairs {

@@ -20,6 +20,7 @@ mod relay;
 mod scan;
 mod simple;
 mod sort;
+mod table;
 mod wait;
 mod window;
 mod write;
