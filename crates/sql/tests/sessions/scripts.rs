@@ -131,6 +131,7 @@ macro_rules! scripts {
 
 scripts!(
     alter_table,
+    bulk_inserts,
     constraints,
     copy_formats,
     create_table,

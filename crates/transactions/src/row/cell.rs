@@ -156,10 +156,19 @@ pub struct Settled {
 impl Settled {
     #[inline]
     pub fn of(cell: &[u8]) -> Option<Self> {
+        Self::knowing(cell, None)
+    }
+
+    /// Also takes a live intent of one transaction, which is known to have committed, as stamped.
+    #[inline]
+    pub fn knowing(cell: &[u8], commit: Option<(Xid, Timestamp)>) -> Option<Self> {
         let mut input = Input(cell);
-        let tag = input.byte().filter(|tag| tag & !7 == STAMPED | WHOLE)?;
+        let tag = input.byte().filter(|tag| tag & !(STAMPED | 7) == WHOLE)?;
         let kind = *Kind::ALL.get(usize::from(tag & 7))?;
-        let at = Timestamp(input.fixed()?);
+        let at = match (tag & STAMPED, input.fixed()?) {
+            (0, author) => commit.filter(|(xid, _)| xid.0 == author && kind.is_live())?.1,
+            (_, at) => Timestamp(at),
+        };
         input.number()?;
         let len = input.bytes()?.len();
         let end = cell.len() - input.0.len();

@@ -67,6 +67,8 @@ pub struct Reader {
     pub transaction: Transaction,
     pub viewpoint: Viewpoint,
     knowledge: Knowledge,
+    /// The commit of the last intent that it picked. A large load leaves all its rows unstamped.
+    last_commit: Option<(Xid, Timestamp)>,
     /// It has stepped over something that the sweeper should remove.
     pub saw_litter: bool,
     /// A leaf was not at hand.
@@ -80,6 +82,7 @@ impl Reader {
             transaction: transaction.clone(),
             viewpoint,
             knowledge,
+            last_commit: None,
             saw_litter: false,
             has_waited: false,
         }
@@ -98,7 +101,7 @@ impl Reader {
     pub async fn study(&mut self, leaf: &Leaf, entries: Range<usize>) -> Result<()> {
         let mut unknown = false;
         for stored in entries.map(|index| leaf.value(index)) {
-            if Settled::of(stored).is_none() {
+            if Settled::knowing(stored, self.last_commit).is_none() {
                 for xid in Cell::parse(stored)?.writers() {
                     unknown |= self.look(xid) == Standing::Unknown;
                 }
@@ -172,7 +175,8 @@ impl Reader {
     /// The common case of [`Self::pick`]: the newest version is stamped, and old enough.
     #[inline]
     pub fn pick_settled(&mut self, stored: &[u8]) -> Option<Settled> {
-        let settled = Settled::of(stored).filter(|settled| settled.at <= self.viewpoint.as_of)?;
+        let settled = Settled::knowing(stored, self.last_commit);
+        let settled = settled.filter(|settled| settled.at <= self.viewpoint.as_of)?;
         self.depend_on(Dependency { at: settled.at, ..Dependency::default() });
         if !settled.kind.is_live() {
             self.saw_litter |= settled.at <= self.transaction.node().horizon.get();
@@ -216,6 +220,9 @@ impl Reader {
                 }
             };
             if at.unwrap_or(LATEST) <= as_of {
+                if let (Some(xid), Standing::Committed(at)) = (version.intent(), standing) {
+                    self.last_commit = Some((xid, at));
+                }
                 self.depend_on(standing.dependency());
                 self.saw_litter |= !version.kind.is_live() && version.intent().is_some();
                 return Ok(Some(Picked::of(&cell, index, at)));
