@@ -11,10 +11,15 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+import pytest
 from psycopg.conninfo import conninfo_to_dict
 
 HERE = Path(__file__).parent
 NODES = 3
+PASSWORD = "for-tests"
+
+
+own_processes = pytest.mark.skipif("BATON" not in os.environ, reason="needs the program itself")
 
 
 @dataclass(frozen=True)
@@ -54,6 +59,12 @@ class Node:
     def psql(self, script: str, *options: str) -> str:
         return self.run("psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *options, stdin=script)
 
+    def memory(self, figure: str) -> int:
+        """A figure of /proc/PID/status, in KiB, for the Baton node with this address."""
+        pattern = f" node .*--sql[ =]{self.host}:{self.port} "
+        status = Path("/proc", self.run("pgrep", "-f", pattern).strip(), "status").read_text()
+        return int(status.split(f"{figure}:")[1].split()[0])
+
     def erase(self) -> None:
         self.psql("DROP SCHEMA IF EXISTS public, audit CASCADE; CREATE SCHEMA public;")
 
@@ -80,25 +91,38 @@ def free_ports() -> int:
 
 
 @contextmanager
-def baton_up(folder: Path, *options: str) -> Iterator[list[Node]]:
-    log = folder / "up.log"
-    command = [os.environ["BATON"], "up", "--dir", str(folder / "data"), "--threads", "2"]
-    command += ["--nodes", str(NODES), "--port", str(free_ports()), *options]
-    environment = os.environ | {"BATON_PASSWORD": "for-tests"}
+def baton(log: Path, *arguments: str) -> Iterator[subprocess.Popen[bytes]]:
+    """Runs the program under test for a while. It must not panic."""
+    command = [os.environ["BATON"], *arguments]
+    environment = os.environ | {"BATON_PASSWORD": PASSWORD, "BATON_SECRET": "a secret for tests"}
     with (
         log.open("w") as output,
-        subprocess.Popen(command, env=environment, stdout=output, stderr=output) as up,
+        subprocess.Popen(command, env=environment, stdout=output, stderr=output) as process,
     ):
         try:
-            deadline = time.monotonic() + 60
-            while "ready:" not in log.read_text():
-                assert up.poll() is None and time.monotonic() < deadline, log.read_text()
-                time.sleep(0.1)
+            yield process
+        finally:
+            process.terminate()
+    assert "panicked" not in log.read_text(), log.read_text()
+
+
+def wait_for(log: Path, text: str) -> None:
+    deadline = time.monotonic() + 60
+    while text not in log.read_text():
+        assert time.monotonic() < deadline, log.read_text()
+        time.sleep(0.1)
+
+
+@contextmanager
+def baton_up() -> Iterator[list[Node]]:
+    """A new cluster with small caches."""
+    with tempfile.TemporaryDirectory() as folder:
+        log, port = Path(folder) / "up.log", free_ports()
+        options = f"--nodes {NODES} --port {port} --threads 2 --cache 64MiB".split()
+        with baton(log, "up", "--dir", f"{folder}/data", *options):
+            wait_for(log, "ready:")
             words = log.read_text().split()
             yield nodes_of(next(word for word in words if word.startswith("postgresql://")))
-        finally:
-            up.terminate()
-    assert "panicked" not in log.read_text(), log.read_text()
 
 
 @contextmanager
@@ -107,7 +131,7 @@ def real_postgres() -> Iterator[Node]:
     programs = Path(os.environ.get("POSTGRES_BIN", "/usr/lib/postgresql/15/bin"))
     # PostgreSQL refuses to run as root.
     owner = "postgres" if os.geteuid() == 0 else None
-    node = Node("127.0.0.1", free_ports(), "baton", "for-tests", "postgres")
+    node = Node("127.0.0.1", free_ports(), "baton", PASSWORD, "postgres")
     with tempfile.TemporaryDirectory() as folder:
 
         def run(program: str, *arguments: str) -> None:

@@ -7,11 +7,11 @@ from cluster import Node, baton_up, nodes_of, real_postgres
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Node]]:
+def cluster() -> Iterator[list[Node]]:
     if url := os.environ.get("CLIENT_TEST_URL"):
         yield nodes_of(url)
     else:
-        with baton_up(tmp_path_factory.mktemp("cluster"), "--cache", "64MiB") as nodes:
+        with baton_up() as nodes:
             yield nodes
 
 

@@ -4,8 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import Node
+from cluster import Node, baton_up, own_processes
 
+MODES = ["simple", "extended", "prepared"]
 SUMS = """
 SELECT sum(abalance) FROM pgbench_accounts;
 SELECT sum(tbalance) FROM pgbench_tellers;
@@ -14,22 +15,36 @@ SELECT sum(delta) FROM pgbench_history;
 """
 
 
-@pytest.mark.parametrize("mode", ["simple", "extended", "prepared"])
-def test_pgbench_keeps_its_books(nodes: list[Node], mode: str) -> None:
+def keep_books(nodes: list[Node], scale: int, modes: list[str]) -> None:
     def run_everywhere(script: str) -> None:
-        command = ["pgbench", "-n", "-M", mode, "-b", script, "-c", "4", "-t", "100"]
-        with ThreadPoolExecutor() as pool:
-            for report in pool.map(lambda node: node.run(*command), nodes):
+        def run(node: Node) -> None:
+            for mode in modes:
+                report = node.run("pgbench", "-n", "-M", mode, "-b", script, "-c", "4", "-t", "100")
                 assert "actually processed: 400/400" in report
 
-    nodes[0].run("pgbench", "-i", "-s", "2")
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(run, nodes))
+
+    nodes[0].run("pgbench", "-i", "-s", str(scale))
     run_everywhere("tpcb-like")
     assert len(set(nodes[1].psql(SUMS).split())) == 1
     run_everywhere("simple-update")
     run_everywhere("select-only")
     accounts, _, _, history = nodes[2].psql(SUMS).split()
     assert accounts == history
-    assert nodes[0].psql("SELECT count(*) FROM pgbench_history") == "2400\n"
+    assert int(nodes[0].psql("SELECT count(*) FROM pgbench_history")) == 2400 * len(modes)
+
+
+@pytest.mark.parametrize("mode", MODES)
+def test_pgbench_on_a_few_hot_rows(nodes: list[Node], mode: str) -> None:
+    keep_books(nodes, 2, [mode])
+
+
+@own_processes
+def test_pgbench_on_far_more_data_than_the_caches_hold() -> None:
+    with baton_up() as nodes:
+        keep_books(nodes, 100, MODES)
+        assert max(node.memory("VmHWM") for node in nodes) < 300 * 1024
 
 
 def test_sysbench_read_write(nodes: list[Node]) -> None:
