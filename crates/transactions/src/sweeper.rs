@@ -33,6 +33,8 @@ pub struct Sweeper {
 
 #[derive(Default)]
 struct Chores {
+    /// Spans with intents to be stamped or dropped, which need not wait for a long snapshot.
+    spans: Spans,
     /// Spans to be tidied once the horizon has reached a timestamp. New ones join the last round.
     rounds: VecDeque<(Timestamp, Spans)>,
     /// Values to be freed once the horizon has reached a timestamp.
@@ -48,6 +50,11 @@ impl Sweeper {
         Self { max_spans, chores: Mutex::default() }
     }
 
+    pub fn sweep_soon(&self, spans: impl IntoIterator<Item = Span>) {
+        let mut chores = self.chores.lock();
+        spans.into_iter().for_each(|span| chores.spans.add(span, self.max_spans));
+    }
+
     pub fn sweep_after(&self, at: Timestamp, spans: impl IntoIterator<Item = Span>) {
         let rounds = &mut self.chores.lock().rounds;
         if rounds.is_empty() {
@@ -59,8 +66,12 @@ impl Sweeper {
     }
 
     pub fn after_commit(&self, writes: Writes, at: Timestamp) {
-        let stamp = writes.count <= WORTH_STAMPING;
-        self.sweep_after(at, writes.spans.0.into_iter().filter(|span| stamp || span.deletes));
+        let (deletes, others): (Vec<_>, _) =
+            writes.spans.0.into_iter().partition(|span| span.deletes);
+        self.sweep_after(at, deletes);
+        if writes.count <= WORTH_STAMPING {
+            self.sweep_soon(others);
+        }
     }
 
     #[inline]
@@ -134,7 +145,8 @@ impl Node {
             if chores.audit {
                 carry_on(self.audit_trees().await)?;
             }
-            for (_, mut spans) in chores.rounds {
+            for mut spans in chores.rounds.into_iter().map(|(_, spans)| spans).chain([chores.spans])
+            {
                 spans.merge_neighbours();
                 let tidy = async |span| carry_on(self.tidy_span(&span).await);
                 stream::iter(spans.0)

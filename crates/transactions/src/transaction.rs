@@ -66,7 +66,7 @@ impl State {
             connection.leaves.borrow_mut().finish();
             let spans = self.writes.take().spans.0;
             if !spans.is_empty() {
-                node.sweeper.sweep_after(Timestamp(0), spans);
+                node.sweeper.sweep_soon(spans);
             }
             let mut shelf = self.shelf.take();
             for (tree, key) in shelf.keys() {

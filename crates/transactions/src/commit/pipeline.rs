@@ -293,8 +293,10 @@ impl Node {
                 })?;
                 finished = span.ends_within(&leaf);
             }
-            if span.deletes || !finished {
+            if span.deletes {
                 self.sweeper.sweep_after(at, [span]);
+            } else if !finished {
+                self.sweeper.sweep_soon([span]);
             }
         }
         Ok(())

@@ -5,8 +5,6 @@
 
 use std::sync::Arc;
 
-use baton_model::Timestamp;
-
 use crate::commit::writers::Writer;
 use crate::database::Node;
 use crate::database::system::ADVISORY_LOCKS;
@@ -45,7 +43,7 @@ pub struct Held {
 impl Held {
     pub fn release(self, node: &Node, key: AdvisoryKey) {
         node.writers.abort(&self.writer);
-        node.sweeper.sweep_after(Timestamp(0), [Span::point(ADVISORY_LOCKS, &key.encode())]);
+        node.sweeper.sweep_soon([Span::point(ADVISORY_LOCKS, &key.encode())]);
     }
 }
 

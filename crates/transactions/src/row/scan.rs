@@ -133,7 +133,7 @@ impl Scan {
         self.leaf = None;
         let covered = self.covered.take();
         if std::mem::take(&mut reader.saw_litter) {
-            node.sweeper.sweep_after(Timestamp(0), covered);
+            node.sweeper.sweep_soon(covered);
         }
         reader.trim();
         loop {

@@ -121,6 +121,7 @@ pub struct Attempt<'a> {
     /// Where the row was at the last visit.
     leaf: Option<BlockId>,
     pub fetched: Option<(OverflowId, Vec<u8>)>,
+    missing: Option<OverflowId>,
     /// Values that it has put in overflow, and that no cell refers to yet.
     pub stored: Vec<(OverflowId, Vec<u8>)>,
     awaited: Awaited,
@@ -158,6 +159,7 @@ impl Transaction {
             let_through: false,
             leaf: None,
             fetched: None,
+            missing: None,
             stored: Vec::new(),
             awaited: Awaited::default(),
             blocked: None,
@@ -239,6 +241,9 @@ impl<'a> Attempt<'a> {
             Next::Fetch(id) => {
                 // If it has been freed, the row has changed, and the next visit will see that.
                 let value = connection.interruptible(forest.read_overflow(tree, id)).await??;
+                if value.is_none() && self.missing.replace(id) == Some(id) {
+                    return Err(Error::Damaged("a row's value is missing from overflow".into()));
+                }
                 self.fetched = value.map(|value| (id, value));
             }
             Next::Store(value) => {
