@@ -34,7 +34,7 @@ pub trait Environment: Context {
     /// The transaction's foreign-key checks that wait for its commit.
     fn deferred_checks(&self) -> &DeferredChecks;
 
-    /// Running totals, such as blocks received and time spent waiting, whose growth during a
+    /// Running totals, such as blocks received, whose growth during a
     /// statement EXPLAIN ANALYZE shows under these names.
     fn counters(&self) -> Vec<(&'static str, u64)>;
 }

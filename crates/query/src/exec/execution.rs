@@ -1,8 +1,11 @@
 //! One run of a prepared statement, as the session sees it.
 
 use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_transactions::Statement;
 use baton_values::{Result, Value};
@@ -113,11 +116,22 @@ impl Outlet {
         let mut totals = None;
         if options.analyze {
             let (start, before) = (baton_host::now(), run.env.counters());
-            self.produce(run, prepared, false).await?;
+            let (mut running, mut pauses, mut busy) =
+                (pin!(self.produce(run, prepared, false)), 0, Duration::ZERO);
+            poll_fn(|task| {
+                let resumed = baton_host::now();
+                let poll = running.as_mut().poll(task);
+                (pauses, busy) =
+                    (pauses + u64::from(poll.is_pending()), busy + (baton_host::now() - resumed));
+                poll
+            })
+            .await?;
             let after = run.env.counters().into_iter().zip(before);
             let counters =
                 after.map(|((name, now), (_, then))| (name, now.saturating_sub(then))).collect();
-            totals = Some(explain::Totals { time: baton_host::now() - start, counters });
+            let time = baton_host::now() - start;
+            totals =
+                Some(explain::Totals { time, pauses, paused: time.saturating_sub(busy), counters });
         }
         let lines =
             explain::describe(run.env, &prepared.plan, options, run.measurements.as_ref(), totals);

@@ -27,6 +27,7 @@ mod write;
 mod writer;
 
 use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
 use baton_catalog::OrSqlError;
 use baton_transactions::{Sight, Statement};
@@ -48,6 +49,9 @@ use relay::{Relay, Stream};
 
 /// Steps of work between two chances for the worker's other tasks, and for a cancel.
 const STEPS_PER_TURN: u32 = 1024;
+/// Costly steps end a turn sooner. The clock is read once in this many steps.
+const STEPS_PER_LOOK: u32 = 16;
+const TIME_PER_TURN: Duration = Duration::from_micros(500);
 
 /// One run of a statement.
 pub(crate) struct Run<'a> {
@@ -63,6 +67,8 @@ pub(crate) struct Run<'a> {
     references: foreign::References,
     relay: Relay,
     steps: Cell<u32>,
+    /// When the clock was first read in this turn.
+    turn_start: Cell<Option<baton_host::Instant>>,
     /// How many times a `With` has started.
     starts: Cell<i64>,
     measurements: Option<Measurements>,
@@ -88,6 +94,7 @@ impl<'a> Run<'a> {
             references: foreign::References::default(),
             relay: Relay::default(),
             steps: Cell::new(0),
+            turn_start: Cell::new(None),
             starts: Cell::new(0),
             measurements: None,
         }
@@ -207,12 +214,22 @@ impl<'a> Cx<'a> {
         if self.is_turn_over() { self.end_turn().await } else { Ok(()) }
     }
 
+    #[inline]
     fn is_turn_over(self) -> bool {
-        self.run.steps.update(|steps| (steps + 1) % STEPS_PER_TURN);
-        self.run.steps.get() == 0
+        self.run.steps.update(|steps| steps + 1);
+        self.run.steps.get().is_multiple_of(STEPS_PER_LOOK) && self.is_turn_used_up()
+    }
+
+    fn is_turn_used_up(self) -> bool {
+        let now = baton_host::now();
+        let start = self.run.turn_start.get().unwrap_or(now);
+        self.run.turn_start.set(Some(start));
+        self.run.steps.get() >= STEPS_PER_TURN || now - start >= TIME_PER_TURN
     }
 
     async fn end_turn(self) -> Result<()> {
+        self.run.steps.set(0);
+        self.run.turn_start.set(None);
         baton_host::yield_now().await;
         self.statement().transaction().connection().check().or_sql()
     }

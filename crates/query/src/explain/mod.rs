@@ -95,6 +95,9 @@ impl Measurements {
 
 pub(crate) struct Totals {
     pub time: Duration,
+    /// How often it waited for a tick, a block, a lock or its turn, and for how long in all.
+    pub pauses: u64,
+    pub paused: Duration,
     pub counters: Vec<(&'static str, u64)>,
 }
 
@@ -114,8 +117,9 @@ pub(crate) fn describe(
             printer.node(&subquery.node, Some(4));
         }
     }
-    if let Some(Totals { time, counters }) = totals.filter(|_| options.summary) {
+    if let Some(Totals { time, pauses, paused, counters }) = totals.filter(|_| options.summary) {
         printer.lines.extend(counters.iter().map(|(name, count)| format!("{name}: {count}")));
+        printer.lines.push(format!("Waits: {pauses}, {:.3} ms", paused.as_secs_f64() * 1e3));
         printer.lines.push(format!("Execution Time: {:.3} ms", time.as_secs_f64() * 1e3));
     }
     printer.lines

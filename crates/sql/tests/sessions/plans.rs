@@ -148,3 +148,13 @@ fn analyze_runs_the_statement_and_counts_its_rows() {
         assert_eq!(session.ask("SELECT sum(n) FROM t").await, "27, SELECT 1");
     });
 }
+
+#[test]
+fn analyze_shows_the_time_spent_waiting() {
+    with_session(async |session| {
+        let plan = session.ask("EXPLAIN ANALYZE SELECT pg_sleep(2)").await;
+        let waits = plan.split_once("Waits: ").expect("a line for waits").1;
+        let milliseconds = waits.split(' ').nth(1).unwrap().parse::<f64>().unwrap();
+        assert!(milliseconds >= 2_000.0, "{plan}");
+    });
+}
