@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from cluster import Node
+from cluster import HERE, Node
 
 SCHEMA = """
 CREATE TABLE carrier (id serial PRIMARY KEY, name varchar(40) NOT NULL UNIQUE);
@@ -26,6 +26,16 @@ def test_lists_tables_indexes_and_databases(node: Node) -> None:
     assert f"{node.database}|{owner}|UTF8|" in node.psql(r"\l")
     assert node.psql(r"\dn") == f"public|{owner}\n"
     assert f"{owner}|Superuser" in node.psql(r"\du")
+
+
+def test_every_describing_command_runs(node: Node) -> None:
+    node.psql((HERE / "ledger.sql").read_text())
+    objects = ["account", "balance", "entry_open", "account_id_seq", "pg_class"]
+    commands = [rf"\d{kind}" for kind in "aAbCdDEfimnOopPstTuvxXy"] + [
+        rf"\d+ {name}" for name in objects
+    ]
+    report = node.psql("\n".join([*commands, r"\dt+", r"\df+", r"\dT+", r"\l+", r"\sv balance"]))
+    assert "Who owes, or is owed" in report and "CREATE OR REPLACE VIEW public.balance" in report
 
 
 def test_describes_a_table(node: Node) -> None:

@@ -41,9 +41,18 @@ pub struct TreeBuilder<'a> {
 struct Record {
     head: u128,
     at: usize,
+    /// Known here, so that copying records out of order need not wait for each one's bytes.
+    end: usize,
 }
 
-/// A run's place in the merge. It orders by its current key, which must stay the first field.
+fn head(key: &[u8]) -> u128 {
+    let mut head = [0; 16];
+    head[..key.len().min(16)].copy_from_slice(&key[..key.len().min(16)]);
+    u128::from_be_bytes(head)
+}
+
+/// A run's place in the merge. It orders by its current key, which must stay the first field. The
+/// heap holds it behind that key's [`head`].
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct RunCursor {
     key: Vec<u8>,
@@ -93,10 +102,9 @@ impl<'a> TreeBuilder<'a> {
                 None => return Ok(()),
             },
         };
-        let mut head = [0; 16];
-        head[..key.len().min(16)].copy_from_slice(&key[..key.len().min(16)]);
-        self.records.push(Record { head: u128::from_be_bytes(head), at: self.buffer.len() });
+        let at = self.buffer.len();
         write_record(&mut self.buffer, &key, &value);
+        self.records.push(Record { head: head(&key), at, end: self.buffer.len() });
         if self.buffer.len() + self.records.len() * size_of::<Record>() >= self.run_bytes {
             self.end_run(false).await?;
         }
@@ -118,15 +126,17 @@ impl<'a> TreeBuilder<'a> {
         for run in 0..self.runs.len() {
             let mut cursor = RunCursor { key: Vec::new(), run, piece: Vec::new(), at: 0 };
             if self.advance(scratch, &mut cursor).await? {
-                heap.push(Reverse(cursor));
+                heap.push(Reverse((head(&cursor.key), Box::new(cursor))));
             }
         }
         while let Some(mut least) = heap.peek_mut() {
-            let cursor = &mut least.0;
+            let (first_bytes, cursor) = &mut least.0;
             let (key, value, next) = read_record(&cursor.piece, cursor.at);
             self.load(key, value).await?;
             cursor.at = next;
-            if !self.advance(scratch, cursor).await? {
+            if self.advance(scratch, cursor).await? {
+                *first_bytes = head(&cursor.key);
+            } else {
                 std::collections::binary_heap::PeekMut::pop(least);
             }
         }
@@ -185,7 +195,7 @@ impl<'a> TreeBuilder<'a> {
         let first = self.runs.last().map_or(0, |run| run.end);
         let (mut run, mut piece) = (first..first, Vec::new());
         for (number, record) in records.iter().enumerate() {
-            piece.extend_from_slice(&buffer[record.at..read_record(buffer, record.at).2]);
+            piece.extend_from_slice(&buffer[record.at..record.end]);
             if piece.len() >= PIECE_BYTES || number + 1 == records.len() {
                 scratch.push(&run.end.to_be_bytes(), &piece).await.or_sql()?;
                 run.end += 1;

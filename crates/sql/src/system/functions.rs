@@ -27,6 +27,8 @@ declare_functions! {
     pg_my_temp_schema() -> Oid, Stable;
     pg_is_other_temp_schema(Oid) -> Bool, Stable;
     pg_encoding_to_char(Int4) -> Name, Stable;
+    pg_char_to_encoding(Name) -> Int4, Stable;
+    pg_tablespace_location(Oid) -> Text, Stable;
     pg_get_userbyid(Oid) -> Name, Stable;
     pg_get_expr(NodeTree, Oid) -> Text, Stable;
     pg_get_expr(NodeTree, Oid, Bool) -> Text, Stable;
@@ -93,6 +95,11 @@ declare_functions! {
     pg_get_statisticsobjdef(Oid) -> Text, Stable;
     pg_get_statisticsobjdef_columns(Oid) -> Text, Stable;
     pg_get_functiondef(Oid) -> Text, Stable;
+    pg_get_function_sqlbody(Oid) -> Text, Stable;
+    pg_opclass_is_visible(Oid) -> Bool, Stable;
+    pg_opfamily_is_visible(Oid) -> Bool, Stable;
+    pg_operator_is_visible(Oid) -> Bool, Stable;
+    pg_statistics_obj_is_visible(Oid) -> Bool, Stable;
     pg_get_function_result(Oid) -> Text, Stable;
     pg_get_function_arguments(Oid) -> Text, Stable;
     pg_get_function_identity_arguments(Oid) -> Text, Stable;
@@ -144,6 +151,11 @@ impl Source<'_> {
             "pg_my_temp_schema" => 0.into(),
             "pg_is_other_temp_schema" | "pg_relation_is_publishable" => false.into(),
             "pg_encoding_to_char" => if args[0].as_int() == UTF8 { "UTF8" } else { "" }.into(),
+            "pg_char_to_encoding" if text().replace('-', "").eq_ignore_ascii_case("utf8") => {
+                UTF8.into()
+            }
+            "pg_char_to_encoding" => (-1).into(),
+            "pg_tablespace_location" => "".into(),
             "pg_get_userbyid" => match names.role(oid()) {
                 Some(name) => name.into(),
                 None => format!("unknown (OID={})", oid()).into(),
