@@ -359,9 +359,14 @@ impl Access {
 
     /// Call this after rolling back to a savepoint, which may have undone definitions.
     pub fn rolled_back(&self) {
-        if self.generation.get().is_some() {
+        if self.has_changes() {
             self.changed();
         }
+    }
+
+    /// Whether the transaction has changed any definition.
+    pub fn has_changes(&self) -> bool {
+        self.generation.get().is_some()
     }
 
     /// Forgets what the transaction has cached, because it has changed a definition.

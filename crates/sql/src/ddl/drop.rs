@@ -1,7 +1,10 @@
 //! `DROP`, and what depends on what.
 
+use std::cell::OnceCell;
+
 use baton_catalog::{ColumnDefault, DefaultPrivileges, Named, Relation, Schema, Table};
-use baton_transactions::{TableLock, Wait};
+use baton_model::HashSet;
+use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
 use super::stored::{self, Use};
@@ -76,11 +79,27 @@ pub(super) struct Dropping {
     cascade: bool,
     /// The relations that the statement drops anyway.
     listed: Vec<Oid>,
+    /// Relations that are locked, so that they get no new dependents, and all the relations that
+    /// there were then. It spares reading the list again for each relation of a schema.
+    survey: OnceCell<(HashSet<Oid>, Vec<Relation>)>,
 }
 
 impl Dropping {
     pub fn new(subject: String, cascade: bool) -> Self {
-        Self { subject, cascade, listed: Vec::new() }
+        Self { subject, cascade, listed: Vec::new(), survey: OnceCell::new() }
+    }
+
+    /// The relations that may depend on a locked one in the way that `test` looks for.
+    async fn dependents(
+        &self,
+        env: &Env,
+        of: Oid,
+        test: impl Fn(&Relation) -> bool,
+    ) -> Result<Vec<Oid>> {
+        match self.survey.get().filter(|(locked, _)| locked.contains(&of)) {
+            Some((_, all)) => Ok(all.iter().filter(|it| test(it)).map(|it| it.oid).collect()),
+            None => relations_where(env, test).await,
+        }
     }
 
     /// Fails unless a dependent may be dropped too.
@@ -118,7 +137,7 @@ impl Dropping {
         let Some(relation) = env.access.by_oid(oid, LOCK, Wait::Block).await? else {
             return Ok(());
         };
-        for view in relations_where(env, |other| is_view_of(other, oid)).await? {
+        for view in self.dependents(env, oid, |other| is_view_of(other, oid)).await? {
             self.relation(env, view).await?;
         }
         match &relation {
@@ -176,7 +195,7 @@ impl Dropping {
             (Relation::Sequence(it), Some(column)) => it.owned_by == Some((table, column)),
             _ => is_owned_by(relation, table),
         };
-        for sequence in relations_where(env, owned).await? {
+        for sequence in self.dependents(env, table, owned).await? {
             Box::pin(self.remove(env, sequence)).await?;
         }
         Ok(())
@@ -185,9 +204,10 @@ impl Dropping {
     async fn users_of_sequence(&self, env: &Env, sequence: &Relation) -> Result<()> {
         let name = stored::full_name(env, sequence.schema, &sequence.name);
         let calls = |used: Use<'_>| matches!(used, Use::Sequence(found) if *found == name);
+        let may_call = |sql: &str| sql.contains("('");
         let draws = |default: &Option<ColumnDefault>| match default {
             Some(ColumnDefault::Sequence { sequence: oid, .. }) => *oid == sequence.oid,
-            Some(ColumnDefault::Expression(sql)) => {
+            Some(ColumnDefault::Expression(sql)) if may_call(sql) => {
                 let mut found = false;
                 stored::rewrite_expression(&mut sql.clone(), &mut |used| found |= calls(used))
                     .is_ok()
@@ -197,9 +217,10 @@ impl Dropping {
         };
         let uses = |relation: &Relation| match relation {
             Relation::Table(table) => table.columns.iter().any(|column| draws(&column.default)),
-            _ => stored::uses(relation, calls),
+            Relation::View(view) => may_call(&view.query) && stored::uses(relation, calls),
+            _ => false,
         };
-        for oid in relations_where(env, uses).await? {
+        for oid in self.dependents(env, sequence.oid, uses).await? {
             let Some(Relation::Table(table)) = env.access.by_oid(oid, LOCK, Wait::Block).await?
             else {
                 self.relation(env, oid).await?;
@@ -261,6 +282,12 @@ impl Dropping {
             return Err(self.refusal("the database system"));
         }
         env.access.seize(schema.oid).await?;
+        let mut locked = HashSet::default();
+        for oid in relations_where(env, |relation| relation.schema == schema.oid).await? {
+            env.access.by_oid(oid, LOCK, Wait::Block).await?;
+            locked.insert(oid);
+        }
+        let _ = self.survey.set((locked, env.access.all_relations(Sight::Latest).await?));
         // Tables go first, and take their identity sequences with them.
         for tables in [true, false] {
             let test = |it: &Relation| {

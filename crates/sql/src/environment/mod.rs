@@ -60,6 +60,8 @@ pub(crate) struct Environment {
     pub last_read: RefCell<Option<Statement>>,
     applied: RefCell<Option<Rc<Values>>>,
     listing: RefCell<Option<Rc<Listing>>>,
+    /// It was read at the transaction's one snapshot. `pg_dump` sends thousands of queries so.
+    listing_lasts: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,6 +118,7 @@ impl Environment {
             last_read,
             applied,
             listing,
+            listing_lasts: Cell::new(false),
         })
     }
 
@@ -145,8 +148,10 @@ impl Environment {
     pub async fn start_statement(&self) -> Result<()> {
         self.apply_settings();
         self.start_clock();
-        self.listing.take();
         self.last_read.take();
+        if !self.listing_lasts.get() || self.access.has_changes() {
+            self.listing.take();
+        }
         self.access.refresh_once().await
     }
 
@@ -225,6 +230,8 @@ impl Environment {
         let sight = if self.queried.get() { Sight::Snapshot } else { Sight::Latest };
         let listing = Rc::new(Listing::new(&self.access, self.access.all_relations(sight).await?));
         self.listing.replace(Some(listing.clone()));
+        let one_snapshot = self.session.modes().isolation != Isolation::ReadCommitted;
+        self.listing_lasts.set(one_snapshot && sight == Sight::Snapshot);
         Ok(listing)
     }
 
