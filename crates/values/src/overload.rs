@@ -154,11 +154,11 @@ fn choose<'a>(
         (Syntax::Operator, &[Type::Unknown, known] | &[known, Type::Unknown]) => &[known, known],
         _ => args,
     };
-    if let Some(found) = candidates.clone().find(|candidate| candidate.1.params == exact) {
+    let fits = |candidate: &Candidate<'_>| candidate.1.bind(args).is_some();
+    if let Some(found) = candidates.clone().find(|each| each.1.params == exact && fits(each)) {
         return Ok(found);
     }
-    let mut viable: Vec<_> =
-        candidates.filter(|candidate| candidate.1.bind(args).is_some()).collect();
+    let mut viable: Vec<_> = candidates.filter(fits).collect();
     if viable.is_empty() {
         return Err(SqlState::UNDEFINED_FUNCTION);
     }

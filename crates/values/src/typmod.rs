@@ -97,6 +97,9 @@ fn parse_scalar_type(words: &str, modifiers: &[i32]) -> Result<Option<(Type, Typ
         _ => Type::BUILT_IN.iter().copied().find(|ty| ty.sql_name() == name),
     };
     match by_keyword.or_else(|| by_catalog_name(name)) {
+        Some(ty) if ty.name().starts_with("any") => {
+            Err(SqlError::unsupported(format!("a value of type {ty}")))
+        }
         Some(ty) => Ok(Some((ty, encode(ty.element().unwrap_or(ty), modifiers)?))),
         None if MISSING.split(',').any(|missing| missing == name) => {
             Err(SqlError::unsupported(format!("type {name}")))

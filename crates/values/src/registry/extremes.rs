@@ -119,3 +119,17 @@ fn no_cast_panics() {
         }
     }
 }
+
+#[test]
+fn no_argument_types_make_resolution_panic() {
+    for &ty in Type::BUILT_IN {
+        for args in [&[ty][..], &[ty, ty], &[ty, Type::Unknown], &[Type::Unknown, ty]] {
+            for table in [&REGISTRY.operators, &REGISTRY.scalars] {
+                for name in table.by_name.keys() {
+                    let chosen = table.resolve(name, args).map(|found| found.1.arg_types);
+                    assert!(chosen.is_err() || chosen.is_ok_and(|types| types.len() == args.len()));
+                }
+            }
+        }
+    }
+}
