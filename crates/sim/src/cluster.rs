@@ -21,6 +21,8 @@ use crate::pace::Pace;
 use crate::scenario::{Scenario, Stack};
 use crate::{blocks, process, sql};
 
+pub(crate) const PEER_PORT: u16 = 7001;
+pub(crate) const SQL_PORT: u16 = 5432;
 const POLL: Duration = Duration::from_millis(5);
 
 /// Nodes are numbered from 0 here, and their IDs from 1.
@@ -28,6 +30,7 @@ pub struct Cluster {
     pub scenario: Scenario,
     pub storage: Machine,
     pub(crate) nodes: Vec<NodeMachine>,
+    pub(crate) twin: NodeMachine,
     pub(crate) pace: Pace,
     pub(crate) violation: SetOnce<Violation>,
     pub(crate) disk_has_been_full: Cell<bool>,
@@ -50,17 +53,24 @@ pub(crate) struct NodeMachine {
     pub restart: Cell<bool>,
 }
 
+impl NodeMachine {
+    fn new(name: &str) -> Self {
+        let (current, leave, restart) = Default::default();
+        Self { machine: Machine::new(name), current, leave, restart }
+    }
+
+    pub fn current(&self) -> Option<(Arc<Life>, Cache)> {
+        let current = self.current.borrow().as_ref().and_then(|probe| probe());
+        current.filter(|(life, _)| self.machine.is_running() && !life.is_ended())
+    }
+}
+
 impl Cluster {
     pub(crate) fn new(scenario: Scenario) -> Rc<Self> {
-        let node = |id| NodeMachine {
-            machine: Machine::new(&format!("node{id}")),
-            current: RefCell::default(),
-            leave: Notify::new(),
-            restart: Cell::new(false),
-        };
         Rc::new(Self {
             storage: Machine::new("storage"),
-            nodes: (1..=scenario.nodes).map(node).collect(),
+            nodes: (1..=scenario.nodes).map(|id| NodeMachine::new(&format!("node{id}"))).collect(),
+            twin: NodeMachine::new("twin"),
             scenario,
             pace: Pace::default(),
             violation: SetOnce::new(),
@@ -111,11 +121,11 @@ impl Cluster {
     }
 
     pub fn peer_address(&self, node: usize) -> String {
-        self.machine(node).address(7001).to_string()
+        self.machine(node).address(PEER_PORT).to_string()
     }
 
     pub fn sql_address(&self, node: usize) -> SocketAddr {
-        self.machine(node).address(5432)
+        self.machine(node).address(SQL_PORT)
     }
 
     /// An operator's connection to storage.
@@ -129,8 +139,7 @@ impl Cluster {
 
     /// The node's life and cache, if it is running and believes that it is a member.
     pub fn current(&self, node: usize) -> Option<(Arc<Life>, Cache)> {
-        let current = self.nodes[node].current.borrow().as_ref().and_then(|probe| probe());
-        current.filter(|(life, _)| self.machine(node).is_running() && !life.is_ended())
+        self.nodes[node].current()
     }
 
     pub async fn wait_for_view(&self, wanted: impl Fn(&View) -> bool) -> Arc<View> {
@@ -175,6 +184,14 @@ impl Cluster {
         }
     }
 
+    /// Starts a second process with the node's ID, on another machine, in place of any earlier one.
+    pub fn start_twin(self: &Rc<Self>, node: usize) -> Machine {
+        let machine = self.twin.machine;
+        machine.kill();
+        machine.start(self.scenario.workers, process::twin(self.clone(), node));
+        machine
+    }
+
     /// Like `SIGTERM`.
     pub fn ask_to_leave(&self, node: usize) {
         self.nodes[node].restart.set(false);
@@ -212,6 +229,7 @@ impl Cluster {
     pub fn heal(self: &Rc<Self>) {
         baton_simhost::heal_network();
         Machine::all().for_each(Machine::resume);
+        self.twin.machine.kill();
         self.mend_disk();
         self.start_storage();
         (0..self.nodes.len()).for_each(|node| self.start_node(node));
@@ -223,7 +241,9 @@ impl Cluster {
             Stack::Sql => baton_host::spawn_task(sql::client(self.clone())),
             Stack::Blocks => baton_host::spawn_task(blocks::client(self.clone(), client)),
         };
-        (0..self.scenario.clients).map(start).collect()
+        let crowded = self.scenario.stack == Stack::Sql && baton_simhost::random::one_in(8);
+        let crowd = crowded.then(|| baton_host::spawn_task(sql::crowd(self.clone())));
+        (0..self.scenario.clients).map(start).chain(crowd).collect()
     }
 
     /// Writes the registers in one transaction on `node`, retrying until it commits.

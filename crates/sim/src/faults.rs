@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_host::{now, sleep, spawn_task};
 use baton_simhost::random::{below, millis, one_in, pick, within};
-use baton_simhost::{Delay, Link, Machine, times_reached};
+use baton_simhost::{Delay, DiskImage, Link, Machine, times_reached};
 
 use crate::checks::LONGEST_STALL;
 use crate::cluster::Cluster;
@@ -40,6 +40,10 @@ pub enum Fault {
     FailSync,
     FillDisk,
     SkewClock,
+    /// A second process runs with a node's ID.
+    Twin,
+    /// Storage comes back with an empty folder, and later with the right one.
+    EmptyFolder,
 }
 
 use Fault::*;
@@ -75,6 +79,7 @@ const STORM: &[Fault] = &[
     FailSync,
     FillDisk,
     SkewClock,
+    Twin,
 ];
 
 /// Roughly, in bytes on the wire. A tick is smaller.
@@ -87,6 +92,12 @@ pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
     let injector = Injector::new(cluster);
     let mut tally = Tally::new();
     let mut under_way = Vec::new();
+    // This one comes alone, because a node that restarted meanwhile could not tell the folders apart.
+    if cluster.scenario.weather == Weather::Storm && one_in(16) {
+        cluster.pace.rush(injector.rush).await;
+        injector.suffer(EmptyFolder).await;
+        tally.insert(EmptyFolder, 1);
+    }
     for _ in 0..cluster.scenario.faults {
         let fault = match cluster.scenario.weather {
             Weather::Outages => injector.outage().await,
@@ -240,6 +251,22 @@ impl Injector {
             PauseStorage => storage.pause(),
             FailSync => cluster.fail_syncs(),
             FillDisk => cluster.fill_disk(),
+            Twin => {
+                let twin = cluster.start_twin(index);
+                sleep(cluster.scenario.silence * 2).await;
+                sleep(self.a_while()).await;
+                twin.kill();
+            }
+            EmptyFolder => {
+                storage.kill();
+                let folder = storage.disk().image();
+                storage.disk().restore(DiskImage::default());
+                cluster.start_storage();
+                sleep(self.a_while()).await;
+                storage.kill();
+                storage.disk().restore(folder);
+                cluster.start_storage();
+            }
             SkewClock => node.skew_wall_clock(millis(0..86_400_000)),
         }
         sleep(self.a_while()).await;

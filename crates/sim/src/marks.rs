@@ -4,26 +4,37 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 pub fn rare_marks() -> BTreeSet<String> {
-    arguments_of("rare!(")
+    arguments_of("rare")
 }
 
 pub fn planted_bugs() -> BTreeSet<String> {
-    arguments_of("planted!(")
+    arguments_of("planted")
 }
 
-fn arguments_of(call: &str) -> BTreeSet<String> {
+/// The planted bugs that no test names.
+pub fn unclaimed_bugs() -> BTreeSet<String> {
+    let (mut bugs, tests) = (planted_bugs(), sources("tests"));
+    bugs.retain(|bug| !tests.iter().any(|test| test.contains(&format!("\"{bug}\""))));
+    bugs
+}
+
+fn arguments_of(name: &str) -> BTreeSet<String> {
+    let (sources, call) = (sources("src"), format!("{name}!("));
+    let calls = sources.iter().flat_map(|source| source.split(&call).skip(1));
+    let arguments = calls.filter_map(|rest| rest.trim_start().strip_prefix('"')?.split_once('"'));
+    arguments.map(|(name, _)| name.to_owned()).collect()
+}
+
+/// The text of every file under this folder of each crate.
+fn sources(folder: &str) -> Vec<String> {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("this crate has a parent");
-    let mut found = BTreeSet::new();
-    let mut paths: Vec<_> = entries(crates).map(|one| one.join("src")).collect();
-    paths.retain(|path| !path.starts_with(env!("CARGO_MANIFEST_DIR")));
+    let mut paths: Vec<_> = entries(crates).map(|one| one.join(folder)).collect();
+    let mut texts = Vec::new();
     while let Some(path) = paths.pop() {
         paths.extend(entries(&path));
-        let source = std::fs::read_to_string(&path).unwrap_or_default();
-        let quoted =
-            source.split(call).skip(1).filter_map(|rest| rest.trim_start().strip_prefix('"'));
-        found.extend(quoted.filter_map(|rest| Some(rest.split_once('"')?.0.to_owned())));
+        texts.extend(std::fs::read_to_string(&path));
     }
-    found
+    texts
 }
 
 fn entries(directory: &Path) -> impl Iterator<Item = std::path::PathBuf> + use<> {

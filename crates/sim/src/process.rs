@@ -11,7 +11,7 @@ use baton_wire::Secret;
 use futures::future::{Either, select};
 
 use crate::checks::Checker;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, NodeMachine, PEER_PORT, SQL_PORT};
 use crate::scenario::{Scenario, Stack};
 use crate::sql::PASSWORD;
 
@@ -31,7 +31,8 @@ fn supervise(cluster: &Rc<Cluster>, start: impl FnOnce(&Rc<Cluster>) + 'static) 
 
 pub async fn storage(cluster: Rc<Cluster>) {
     let block_size = cluster.scenario.block_size;
-    let config = ServerConfig::tiny("/data", cluster.storage_address(), secret(), block_size);
+    let mut config = ServerConfig::tiny("/data", cluster.storage_address(), secret(), block_size);
+    config.clock_reserve = cluster.scenario.clock_reserve;
     let error = match Server::start(config).await {
         Ok(server) => server.run().await,
         Err(error) => error,
@@ -48,20 +49,29 @@ pub async fn storage(cluster: Rc<Cluster>) {
 }
 
 pub async fn node(cluster: Rc<Cluster>, node: usize) {
-    let peer = cluster.peer_address(node);
-    let id = Cluster::node_id(node);
+    serve(&cluster, &cluster.nodes[node], node).await;
+    if cluster.nodes[node].restart.get() {
+        supervise(&cluster, move |cluster| cluster.start_node(node));
+    }
+}
+
+/// A second process with the ID of `node`, as an operator might start by mistake.
+pub async fn twin(cluster: Rc<Cluster>, node: usize) {
+    serve(&cluster, &cluster.twin, node).await;
+}
+
+async fn serve(cluster: &Cluster, slot: &NodeMachine, node: usize) {
+    let (id, peer) = (Cluster::node_id(node), slot.machine.address(PEER_PORT).to_string());
     let mut config = baton_membership::Config::new(id, &cluster.storage_address(), &peer, secret());
-    config.sql = cluster.sql_address(node).to_string();
+    config.sql = slot.machine.address(SQL_PORT).to_string();
     config.timing = Timing { silence: cluster.scenario.silence };
     config.buckets = cluster.scenario.buckets;
     let result = match cluster.scenario.stack {
-        Stack::Sql => whole_node(&cluster, node, config).await,
-        Stack::Blocks => cache_only(&cluster, node, config).await,
+        Stack::Sql => whole_node(&cluster.scenario, slot, config).await,
+        Stack::Blocks => cache_only(&cluster.scenario, slot, config).await,
     };
     if let Err(error) = result {
         cluster.report(Checker::Progress.violation(format!("node {id} stopped: {error}")));
-    } else if cluster.nodes[node].restart.get() {
-        supervise(&cluster, move |cluster| cluster.start_node(node));
     }
 }
 
@@ -76,8 +86,11 @@ fn cache_config(scenario: &Scenario) -> baton_cache::Config {
     }
 }
 
-async fn whole_node(cluster: &Cluster, node: usize, config: baton_membership::Config) -> Exit {
-    let (slot, scenario) = (&cluster.nodes[node], &cluster.scenario);
+async fn whole_node(
+    scenario: &Scenario,
+    slot: &NodeMachine,
+    config: baton_membership::Config,
+) -> Exit {
     let mut config = baton_node::Config::new(config);
     config.first_password = Some(PASSWORD.to_owned());
     config.cache = cache_config(scenario);
@@ -96,13 +109,16 @@ async fn whole_node(cluster: &Cluster, node: usize, config: baton_membership::Co
     Ok(())
 }
 
-async fn cache_only(cluster: &Cluster, node: usize, config: baton_membership::Config) -> Exit {
-    let slot = &cluster.nodes[node];
+async fn cache_only(
+    scenario: &Scenario,
+    slot: &NodeMachine,
+    config: baton_membership::Config,
+) -> Exit {
     let membership = Membership::start(config).await?;
     let lives = pin!(async {
         loop {
             let life = membership.join().await;
-            let cache = Cache::start(&life, cache_config(&cluster.scenario));
+            let cache = Cache::start(&life, cache_config(scenario));
             life.start();
             let parts = (life.clone(), cache);
             slot.current.replace(Some(Box::new(move || Some(parts.clone()))));
@@ -110,7 +126,7 @@ async fn cache_only(cluster: &Cluster, node: usize, config: baton_membership::Co
         }
     });
     if let Either::Right(_) = select(lives, pin!(slot.leave.notified())).await
-        && let Some((life, _)) = cluster.current(node)
+        && let Some((life, _)) = slot.current()
     {
         life.leave().await;
     }

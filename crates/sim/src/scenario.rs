@@ -47,6 +47,7 @@ pub struct Scenario {
     pub tiny_transaction_limits: bool,
     /// Older snapshots may lose their row versions.
     pub snapshot_lifetime: Duration,
+    pub clock_reserve: u64,
     pub weather: Weather,
     pub faults: usize,
     /// The run goes on until this many writing transactions have been acknowledged.
@@ -88,6 +89,7 @@ impl Scenario {
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
             commits: 1000,
             snapshot_lifetime: Duration::from_millis(pick(&[60, 3_600_000, 3_600_000])),
+            clock_reserve: pick(&[16, 512, 512, 512]),
         }
     }
 
@@ -114,6 +116,7 @@ impl Scenario {
             weather: Weather::Storm,
             faults: 0,
             commits: 0,
+            clock_reserve: 512,
             snapshot_lifetime: Duration::from_secs(3600),
         }
     }

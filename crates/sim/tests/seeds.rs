@@ -1,6 +1,6 @@
 //! Random runs: they pass, they repeat, and they notice planted bugs.
 
-use baton_sim::{Stack, Sweep, simulate_seed};
+use baton_sim::{Stack, Sweep, marks, simulate_seed};
 
 fn all_pass(sweep: &Sweep) {
     let summary =
@@ -29,4 +29,20 @@ fn a_seed_gives_the_same_trace_twice_through_crashes() {
         (again.trace, again.polls, again.commits)
     );
     assert_ne!(first.trace, other.trace);
+}
+
+/// Bugs that need a precise race are exposed by a story or by their own crate's tests, which name
+/// them. Random runs must catch all the others, with no change to the workload or the faults.
+#[test]
+fn every_planted_bug_is_caught() {
+    for bug in marks::unclaimed_bugs() {
+        let catch = |stack, seeds| {
+            let sweep = Sweep { bug: Some(bug.clone()), ..Sweep::new(stack, 0..seeds) };
+            let (seed, violation) = sweep.run(|_, _| {}).failures.pop_first()?;
+            println!("{bug}: {stack:?} seed {seed}: {:?}", violation.checker);
+            Some(())
+        };
+        let caught = catch(Stack::Blocks, 200).or_else(|| catch(Stack::Sql, 100));
+        assert!(caught.is_some(), "{bug} went unnoticed");
+    }
 }

@@ -121,6 +121,20 @@ pub async fn client(cluster: Rc<Cluster>) {
     }
 }
 
+/// More sessions than fit in a row's cell all share its lock.
+pub async fn crowd(cluster: Rc<Cluster>) {
+    sleep(millis(0..1000)).await;
+    let key = cluster.scenario.pick_register();
+    let share = async |_| {
+        let mut session = connect(&cluster, None).await;
+        let id = session.begin_attempt();
+        let statements = vec![Statement::read(key, "FOR SHARE")];
+        let (delivery, dawdle) = (Delivery::OneByOne, millis(50..100));
+        session.run(id, Program { delivery, dawdle, ..Program::autocommit(statements) }).await;
+    };
+    futures::future::join_all((0..48).map(share)).await;
+}
+
 /// Asks about someone else's attempt, which may be long over or still under way.
 async fn pry(cluster: &Cluster, session: &mut Session) {
     let newest = cluster.history().attempts.len() as u64;

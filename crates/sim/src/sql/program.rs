@@ -177,6 +177,7 @@ impl Author<'_> {
         let (name, level, guard) = pick(&[
             (0, Isolation::ReadCommitted, "SELECT pg_advisory_xact_lock(1)"),
             (1, Isolation::ReadCommitted, "LOCK TABLE seats IN SHARE ROW EXCLUSIVE MODE"),
+            (1, Isolation::ReadCommitted, "LOCK TABLE seats IN ACCESS EXCLUSIVE MODE"),
             (2, Isolation::Serializable, "SELECT 1"),
         ]);
         *isolation = level;
@@ -184,6 +185,7 @@ impl Author<'_> {
         let vacate = Query::new("DELETE FROM seats WHERE name = $1 RETURNING id").bind(name);
         let sit = Query::new("INSERT INTO seats VALUES ($1, $2)").bind(self.id.0).bind(name);
         let mut statements = vec![
+            Statement::plain(pick(&["SELECT count(*) FROM seats", "SELECT 1"])),
             Statement::plain(guard),
             Statement::new(audit, Meaning::Audits),
             Statement::new(vacate, Meaning::RemovesReturned("seats")),

@@ -49,6 +49,7 @@ fn a_paused_node_wakes_after_its_eviction_with_a_commit_a_read_and_a_block_write
     let story = a_paused_node_wakes_with_work_pending;
     tell(Stack::Blocks, 3, story);
     assert_eq!(expose("rule-1-no-fence", Stack::Blocks, 3, story).checker, Checker::Fencing);
+    expose("rule-5-life-goes-on", Stack::Blocks, 3, story);
 }
 
 async fn nodes_come_and_go_during_a_partition(stage: &Stage) {
@@ -68,4 +69,40 @@ async fn nodes_come_and_go_during_a_partition(stage: &Stage) {
 #[test]
 fn a_join_and_a_leave_during_a_partition_give_the_minority_no_way_back() {
     tell(Stack::Blocks, 5, nodes_come_and_go_during_a_partition);
+}
+
+async fn only_a_minority_reaches_storage(stage: &Stage) {
+    let before = stage.view().await;
+    stage.partition(&[1, 2], true);
+    millis(3000).await;
+    assert_eq!(stage.view().await, before);
+    assert!(!try_put(stage, 0, 0).await);
+}
+
+#[test]
+fn a_minority_refuses_writes_even_if_it_alone_reaches_storage() {
+    tell(Stack::Blocks, 3, only_a_minority_reaches_storage);
+    expose("rule-4-minority-consents", Stack::Blocks, 3, only_a_minority_reaches_storage);
+}
+
+#[test]
+fn a_second_process_with_a_members_id_takes_over_only_from_a_silent_one() {
+    tell(Stack::Blocks, 3, async |stage| {
+        put(stage, 0, 0).await;
+        let before = stage.view().await;
+        stage.start_twin(0);
+        millis(2000).await;
+        assert_eq!(stage.view().await, before);
+
+        stage.machine(0).pause();
+        let peer = stage.peer_address(0);
+        stage
+            .wait_for_view(|view| {
+                view.members.len() == 3 && view.members.iter().all(|m| m.peer != peer)
+            })
+            .await;
+        stage.machine(0).resume();
+        assert!(!try_put(stage, 0, 0).await);
+        assert_eq!(get(stage, 1, 0).await, 1);
+    });
 }

@@ -6,5 +6,6 @@ mod eviction;
 mod outcomes;
 mod recovery;
 mod sessions;
+mod snapshots;
 mod stage;
 mod transfers;

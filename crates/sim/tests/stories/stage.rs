@@ -35,8 +35,15 @@ pub fn expose(
     nodes: usize,
     story: impl AsyncFn(&Stage) + Clone + 'static,
 ) -> Violation {
-    let tell =
-        |seed| verdict(Scenario::story(stack, nodes, seed).with_bug(Some(bug)), story.clone());
+    expose_in(bug, |seed| Scenario::story(stack, nodes, seed), story)
+}
+
+pub fn expose_in(
+    bug: &str,
+    scenario: impl Fn(u64) -> Scenario,
+    story: impl AsyncFn(&Stage) + Clone + 'static,
+) -> Violation {
+    let tell = |seed| verdict(scenario(seed).with_bug(Some(bug)), story.clone());
     (0..SEEDS).find_map(|seed| tell(seed).err()).unwrap_or_else(|| panic!("{bug} went unnoticed"))
 }
 
