@@ -32,6 +32,12 @@ for its rows to be free before it takes any. With machines paused now and then f
 from 11,400 a second to between 16,000 and 18,200, for limits on the wait of 20 and 100 ms. Without the stalls it changed nothing. A first version gave up gathering altogether when that wait timed out, and
 fell to 3,900: those who gave up formed the very queue that made the rest give up.
 
+## Starvation
+
+The simulator then found a waiter that was overtaken for 9.5 s, by pipelines that held the row for longer than a dash should. A waiter now keeps its seniority when it
+rejoins a gate, and becomes urgent after four setbacks and 200 ms. Counting the setbacks of everyone who was let through a gate made whole crowds urgent, and the rate fell from 18,000 to
+5,600. Only the first waiter's count now.
+
 ## Not tried
 
 Sending the pipeline to the leaf's holder would save the flush before each transfer. But two hot rows on two nodes still have to meet, and the outcome would be decided

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use baton_host::Instant;
 use baton_model::HashMap;
 use baton_tree::Tree;
 use parking_lot::{Mutex, MutexGuard};
@@ -22,6 +23,7 @@ pub struct Gates(Vec<Mutex<Shard>>);
 
 struct Waiter {
     session: SessionId,
+    since: Instant,
     is_dashing: bool,
     turn: Watched<Turn>,
 }
@@ -33,6 +35,8 @@ struct Turn {
     has_pass: bool,
     /// It may go now, though it is not the first.
     is_let_through: bool,
+    /// It has been overtaken enough, and even dashing transactions must wait for it.
+    is_urgent: bool,
 }
 
 impl Default for Gates {
@@ -50,22 +54,34 @@ impl Gates {
         self.0[gate as usize % SHARDS].lock()
     }
 
-    pub fn exists(&self, tree: Tree, key: &[u8]) -> bool {
+    /// Whether a newcomer who finds the row free must queue all the same.
+    pub fn holds_back(&self, tree: Tree, key: &[u8], is_dashing: bool) -> bool {
         let gate = name(tree, key);
-        self.shard(gate).contains_key(&gate)
+        let shard = self.shard(gate);
+        let first = shard.get(&gate).and_then(VecDeque::front);
+        first.is_some_and(|first| !is_dashing || first.turn.lock().is_urgent)
     }
 
     pub fn first(&self, gate: u64) -> Option<SessionId> {
         Some(self.shard(gate).get(&gate)?.front()?.session)
     }
 
-    pub fn join(&self, tree: Tree, key: &[u8], session: SessionId, is_dashing: bool) -> Place<'_> {
+    /// One who has waited `since` some time goes ahead of later arrivals, but not of the first.
+    pub fn join(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        session: SessionId,
+        since: Instant,
+        is_dashing: bool,
+    ) -> Place<'_> {
         let gate = name(tree, key);
-        let waiter = Arc::new(Waiter { session, is_dashing, turn: Watched::default() });
+        let waiter = Arc::new(Waiter { session, since, is_dashing, turn: Watched::default() });
         let mut shard = self.shard(gate);
         let queue = shard.entry(gate).or_default();
         waiter.turn.lock().is_first = queue.is_empty();
-        queue.push_back(waiter.clone());
+        let later = queue.iter().skip(1).rev().take_while(|other| other.since > since).count();
+        queue.insert(queue.len() - later, waiter.clone());
         Place { gates: self, gate, waiter }
     }
 }
@@ -86,6 +102,10 @@ impl Place<'_> {
         self.waiter.turn.lock().is_first
     }
 
+    pub fn make_urgent(&self) {
+        self.waiter.turn.lock().is_urgent = true;
+    }
+
     pub fn has_pass(&self) -> bool {
         self.waiter.turn.lock().has_pass
     }
@@ -104,7 +124,9 @@ impl Place<'_> {
             followers.clone().for_each(|waiter| waiter.turn.lock().has_pass = true);
         }
         if self.waiter.is_dashing && self.is_first() {
-            for waiter in followers.take_while(|waiter| waiter.is_dashing) {
+            for waiter in
+                followers.take_while(|waiter| waiter.is_dashing && !waiter.turn.lock().is_urgent)
+            {
                 waiter.turn.update(|turn| turn.is_let_through = true);
             }
         }

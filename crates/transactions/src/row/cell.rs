@@ -6,7 +6,7 @@
 //! | Item | Tag | Then |
 //! | --- | --- | --- |
 //! | Version | `0 0 form(2) stamped kind(3)` | ID or timestamp (8), step, body |
-//! | Locker | `1 0 0 waiting mode(4)` | ID (8), step |
+//! | Locker | `1 0 urgent waiting mode(4)` | ID (8), step |
 //! | Spill | `1 1 0 0 0 0 0 rekeyed` | block (8), generation (8), offset, last break |
 //!
 //! Numbers with no size given are LEB128. A stamp takes the place of the ID, so it logs 9 bytes.
@@ -25,6 +25,7 @@ use crate::{Error, Result, RowLock, Xid};
 
 const LOCKER: u8 = 0x80;
 const SPILL: u8 = 0xC0;
+const URGENT: u8 = 0x20;
 const WAITING: u8 = 0x10;
 const STAMPED: u8 = 0x08;
 const WHOLE: u8 = 0x00;
@@ -124,6 +125,8 @@ pub struct Locker {
     pub step: Step,
     pub mode: Mode,
     pub waiting: bool,
+    /// A claim that even dashing transactions must honour.
+    pub urgent: bool,
 }
 
 /// Where the older versions are, with enough about them that a writer seldom has to look.
@@ -207,7 +210,13 @@ impl<'a> Cell<'a> {
         let step = Step(input.number()?);
         if tag & LOCKER != 0 {
             let (mode, waiting) = (Mode::from_code(tag & 15)?, tag & WAITING != 0);
-            self.lockers.push(Locker { xid: Xid(first), step, mode, waiting });
+            self.lockers.push(Locker {
+                xid: Xid(first),
+                step,
+                mode,
+                waiting,
+                urgent: tag & URGENT != 0,
+            });
             return Some(());
         }
         let body = match tag & 0x70 {
@@ -233,7 +242,8 @@ impl<'a> Cell<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.clear();
         for locker in &self.lockers {
-            out.push(LOCKER | if locker.waiting { WAITING } else { 0 } | locker.mode.code());
+            let flags = WAITING * u8::from(locker.waiting) + URGENT * u8::from(locker.urgent);
+            out.push(LOCKER | flags | locker.mode.code());
             out.extend_from_slice(&locker.xid.0.to_le_bytes());
             put_number(out, locker.step.0);
         }

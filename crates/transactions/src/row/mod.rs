@@ -5,6 +5,7 @@ pub mod cell;
 pub mod fit;
 pub mod history;
 pub mod own;
+mod queue;
 pub mod read;
 pub mod scan;
 pub mod tidy;

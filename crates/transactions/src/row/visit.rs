@@ -1,21 +1,14 @@
-//! One visit to a pinned leaf: who has the row, whose turn it is, and what the row has become.
-//!
-//! Waiters on one node queue at the row's gate. The one at the head, if it waits for another node,
-//! leaves a *claim* in the cell, and a free row goes to the oldest claim. So nodes take turns, and
-//! within its turn a node serves those who were already waiting, which lets them share a flush.
+//! One visit to a pinned leaf: what the row has become, and the change to it.
 
 use std::borrow::Cow;
-use std::cell::RefMut;
 
 use baton_tree::LeafMut;
 
 use crate::commit::knowledge::{LATEST, Standing};
-use crate::database::system;
-use crate::leaves::Leaves;
 use crate::row::cell::{Author, Body, Cell, Kind, Locker, Version};
 use crate::row::tidy::Litter;
 use crate::row::write::{Attempt, Base, Edit, Expects, Next, Origin};
-use crate::{Error, Found, Isolation, Result, RowLock, Wait, Xid};
+use crate::{Error, Found, Isolation, Result, RowLock, Xid};
 
 /// How the newest committed version relates to the row that a snapshot shows.
 enum Since {
@@ -91,6 +84,7 @@ impl Attempt<'_> {
                 return Ok(next);
             }
             if self.has_waited
+                && !self.is_urgent
                 && self.leaves().should_gather(
                     self.node,
                     self.transaction.connection().0.session.id,
@@ -162,156 +156,10 @@ impl Attempt<'_> {
         Next::Trace(encoded)
     }
 
-    /// The row's writers must be asked about. On a hot row every waiter would ask, and find new
-    /// strangers on its return, so those who expect to wait take their places first.
-    fn meet_strangers(
-        &mut self,
-        leaf: &mut LeafMut<'_>,
-        mut cell: Cell<'_>,
-        litter: &Litter,
-    ) -> Result<Next> {
-        let newest = &cell.versions[0];
-        let may_conflict = self.request.mode.conflicts_with(newest.kind.lock());
-        let was_there = cell.versions.iter().any(|old| old.intent() != newest.intent());
-        if self.request.wait == Wait::Block && may_conflict && was_there && !self.has_a_lock(&cell)
-        {
-            if !self.reach_gate() {
-                return Ok(Next::Queue);
-            } else if self.has_asked {
-                self.claim(leaf, &mut cell, litter)?;
-            }
-        }
-        self.leaves().keep(self.request.tree, leaf);
-        Ok(Next::Learn)
-    }
-
-    pub fn leaves(&self) -> RefMut<'_, Leaves> {
-        self.transaction.connection().0.leaves.borrow_mut()
-    }
-
-    /// Leaves the gate, having found the row free.
-    fn begin_turn(&mut self) {
-        if let Some(place) = self.place.take() {
-            place.leave_with_turn();
-        }
-    }
-
-    /// Whether a locker is this transaction, or holds an advisory lock for its connection.
-    fn is_friend(&self, xid: Xid) -> bool {
-        let session = self.transaction.connection().0.session.id;
-        Some(xid) == self.transaction.xid_if_assigned()
-            || self.request.tree == system::ADVISORY_LOCKS
-                && self.node.writers.get(xid).is_some_and(|writer| writer.session == session)
-    }
-
-    /// Those who hold a lock on the row don't queue, since the queue may be waiting for them.
-    fn has_a_lock(&self, cell: &Cell<'_>) -> bool {
-        let holders = cell.lockers.iter().filter(|locker| !locker.waiting).map(|locker| locker.xid);
-        cell.writers().take(1).chain(holders).any(|xid| self.is_friend(xid))
-    }
-
-    /// Joins the row's gate, and says whether it is at the head.
-    fn reach_gate(&mut self) -> bool {
-        let session = self.transaction.connection().0.session.id;
-        let is_dashing = self.leaves().is_dashing();
-        let join =
-            || self.node.gates.join(self.request.tree, self.request.key, session, is_dashing);
-        self.place.get_or_insert_with(join).is_first()
-    }
-
-    /// What to wait for before the lock can be had, if anything.
-    fn contend(
-        &mut self,
-        leaf: &mut LeafMut<'_>,
-        cell: &mut Cell<'_>,
-        litter: &Litter,
-    ) -> Result<Option<Next>> {
-        let (mode, overrides) = (self.request.mode, self.request.overrides);
-        let writer = cell.versions.first().and_then(|new| Some((new.intent()?, new.kind.lock())));
-        let writer = writer.filter(|&(xid, _)| self.look(xid) == Standing::Open);
-        let lockers =
-            cell.lockers.iter().filter(|locker| !locker.waiting && !self.is_friend(locker.xid));
-        let mut holders =
-            writer.into_iter().chain(lockers.map(|locker| (locker.xid, locker.mode))).peekable();
-        let is_free = holders.peek().is_none();
-        let holder = holders.find(|&(_, held)| mode.conflicts_with(held) && !overrides.has(held));
-        let queues = self.request.wait == Wait::Block && !self.has_a_lock(cell);
-        let is_dashing = self.leaves().is_dashing();
-
-        let rival = match holder {
-            Some((xid, _)) => xid,
-            None if !is_free || !queues || is_dashing => return Ok(None),
-            None => {
-                let has_gate = self.place.is_some()
-                    || self.node.gates.exists(self.request.tree, self.request.key);
-                if has_gate && !self.reach_gate() {
-                    return Ok(Some(Next::Queue));
-                }
-                match self.claim_ahead(cell) {
-                    Some(xid) => xid,
-                    None => return Ok(None),
-                }
-            }
-        };
-        // Those who were let through the gate together wait only moments for each other.
-        let queues = queues && !(self.let_through && rival.life() == self.node.id);
-        let wait = self.request.wait;
-        let next = match wait {
-            Wait::Block if is_dashing && self.spins > 0 && rival.life() == self.node.id => {
-                Next::Spin(rival)
-            }
-            Wait::Block if queues && !self.reach_gate() => Next::Queue,
-            Wait::Block => {
-                if queues && rival.life() != self.node.id {
-                    self.claim(leaf, cell, litter)?;
-                }
-                Next::Await(rival)
-            }
-            _ if self.look(rival) == Standing::Unknown => Next::Learn,
-            Wait::NoWait => return Err(Error::LockNotAvailable),
-            Wait::SkipLocked => Next::Done(Found::Skipped),
-        };
-        Ok(Some(next))
-    }
-
-    /// The last claim of another node that comes before this transaction's turn.
-    fn claim_ahead(&self, cell: &Cell<'_>) -> Option<Xid> {
-        if self.place.as_ref().is_some_and(|place| place.has_pass()) {
-            return None;
-        }
-        let claims = cell.lockers.iter().filter(|locker| locker.waiting);
-        let ahead =
-            claims.take_while(|claim| Some(claim.xid) != self.transaction.xid_if_assigned());
-        let foreign = ahead.filter(|claim| claim.xid.life() != self.node.id);
-        foreign
-            .filter(|claim| claim.mode.conflicts_with(self.request.mode))
-            .last()
-            .map(|claim| claim.xid)
-    }
-
-    /// Leaves a claim in the cell, if there is room for one.
-    fn claim(
-        &mut self,
-        leaf: &mut LeafMut<'_>,
-        cell: &mut Cell<'_>,
-        litter: &Litter,
-    ) -> Result<()> {
-        if !self.claimed {
-            let claim = Locker { waiting: true, ..self.locker()? };
-            cell.lockers.push(claim);
-            let mut encoded = Vec::new();
-            cell.encode(&mut encoded);
-            self.claimed =
-                self.node.store(self.request.tree, leaf, self.request.key, &encoded, litter);
-            self.transaction.note_write(self.request.tree, self.request.key, leaf, false);
-        }
-        Ok(())
-    }
-
-    fn locker(&self) -> Result<Locker> {
+    pub fn locker(&self) -> Result<Locker> {
         let (xid, step) =
             (self.transaction.xid()?, self.transaction.0.boundaries.borrow().current());
-        Ok(Locker { xid, step, mode: self.request.mode, waiting: false })
+        Ok(Locker { xid, step, mode: self.request.mode, waiting: false, urgent: false })
     }
 
     fn apply<'c, 'v: 'c>(

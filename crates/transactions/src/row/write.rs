@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_host::Instant;
 use baton_model::{BlockId, Timestamp};
@@ -24,6 +25,10 @@ use crate::spans::Span;
 use crate::{Error, Found, Isolation, Result, Transaction, Wait, Xid};
 
 const MAX_SPINS: u8 = 8;
+/// A waiter is *urgent* once it has had more than this many setbacks and waited this long. Time
+/// alone would make a whole queue urgent after a pause, and it would then never drain.
+const SETBACKS: u32 = 3;
+const URGENT_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Expects {
@@ -125,8 +130,10 @@ pub struct Attempt<'a> {
     /// Values that it has put in overflow, and that no cell refers to yet.
     pub stored: Vec<(OverflowId, Vec<u8>)>,
     awaited: Awaited,
-    /// When it first had to wait for a lock.
-    blocked: Option<Instant>,
+    /// When a visit first failed to finish, and how many have for reasons other than the queue.
+    since: Option<Instant>,
+    setbacks: u32,
+    pub is_urgent: bool,
 }
 
 impl Drop for Attempt<'_> {
@@ -162,7 +169,9 @@ impl Transaction {
             missing: None,
             stored: Vec::new(),
             awaited: Awaited::default(),
-            blocked: None,
+            since: None,
+            setbacks: 0,
+            is_urgent: false,
         };
         loop {
             connection.pace().await?;
@@ -198,10 +207,21 @@ impl<'a> Attempt<'a> {
         Ok(leaf)
     }
 
+    pub fn since(&mut self) -> Instant {
+        *self.since.get_or_insert_with(baton_host::now)
+    }
+
     /// Gets what a visit lacked. Returns the answer if no more visits are needed.
     async fn follow(&mut self, next: Next) -> Result<Option<Found<()>>> {
         let (node, connection) = (self.node, self.transaction.connection());
         let (forest, Request { tree, key, .. }) = (node.forest(), self.request);
+        let since = self.since();
+        // One of a crowd that was let through goes back to its place, and has not had its turn yet.
+        if !matches!(next, Next::Queue | Next::Spin(_) | Next::Learn)
+            && !std::mem::take(&mut self.let_through)
+        {
+            self.setbacks += 1;
+        }
         match next {
             Next::Done(found) => return self.withdraw().await.map(|()| Some(found)),
             Next::Trace(versions) => {
@@ -209,7 +229,6 @@ impl<'a> Attempt<'a> {
                 return connection.interruptible(self.trace(&versions)).await?.map(Some);
             }
             Next::Queue => {
-                let since = *self.blocked.get_or_insert_with(baton_host::now);
                 let place = self.place.as_ref().expect("it has joined the gate");
                 let party = Party::Gate(node.id, place.gate());
                 connection.wait_for(party, since, place.turn().map(Ok)).await?;
@@ -226,7 +245,6 @@ impl<'a> Attempt<'a> {
                 connection.interruptible(self.knowledge.learn(node)).await??;
             }
             Next::Await(xid) => {
-                let since = *self.blocked.get_or_insert_with(baton_host::now);
                 let report = connection.await_release(xid, &mut self.awaited, since).await?;
                 self.knowledge.note(xid, report.into());
             }
@@ -262,6 +280,7 @@ impl<'a> Attempt<'a> {
         }
         self.knowledge.refresh(node);
         self.has_waited = true;
+        self.is_urgent = self.setbacks > SETBACKS && since.elapsed() > URGENT_AFTER;
         Ok(None)
     }
 

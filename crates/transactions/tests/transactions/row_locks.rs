@@ -130,6 +130,42 @@ fn a_crowd_on_one_node_does_not_starve_another_node() {
 }
 
 #[test]
+fn slow_pipelines_overtake_a_waiter_only_a_few_times() {
+    near_and_far(async |cluster| {
+        let (done, commits) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(0)));
+        // Its value is in overflow, so that a writer must let go of the leaf before it can lock.
+        let rewrite = async |statement: &Statement, tree| {
+            let grow = |old: Current<'_>| {
+                Ok::<_, Error>(Change::Put(row(number(old.value) + 1).repeat(30)))
+            };
+            statement.change(tree, &key(1), by_key(NoKeyUpdate), grow).await
+        };
+        let mut crowd = Vec::new();
+        for node in 0..6 {
+            let (done, commits, tree) = (done.clone(), commits.clone(), cluster.tree);
+            crowd.push(cluster.client(node % 2).await.call(async move |connection| {
+                while !done.get() {
+                    let transaction = connection.begin(ReadCommitted);
+                    connection.gather(async {}).await;
+                    assert_eq!(rewrite(&transaction.statement(), tree).await, WRITTEN);
+                    baton_host::sleep(millis(40)).await;
+                    transaction.commit().await.unwrap();
+                    commits.update(|count| count + 1);
+                }
+            }));
+        }
+        for node in 0..9 {
+            let (waiter, before) = (cluster.client(node).await, commits.get());
+            assert_eq!(waiter.run(rewrite).await, WRITTEN);
+            assert!(commits.get() - before <= 24, "{} went first", commits.get() - before);
+            waiter.commit().await.unwrap();
+        }
+        done.set(true);
+        join_all(crowd).await;
+    });
+}
+
+#[test]
 fn gathered_pipelines_on_hot_rows_share_ticks_and_seldom_ask_other_nodes() {
     baton_simhost::run(1, async {
         let cluster = Cluster::start(3).await;

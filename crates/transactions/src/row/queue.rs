@@ -1,0 +1,187 @@
+//! Whose turn it is to lock a row.
+//!
+//! Waiters on one node queue at the row's gate. The one at the head, if it waits for another node,
+//! leaves a *claim* in the cell, and a free row goes to the oldest claim. So nodes take turns, and
+//! within its turn a node serves those who were already waiting, which lets them share a flush.
+//!
+//! A dashing pipeline takes a free row ahead of all this, except when a waiter has become urgent.
+
+use std::cell::RefMut;
+
+use baton_tree::LeafMut;
+
+use crate::commit::knowledge::Standing;
+use crate::database::system;
+use crate::leaves::Leaves;
+use crate::row::cell::{Cell, Locker};
+use crate::row::tidy::Litter;
+use crate::row::write::{Attempt, Next};
+use crate::{Error, Found, Result, Wait, Xid};
+
+impl Attempt<'_> {
+    /// The row's writers must be asked about. On a hot row every waiter would ask, and find new
+    /// strangers on its return, so those who expect to wait take their places first.
+    pub fn meet_strangers(
+        &mut self,
+        leaf: &mut LeafMut<'_>,
+        mut cell: Cell<'_>,
+        litter: &Litter,
+    ) -> Result<Next> {
+        let newest = &cell.versions[0];
+        let may_conflict = self.request.mode.conflicts_with(newest.kind.lock());
+        let was_there = cell.versions.iter().any(|old| old.intent() != newest.intent());
+        if self.request.wait == Wait::Block && may_conflict && was_there && !self.has_a_lock(&cell)
+        {
+            if !self.reach_gate() {
+                return Ok(Next::Queue);
+            } else if self.has_asked {
+                self.claim(leaf, &mut cell, litter)?;
+            }
+        }
+        self.leaves().keep(self.request.tree, leaf);
+        Ok(Next::Learn)
+    }
+
+    pub fn leaves(&self) -> RefMut<'_, Leaves> {
+        self.transaction.connection().0.leaves.borrow_mut()
+    }
+
+    /// Leaves the gate, having found the row free.
+    pub fn begin_turn(&mut self) {
+        if let Some(place) = self.place.take() {
+            place.leave_with_turn();
+        }
+    }
+
+    /// Whether a locker is this transaction, or holds an advisory lock for its connection.
+    fn is_friend(&self, xid: Xid) -> bool {
+        let session = self.transaction.connection().0.session.id;
+        Some(xid) == self.transaction.xid_if_assigned()
+            || self.request.tree == system::ADVISORY_LOCKS
+                && self.node.writers.get(xid).is_some_and(|writer| writer.session == session)
+    }
+
+    /// Those who hold a lock on the row don't queue, since the queue may be waiting for them.
+    fn has_a_lock(&self, cell: &Cell<'_>) -> bool {
+        let holders = cell.lockers.iter().filter(|locker| !locker.waiting).map(|locker| locker.xid);
+        cell.writers().take(1).chain(holders).any(|xid| self.is_friend(xid))
+    }
+
+    /// Joins the row's gate, and says whether it is at the head.
+    fn reach_gate(&mut self) -> bool {
+        let session = self.transaction.connection().0.session.id;
+        let (since, is_dashing) = (self.since(), self.is_dashing());
+        let join = || {
+            self.node.gates.join(self.request.tree, self.request.key, session, since, is_dashing)
+        };
+        let place = self.place.get_or_insert_with(join);
+        if self.is_urgent {
+            baton_host::rare!("row-waiter-becomes-urgent");
+            place.make_urgent();
+        }
+        place.is_first()
+    }
+
+    fn is_dashing(&self) -> bool {
+        !self.is_urgent && self.leaves().is_dashing()
+    }
+
+    /// What to wait for before the lock can be had, if anything.
+    pub fn contend(
+        &mut self,
+        leaf: &mut LeafMut<'_>,
+        cell: &mut Cell<'_>,
+        litter: &Litter,
+    ) -> Result<Option<Next>> {
+        let (mode, overrides) = (self.request.mode, self.request.overrides);
+        let writer = cell.versions.first().and_then(|new| Some((new.intent()?, new.kind.lock())));
+        let writer = writer.filter(|&(xid, _)| self.look(xid) == Standing::Open);
+        let lockers =
+            cell.lockers.iter().filter(|locker| !locker.waiting && !self.is_friend(locker.xid));
+        let mut holders =
+            writer.into_iter().chain(lockers.map(|locker| (locker.xid, locker.mode))).peekable();
+        let is_free = holders.peek().is_none();
+        let holder = holders.find(|&(_, held)| mode.conflicts_with(held) && !overrides.has(held));
+        let queues = self.request.wait == Wait::Block && !self.has_a_lock(cell);
+        let is_dashing = self.is_dashing();
+        if queues && self.is_urgent {
+            if !self.reach_gate() {
+                return Ok(Some(Next::Queue));
+            }
+            self.claim(leaf, cell, litter)?;
+        }
+
+        let rival = match holder {
+            Some((xid, _)) => xid,
+            None if !is_free || !queues => return Ok(None),
+            None => {
+                let held_back =
+                    self.node.gates.holds_back(self.request.tree, self.request.key, is_dashing);
+                if held_back && !self.reach_gate() {
+                    return Ok(Some(Next::Queue));
+                }
+                match self.claim_ahead(cell, is_dashing) {
+                    Some(xid) => xid,
+                    None => return Ok(None),
+                }
+            }
+        };
+        // Those who were let through the gate together wait only moments for each other.
+        let queues = queues && !(self.let_through && is_dashing && rival.life() == self.node.id);
+        let wait = self.request.wait;
+        let next = match wait {
+            Wait::Block if is_dashing && self.spins > 0 && rival.life() == self.node.id => {
+                Next::Spin(rival)
+            }
+            Wait::Block if queues && !self.reach_gate() => Next::Queue,
+            Wait::Block => {
+                if queues && rival.life() != self.node.id {
+                    self.claim(leaf, cell, litter)?;
+                }
+                Next::Await(rival)
+            }
+            _ if self.look(rival) == Standing::Unknown => Next::Learn,
+            Wait::NoWait => return Err(Error::LockNotAvailable),
+            Wait::SkipLocked => Next::Done(Found::Skipped),
+        };
+        Ok(Some(next))
+    }
+
+    /// The last claim of another node that comes before this transaction's turn.
+    fn claim_ahead(&self, cell: &Cell<'_>, is_dashing: bool) -> Option<Xid> {
+        if self.place.as_ref().is_some_and(|place| place.has_pass()) {
+            return None;
+        }
+        let claims = cell.lockers.iter().filter(|locker| locker.waiting);
+        let ahead =
+            claims.take_while(|claim| Some(claim.xid) != self.transaction.xid_if_assigned());
+        let foreign =
+            ahead.filter(|claim| claim.xid.life() != self.node.id && (claim.urgent || !is_dashing));
+        foreign
+            .filter(|claim| claim.mode.conflicts_with(self.request.mode))
+            .last()
+            .map(|claim| claim.xid)
+    }
+
+    /// Leaves a claim in the cell, if there is room for one.
+    fn claim(
+        &mut self,
+        leaf: &mut LeafMut<'_>,
+        cell: &mut Cell<'_>,
+        litter: &Litter,
+    ) -> Result<()> {
+        let claim = Locker { waiting: true, urgent: self.is_urgent, ..self.locker()? };
+        if !cell.lockers.contains(&claim) {
+            match cell.lockers.iter_mut().find(|old| old.waiting && old.xid == claim.xid) {
+                Some(old) => *old = claim,
+                None => cell.lockers.push(claim),
+            }
+            let mut encoded = Vec::new();
+            cell.encode(&mut encoded);
+            self.claimed |=
+                self.node.store(self.request.tree, leaf, self.request.key, &encoded, litter);
+            self.transaction.note_write(self.request.tree, self.request.key, leaf, false);
+        }
+        Ok(())
+    }
+}
