@@ -1,6 +1,6 @@
 //! A cluster of real processes on this machine, which nothing restarts unless asked to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
@@ -41,6 +41,8 @@ pub struct LocalCluster {
     ports: Vec<u16>,
     /// Other addresses for storage, by node.
     routes: BTreeMap<usize, String>,
+    /// The processes that have been told to end, and not yet reaped.
+    ending: BTreeSet<Process>,
     /// Storage, then each node.
     children: Vec<Option<Child>>,
 }
@@ -61,6 +63,7 @@ impl LocalCluster {
             node_arguments,
             ports: free_ports(1 + 2 * nodes),
             routes: BTreeMap::new(),
+            ending: BTreeSet::new(),
             children: (0..=nodes).map(|_| None).collect(),
         };
         cluster.revive().await?;
@@ -123,6 +126,9 @@ impl LocalCluster {
             && matches!(child.try_wait(), Ok(None))
         {
             kill_process(Pid::from_child(child), signal).expect("a child can be signalled");
+            if [Signal::KILL, Signal::TERM].contains(&signal) {
+                self.ending.insert(process);
+            }
         }
     }
 
@@ -153,6 +159,10 @@ impl LocalCluster {
             }
             sleep(Duration::from_millis(1)).await;
         }
+        if !self.ending.contains(&process) {
+            self.check_running()?;
+        }
+        self.ending.remove(&process);
         *self.child(process) = None;
         Ok(())
     }
@@ -189,10 +199,11 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Fails if a process has exited and not been reaped.
+    /// Fails if a process has exited without being told to.
     pub fn check_running(&mut self) -> Result<()> {
         for process in self.processes() {
-            if let Some(child) = self.child(process)
+            if !self.ending.contains(&process)
+                && let Some(child) = self.child(process)
                 && let Some(status) = child.try_wait()?
             {
                 let log = std::fs::read_to_string(self.log_path(process))?;

@@ -146,26 +146,31 @@ impl Views {
     pub async fn phases(&self, struck: Duration, survivor: &mut Connection) -> Result<Vec<Phase>> {
         let views = Vec::from_iter(self.0.lock().iter().filter(|view| view.at > struck).copied());
         let Some(first) = views.first() else { return Ok(Vec::new()) };
-        let mut ends = [first.at; 4];
+        let mut ends = [Some(first.at); 4];
         let recovery = |row: Row| {
             let number = row.number(0)?;
             if let Some(view) = views.iter().find(|view| number == view.number.into()) {
-                let took = |column| {
-                    let millis = row.text(column).and_then(|text| text.parse().ok()).unwrap_or(0.0);
-                    Duration::from_secs_f64(millis / 1000.0)
-                };
                 for (column, end) in ends.iter_mut().enumerate().skip(1) {
-                    *end = (view.at + took(column)).max(*end);
+                    let millis = row.text(column).and_then(|text| text.parse::<f64>().ok());
+                    // A phase that a later view cut short ends in that view's recovery.
+                    match millis.map(|millis| Duration::from_secs_f64(millis / 1000.0)) {
+                        Some(took) if view.has_unretired_logs => *end = Some(view.at + took),
+                        Some(_) => {}
+                        None => *end = None,
+                    }
                 }
             }
             Ok(())
         };
         survivor
-            .query("SELECT view, remaster_ms, scan_ms, replay_ms FROM baton_recoveries", recovery)
+            .query(
+                "SELECT view, remaster_ms, scan_ms, replay_ms FROM baton_recoveries ORDER BY 1",
+                recovery,
+            )
             .await?;
 
         let retired = views.last().filter(|view| !view.has_unretired_logs).map(|view| view.at);
-        let ends = ends.map(Some).into_iter().chain([retired]);
+        let ends = ends.into_iter().chain([retired]);
         let phase = |(name, end): (_, Option<Duration>)| Some(Phase::new(name, end? - struck));
         Ok(Phase::NAMES.into_iter().zip(ends).filter_map(phase).collect())
     }

@@ -63,6 +63,7 @@ impl Cache {
             try_join_all(view.unretired.iter().map(|&log| life.storage().log_extent(log)));
         let mut share = Vec::new();
         for (&log, extent) in view.unretired.iter().zip(unless_outdated(extents.await).await?) {
+            tracing::info!(%log, bytes = extent.end.0 - extent.start.0, "reading a dead node's log");
             // Short logs start with different readers.
             let (reader, readers) = (reader + log.0 as usize, view.members.len());
             share.extend(
