@@ -1,14 +1,11 @@
 //! Groups rows by hashing their keys. Groups come out in the order of their first rows, and one by
 //! one if the rows are sorted.
 
-use std::rc::Rc;
-
-use baton_model::HashMap;
 use baton_values::{Accumulator, Aggregate, Result, SortOrder, Value};
 
 use super::memory::row_size;
-use super::simple::Seen;
 use super::sort::Sorter;
+use super::table::Seen;
 use super::{Cx, Reservation};
 use crate::plan::{AggregateCall, Expr, Node, Slot};
 
@@ -50,11 +47,10 @@ impl<'a> Cx<'a> {
                     .then(|| Box::new((Seen::default(), Sorter::new(order)))),
             })
         };
-        let (mut groups, mut states) = (Vec::<Rc<[Value]>>::new(), Vec::new());
-        let (mut positions, mut memory) =
-            (HashMap::<Rc<[Value]>, usize>::default(), Reservation::default());
+        let (mut groups, mut states, mut memory) =
+            (Seen::default(), Vec::new(), Reservation::default());
         if keys.is_empty() {
-            groups.push(Rc::new([]));
+            groups.add(self, &mut memory, &[])?;
             states.extend(start());
         }
         let is_plain = |call: &AggregateCall| {
@@ -67,20 +63,19 @@ impl<'a> Cx<'a> {
             if !keys.is_empty() {
                 row.clear();
                 self.eval_all(keys.iter().map(|(_, key)| key), &mut row).await?;
-                group = positions.get(&row[..]).copied().unwrap_or(groups.len());
-            }
-            if sorted && group == 1 {
-                self.emit_groups(keys, calls, groups.drain(..), states.drain(..)).await?;
-                // A key's slot may be the input's own, which expects to find it as it left it.
-                self.load(keys.iter().map(|(slot, _)| *slot), row.iter().cloned());
-                (group, memory) = (0, Reservation::default());
-                positions.clear();
-            }
-            if group == groups.len() {
-                self.reserve(&mut memory, row_size(&row) + STATE_SIZE * calls.len())?;
-                groups.push(row.drain(..).collect());
-                positions.insert(groups[group].clone(), group);
-                states.extend(start());
+                if sorted && groups.rows.len() > 0 && groups.rows.get(0) != row {
+                    self.emit_groups(keys, calls, &std::mem::take(&mut groups), states.drain(..))
+                        .await?;
+                    // A key's slot may be the input's own, which expects to find it as it left it.
+                    self.load(keys.iter().map(|(slot, _)| *slot), row.iter().cloned());
+                    memory = Reservation::default();
+                }
+                let is_new;
+                (group, is_new) = groups.add(self, &mut memory, &row)?;
+                if is_new {
+                    self.reserve(&mut memory, STATE_SIZE * calls.len())?;
+                    states.extend(start());
+                }
             }
             for (at, (_, call)) in calls.iter().enumerate() {
                 if call.filter.is_some() && !self.holds(call.filter.as_slice()).await? {
@@ -89,25 +84,24 @@ impl<'a> Cx<'a> {
                 row.clear();
                 self.eval_all(call.order.iter().map(|key| &key.expr).chain(&call.args), &mut row)
                     .await?;
-                let state = &mut states[group * calls.len() + at];
+                let state: &mut State = &mut states[group * calls.len() + at];
                 match plain[at] {
                     true => state.accumulator.update(self.run.env, &row)?,
                     false => self.hold(call, state, &row, !orders[at].is_empty(), &mut memory)?,
                 }
             }
         }
-        drop(positions);
-        self.emit_groups(keys, calls, groups.into_iter(), states.into_iter()).await
+        self.emit_groups(keys, calls, &groups, states.into_iter()).await
     }
 
     async fn emit_groups(
         self,
         keys: &[(Slot, Expr)],
         calls: &[(Slot, AggregateCall)],
-        groups: impl Iterator<Item = Rc<[Value]>>,
+        groups: &Seen,
         mut states: impl Iterator<Item = State<'_>>,
     ) -> Result<()> {
-        for key in groups {
+        for key in (0..groups.rows.len()).map(|at| groups.rows.get(at)) {
             self.load(keys.iter().map(|(slot, _)| *slot), key.iter().cloned());
             for ((slot, call), State { mut accumulator, held }) in calls.iter().zip(&mut states) {
                 for row in held.into_iter().flat_map(|held| held.1.finish()) {

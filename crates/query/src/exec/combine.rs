@@ -1,10 +1,8 @@
 //! UNION, INTERSECT and EXCEPT.
 
-use baton_model::HashMap;
-use baton_values::{Result, Value};
+use baton_values::Result;
 
-use super::memory::row_size;
-use super::simple::Seen;
+use super::table::Seen;
 use super::{Cx, Reservation};
 use crate::plan::{Combine, CombineKind, Node};
 
@@ -12,7 +10,7 @@ impl<'a> Cx<'a> {
     pub(super) async fn combine(self, combine: &'a Combine, inputs: &'a [Node]) -> Result<()> {
         let (mut seen, mut memory, mut row) = (Seen::default(), Reservation::default(), Vec::new());
         // How many times each row is in the second input of INTERSECT or EXCEPT.
-        let mut counts = HashMap::<Box<[Value]>, usize>::default();
+        let (mut second, mut counts) = (Seen::default(), Vec::<usize>::new());
         let streamed = match combine.kind {
             CombineKind::Recursive(work) => {
                 return Box::pin(self.recursive(combine, work, inputs)).await;
@@ -21,11 +19,11 @@ impl<'a> Cx<'a> {
             CombineKind::Intersect | CombineKind::Except => {
                 let mut rows = self.open(&inputs[1]);
                 while rows.next().await? {
+                    row.clear();
                     self.eval_all(&combine.sources[1], &mut row).await?;
-                    let size = row_size(&row);
-                    let count = counts.entry(row.drain(..).collect()).or_default();
-                    self.reserve(&mut memory, if *count == 0 { size } else { 0 })?;
-                    *count += 1;
+                    let (at, _) = second.add(self, &mut memory, &row)?;
+                    counts.resize(second.rows.len(), 0);
+                    counts[at] += 1;
                 }
                 &inputs[..1]
             }
@@ -36,7 +34,8 @@ impl<'a> Cx<'a> {
                 row.clear();
                 self.eval_all(source, &mut row).await?;
                 if combine.kind != CombineKind::Union {
-                    let count = counts.get_mut(&row[..]).filter(|count| **count > 0);
+                    let count =
+                        second.find(&row).map(|at| &mut counts[at]).filter(|count| **count > 0);
                     let is_in_second =
                         count.map(|count| *count -= usize::from(combine.all)).is_some();
                     if is_in_second != (combine.kind == CombineKind::Intersect) {

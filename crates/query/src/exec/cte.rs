@@ -8,8 +8,8 @@ use futures::future::{LocalBoxFuture, ready};
 
 use super::memory::row_size;
 use super::relay::Stream;
-use super::simple::Seen;
 use super::sort::Row;
+use super::table::Seen;
 use super::{Cx, Reservation};
 use crate::plan::{Combine, Cte, CteId, CteScan, Node, Slot};
 

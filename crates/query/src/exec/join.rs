@@ -39,6 +39,13 @@ struct Side<'a> {
     emits_unmatched: bool,
 }
 
+impl Side<'_> {
+    /// A kept row's keys, and its slots' values.
+    fn row(&self, at: usize) -> (&[Value], &[Value]) {
+        self.kept.get(at).split_at(self.keys.len())
+    }
+}
+
 /// The hashed side. Rows with equal keys are chained in the order in which they came.
 struct Hashed<'r> {
     index: KeyIndex<'r>,
@@ -109,7 +116,7 @@ impl<'a> Cx<'a> {
                 }
             }
         };
-        let mut hashed = self.hash(&built.kept).await?;
+        let mut hashed = self.hash(&built).await?;
         while outer.rows.next().await? {
             key.clear();
             self.eval_all(outer.keys, &mut key).await?;
@@ -120,12 +127,11 @@ impl<'a> Cx<'a> {
     }
 
     fn sides(self, join: &Join, keys: &'a [Vec<Expr>; 2], inputs: &'a [Node]) -> [Side<'a>; 2] {
-        let slots = [0, 1].map(|at| inputs[at].row_slots());
         [0, 1].map(|at| Side {
             rows: self.open(&inputs[at]),
             keys: &keys[at],
-            slots: slots[at].clone(),
-            kept: RowList::new(keys[at].len(), slots[at].len()),
+            slots: inputs[at].row_slots(),
+            kept: RowList::default(),
             scratch: Vec::new(),
             size: 0,
             emits_matched: join.kind.emits_alone(at, true),
@@ -142,7 +148,7 @@ impl<'a> Cx<'a> {
         self.save(&side.slots, &mut side.scratch);
         let size = row_size(&side.scratch);
         side.size += size;
-        side.kept.push(&mut side.scratch);
+        side.kept.push(side.scratch.drain(..));
         Ok(Some(size))
     }
 
@@ -167,12 +173,12 @@ impl<'a> Cx<'a> {
         if built.kept.len() == 0 && !streamed.emits_unmatched {
             return Ok(());
         }
-        let mut hashed = self.hash(&built.kept).await?;
+        let mut hashed = self.hash(&built).await?;
         // The kept rows come first. The last of them leaves the slots as the stream expects them.
         let mut kept = 0..streamed.kept.len();
         loop {
             row.clear();
-            if let Some((key, rest)) = kept.next().map(|at| streamed.kept.get(at)) {
+            if let Some((key, rest)) = kept.next().map(|at| streamed.row(at)) {
                 self.restore(&streamed.slots, rest);
                 row.extend_from_slice(key);
             } else if streamed.rows.next().await? {
@@ -185,17 +191,18 @@ impl<'a> Cx<'a> {
         }
         if built.emits_matched || built.emits_unmatched {
             for (at, is_matched) in hashed.is_matched.into_iter().enumerate() {
-                self.restore(&built.slots, built.kept.get(at).1);
+                self.restore(&built.slots, built.row(at).1);
                 self.settle(&built, is_matched, &streamed.slots).await?;
             }
         }
         Ok(())
     }
 
-    async fn hash(self, rows: &RowList) -> Result<Hashed<'_>> {
+    async fn hash<'r>(self, side: &'r Side<'_>) -> Result<Hashed<'r>> {
+        let rows = &side.kept;
         let mut index = KeyIndex::new(rows);
         for at in (0..rows.len()).rev() {
-            index.add(at);
+            index.add(at, side.keys.len());
             self.step().await?;
         }
         Ok(Hashed { index, is_matched: vec![false; rows.len()] })
@@ -220,7 +227,7 @@ impl<'a> Cx<'a> {
                 }
                 continue;
             }
-            self.restore(&built.slots, built.kept.get(at).1);
+            self.restore(&built.slots, built.row(at).1);
             if self.holds(&join.conditions).await? {
                 (is_matched, hashed.is_matched[at]) = (true, true);
                 if emits_pairs {

@@ -1,27 +1,11 @@
 //! The operators that keep no rows, or only their keys.
 
 use baton_catalog::Relation;
-use baton_model::HashSet;
 use baton_values::{Result, Value, sql_error};
 
-use super::memory::row_size;
+use super::table::Seen;
 use super::{Cx, Reservation};
 use crate::plan::{Expr, Limit, Node, SetCall, Slot};
-
-/// The rows that have been met.
-#[derive(Default)]
-pub(super) struct Seen(HashSet<Box<[Value]>>);
-
-impl Seen {
-    /// True the first time.
-    pub fn insert(&mut self, cx: Cx, memory: &mut Reservation, row: &[Value]) -> Result<bool> {
-        if self.0.contains(row) {
-            return Ok(false);
-        }
-        cx.reserve(memory, row_size(row))?;
-        Ok(self.0.insert(row.into()))
-    }
-}
 
 impl<'a> Cx<'a> {
     pub(super) async fn virtual_rows(self, relation: &Relation, slots: &[Slot]) -> Result<()> {

@@ -1,87 +1,147 @@
-//! The rows that a join keeps, and the hash over them.
+//! The rows that joins, groups and DISTINCT keep, and the hash over them.
 //!
-//! A probe's time goes to cache misses, so the rows lie end to end, and the hash holds only their
-//! numbers.
+//! Rows lie end to end, so a row costs no allocation of its own. The hash holds each row's number
+//! with its hash code, so that it grows without reading the rows, which would stall the worker.
 
 use std::hash::BuildHasher;
 
-use baton_model::HashSet;
-use baton_values::Value;
+use baton_values::{Result, Value};
+use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+
+use super::memory::row_size;
+use super::{Cx, Reservation};
 
 /// Rows are allocated this many at a time, so that growing never copies them all.
 const CHUNK_ROWS: usize = 4096;
 const NONE: u32 = u32::MAX;
 
-/// Rows of one width, each starting with its key.
+/// Rows of one width.
 #[derive(Default)]
 pub(super) struct RowList {
     chunks: Vec<Vec<Value>>,
-    key_width: usize,
     width: usize,
     len: usize,
 }
 
 impl RowList {
-    pub fn new(key_width: usize, rest: usize) -> Self {
-        Self { key_width, width: key_width + rest, ..Self::default() }
-    }
-
     pub fn len(&self) -> usize {
         self.len
     }
 
-    /// Takes the values out of `row`.
-    pub fn push(&mut self, row: &mut Vec<Value>) {
-        assert_eq!(row.len(), self.width, "a list's rows have one width");
+    pub fn push(&mut self, row: impl ExactSizeIterator<Item = Value>) {
+        assert!(self.len == 0 || row.len() == self.width, "a list's rows have one width");
+        assert!(self.len < NONE as usize, "the memory limit bounds the rows");
         if self.len.is_multiple_of(CHUNK_ROWS) {
             self.chunks.push(Vec::new());
         }
-        self.chunks[self.len / CHUNK_ROWS].append(row);
+        self.width = row.len();
+        self.chunks[self.len / CHUNK_ROWS].extend(row);
         self.len += 1;
     }
 
-    /// The row's key, and the rest.
-    pub fn get(&self, at: usize) -> (&[Value], &[Value]) {
-        self.chunks[at / CHUNK_ROWS][at % CHUNK_ROWS * self.width..][..self.width]
-            .split_at(self.key_width)
+    pub fn get(&self, at: usize) -> &[Value] {
+        &self.chunks[at / CHUNK_ROWS][at % CHUNK_ROWS * self.width..][..self.width]
     }
 }
 
-/// Finds the rows of a [`RowList`] by key. A key with a NULL matches nothing.
+/// For each key, the number of a row that starts with it.
+#[derive(Default)]
+struct Numbers(HashTable<(u32, u32)>);
+
+fn code(key: &[Value]) -> u32 {
+    FixedState::default().hash_one(key) as u32
+}
+
+/// The table takes a bucket from the low bits and a tag from the high ones.
+fn widen(code: u32) -> u64 {
+    u64::from(code) << 32 | u64::from(code)
+}
+
+impl Numbers {
+    fn find(&self, rows: &RowList, key: &[Value]) -> Option<u32> {
+        let code = code(key);
+        let found = self.0.find(widen(code), |entry| {
+            entry.0 == code && rows.get(entry.1 as usize).starts_with(key)
+        });
+        found.map(|entry| entry.1)
+    }
+
+    /// The key's number, which is [`NONE`] if the key is new.
+    fn entry(&mut self, rows: &RowList, key: &[Value]) -> &mut u32 {
+        let code = code(key);
+        let is_key =
+            |entry: &(u32, u32)| entry.0 == code && rows.get(entry.1 as usize).starts_with(key);
+        &mut self
+            .0
+            .entry(widen(code), is_key, |entry| widen(entry.0))
+            .or_insert((code, NONE))
+            .into_mut()
+            .1
+    }
+}
+
+/// Distinct rows, numbered in the order in which they were met.
+#[derive(Default)]
+pub(super) struct Seen {
+    pub rows: RowList,
+    numbers: Numbers,
+}
+
+impl Seen {
+    pub fn find(&self, row: &[Value]) -> Option<usize> {
+        self.numbers.find(&self.rows, row).map(|number| number as usize)
+    }
+
+    /// The row's number, and whether it is new.
+    pub fn add(
+        &mut self,
+        cx: Cx,
+        memory: &mut Reservation,
+        row: &[Value],
+    ) -> Result<(usize, bool)> {
+        let number = self.numbers.entry(&self.rows, row);
+        if *number != NONE {
+            return Ok((*number as usize, false));
+        }
+        *number = self.rows.len as u32;
+        self.rows.push(row.iter().cloned());
+        cx.reserve(memory, row_size(row))?;
+        Ok((self.rows.len - 1, true))
+    }
+
+    /// True the first time.
+    pub fn insert(&mut self, cx: Cx, memory: &mut Reservation, row: &[Value]) -> Result<bool> {
+        Ok(self.add(cx, memory, row)?.1)
+    }
+}
+
+/// Finds the rows of a list by their first values. A key with a NULL matches nothing.
 pub(super) struct KeyIndex<'r> {
     rows: &'r RowList,
-    /// Empty: only its seeded hasher is used.
-    seeded: HashSet<()>,
-    first: HashTable<u32>,
+    first: Numbers,
     next: Vec<u32>,
 }
 
 impl<'r> KeyIndex<'r> {
     pub fn new(rows: &'r RowList) -> Self {
-        assert!(rows.len < NONE as usize, "the memory limit bounds the rows");
-        let (first, next) = (HashTable::with_capacity(rows.len), vec![NONE; rows.len]);
-        Self { rows, seeded: HashSet::default(), first, next }
+        Self {
+            rows,
+            first: Numbers(HashTable::with_capacity(rows.len)),
+            next: vec![NONE; rows.len],
+        }
     }
 
     /// Of the rows with one key, the last to be added is found first.
-    pub fn add(&mut self, at: usize) {
-        let (key_of, hasher) = (|at: &u32| self.rows.get(*at as usize).0, self.seeded.hasher());
-        let key = self.rows.get(at).0;
+    pub fn add(&mut self, at: usize, key_width: usize) {
+        let key = &self.rows.get(at)[..key_width];
         if !key.iter().any(Value::is_null) {
-            let entry = self.first.entry(
-                hasher.hash_one(key),
-                |at| key_of(at) == key,
-                |at| hasher.hash_one(key_of(at)),
-            );
-            self.next[at] = std::mem::replace(entry.or_insert(NONE).into_mut(), at as u32);
+            self.next[at] = std::mem::replace(self.first.entry(self.rows, key), at as u32);
         }
     }
 
     pub fn find(&self, key: &[Value]) -> impl Iterator<Item = usize> {
-        let hash = self.seeded.hasher().hash_one(key);
-        let first = self.first.find(hash, |at| self.rows.get(*at as usize).0 == key).copied();
         let next = |at: &u32| Some(self.next[*at as usize]).filter(|next| *next != NONE);
-        std::iter::successors(first, next).map(|at| at as usize)
+        std::iter::successors(self.first.find(self.rows, key), next).map(|at| at as usize)
     }
 }
