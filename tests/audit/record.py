@@ -87,8 +87,8 @@ class Client:
         attempt.error, attempt.message = reply.error, reply.message
         return reply
 
-    async def transact(self, attempt: Attempt) -> None:
-        program = workload.draw(attempt)
+    async def transact(self, attempt: Attempt, heat: float) -> None:
+        program = workload.draw(attempt, heat)
         if attempt.writes and not program.stepwise:
             reply = await self.send(attempt, [("SELECT baton_next_xact_id()", ())])
             if reply.error:
@@ -135,14 +135,14 @@ class Load:
         self.running: dict[int, Attempt] = {}
         self.ask_again: list[int] = []
 
-    async def work(self, client: Client) -> None:
+    async def work(self, client: Client, heat: float) -> None:
         tokens = itertools.count(next(self.first_tokens))
         while now() < self.end:
             connection = await client.connect()
             token = next(tokens)
             attempt = Attempt(token, client.node, connection.session, READ_COMMITTED, now())
             self.running[token] = attempt
-            await client.transact(attempt)
+            await client.transact(attempt, heat)
             del self.running[token]
             client.out.write(line(attempt))
             if attempt.error and connection.open:
@@ -169,7 +169,8 @@ class Load:
     async def run(self, nodes: list[str], count: int, out: TextIO) -> None:
         homes = itertools.islice(itertools.cycle(nodes), count + len(nodes))
         clients = [Client(nodes, home, out, self.end + SETTLING) for home in homes]
-        await asyncio.gather(*map(self.work, clients[:count]), *map(self.meddle, clients[count:]))
+        working = map(self.work, clients[:count], itertools.cycle(workload.HEATS))
+        await asyncio.gather(*working, *map(self.meddle, clients[count:]))
         await asyncio.gather(*map(self.review, clients))
 
 

@@ -14,6 +14,8 @@ from wire import Statement
 ACCOUNTS = 40_000
 HOT = [*range(4), *range(1000, ACCOUNTS, 3500)]
 """Four hot rows share a leaf, and the others have one each."""
+HEATS = [0.5, 0.0, 0.0, 0.0, 0.0, 0.0]
+"""Clients take these in turn. If all wrote hot rows, the queues alone would take seconds."""
 COLUMNS = "id, version, balance, writer, previous"
 
 SCHEMA = [
@@ -79,9 +81,8 @@ def reads() -> list[Step]:
     return [("read", (READ_ONE, (account,))) for account in accounts(3, 0.7)]
 
 
-def transfer(attempt: Attempt) -> list[Step]:
+def transfer(attempt: Attempt, heat: float) -> list[Step]:
     """Moves money among two to four accounts, after perhaps reading others."""
-    heat = random.choice([0.0, 0.1, 0.5])
     chosen = accounts(random.randint(2, 4), heat)
     amounts = [random.randint(-99, 99) for _ in chosen[1:]]
     attempt.legs = [list(leg) for leg in zip(chosen, [-sum(amounts), *amounts], strict=True)]
@@ -95,13 +96,16 @@ def transfer(attempt: Attempt) -> list[Step]:
     return steps
 
 
-def draw(attempt: Attempt) -> Program:
-    """Chooses what the attempt will do, and notes its intentions in it."""
+def draw(attempt: Attempt, heat: float) -> Program:
+    """Chooses what the attempt will do, and notes its intentions in it.
+
+    `heat` is the chance that an account which it writes is hot.
+    """
     kind = random.random()
     if kind < 0.1:
         attempt.claim = int(attempt.began * 100)
         return Program([("other", (CLAIM, (attempt.token, attempt.claim)))])
-    steps = reads() if kind < 0.4 else transfer(attempt)
+    steps = reads() if kind < 0.4 else transfer(attempt, heat)
     if random.random() < 0.3:
         return Program(steps)
     attempt.level = random.choice([READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE])
