@@ -1,6 +1,7 @@
 //! Sends a node damaged, extreme and oversized SQL. Any error will do as an answer, except an
 //! internal one; what fails is a lost connection or no answer in time.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -31,6 +32,15 @@ const NESTS: &[[&str; 4]] = &[
     ["SELECT ", "", "1", "::int"],
     ["SELECT ", "", "true", " IS NULL"],
     ["SELECT ", "1, ", "1", ""],
+    ["SELECT ARRAY[", "1 ISNULL, ", "true]", ""],
+    ["SELECT ARRAY[", "1 BETWEEN SYMMETRIC 1, ", "true]", ""],
+    ["SELECT 1 IN (", "1, ", "2)", ""],
+    ["VALUES ", "(1), ", "(1)", ""],
+    ["SELECT 1 ORDER BY ", "random(), ", "1", ""],
+    ["SELECT 1 GROUP BY ", "random(), ", "1", ""],
+    ["SELECT CASE 1 ", "WHEN 2 THEN 3 ", "END", ""],
+    ["SELECT 1 FROM pg_am", " FOR KEY SHARE", "", ""],
+    ["", "SELECT 1;", "", ""],
     ["SELECT ", "(SELECT ", "1", ")"],
     ["SELECT ", "ROW(", "'\"'", ")"],
     ["SELECT ", "ARRAY[", "1", "]"],
@@ -85,6 +95,8 @@ pub struct Options {
     seed: u64,
     #[arg(long, default_value_t = 100_000)]
     statements: usize,
+    /// Files of SQL, with a statement on each line, to damage in turn with the generated episodes.
+    scripts: Vec<PathBuf>,
 }
 
 /// Splits into words, quoted strings and single other characters.
@@ -136,6 +148,15 @@ fn damage(random: &mut Rng, sql: &str, donor: &str) -> String {
     tokens.concat()
 }
 
+/// The lines that are whole statements, except those that would start a COPY or go elsewhere.
+fn script(text: &str) -> Vec<Statement> {
+    let is_usable = |line: &&str| {
+        line.ends_with(';')
+            && !["--", "STDIN", "STDOUT", "SCHEMA"].iter().any(|word| line.contains(word))
+    };
+    text.lines().filter(is_usable).map(|line| Statement::plain(line.into())).collect()
+}
+
 struct Session {
     connection: Connection,
     schema: String,
@@ -163,8 +184,13 @@ impl Session {
     }
 
     async fn start_afresh(&mut self) -> anyhow::Result<()> {
-        let reset = format!("DROP SCHEMA {0} CASCADE; CREATE SCHEMA {0}", self.schema);
+        let reset = format!(
+            "DROP SCHEMA {0} CASCADE; CREATE SCHEMA {0}; SET search_path = {0}",
+            self.schema
+        );
         self.send("ROLLBACK".into()).await?;
+        self.send("RESET SESSION AUTHORIZATION".into()).await?;
+        self.send("DISCARD ALL".into()).await?;
         self.send(reset).await?;
         self.send("SET statement_timeout = 2000".into()).await
     }
@@ -179,7 +205,11 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         if session.sent >= options.statements {
             break;
         }
-        let (statements, mut random) = (episode(seed), Rng::with_seed(seed));
+        let mut random = Rng::with_seed(seed);
+        let statements = match random.choice(&options.scripts) {
+            Some(path) if random.u32(..8) > 0 => script(&std::fs::read_to_string(path)?),
+            _ => episode(seed),
+        };
         let statements: Vec<_> =
             statements.iter().filter(|each| each.parameters.is_none()).collect();
         for statement in &statements {
@@ -193,7 +223,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             }
         }
     }
-    for depth in [10, 24, 40, 90, 190, 900, 10_000, 1_000_000] {
+    for depth in [10, 24, 40, 90, 190, 900, 10_000, 150_000, 1_000_000] {
         for [start, open, middle, close] in NESTS {
             let sql = [*start, &open.repeat(depth), middle, &close.repeat(depth)].concat();
             session.send(sql).await.with_context(|| format!("at depth {depth}"))?;

@@ -3,7 +3,9 @@
 //! Where the tree has no place for a meaning, it is carried in an identifier that no client can
 //! write, and the binder reads it back.
 
-use baton_values::{Result, SqlError};
+use std::cell::Cell;
+
+use baton_values::{Result, SqlError, sql_error};
 use sqlparser::keywords::Keyword as K;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
@@ -17,20 +19,28 @@ pub(crate) const EXPRESSION_QUOTE: char = '[';
 /// The quoted field name that stands for the `*` of `(record).*`.
 pub(crate) const ALL_FIELDS: &str = "*";
 
+/// Each respelling may scan or move the rest of the statement, so very many of them take long.
+const MAX_WORK: usize = 100_000_000;
+
 pub(super) fn respell(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
-    let mut tokens = Tokens(tokens);
+    let mut tokens = Tokens(tokens, Cell::new(0));
     let mut at = 0;
     while at < tokens.0.len() {
         tokens.respell_at(at)?;
+        if tokens.1.get() > MAX_WORK {
+            return Err(sql_error!(STATEMENT_TOO_COMPLEX, "statement is too long for its syntax"));
+        }
         at += 1;
     }
     Ok(tokens.0)
 }
 
-struct Tokens(Vec<TokenWithSpan>);
+/// The tokens, and how many times one has been looked at or moved.
+struct Tokens(Vec<TokenWithSpan>, Cell<usize>);
 
 impl Tokens {
     fn token(&self, at: usize) -> &Token {
+        self.1.update(|work| work + 1);
         self.0.get(at).map_or(&Token::EOF, |token| &token.token)
     }
 
@@ -52,6 +62,7 @@ impl Tokens {
 
     fn replace(&mut self, at: usize, end: usize, with: impl IntoIterator<Item = Token>) {
         let span = self.0[at].span;
+        self.1.update(|work| work + self.0.len() - end);
         self.0.splice(at..end, with.into_iter().map(|token| TokenWithSpan::new(token, span)));
     }
 
