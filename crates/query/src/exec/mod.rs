@@ -7,6 +7,7 @@
 
 mod aggregate;
 mod combine;
+mod computed;
 mod cte;
 mod eval;
 mod execution;
@@ -65,6 +66,7 @@ pub(crate) struct Run<'a> {
     /// Each subquery's last result.
     results: RefCell<Vec<Option<wait::Kept>>>,
     references: foreign::References,
+    computed: computed::ComputedTables,
     relay: Relay,
     steps: Cell<u32>,
     /// When the clock was first read in this turn.
@@ -92,6 +94,7 @@ impl<'a> Run<'a> {
             frame: RefCell::default(),
             results: RefCell::default(),
             references: foreign::References::default(),
+            computed: computed::ComputedTables::default(),
             relay: Relay::default(),
             steps: Cell::new(0),
             turn_start: Cell::new(None),
@@ -134,10 +137,15 @@ impl<'a> Cx<'a> {
             Operator::Scan(scan) if scan.is_by_key() => self.look_up(scan).boxed_local(),
             Operator::Scan(scan) => self.scan(scan, wanted).boxed_local(),
             Operator::Virtual { relation, slots } => {
-                self.virtual_rows(relation, slots).boxed_local()
+                self.virtual_rows(relation, slots, &[]).boxed_local()
             }
             Operator::Values { slots, rows } => self.values(slots, rows).boxed_local(),
-            Operator::Filter(conditions) => self.filter(&inputs[0], conditions).boxed_local(),
+            Operator::Filter(conditions) => match &inputs[0].operator {
+                Operator::Virtual { relation, slots } if self.run.measurements.is_none() => {
+                    self.virtual_rows(relation, slots, conditions).boxed_local()
+                }
+                _ => self.filter(&inputs[0], conditions).boxed_local(),
+            },
             Operator::Extend(values) => self.extend(&inputs[0], values, wanted).boxed_local(),
             Operator::Expand { calls, ordinality } => {
                 self.expand(&inputs[0], calls, *ordinality).boxed_local()

@@ -1,6 +1,5 @@
 //! The operators that keep no rows, or only their keys.
 
-use baton_catalog::Relation;
 use baton_values::{Result, Value, sql_error};
 
 use super::table::Seen;
@@ -8,15 +7,6 @@ use super::{Cx, Reservation};
 use crate::plan::{Expr, Limit, Node, SetCall, Slot};
 
 impl<'a> Cx<'a> {
-    pub(super) async fn virtual_rows(self, relation: &Relation, slots: &[Slot]) -> Result<()> {
-        for row in self.run.env.rows(relation).await? {
-            assert_eq!(row.len(), slots.len(), "a row of {} has the wrong width", relation.name);
-            self.load(slots.iter().copied(), row);
-            self.emit().await?;
-        }
-        Ok(())
-    }
-
     pub(super) async fn values(self, slots: &[Slot], rows: &'a [Vec<Expr>]) -> Result<()> {
         for row in rows {
             self.assign(slots.iter().copied().zip(row)).await?;
