@@ -86,6 +86,7 @@ impl<'a> Change<'a> {
     }
 
     /// Reads the change at the front of `bytes`, and moves past it.
+    #[inline]
     pub fn decode(bytes: &mut &'a [u8]) -> Result<Self, BadRecord> {
         let block = BlockId(u64::from_le_bytes(array(bytes)?));
         let version = Version(u64::from_le_bytes(array(bytes)?));
@@ -118,22 +119,17 @@ impl<'a> Change<'a> {
     }
 }
 
-/// The changes in one append, in order.
-pub fn changes(append: &[u8]) -> Result<Vec<Change<'_>>, BadRecord> {
-    let Some((&FORMAT, mut rest)) = append.split_first() else {
-        return Err(BadRecord("its format is not one that this release reads"));
-    };
-    let mut found = Vec::new();
-    while !rest.is_empty() {
-        found.push(Change::decode(&mut rest)?);
-    }
-    Ok(found)
+/// The encoded changes in one append.
+pub fn changes(append: &[u8]) -> Result<&[u8], BadRecord> {
+    append.strip_prefix(&[FORMAT]).ok_or(BadRecord("its format is not one that this release reads"))
 }
 
+#[inline]
 fn take<'a>(bytes: &mut &'a [u8], len: usize) -> Result<&'a [u8], BadRecord> {
     bytes.split_off(..len).ok_or(BadRecord("it ends early"))
 }
 
+#[inline]
 fn array<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N], BadRecord> {
     Ok(take(bytes, N)?.try_into().expect("took N bytes"))
 }

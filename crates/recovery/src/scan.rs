@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use baton_log::{BadRecord, changes};
+use baton_log::{BadRecord, Change, changes};
 use baton_model::{BucketId, LifeId, Lsn, View};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -58,9 +58,11 @@ impl<'a> Sorter<'a> {
     }
 
     pub fn add(&mut self, append: &[u8]) -> Result<(), BadRecord> {
-        for change in changes(append)? {
-            let bucket = change.block.bucket(self.buckets.len());
-            change.encode(&mut self.buckets[usize::from(bucket.0)]);
+        let mut rest = changes(append)?;
+        while !rest.is_empty() {
+            let from = rest;
+            let bucket = Change::decode(&mut rest)?.block.bucket(self.buckets.len());
+            self.buckets[usize::from(bucket.0)].extend_from_slice(&from[..from.len() - rest.len()]);
         }
         self.bytes += append.len();
         Ok(())
