@@ -48,3 +48,12 @@ share the faults, the history and the checkers.
 | Writers of several blocks starved each other, across nodes or in a thrashing cache (38 of 4,000 seeds) | Blocks are gathered in ascending order, and stay while the rest are fetched. |
 | A joiner that was paused through its admission and its eviction never asked again | It asks again whenever storage does not list it. |
 | After a power cut and a quick reboot of storage, nodes waited 2.5 s on dead connections | A connection with calls pending sends heartbeats. |
+| `CREATE INDEX CONCURRENTLY` left stale entries, so a scan returned a row twice (11 of 56 seeds, once the workload had it) | The index first passes through a state in which writers only remove entries. |
+
+Planted bugs showed gaps in the simulator itself. The first workload never let a snapshot grow old, so
+clients now dawdle. The timeline check let a read that was sent at the very instant of an
+acknowledgement miss that commit, which excused a client's own next transaction. It is now strict.
+
+A limit on the rate of commits caught the starving writers, but on random SQL it measured the
+workload's own deadlocks. It now applies to the block workload, and to SQL transactions that cannot
+deadlock. Every run must also commit at least once in any 5 s after its faults heal.

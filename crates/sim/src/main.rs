@@ -55,8 +55,13 @@ fn main() -> ExitCode {
         most_failures: options.failures,
     };
     let began = baton_host::now();
-    let summary = sweep.run(|seed, violation| {
-        println!("seed {seed} failed. {violation}\n    {}", sweep.replay_command(seed));
+    let summary = sweep.run(|seed, violation, so_far| {
+        if let Some(violation) = violation {
+            println!("seed {seed} failed. {violation}\n    {}", sweep.replay_command(seed));
+        }
+        if so_far.seeds.is_multiple_of(1000) && so_far.seeds < options.count {
+            println!("So far, in {:.0?}: {so_far}", began.elapsed());
+        }
     });
     if options.coverage {
         summary.faults.iter().for_each(|(fault, times)| println!("{times:>10} {fault:?}"));

@@ -10,7 +10,7 @@ use baton_host::{now, sleep, timeout};
 use baton_simhost::random::one_in;
 use futures::future::{Either, join_all, select};
 
-use crate::checks::{self, Checker, LONGEST_STALL, Verdict, require, rules};
+use crate::checks::{self, Checker, LONGEST_STALL, Verdict, Violation, require, rules};
 use crate::cluster::Cluster;
 use crate::faults::{self, Tally};
 use crate::scenario::{Scenario, Stack};
@@ -31,6 +31,14 @@ pub struct Run<T> {
     pub polls: u64,
     pub elapsed: Duration,
     pub marks: BTreeMap<&'static str, u64>,
+}
+
+impl<T> Run<T> {
+    /// A run that was cut short, and left no figures.
+    pub(crate) fn failed(violation: Violation) -> Self {
+        let (commits, trace, polls, elapsed, marks) = Default::default();
+        Self { verdict: Err(violation), commits, trace, polls, elapsed, marks }
+    }
 }
 
 pub fn simulate_seed(stack: Stack, seed: u64, bug: Option<&str>) -> Run<Tally> {
@@ -75,9 +83,7 @@ pub fn simulate<T: 'static>(
             Run { verdict, commits, trace, polls, elapsed, marks }
         }
         Err(panic) => {
-            let verdict = Err(Checker::Assertion.violation(baton_simhost::panic_message(&*panic)));
-            let (elapsed, marks) = Default::default();
-            Run { verdict, commits: 0, trace: 0, polls: 0, elapsed, marks }
+            Run::failed(Checker::Assertion.violation(baton_simhost::panic_message(&*panic)))
         }
     }
 }

@@ -4,14 +4,18 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::checks::Violation;
+use crate::checks::{Checker, Violation};
 use crate::faults::Tally;
 use crate::run::{Run, simulate_seed};
 use crate::scenario::Stack;
+
+/// In real time. Virtual limits cannot stop a loop inside one poll, so its thread is left behind.
+const LONGEST_RUN: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug)]
 pub struct Sweep {
@@ -39,8 +43,8 @@ impl Sweep {
         Self { stack, seeds, bug: None, threads: baton_host::cores().min(8), most_failures: 1 }
     }
 
-    /// Calls `on_failure` with each failed seed, as it happens.
-    pub fn run(&self, on_failure: impl Fn(u64, &Violation) + Sync) -> Summary {
+    /// Calls `report` as each seed ends, with its violation if any and the totals so far.
+    pub fn run(&self, report: impl Fn(u64, Option<&Violation>, &Summary) + Sync) -> Summary {
         let (seeds, summary) = (Mutex::new(self.seeds.clone()), Mutex::new(Summary::default()));
         let next =
             || seeds.lock().next().filter(|_| summary.lock().failures.len() < self.most_failures);
@@ -49,10 +53,9 @@ impl Sweep {
                 scope.spawn(|| {
                     while let Some(seed) = next() {
                         let run = self.run_seed(seed);
-                        if let Err(violation) = &run.verdict {
-                            on_failure(seed, violation);
-                        }
-                        summary.lock().add(seed, run);
+                        let mut summary = summary.lock();
+                        summary.add(seed, run);
+                        report(seed, summary.failures.get(&seed), &summary);
                     }
                 });
             }
@@ -62,13 +65,12 @@ impl Sweep {
 
     /// On a fresh thread, so that no thread-local state carries over, and a panic names its seed.
     fn run_seed(&self, seed: u64) -> Run<Tally> {
-        std::thread::scope(|scope| {
-            let thread =
-                std::thread::Builder::new().name(format!("seed {seed}")).stack_size(16 << 20);
-            let run =
-                thread.spawn_scoped(scope, || simulate_seed(self.stack, seed, self.bug.as_deref()));
-            run.expect("a thread starts").join().expect("a run catches its panics")
-        })
+        let (stack, bug, (sender, result)) = (self.stack, self.bug.clone(), mpsc::channel());
+        let thread = std::thread::Builder::new().name(format!("seed {seed}")).stack_size(16 << 20);
+        let run = move || drop(sender.send(simulate_seed(stack, seed, bug.as_deref())));
+        thread.spawn(run).expect("a thread starts");
+        let hung = |_| Run::failed(Checker::Progress.violation("a task never yields"));
+        result.recv_timeout(LONGEST_RUN).unwrap_or_else(hung)
     }
 
     pub fn replay_command(&self, seed: u64) -> String {

@@ -3,9 +3,10 @@
 use baton_sim::{Stack, Sweep, marks, simulate_seed};
 
 fn all_pass(sweep: &Sweep) {
-    let summary =
-        sweep.run(|seed, violation| println!("{violation}\n{}", sweep.replay_command(seed)));
-    assert!(summary.failures.is_empty(), "{summary}");
+    let summary = sweep.run(|_, _, _| {});
+    if let Some((&seed, violation)) = summary.failures.first_key_value() {
+        panic!("{violation}\n{}", sweep.replay_command(seed));
+    }
     assert!(summary.commits >= 1000 * summary.seeds, "{summary}");
     assert!(summary.faults.values().sum::<u64>() >= 3 * summary.seeds, "{summary}");
 }
@@ -38,7 +39,7 @@ fn every_planted_bug_is_caught() {
     for bug in marks::unclaimed_bugs() {
         let catch = |stack, seeds| {
             let sweep = Sweep { bug: Some(bug.clone()), ..Sweep::new(stack, 0..seeds) };
-            let (seed, violation) = sweep.run(|_, _| {}).failures.pop_first()?;
+            let (seed, violation) = sweep.run(|_, _, _| {}).failures.pop_first()?;
             println!("{bug}: {stack:?} seed {seed}: {:?}", violation.checker);
             Some(())
         };
