@@ -32,6 +32,8 @@ for its rows to be free before it takes any. With machines paused now and then f
 from 11,400 a second to between 16,000 and 18,200, for limits on the wait of 20 and 100 ms. Without the stalls it changed nothing. A first version gave up gathering altogether when that wait timed out, and
 fell to 3,900: those who gave up formed the very queue that made the rest give up.
 
+Giving up on the leaves is as harmful. With payments and look-ups on 12 simulated nodes and 2 ms stays, giving up after 24 tries made 6,300 a second, and after 200 tries 55,000.
+
 ## Starvation
 
 The simulator then found a waiter that was overtaken for 9.5 s, by pipelines that held the row for longer than a dash should. A waiter now keeps its seniority when it

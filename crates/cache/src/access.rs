@@ -73,6 +73,12 @@ impl Cache {
         self.attempt(id, Want::Resume).map(|copy| BlockMut::new(self, copy))
     }
 
+    /// As [`Self::try_write`], but it waits for another thread's pin.
+    pub async fn resume(&self, id: BlockId) -> Option<BlockMut> {
+        let copy = self.get(id, Want::Resume, Room::Reserved).await.ok()??;
+        Some(BlockMut::new(self, copy))
+    }
+
     /// Pins several different blocks at once, in the order given. None is pinned during a wait.
     pub async fn write_all(&self, ids: &[BlockId]) -> Result<Vec<BlockMut>, CacheError> {
         let pin_all = |mut pinned: Option<BlockMut>| {

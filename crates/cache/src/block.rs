@@ -3,13 +3,12 @@
 use std::ops::{Deref, Range};
 
 use baton_host::{observe, planted};
-use baton_locks::{Copy, Stay, Want};
+use baton_locks::{Copy, Stay};
 use baton_log::{Change, Edits};
 use baton_model::{BlockId, Lsn, Version};
 use smallvec::SmallVec;
 
 use crate::Cache;
-use crate::access::Room;
 
 /// An unchanging copy of a block. It pins nothing, but a writer must copy the page while it lives.
 #[derive(Clone, Debug)]
@@ -175,8 +174,7 @@ impl Linger {
 
     /// Pins the block if it is still here, waiting only for another thread's pin.
     pub async fn write(&self) -> Option<BlockMut> {
-        let copy = self.cache.get(self.id, Want::Resume, Room::Reserved).await.ok()??;
-        Some(BlockMut::new(&self.cache, copy))
+        self.cache.resume(self.id).await
     }
 }
 

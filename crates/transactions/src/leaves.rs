@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use baton_cache::Linger;
 use baton_model::BlockId;
-use baton_tree::{Forest, LeafMut, Tree};
+use baton_tree::{LeafMut, Tree};
 use futures::FutureExt;
 
 use crate::commit::knowledge::LATEST;
@@ -27,7 +27,7 @@ const MAX_KEPT: usize = 16;
 /// A longer pipeline is prefetched but not gathered.
 const MAX_GATHERED: usize = 8;
 /// After this many leaves have slipped away, the transaction takes its chances.
-const MAX_FETCHES: u8 = 24;
+const MAX_FETCHES: u8 = 100;
 /// A gathered leaf may keep another node waiting 2^this times as long as a written one. It must
 /// outlast another hot leaf's round of the nodes, so it rises with each few failures.
 const PATIENCE: u8 = 2;
@@ -65,7 +65,7 @@ impl Leaves {
     }
 
     fn keep_gathered(&mut self, tree: Tree, leaf: &LeafMut<'_>) {
-        self.keep_for(tree, leaf, (PATIENCE + self.fetches / 2).min(MOST_PATIENCE));
+        self.keep_for(tree, leaf, (PATIENCE + self.fetches / 8).min(MOST_PATIENCE));
     }
 
     fn keep_for(&mut self, tree: Tree, leaf: &LeafMut<'_>, patience: u8) {
@@ -100,10 +100,12 @@ impl Leaves {
         }
     }
 
-    /// Pins the leaf of `key` if it is being kept, even if another node has asked for it.
-    pub fn resume<'f>(&self, forest: &'f Forest, tree: Tree, key: &[u8]) -> Option<LeafMut<'f>> {
-        let mut kept = self.kept.iter().filter(|(owner, _)| *owner == tree);
-        kept.find_map(|(_, linger)| forest.try_write(tree, linger.id(), key))
+    /// The leaf that was gathered for `key`, or else the last of its tree to be kept.
+    pub fn likely_leaf(&self, tree: Tree, key: &[u8]) -> Option<BlockId> {
+        let wanted =
+            self.wanted.iter().find(|wanted| wanted.1 == tree && key.starts_with(&wanted.2));
+        let last_kept = self.kept.iter().rfind(|(owner, _)| *owner == tree);
+        wanted.map(|wanted| wanted.0).or(last_kept.map(|(_, kept)| kept.id()))
     }
 
     /// After a wait for one row: whether anything else is now in the way, and it is not too late to
@@ -132,8 +134,7 @@ impl Leaves {
         for index in 0..self.wanted.len() {
             let (id, tree, ref key) = self.wanted[index];
             let Some(leaf) = node.forest().try_write(tree, id, key) else {
-                self.kept.retain(|(_, kept)| kept.id() < id);
-                return Some(Obstacle::Missing(tree, key.clone()));
+                return Some(Obstacle::Missing(id, tree, key.clone()));
             };
             let rival = rival(node, own, &leaf, key).filter(|_| !self.is_impatient);
             self.keep_gathered(tree, &leaf);
@@ -146,7 +147,7 @@ impl Leaves {
 }
 
 enum Obstacle {
-    Missing(Tree, Key),
+    Missing(BlockId, Tree, Key),
     Rival(Xid),
 }
 
@@ -155,6 +156,13 @@ fn rival(node: &Node, own: SessionId, leaf: &LeafMut<'_>, key: &[u8]) -> Option<
     let xid = cell::newest_writer(leaf.get(key)?)?;
     let is_own = || node.writers.get(xid).is_some_and(|writer| writer.session == own);
     (!node.standing(xid, LATEST).has_let_go() && !is_own()).then_some(xid)
+}
+
+impl Node {
+    /// Pins a block if it is here and is the leaf of `key`, even if another node has asked for it.
+    pub async fn resume(&self, id: BlockId, tree: Tree, key: &[u8]) -> Option<LeafMut<'_>> {
+        self.forest().as_leaf(tree, self.cache.resume(id).await?, key)
+    }
 }
 
 struct Fetching<'c>(&'c Connection);
@@ -216,13 +224,21 @@ impl Connection {
                 obstacle
             };
             match obstacle {
-                Obstacle::Missing(tree, key) => Box::pin(self.fetch_again(tree, &key)).await?,
+                Obstacle::Missing(id, tree, key) => {
+                    Box::pin(self.fetch_again(id, tree, &key)).await?
+                }
                 Obstacle::Rival(xid) => Box::pin(self.give_way_to(xid)).await?,
             }
         }
     }
 
-    async fn fetch_again(&self, tree: Tree, key: &[u8]) -> Result<()> {
+    async fn fetch_again(&self, id: BlockId, tree: Tree, key: &[u8]) -> Result<()> {
+        // It may only have been pinned by another thread.
+        if let Some(leaf) = self.interruptible(self.node().resume(id, tree, key)).await? {
+            self.0.leaves.borrow_mut().keep_gathered(tree, &leaf);
+            return Ok(());
+        }
+        self.0.leaves.borrow_mut().kept.retain(|(_, kept)| kept.id() < id);
         baton_host::rare!("gathered-leaf-slips-away");
         self.node().counters.refetches.add_one();
         let leaf = self.interruptible(self.node().forest().write(tree, key)).await??;

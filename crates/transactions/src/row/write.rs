@@ -197,12 +197,18 @@ impl<'a> Attempt<'a> {
     /// Pins the row's leaf. One that has been visited or kept is taken ahead of other nodes, or a
     /// gate would let only one waiter through each time that the leaf came by.
     async fn pin(&mut self) -> Result<LeafMut<'a>> {
-        let (forest, Request { tree, key, .. }) = (self.node.forest(), self.request);
-        let visited = self.leaf.and_then(|leaf| forest.try_write(tree, leaf, key));
-        let leaf = match visited.or_else(|| self.leaves().resume(forest, tree, key)) {
-            Some(leaf) => leaf,
-            None => self.transaction.connection().interruptible(forest.write(tree, key)).await??,
+        let (node, connection) = (self.node, self.transaction.connection());
+        let Request { tree, key, .. } = self.request;
+        let known = self.leaf.or_else(|| self.leaves().likely_leaf(tree, key));
+        let pinning = async {
+            if let Some(id) = known
+                && let Some(leaf) = node.resume(id, tree, key).await
+            {
+                return Ok(leaf);
+            }
+            node.forest().write(tree, key).await
         };
+        let leaf = connection.interruptible(pinning).await??;
         self.leaf = Some(leaf.block().id());
         Ok(leaf)
     }
