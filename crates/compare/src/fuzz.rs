@@ -41,6 +41,7 @@ const NESTS: &[[&str; 4]] = &[
     ["SELECT CASE 1 ", "WHEN 2 THEN 3 ", "END", ""],
     ["SELECT 1 FROM pg_am", " FOR KEY SHARE", "", ""],
     ["", "SELECT 1;", "", ""],
+    ["SELECT ARRAY[", "(SELECT 1), ", "1]", ""],
     ["SELECT ", "(SELECT ", "1", ")"],
     ["SELECT ", "ROW(", "'\"'", ")"],
     ["SELECT ", "ARRAY[", "1", "]"],
@@ -223,7 +224,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             }
         }
     }
-    for depth in [10, 24, 40, 90, 190, 900, 10_000, 150_000, 1_000_000] {
+    for depth in [10, 24, 40, 90, 190, 900, 10_000, 29_000, 290_000, 1_000_000] {
         for [start, open, middle, close] in NESTS {
             let sql = [*start, &open.repeat(depth), middle, &close.repeat(depth)].concat();
             session.send(sql).await.with_context(|| format!("at depth {depth}"))?;

@@ -11,6 +11,10 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 pub(super) const MAX_NESTING: usize = 200;
 /// Characters other than letters and digits in one text. There are at most twice as many tokens.
 const MAX_SEPARATORS: usize = 2_000_000;
+/// Tokens in one text. A list of single tokens takes about a kilobyte of tree for each.
+const MAX_TOKENS: usize = 600_000;
+/// Semicolons, SELECTs, VALUES and TABLEs in one text. Each stands for several kilobytes of tree.
+const MAX_STATEMENTS: usize = 30_000;
 /// Operators and keywords on any path from the tree's root to a leaf.
 const MAX_CHAIN: usize = 6_000;
 
@@ -54,6 +58,20 @@ impl Group {
 }
 
 pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
+    if tokens.len() > MAX_TOKENS {
+        let message = format!("text has more than {MAX_TOKENS} tokens");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    let is_costly = |token: &&TokenWithSpan| match &token.token {
+        Token::Word(word) => {
+            matches!(word.keyword, Keyword::SELECT | Keyword::VALUES | Keyword::TABLE)
+        }
+        other => *other == Token::SemiColon,
+    };
+    if tokens.len() > MAX_STATEMENTS && tokens.iter().filter(is_costly).count() > MAX_STATEMENTS {
+        let message = format!("text has more than {MAX_STATEMENTS} statements and subqueries");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
     let mut outer = Vec::new();
     let mut group = Group::default();
     for token in tokens {
