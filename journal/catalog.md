@@ -30,6 +30,13 @@ Nothing points back from an object to its dependents. A first draft kept such a 
 `CREATE VIEW` change its tables, and so invalidate their plans. `DROP` now reads the list of all relations under its
 exclusive lock instead. That is linear in the size of the schema, and only DDL pays.
 
+It first went quadratic in two places. With 1,500 tables, each with a serial, an index and a foreign key, on a busy machine:
+
+| | At first | Now | Change |
+| --- | --- | --- | --- |
+| `DROP SCHEMA ... CASCADE` | 37 s | 3.5 s | Lock every relation, then read the list once. |
+| `pg_dump` | 94 s | 5.2 s | Compute a system table once for a statement, and hash it for correlated subqueries. Keeping the list for the whole transaction, alone, gave 82 s. |
+
 ## Utility statements are parsed here
 
 sqlparser serves many dialects, so its `CREATE TABLE` has dozens of fields that Baton would have to prove unused, and it
