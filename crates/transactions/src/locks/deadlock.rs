@@ -24,8 +24,8 @@ use crate::{Connection, Error, Result, Xid};
 
 /// When two sessions find one cycle at once, one of them gives the other this long to break it.
 const DEFERENCE: Duration = Duration::from_millis(20);
-/// Every cycle is found by the wait that closes it. Later looks are for safety, and are rare.
-const LATER_LOOKS: Duration = Duration::from_secs(10);
+/// A look can miss a cycle, as when a gate is changing its head.
+const LATER_LOOKS: Duration = Duration::from_millis(500);
 
 /// What a session can wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +80,7 @@ pub struct Edge {
     on: Party,
     /// It is looking for a deadlock right now.
     looking: bool,
+    has_looked: bool,
 }
 
 /// The transaction that a waiter last waited for, and its count of releases then. A release after
@@ -155,9 +156,18 @@ impl Node {
         let Some(first) = self.follow_chain(start).await? else { return Ok(Finding::NoCycle) };
         let Some(second) = self.follow_chain(start).await? else { return Ok(Finding::NoCycle) };
         let identity = |edge: &Edge| (edge.session, edge.serial);
-        Ok(if !first.iter().map(identity).eq(second.iter().map(identity)) {
+        // A gate's head is no use as a victim, since the next in line would take over its wait.
+        let is_gate = |edge: &Edge| matches!(edge.on, Party::Gate(..));
+        let mut others = std::iter::once(&start)
+            .chain(&second)
+            .zip(&second)
+            .filter(|(before, _)| !is_gate(before))
+            .map(|(_, edge)| edge);
+        let is_for_another = second.last().is_some_and(is_gate)
+            || start.has_looked && others.clone().any(|edge| !edge.has_looked);
+        Ok(if is_for_another || !first.iter().map(identity).eq(second.iter().map(identity)) {
             Finding::NoCycle
-        } else if second.iter().any(|edge| edge.looking && edge.session > start.session) {
+        } else if others.any(|edge| edge.looking && edge.session > start.session) {
             Finding::AnotherIsLooking
         } else {
             Finding::Cycle
@@ -184,7 +194,13 @@ impl Connection {
         wait: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let session = &*self.0.session;
-        let edge = Edge { session: session.id, serial: self.next_serial(), on, looking: false };
+        let edge = Edge {
+            session: session.id,
+            serial: self.next_serial(),
+            on,
+            looking: false,
+            has_looked: false,
+        };
         *session.waiting.lock() = Some(edge);
         let _waiting = Waiting(session);
         self.node().counters.lock_waits.add_one();
@@ -203,8 +219,8 @@ impl Connection {
         }
     }
 
-    async fn watch_for_deadlock(&self, edge: Edge) -> Error {
-        let set_looking = |looking| *self.0.session.waiting.lock() = Some(Edge { looking, ..edge });
+    async fn watch_for_deadlock(&self, mut edge: Edge) -> Error {
+        let publish = |edge| *self.0.session.waiting.lock() = Some(edge);
         // Two that both want to upgrade a table lock need not wait to be told.
         if matches!(edge.on, Party::TableUser(_))
             && let Ok(Some(chain)) = self.node().follow_chain(edge).await
@@ -215,7 +231,7 @@ impl Connection {
             baton_host::sleep(self.0.timeouts.get().deadlock).await;
         }
         loop {
-            set_looking(true);
+            publish(Edge { looking: true, ..edge });
             let pause = match self.node().look_for_cycle(edge).await {
                 Err(error) => return error,
                 Ok(Finding::Cycle) => {
@@ -225,7 +241,8 @@ impl Connection {
                 Ok(Finding::AnotherIsLooking) => DEFERENCE,
                 Ok(Finding::NoCycle) => LATER_LOOKS,
             };
-            set_looking(false);
+            edge.has_looked |= pause == LATER_LOOKS;
+            publish(edge);
             baton_host::sleep(pause).await;
         }
     }

@@ -271,6 +271,23 @@ fn a_long_wait_is_not_a_deadlock_and_its_closer_is_the_victim() {
     });
 }
 
+#[test]
+fn those_who_merely_queue_ahead_of_a_deadlock_are_not_its_victims() {
+    near_and_far(async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        assert_eq!((a.add(1, 1).await, b.add(2, 1).await), (WRITTEN, WRITTEN));
+        let ahead = cluster.client(1).await;
+        let bystander = ahead.add(1, 1).blocks().await;
+        let first = b.add(1, 1).blocks().await;
+        let second = a.add(2, 1);
+        assert_eq!(first.await, Err(Error::Deadlock));
+        b.rollback();
+        assert_eq!(second.await, WRITTEN);
+        a.commit().await.unwrap();
+        assert_eq!(bystander.await, WRITTEN);
+    });
+}
+
 fn advise(client: &Client, mode: AdvisoryMode, wait: Wait) -> Step<Result<bool>> {
     client.call(async move |connection| {
         connection.advisory_lock(AdvisoryKey::One(5), mode, wait).await
