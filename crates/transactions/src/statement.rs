@@ -77,6 +77,7 @@ impl Statement {
     async fn snapshot_for_write(&self, sight: Sight) -> Result<Option<Timestamp>> {
         match (sight, self.transaction().isolation()) {
             (Sight::Latest, _) => Ok(None),
+            (Sight::MovedAt(at), _) => Ok(Some(at)),
             (Sight::ByKey, Isolation::ReadCommitted) => {
                 Ok(self.0.snapshot.get().map(|taken| taken.0))
             }
@@ -87,6 +88,7 @@ impl Statement {
     pub(crate) async fn reader(&self, sight: Sight) -> Result<Reader> {
         let viewpoint = match sight {
             Sight::Latest => Viewpoint::LATEST,
+            Sight::MovedAt(at) => Viewpoint::others_as_of(at),
             _ => Viewpoint { as_of: self.snapshot().await?, before: self.0.step },
         };
         Ok(Reader::new(self.transaction(), viewpoint))
@@ -165,7 +167,14 @@ impl Statement {
         };
         Ok(match self.transaction().write(request, edit).await? {
             // The caller asked for the row by its key, and would not know to check that again.
-            Found::Moved(_) if sight == Sight::ByKey => Found::Absent,
+            Found::Moved(..) if sight == Sight::ByKey => Found::Absent,
+            // The transaction that moved the row here took it away too, and left no address.
+            Found::Absent
+                if matches!(sight, Sight::MovedAt(_))
+                    && Box::pin(self.get(tree, key, sight)).await?.is_none() =>
+            {
+                return Err(Error::ConcurrentUpdate.into());
+            }
             found => found,
         })
     }
@@ -182,13 +191,13 @@ impl Statement {
                 // A key-share lock takes no notice of other updates, so it shows the snapshot's row.
                 let has_snapshot = self.snapshot_for_write(approach.sight).await?.is_some();
                 if approach.lock == RowLock::KeyShare && has_snapshot && !locked.changed {
-                    let seen = self.get(tree, key, Sight::Snapshot).await?;
+                    let seen = self.get(tree, key, approach.sight).await?;
                     locked.value = seen.map_or(locked.value, |row| row.value);
                 }
                 Found::Row(locked)
             }
             Found::Absent => Found::Absent,
-            Found::Moved(key) => Found::Moved(key),
+            Found::Moved(key, sight) => Found::Moved(key, sight),
             Found::AlreadyWritten => Found::AlreadyWritten,
             Found::Skipped => Found::Skipped,
         })

@@ -25,6 +25,8 @@ pub enum Sight {
     /// The newest committed version and all of this transaction's writes, at any isolation level:
     /// for the catalog, index upkeep and constraint checks.
     Latest,
+    /// For going on after [`Found::Moved`]: the row that came to the key at this commit.
+    MovedAt(Timestamp),
 }
 
 /// What to do about a lock that someone else holds.
@@ -81,9 +83,9 @@ pub enum Found<T> {
     Row(T),
     /// There is no such row, or it was deleted since the snapshot.
     Absent,
-    /// The row's key was updated since the snapshot. Go on with [`Sight::Latest`] at this key,
-    /// and check the condition again. Only with [`Sight::Snapshot`].
-    Moved(Vec<u8>),
+    /// The row's key was updated since the snapshot. Go on at this key with this sight, and check
+    /// the condition again. Never with [`Sight::ByKey`] or [`Sight::Latest`].
+    Moved(Vec<u8>, Sight),
     /// This statement, or a later one, has already written the row. Never with [`Sight::Latest`].
     AlreadyWritten,
     /// It is locked, and the caller asked for [`Wait::SkipLocked`].

@@ -142,7 +142,7 @@ impl<'a> Rows<'a> {
                     let row = layout::decode(self.table, &locked.value, Wanted::ALL)?;
                     return Ok(Some(LockedRow { key, row, changed: locked.changed || moved }));
                 }
-                Found::Moved(to) => (key, moved, approach.sight) = (to.into(), true, Sight::Latest),
+                Found::Moved(to, sight) => (key, moved, approach.sight) = (to.into(), true, sight),
                 Found::Absent | Found::AlreadyWritten | Found::Skipped => return Ok(None),
             }
         }

@@ -142,7 +142,7 @@ impl Rows<'_> {
             });
             match found.await.map_err(|failure| failure.0)? {
                 Found::Row(()) => break,
-                Found::Moved(to) => (key, moved, approach.sight) = (to.into(), true, Sight::Latest),
+                Found::Moved(to, sight) => (key, moved, approach.sight) = (to.into(), true, sight),
                 Found::AlreadyWritten => return Ok(Modified::AlreadyWritten),
                 Found::Absent | Found::Skipped => return Ok(Modified::Absent),
             }

@@ -109,12 +109,17 @@ impl<'a> Cx<'a> {
                 RowLock::NoKeyUpdate
             };
             let mut still_conflicts = false;
-            let found = writer.modify(&conflict.key, Sight::ByKey, lock, |existing, changed| {
+            let mut take = |existing: &[Value], changed: bool| {
                 self.load(update.existing.all(), existing.iter().cloned());
                 still_conflicts = was_locked || is_by_key && !changed;
                 Ok(Edit::Lock)
-            });
-            match found.await? {
+            };
+            let mut found = writer.modify(&conflict.key, Sight::ByKey, lock, &mut take).await?;
+            // At read committed, the row may be newer than a snapshot that the statement has taken.
+            if let Modified::Absent = found {
+                found = writer.modify(&conflict.key, Sight::Latest, lock, &mut take).await?;
+            }
+            match found {
                 Modified::AlreadyWritten => return Err(twice()),
                 Modified::Kept if still_conflicts => {
                     self.load(insert.rules.row.all(), row.drain(..));

@@ -161,6 +161,7 @@ impl Tokens {
 
     fn starts_query(&self, at: usize) -> bool {
         at == 0
+            || at > 1 && self.keyword(at - 2) == K::INTO && self.keyword(at - 1) != K::TEMP
             || matches!(self.token(at - 1), Token::LParen | Token::RParen)
             || matches!(
                 self.keyword(at - 1),

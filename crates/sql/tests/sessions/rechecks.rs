@@ -1,22 +1,28 @@
 //! Read committed's re-check: what a statement does with a row that changed while it waited.
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Connection};
 
-/// One node's open transaction runs `first`. Another node's `second` waits for it to commit.
-fn check(first: &'static str, second: &'static str, expected: &'static str) {
-    baton_simhost::run(1, async move {
-        let cluster = Cluster::new();
-        let mut a = cluster.start_node(1).await.connect().await;
-        let mut b = cluster.start_node(2).await.connect().await;
-        a.run(
-            "CREATE TABLE t (id int PRIMARY KEY, code text UNIQUE, v int);
+/// The second is on a node of its own.
+async fn sessions() -> [Connection; 3] {
+    let cluster = Cluster::new();
+    let (near, far) = (cluster.start_node(1).await, cluster.start_node(2).await);
+    let mut a = near.connect().await;
+    a.run(
+        "CREATE TABLE t (id int PRIMARY KEY, code text UNIQUE, v int);
              CREATE TABLE u (v int PRIMARY KEY, name text);
              CREATE TABLE child (t int REFERENCES t ON DELETE CASCADE, n int);
              INSERT INTO t VALUES (1, 'a', 10), (2, 'b', 20);
              INSERT INTO u VALUES (10, 'ten'), (11, 'eleven'), (20, 'twenty');
              INSERT INTO child VALUES (2, 0)",
-        )
-        .await;
+    )
+    .await;
+    [a, far.connect().await, near.connect().await]
+}
+
+/// One node's open transaction runs `first`. Another node's `second` waits for it to commit.
+fn check(first: &'static str, second: &'static str, expected: &'static str) {
+    baton_simhost::run(1, async move {
+        let [mut a, mut b, _] = sessions().await;
         a.run(&format!("BEGIN; {first}")).await;
         b.start_waiting(second).await;
         a.run("COMMIT").await;
@@ -102,4 +108,54 @@ fn no_child_is_left_without_its_parent() {
         "DELETE FROM t WHERE id = 2; SELECT t FROM child",
         "DELETE 1, 1, SELECT 1",
     );
+}
+
+/// `second` takes its snapshot and waits for row 1. Then each of `meanwhile` commits.
+fn check_later_row(second: &'static str, meanwhile: &'static [&str], expected: &'static str) {
+    baton_simhost::run(1, async move {
+        let [mut a, mut b, mut c] = sessions().await;
+        a.run(&format!("BEGIN; {RAISE}")).await;
+        b.start_waiting(second).await;
+        for statement in meanwhile {
+            c.run(statement).await;
+        }
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, expected, "{meanwhile:?}");
+    });
+}
+
+#[test]
+fn a_row_is_followed_through_several_moves() {
+    const UPDATE: &str = "UPDATE t SET v = v + 1 RETURNING id, v";
+    const OUT: &str = "DELETE FROM child; UPDATE t SET id = 3 WHERE id = 2";
+    check_later_row(UPDATE, &[OUT, "UPDATE t SET id = 4 WHERE id = 3"], "1|12, 4|21, UPDATE 2");
+    check_later_row(UPDATE, &[OUT, "UPDATE t SET id = 2 WHERE id = 3"], "1|12, 2|21, UPDATE 2");
+    check_later_row(
+        UPDATE,
+        &[OUT, "DELETE FROM t WHERE id = 3", "INSERT INTO t VALUES (3)"],
+        "1|12, UPDATE 1",
+    );
+}
+
+/// PostgreSQL follows the row here too. Skipping it would lose an update.
+#[test]
+fn a_row_that_one_transaction_moves_twice_fails_the_statement() {
+    const UPDATE: &str = "UPDATE t SET v = v + 1";
+    check_later_row(
+        UPDATE,
+        &["DELETE FROM child; UPDATE t SET id = 3 WHERE id = 2; UPDATE t SET id = 4 WHERE id = 3"],
+        "ERROR:  40001",
+    );
+    check_later_row(
+        UPDATE,
+        &["DELETE FROM child; UPDATE t SET id = 3 WHERE id = 2; UPDATE t SET id = 2 WHERE id = 3"],
+        "ERROR:  40001",
+    );
+}
+
+#[test]
+fn an_upsert_updates_a_row_that_is_newer_than_its_snapshot() {
+    let upsert = "INSERT INTO t SELECT CASE v WHEN 10 THEN 1 ELSE 7 END FROM u WHERE v < 20 \
+                  ON CONFLICT (id) DO UPDATE SET v = t.v + 1 RETURNING id, v";
+    check_later_row(upsert, &["INSERT INTO t VALUES (7, 'g', 70)"], "1|12, 7|71, INSERT 0 2");
 }

@@ -326,10 +326,12 @@ impl<'a> Attempt<'a> {
             self.node.walk_history(cell.spill, is_last).await?;
         }
         let Some(first_break) = first_break.filter(|_| existed) else { return Ok(Found::Absent) };
+        let sight = crate::Sight::MovedAt(first_break.at.expect("traced versions are stamped"));
         match (self.transaction.isolation(), first_break.kind) {
             (Isolation::ReadCommitted, Kind::Delete | Kind::Insert) => Ok(Found::Absent),
             (Isolation::ReadCommitted, Kind::Move) => Ok(Found::Moved(
                 first_break.value(self.node, self.request.tree).await?.into_owned(),
+                sight,
             )),
             _ => Err(Error::ConcurrentUpdate),
         }

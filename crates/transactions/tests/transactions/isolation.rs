@@ -101,7 +101,7 @@ fn a_waiter_follows_its_row_and_not_its_key() {
         let moved = b.lock(1, RowLock::Update, Wait::Block).blocks().await;
         let replaced = c.lock(2, RowLock::Update, Wait::Block).blocks().await;
         a.commit().await.unwrap();
-        assert_eq!(moved.await, Ok(Found::Moved(key(7).into())));
+        assert!(matches!(moved.await, Ok(Found::Moved(to, _)) if to == key(7)));
         assert_eq!(replaced.await, Ok(Found::Absent));
 
         assert_eq!(
