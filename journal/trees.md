@@ -39,3 +39,25 @@ A run is recognised from the heap, where the newest cells lie lowest, so it cost
   then split the full leaf again. Such a run is now cut a sixteenth from the end.
 - Formatting a new database in one record over 17 blocks livelocked: four new nodes took the blocks from
   each other for two simulated minutes. It is now a series of two-block steps that any node can take.
+
+## Bulk loads
+
+One row at a time, a load descends, pins and logs for each row. Gathering ascending entries into runs took the
+loader for new trees from 7.4 s to 4.1 s for five million 108-byte entries, and the log from 173 to 130 bytes
+an entry.
+
+Building leaves bottom-up and writing them straight to storage would spare the log altogether. It was set aside
+because it needs unlogged changes, which rules 7 and 15 have no place for.
+
+`scripts/bulk-load`, ten million rows, at commit 2483078. Each server ran twice, in turn, on a 32-core machine
+with a load average near 40, so only the ratios mean much. Baton had three nodes with 2 GiB caches, and
+PostgreSQL 15 had 2 GB of buffers and one worker.
+
+| | Baton | PostgreSQL |
+| --- | --- | --- |
+| `COPY` into a table with a primary key | 8.5 s, 11.6 s | 17.9 s, 20.1 s |
+| `CREATE INDEX` on a random integer | 5.8 s, 7.0 s | 7.6 s, 10.8 s |
+| `count`, `sum` and `max` of all rows | 2.3 s, 1.8 s | 1.1 s, 1.8 s |
+
+`ADD PRIMARY KEY` after a load is slower than in PostgreSQL, because it rewrites the table in key order. For
+`pgbench -i -s 100` it took 19 s, against 4 s.
