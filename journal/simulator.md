@@ -55,5 +55,5 @@ clients now dawdle. The timeline check let a read that was sent at the very inst
 acknowledgement miss that commit, which excused a client's own next transaction. It is now strict.
 
 A limit on the rate of commits caught the starving writers, but on random SQL it measured the
-workload's own deadlocks. It now applies to the block workload, and to SQL transactions that cannot
-deadlock. Every run must also commit at least once in any 5 s after its faults heal.
+workload's own deadlocks. So once the faults heal, clients keep to contended payments that cannot
+deadlock, and the limit applies to those. Every run must also commit at least once in any 5 s after its faults heal.

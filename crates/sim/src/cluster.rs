@@ -249,7 +249,7 @@ impl Cluster {
     /// Writes the registers in one transaction on `node`, retrying until it commits.
     pub async fn write_through(self: &Rc<Self>, node: usize, keys: Range<u64>) {
         match self.scenario.stack {
-            Stack::Sql => sql::write_repeatedly(self, node, keys, 1).await,
+            Stack::Sql => sql::write_through(self, node, keys).await,
             Stack::Blocks => blocks::write_through(self, node, keys).await,
         }
     }

@@ -10,6 +10,8 @@ use tokio::sync::Notify;
 
 #[derive(Default)]
 pub struct Pace {
+    /// Clients are to run only short transactions that lock their rows in order.
+    pub orderly: Cell<bool>,
     tickets: Cell<usize>,
     granted: Notify,
     stopped: Cell<bool>,

@@ -18,8 +18,6 @@ use crate::{blocks, sql};
 
 /// How long a healthy cluster gets for each step that the simulator waits on.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// On average, over all the clients of a healthy cluster.
-const SLOWEST_COMMIT: Duration = Duration::from_millis(30);
 const LONGEST_SCRIPT: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
@@ -101,42 +99,25 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     keep_committing(cluster).await?;
     cluster.pace.stop();
     step("finishing the clients' transactions", join_all(clients)).await?;
-    if cluster.scenario.stack == Stack::Sql {
-        step("recovering", cluster.whole()).await?;
-        sprint(cluster).await?;
-    }
     Ok(tally)
 }
 
-/// Runs the healed cluster up to the scenario's count of commits. It may not stall, and blocks may
-/// not crawl. Random SQL may, since its clients dawdle and deadlock: [`sprint`] times that stack.
+/// Runs a cluster that has just healed up to the scenario's count of commits, or now and then for
+/// that many more. It may neither stall nor crawl. Clients still fight over the hot rows, but stop
+/// dawdling and deadlocking, so that the time is the cluster's own.
 async fn keep_committing(cluster: &Cluster) -> Verdict {
-    let (scenario, pace) = (&cluster.scenario, &cluster.pace);
-    let deadline = now() + SLOWEST_COMMIT * scenario.commits as u32;
+    let (pace, deadline) = (&cluster.pace, now() + PATIENCE);
+    let target = cluster.scenario.commits + if one_in(4) { pace.commits() } else { 0 };
+    pace.orderly.set(true);
     let mut latest = (pace.commits(), now());
-    while latest.0 < scenario.commits {
+    while latest.0 < target {
         pace.rush(40).await;
         if pace.commits() > latest.0 {
             latest = (pace.commits(), now());
         }
         require!(Checker::Progress, latest.1.elapsed() <= LONGEST_STALL, "commits have stopped");
-        let in_time = scenario.stack == Stack::Sql || now() <= deadline;
-        require!(Checker::Progress, in_time, "commits crawl, with {} so far", latest.0);
+        require!(Checker::Progress, now() <= deadline, "commits crawl: {} of {target}", latest.0);
     }
-    Ok(())
-}
-
-/// Every node at once runs short transactions, which share blocks but cannot deadlock.
-async fn sprint(cluster: &Rc<Cluster>) -> Verdict {
-    let scenario = &cluster.scenario;
-    let each = 64usize.div_ceil(scenario.nodes);
-    let run = async |node| {
-        let key = node as u64 % scenario.registers;
-        sql::write_repeatedly(cluster, node, key..key + 1, each).await;
-    };
-    let limit = SLOWEST_COMMIT * (each * scenario.nodes) as u32;
-    let finished = timeout(limit, join_all((0..scenario.nodes).map(run))).await;
-    require!(Checker::Progress, finished.is_ok(), "short transactions crawl");
     Ok(())
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use baton_host::sleep;
 use baton_simhost::random::{below, millis, one_in, pick, within};
 
-use crate::checks::{Checker, Verdict, require};
+use crate::checks::{Checker, LONGEST_STALL, Verdict, require};
 use crate::cluster::Cluster;
 use crate::history::{AttemptId, Ending, FinalState, Outcome, Row};
 use crate::scenario::Weather;
@@ -88,15 +88,19 @@ pub async fn client(cluster: Rc<Cluster>) {
             pry(&cluster, &mut session).await;
             continue;
         }
-        if cluster.scenario.changes_schema && one_in(200) {
+        let orderly = cluster.pace.orderly.get();
+        if cluster.scenario.changes_schema && !orderly && one_in(200) {
             let sql = "CREATE INDEX CONCURRENTLY IF NOT EXISTS by_version ON registers (version)";
             // Another client may make or drop it meanwhile.
             let _ = session.query(&Query::new(sql), &["42P07", "42704"]).await;
             continue;
         }
         let id = session.begin_attempt();
-        let program = Author { scenario: &cluster.scenario, id, own_rows: &own_rows }.draw();
-        if cluster.scenario.weather == Weather::Storm && one_in(100) {
+        let author = Author { scenario: &cluster.scenario, id, own_rows: &own_rows };
+        let program = if orderly { author.draw_orderly() } else { author.draw() };
+        if orderly {
+            session.patience = LONGEST_STALL * 2;
+        } else if cluster.scenario.weather == Weather::Storm && one_in(100) {
             // Hanging up early makes a look-up race the commit.
             session.patience = Duration::from_micros(within(0..=3000));
         }
@@ -145,22 +149,14 @@ async fn pry(cluster: &Cluster, session: &mut Session) {
     }
 }
 
-/// Commits `times` transactions on `node`, each of which writes the registers and signs the ledger.
-pub async fn write_repeatedly(
-    cluster: &Rc<Cluster>,
-    node: usize,
-    keys: Range<u64>,
-    mut times: usize,
-) {
+/// Shows that `node` commits, and that none of the registers is left locked.
+pub async fn write_through(cluster: &Rc<Cluster>, node: usize, keys: Range<u64>) {
     let write = async |session: &mut Session| {
-        while times > 0 {
-            let id = session.begin_attempt();
-            let writes = keys.clone().map(|key| Statement::write(id, key, ""));
-            let statements = writes.chain([Statement::sign_ledger(id, "")]).collect();
-            let ending = session.run(id, Program::autocommit(statements)).await;
-            times -= matches!(ending, Ending::Acknowledged(_)).then_some(1)?;
-        }
-        Some(())
+        let id = session.begin_attempt();
+        let writes = keys.clone().map(|key| Statement::write(id, key, ""));
+        let statements = writes.chain([Statement::sign_ledger(id, "")]).collect();
+        let ending = session.run(id, Program::autocommit(statements)).await;
+        matches!(ending, Ending::Acknowledged(_)).then_some(())
     };
     persist(cluster, Some(node), write).await;
 }

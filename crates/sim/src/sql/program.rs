@@ -89,6 +89,17 @@ impl Author<'_> {
         program
     }
 
+    /// A payment that contends for the hot rows as the others do, and cannot deadlock.
+    pub fn draw_orderly(&self) -> Program {
+        let mut keys: Vec<_> = (0..=below(3)).map(|_| self.scenario.pick_register()).collect();
+        keys.sort_unstable();
+        let writes = keys.into_iter().map(|key| Statement::write(self.id, key, &self.filler()));
+        let delivery = pick(&[Delivery::OneByOne, Delivery::Pipelined, Delivery::Autocommit]);
+        let mut program = Program { delivery, ..Program::autocommit(writes.collect()) };
+        self.make_traceable(&mut program);
+        program
+    }
+
     /// Sees to it that the outcome can be found, by an ID or else by a row in the ledger.
     fn make_traceable(&self, program: &mut Program) {
         let statements = &mut program.statements;
