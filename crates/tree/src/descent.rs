@@ -1,8 +1,9 @@
 //! Finding the node of a level that covers a key.
 //!
 //! The quick way reads whatever copies of inner blocks the cache has, with no lock and no wait,
-//! and checks only the block that it arrives at. It steps right once, and leaves the stale parent
-//! to a background chore. If that is not enough, the careful way reads the current path from the
+//! and checks only the block that it arrives at. It steps right once, or for as long as the blocks
+//! are at hand, and leaves the stale parent to a background chore.
+//! If that is not enough, the careful way reads the current path from the
 //! root, which refreshes the copies, and tells parents of any children that they lack.
 
 use std::ops::Deref;
@@ -13,6 +14,10 @@ use baton_model::BlockId;
 use crate::node::{Node, Place, Target};
 use crate::split::Link;
 use crate::{Forest, Result, Tree, TreeError};
+
+/// How far the quick way goes to the right. A node that fills leaves faster than their parent comes
+/// round to it must not make every insert wait for that parent.
+const MOST_STEPS: usize = 64;
 
 /// What the cached copies say about where a node is.
 pub enum Guess {
@@ -32,7 +37,10 @@ impl Forest {
         get: impl AsyncFn(BlockId) -> Result<B, CacheError>,
     ) -> Result<Node<B>> {
         if let Guess::Try(mut id) = self.guess(tree, level, target) {
-            for _ in 0..2 {
+            for step in 0..MOST_STEPS {
+                if step >= 2 && self.cache().try_read(id).is_none() {
+                    break;
+                }
                 let node = Node(get(id).await?);
                 match node.place(tree.id, level, target) {
                     Place::Here => return Ok(node),
@@ -54,7 +62,7 @@ impl Forest {
     pub(crate) fn guess(&self, tree: Tree, level: u8, target: Target<'_>) -> Guess {
         let mut id = tree.root;
         let mut expected = None;
-        let mut stepped_right = false;
+        let mut steps = 0;
         while expected != Some(level) {
             let Some(node) = self.cache().try_read_hint(id).map(Node) else {
                 return Guess::Missing(id);
@@ -65,9 +73,9 @@ impl Forest {
                 Place::Here if at > level => {
                     (id, expected) = (node.child(node.entry_for(target)), Some(at - 1));
                 }
-                Place::Right(right) if !stepped_right => {
+                Place::Right(right) if steps < MOST_STEPS => {
                     self.repair_later(Link::after(tree, &node));
-                    (id, stepped_right) = (right, true);
+                    (id, steps) = (right, steps + 1);
                 }
                 _ => return Guess::Stale,
             }
