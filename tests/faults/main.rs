@@ -5,6 +5,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod bank;
+mod benchmark;
 mod checks;
 mod history;
 mod relay;

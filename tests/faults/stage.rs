@@ -31,6 +31,9 @@ const SLEEPY: Habits = Habits { rest: Duration::from_secs(1), ..LOYAL };
 const HASTY: Habits =
     Habits { rest: Duration::from_millis(2), patience: Duration::from_millis(700), roams: true };
 
+/// Clusters that shared the cores would stall each other.
+pub static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
 pub struct Stage {
     pub cluster: LocalCluster,
     pub bank: Arc<Bank>,
@@ -39,8 +42,6 @@ pub struct Stage {
 
 /// Runs `scenario` on a new cluster under load, and then checks the history.
 pub fn play(nodes: usize, groups: i64, scenario: impl AsyncFnOnce(&mut Stage)) {
-    // Clusters that shared the cores would stall each other.
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let _turn = ONE_AT_A_TIME.lock();
     baton_bench::allow_many_connections();
     let folder = tempfile::Builder::new().prefix("baton-faults-").tempdir().unwrap().keep();

@@ -8,6 +8,7 @@ use crate::postgres::Servers;
 
 const SCHEMA: &str = include_str!("../../../scripts/ferrowing/schema.sql");
 const ROWS_PER_TRANSACTION: i64 = 100_000;
+const ROWS_PER_LINE: i64 = 1_000_000;
 
 /// Loads the tables, unless they are there already.
 pub async fn ensure(servers: &Servers, workload: &Workload) -> Result<()> {
@@ -46,6 +47,9 @@ pub async fn ensure(servers: &Servers, workload: &Workload) -> Result<()> {
         for first in (1..=accounts).step_by(ROWS_PER_TRANSACTION as usize) {
             let last = accounts.min(first + ROWS_PER_TRANSACTION - 1);
             server.run(&insert.replace("1, :accounts", &format!("{first}, {last}"))).await?;
+            if host == 0 && last % ROWS_PER_LINE == 0 {
+                println!("{:4} s  {last} accounts", started.elapsed().as_secs());
+            }
         }
         anyhow::Ok(())
     };

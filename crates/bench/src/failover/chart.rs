@@ -121,7 +121,10 @@ pub fn draw(samples: &[Sample], episodes: &[Episode], waits: &[Waits]) -> String
     svg.text((whole.left, 472.0), "", "Each bar is a fault, until it was undone.");
 
     let pause = |waits: &Waits| waits.survivor_ms.or(waits.orphan_ms).unwrap_or(0.0);
-    let worst = episodes.iter().zip(waits).max_by(|a, b| pause(a.1).total_cmp(&pause(b.1)));
+    // A fault of storage has no recovery to show, so it is chosen only if there is no other.
+    let rank =
+        |&(episode, waits): &(&Episode, &Waits)| (!episode.phases.is_empty(), pause(waits) as u64);
+    let worst = episodes.iter().zip(waits).max_by_key(rank);
     if let Some((episode, waits)) = worst {
         let struck = episode.down.start;
         let shown = Duration::from_secs_f64((pause(waits) * 3.0).max(600.0) / 1000.0);

@@ -14,7 +14,7 @@ use futures::future::select;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::link::Link;
+use super::link::{ConnectError, Link};
 use crate::Error;
 use crate::history::Progress;
 use crate::protocol::{Answer, BEAT, Envelope, Purpose, Request, SILENT_BEATS, ToClient, ToServer};
@@ -125,7 +125,8 @@ impl Driver {
                 return;
             }
             let attempt = self.link.connect(self.purpose).await;
-            if self.purpose == Purpose::Membership {
+            let is_refused = attempt.as_ref().is_err_and(ConnectError::is_permanent);
+            if self.purpose == Purpose::Membership || is_refused {
                 self.link.report(attempt.as_ref().err());
             }
             match attempt {

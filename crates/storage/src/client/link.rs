@@ -53,6 +53,8 @@ pub struct Known {
     pub life: Option<LifeId>,
     pub disk_full: bool,
     pub trouble: Option<String>,
+    /// Whether `trouble` is one that an operator must see to.
+    is_refused: bool,
 }
 
 impl Link {
@@ -116,9 +118,14 @@ impl Link {
     /// Records how an attempt to reconnect went, and logs each new cause of failure once.
     pub fn report(&self, failure: Option<&ConnectError>) {
         let trouble = failure.map(ToString::to_string);
-        if std::mem::replace(&mut self.known().trouble, trouble.clone()) == trouble {
+        let is_refused = failure.is_some_and(ConnectError::is_permanent);
+        let mut known = self.known();
+        // A server on an older folder exits, and "connection refused" must not hide why.
+        if known.trouble == trouble || (known.is_refused && failure.is_some() && !is_refused) {
             return;
         }
+        (known.trouble, known.is_refused) = (trouble, is_refused);
+        drop(known);
         let address = &self.address;
         match failure {
             None => tracing::info!("storage at {address} is back"),

@@ -46,7 +46,7 @@ impl Storage {
         self.lane.is_connected()
     }
 
-    /// Why the last attempt to reconnect failed, until one succeeds.
+    /// Why attempts to reconnect fail, until one succeeds.
     pub fn trouble(&self) -> Option<String> {
         self.link.known().trouble.clone()
     }

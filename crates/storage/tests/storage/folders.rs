@@ -36,8 +36,8 @@ fn is_refused(is_empty: bool, write: impl AsyncFn(&Session) + 'static, cause: &'
         link.heal();
         let mut tick = Box::pin(session.tick(1));
         assert!(baton_host::timeout(Duration::from_secs(5), &mut tick).await.is_err());
-        let said = if is_empty { storage.trouble() } else { rig.stopped_by() };
-        assert!(said.as_ref().unwrap().contains(cause), "{said:?}");
+        assert!(storage.trouble().unwrap().contains(cause), "{:?}", storage.trouble());
+        assert_eq!(rig.stopped_by().map(|why| why.contains(cause)), (!is_empty).then_some(true));
 
         restart_on(current);
         tick.await.unwrap();
