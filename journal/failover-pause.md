@@ -15,7 +15,7 @@ the worst wait was 1.5 s, after a wait of 0.3 s had been seen without any fault.
 
 ## Pass one is the largest part
 
-A node's log at that rate is about 22 MB. It has about twelve changes for each writing transaction, of
+A node's log at that rate is about 22 MB. It has about twelve changes in each append, of
 about 80 bytes each, and no one kind stands out: changes over 500 bytes are 3% of it. So the work
 per byte was cut, measured on one thread over a made-up log of 48 MB and 100,000 blocks (best of 15):
 

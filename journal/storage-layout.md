@@ -44,7 +44,7 @@ The view is not in the journal, so that it can change while the journal has no r
 | Staging, then in place (chosen) | Each block is written twice, but one of those writes is sequential. |
 
 Staging a batch of 128 blocks takes about 2 ms, and placing them at random 4 to 6 ms. Eight writing
-threads were no faster than four, and made appends beside them slower. A fence waits only for
+threads were no faster than four. A fence waits only for
 the staging.
 
 Rule 2 needs the stored version before each write. Reading it from disk would double the I/O, so the
