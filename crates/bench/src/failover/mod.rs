@@ -70,7 +70,7 @@ async fn measure(options: &Failover) -> Result<()> {
 async fn inject_faults(options: &Failover, cluster: &mut LocalCluster) -> Result<()> {
     let url = cluster.url(0..cluster.nodes());
     let servers = Servers::parse(&url)?;
-    after_join(options, &servers, 0..cluster.nodes()).await?;
+    after_join(options, cluster, 0..cluster.nodes()).await?;
     Bystanders::create_tables(&servers).await?;
     let load = Load::start(Servers::parse(&url)?, &options.workload, true).await?;
     let (bystanders, views) = (Bystanders::start(&load), Views::watch(cluster, load.start));
@@ -152,7 +152,7 @@ async fn episode(
     }
     load.run_for(SETTLE).await?;
     let settled = load.start.elapsed();
-    after_join(options, servers, victims.iter().copied()).await?;
+    after_join(options, cluster, victims.iter().copied()).await?;
     Ok(Episode {
         fault,
         victims,
@@ -166,11 +166,14 @@ async fn episode(
 
 async fn after_join(
     options: &Failover,
-    servers: &Servers,
+    cluster: &LocalCluster,
     nodes: impl Iterator<Item = usize>,
 ) -> Result<()> {
     let Some(sql) = &options.after_join else { return Ok(()) };
-    let run = async |node| servers.connect(node).await?.run(sql).await;
+    let run = async |node| {
+        let only_this_node = Servers::parse(&cluster.url([node]))?;
+        anyhow::Ok(only_this_node.on_any(0, async |server| server.run(sql).await).await?)
+    };
     futures::future::try_join_all(nodes.map(run)).await.context("--after-join failed")?;
     Ok(())
 }
