@@ -317,7 +317,13 @@ impl Injector {
             cluster.history().outages.push(Outage { victims, during: began..now() });
             cluster.heal();
         };
-        futures::join!(self.cluster.write_through(survivor, 0..cluster.scenario.registers), end);
+        // Writing every register can take a tiny cache seconds, and holds up all other writers.
+        let registers = cluster.scenario.registers;
+        let write = async {
+            cluster.write_through(survivor, registers - 1..registers).await;
+            cluster.write_through(survivor, 0..registers).await;
+        };
+        futures::join!(write, end);
         fault
     }
 }

@@ -52,6 +52,7 @@ pub fn simulate<T: 'static>(
     let main = async move {
         let cluster = Cluster::new(scenario);
         rules::watch(&cluster);
+        baton_host::spawn(keep_connections_alive());
         let work = async {
             step("starting", cluster.boot()).await?;
             if cluster.scenario.stack == Stack::Sql {
@@ -86,6 +87,15 @@ pub fn simulate<T: 'static>(
     }
 }
 
+/// The clients' TCP keepalive. Without it, one whose node has lost power and come back goes on
+/// waiting for a reply, on a connection that the node has never heard of.
+async fn keep_connections_alive() {
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        baton_simhost::Machine::current().send_keepalives();
+    }
+}
+
 async fn step<T>(what: &str, work: impl Future<Output = T>) -> Verdict<T> {
     tracing::info!("{what}");
     timeout(PATIENCE, work).await.map_err(|_| Checker::Progress.violation(format!("stuck {what}")))
@@ -96,17 +106,29 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     let clients = cluster.start_clients();
     let tally = faults::inject(cluster).await;
     cluster.heal();
-    keep_committing(cluster).await?;
+    let late_pace = keep_committing(cluster).await?;
     cluster.pace.stop();
     step("finishing the clients' transactions", join_all(clients)).await?;
+    if let Some(together) = late_pace {
+        let alone = step("timing lone payments", sql::time_lone_payments(cluster)).await?;
+        require!(
+            Checker::Progress,
+            together <= alone,
+            "commits crawl: {together:?}, {alone:?} alone"
+        );
+    }
     Ok(tally)
 }
 
 /// Runs a cluster that has just healed up to the scenario's count of commits, or now and then for
 /// that many more. It may neither stall nor crawl. Clients still fight over the hot rows, but stop
 /// dawdling and deadlocking, so that the time is the cluster's own.
-async fn keep_committing(cluster: &Cluster) -> Verdict {
-    let (pace, deadline) = (&cluster.pace, now() + PATIENCE);
+///
+/// With the slowest disks and the smallest caches, SQL payments that all need one row cannot be
+/// done in time even with no pause between them. If they are late, this returns the time that each
+/// took, which must be no more than a payment takes with the cluster to itself.
+async fn keep_committing(cluster: &Cluster) -> Verdict<Option<Duration>> {
+    let (pace, healed, before) = (&cluster.pace, now(), cluster.pace.commits());
     let target = cluster.scenario.commits + if one_in(4) { pace.commits() } else { 0 };
     pace.orderly.set(true);
     let mut latest = (pace.commits(), now());
@@ -116,9 +138,11 @@ async fn keep_committing(cluster: &Cluster) -> Verdict {
             latest = (pace.commits(), now());
         }
         require!(Checker::Progress, latest.1.elapsed() <= LONGEST_STALL, "commits have stopped");
-        require!(Checker::Progress, now() <= deadline, "commits crawl: {} of {target}", latest.0);
+        let may_go_on = healed.elapsed() <= PATIENCE || cluster.scenario.stack == Stack::Sql;
+        require!(Checker::Progress, may_go_on, "commits crawl: {} of {target}", latest.0);
     }
-    Ok(())
+    let took = healed.elapsed();
+    Ok((took > PATIENCE).then(|| took / (latest.0 - before) as u32))
 }
 
 async fn conclude(cluster: &Rc<Cluster>) -> Verdict {

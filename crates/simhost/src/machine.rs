@@ -128,6 +128,11 @@ impl Machine {
         });
     }
 
+    /// Probes each of its open connections, so that those which the other end has lost are reset.
+    pub fn send_keepalives(self) {
+        world::with(|world| world.send_keepalives(self));
+    }
+
     /// What this machine sends to `other`.
     pub fn link_to(self, other: Self) -> Link {
         Link { from: self, to: other }

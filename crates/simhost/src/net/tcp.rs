@@ -199,6 +199,14 @@ impl World {
         }
     }
 
+    pub fn send_keepalives(&mut self, machine: Machine) {
+        for id in (0..self.network.ends.len()).map(EndId) {
+            if self.end(id).machine == machine && self.end(id).state == State::Open {
+                self.send(id, Segment::Data(0));
+            }
+        }
+    }
+
     pub(super) fn reset_connections(&mut self, link: Link, one_in: u32) {
         for id in (0..self.network.ends.len()).map(EndId) {
             let open = self.end(id).state == State::Open;
