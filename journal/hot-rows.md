@@ -34,6 +34,14 @@ fell to 3,900: those who gave up formed the very queue that made the rest give u
 
 Giving up on the leaves is as harmful. With payments and look-ups on 12 simulated nodes and 2 ms stays, giving up after 24 tries made 6,300 a second, and after 200 tries 55,000.
 
+## Many nodes
+
+With payments and look-ups from 2,000 clients on 16 simulated nodes (Zipf 0.85, slower links and syncs), a hot leaf's round outlasts 50 ms. Every pipeline then stopped giving way, and the
+rate fell to 9,900. Waiting up to 1 s for a holder that is itself a pipeline brought it to 51,000, with a p99 of 420 ms.
+
+Two other ideas were tried on 12 nodes, against 49,800. Gathering the hottest leaf last, by its version, made 8,200, and gathering it first 35,300. Leaving the index leaf of the first insert out of
+the gathering changed nothing, and asked thirty times the questions.
+
 ## Starvation
 
 The simulator then found a waiter that was overtaken for 9.5 s, by pipelines that held the row for longer than a dash should. A waiter now keeps its seniority when it

@@ -16,7 +16,7 @@ use baton_tree::{LeafMut, Tree};
 use futures::FutureExt;
 
 use crate::commit::knowledge::LATEST;
-use crate::commit::status::Inquiry;
+use crate::commit::status::{Inquiry, Report};
 use crate::database::Node;
 use crate::row::cell;
 use crate::session::SessionId;
@@ -34,6 +34,9 @@ const PATIENCE: u8 = 2;
 const MOST_PATIENCE: u8 = 5;
 /// How long a pipeline waits for a row's holder before it takes its first lock all the same.
 const GIVE_WAY: Duration = Duration::from_millis(50);
+/// The same for a holder that is dashing too, which at worst is waiting for a leaf to go round the
+/// nodes. Pipelines that went ahead then would each hold a hot row through a round of their own.
+const GIVE_WAY_TO_DASH: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Pace {
@@ -253,15 +256,18 @@ impl Connection {
     /// and queues for the row like any other transaction.
     async fn give_way_to(&self, xid: Xid) -> Result<()> {
         let node = self.node();
-        if node.writers.get(xid).is_some_and(|rival| rival.outspin()) {
-            return Ok(());
-        }
-        if xid.life() != node.id {
-            self.interruptible(node.inquire(xid, Inquiry::AsOf(LATEST))).await??;
-        }
-        if !node.standing(xid, LATEST).has_let_go() {
+        let report = match node.writers.get(xid) {
+            Some(rival) if rival.outspin() => return Ok(()),
+            Some(rival) => rival.progress.lock().as_open(),
+            None => self.interruptible(node.inquire(xid, Inquiry::AsOf(LATEST))).await??,
+        };
+        if let Report::Open { is_dashing, .. } = report
+            && !node.standing(xid, LATEST).has_let_go()
+        {
+            let limit = if is_dashing { GIVE_WAY_TO_DASH } else { GIVE_WAY };
+            let limit = self.0.timeouts.get().lock.map_or(limit, |lock| lock.min(limit));
             self.0.leaves.borrow_mut().loosen();
-            let waiting = baton_host::timeout(GIVE_WAY, node.released(xid, 0));
+            let waiting = baton_host::timeout(limit, node.released(xid, 0));
             if self.interruptible(waiting).await?.is_err() {
                 self.0.leaves.borrow_mut().is_impatient = true;
             }

@@ -164,7 +164,7 @@ impl Transaction {
         }
         let writer = self.connection().take_writer()?;
         if self.connection().0.leaves.borrow().is_dashing() {
-            writer.dashing_on.get_or_init(baton_host::worker);
+            writer.progress.lock().dashing_on = Some(baton_host::worker());
         }
         Ok(self.0.writer.get_or_init(|| writer))
     }

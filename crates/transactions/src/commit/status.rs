@@ -40,14 +40,14 @@ pub enum Inquiry {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
-    Open { releases: u64 },
+    Open { releases: u64, is_dashing: bool },
     Ended(Verdict),
 }
 
 impl Inquiry {
-    fn answer(self, Progress { phase, releases }: Progress) -> Option<Report> {
-        let open = Some(Report::Open { releases });
-        match (self, phase) {
+    fn answer(self, progress: Progress) -> Option<Report> {
+        let open = Some(progress.as_open());
+        match (self, progress.phase) {
             (_, Phase::Ended(verdict)) => Some(Report::Ended(verdict)),
             (_, Phase::Logged(at)) if baton_host::planted!("rule-18-answer-before-durable") => {
                 Some(Report::Ended(Verdict::Committed(at)))
@@ -60,7 +60,7 @@ impl Inquiry {
                 Self::AsOf(asked),
                 Phase::Certifying(Some(at)) | Phase::Queued(_, Some(at)) | Phase::Logged(at),
             ) if at > asked => open,
-            (Self::Release(seen), _) if seen != releases => open,
+            (Self::Release(seen), _) if seen != progress.releases => open,
             _ => None,
         }
     }

@@ -1,6 +1,6 @@
 //! This life's transactions that have an ID and have not ended, and a cache of final outcomes.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use baton_model::{HashMap, LifeId, Timestamp};
 use parking_lot::Mutex;
@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use crate::Xid;
 use crate::commit::outcomes::Verdict;
 use crate::commit::pipeline::Ticket;
+use crate::commit::status::Report;
 use crate::session::SessionId;
 use crate::watched::Watched;
 
@@ -34,6 +35,14 @@ pub struct Progress {
     pub phase: Phase,
     /// Counts the times that it has let go of some locks and run on.
     pub releases: u64,
+    /// Its worker, if it is dashing to its commit.
+    pub dashing_on: Option<usize>,
+}
+
+impl Progress {
+    pub fn as_open(self) -> Report {
+        Report::Open { releases: self.releases, is_dashing: self.dashing_on.is_some() }
+    }
 }
 
 /// What other transactions can see of one that has an ID.
@@ -41,8 +50,6 @@ pub struct Writer {
     pub xid: Xid,
     pub session: SessionId,
     pub progress: Watched<Progress>,
-    /// Its worker, if it is dashing to its commit.
-    pub dashing_on: OnceLock<usize>,
 }
 
 impl Writer {
@@ -68,7 +75,8 @@ impl Writer {
             (0..32).for_each(|_| std::hint::spin_loop());
             self.phase() != Phase::Running
         };
-        self.dashing_on.get().is_some_and(|&worker| worker != baton_host::worker())
+        let dashing_on = self.progress.lock().dashing_on;
+        dashing_on.is_some_and(|worker| worker != baton_host::worker())
             && (0..SPINS).any(has_let_go)
     }
 
@@ -112,9 +120,9 @@ impl Writers {
     }
 
     pub fn begin(&self, session: SessionId) -> Arc<Writer> {
-        let progress = Watched::new(Progress { phase: Phase::Running, releases: 0 });
-        let mut writer =
-            Arc::new(Writer { xid: Xid(0), session, progress, dashing_on: OnceLock::new() });
+        let progress =
+            Watched::new(Progress { phase: Phase::Running, releases: 0, dashing_on: None });
+        let mut writer = Arc::new(Writer { xid: Xid(0), session, progress });
         let mut next = self.next_serial.lock();
         Arc::get_mut(&mut writer).expect("not shared yet").xid = Xid::new(self.life, *next);
         self.shard(writer.xid).active.insert(writer.xid, writer.clone());

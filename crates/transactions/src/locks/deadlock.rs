@@ -109,9 +109,9 @@ impl Node {
         let Some(writer) = self.writers.get(xid) else {
             return self.inquire(xid, Inquiry::Release(seen)).await;
         };
-        let done = |&mut Progress { phase, releases }: &mut Progress| {
-            let holds = matches!(phase, Phase::Running | Phase::Certifying(_));
-            (releases != seen || !holds).then_some(Report::Open { releases })
+        let done = |now: &mut Progress| {
+            let holds = matches!(now.phase, Phase::Running | Phase::Certifying(_));
+            (now.releases != seen || !holds).then_some(now.as_open())
         };
         Ok(writer.progress.until(done).await)
     }
@@ -125,7 +125,7 @@ impl Node {
         Some(match party {
             Party::Transaction(xid, seen) => {
                 let writer = self.writers.get(xid)?;
-                let Progress { phase, releases } = *writer.progress.lock();
+                let Progress { phase, releases, .. } = *writer.progress.lock();
                 (phase == Phase::Running && releases == seen).then_some(writer.session)?
             }
             Party::Gate(_, gate) => self.gates.first(gate)?,
@@ -262,7 +262,7 @@ impl Connection {
         }
         let released = node.released(xid, seen);
         let report = self.wait_for(Party::Transaction(xid, seen), since, released).await?;
-        if let Report::Open { releases } = report {
+        if let Report::Open { releases, .. } = report {
             awaited.0 = Some((xid, releases));
         }
         Ok(report)
