@@ -126,6 +126,8 @@ impl Cache {
         let blocks = stream::iter(first..first + u64::from(count)).map(BlockId).map(Ok);
         blocks
             .try_for_each_concurrent(1024, async |id| {
+                // A lock that this node masters takes no wait, and the worker has other work too.
+                baton_host::yield_now().await;
                 self.get(id, Want::Lock, Room::Needed).await.map(drop)
             })
             .await
