@@ -6,7 +6,9 @@
 //! A dropped tree is *felled* in the background, one block per record, top down and left to right.
 //! Its root becomes a *stump* that holds the position, so any node can carry on, or two at once.
 
-use baton_cache::BlockMut;
+use std::collections::VecDeque;
+
+use baton_cache::{BlockMut, Mode};
 use baton_model::BlockId;
 
 use crate::forest::plant;
@@ -20,6 +22,10 @@ const NOTE: usize = 9;
 /// In a stump: the next block to free, and the leftmost block of the level below that one.
 const NEXT: usize = RIGHT;
 const BELOW: usize = PRUNED;
+
+/// How many blocks a felling fetches ahead, and how many it remembers for that purpose.
+const FETCH_AHEAD: usize = 8;
+const MAX_COMING: usize = 1 << 20;
 
 pub struct Entry {
     pub tree: Tree,
@@ -160,8 +166,15 @@ impl Forest {
             let is_ours = Kind::Stump.is(stump) && Node(stump).tree() == tree.id;
             is_ours.then(|| get_link(stump, NEXT))
         };
+        // The children of the blocks freed so far, which are the next to go, and in that order.
+        let (mut coming, mut fetched) = (VecDeque::new(), 0usize);
         loop {
             baton_host::yield_now().await;
+            fetched = fetched.saturating_sub(1);
+            for id in coming.drain(..coming.len().min(FETCH_AHEAD - fetched)) {
+                self.cache().prefetch(id, Mode::Exclusive);
+                fetched += 1;
+            }
             let Some(next) = position(&self.cache().write(tree.root).await?) else {
                 return Ok(());
             };
@@ -180,6 +193,9 @@ impl Forest {
                 let mut node = Node(other);
                 assert!(node.is_in(tree.id), "block {} left a dropped tree", node.0.id());
                 let below = get_link(&stump, BELOW).or((node.level() > 0).then(|| node.child(0)));
+                if node.level() > 0 && coming.len() < MAX_COMING {
+                    coming.extend((0..node.len()).map(|index| node.child(index)));
+                }
                 match node.right() {
                     Some(right) => set_position(&mut stump, Some(right), below),
                     None => set_position(&mut stump, below, None),
