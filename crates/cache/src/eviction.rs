@@ -15,6 +15,8 @@ use crate::{Cache, CacheError};
 
 /// What a frame costs beyond its block.
 pub(crate) const FRAME_BYTES: usize = 256;
+/// How many times in a row the hand rests, having freed nothing, before it spares no block.
+const LONGEST_DEARTH: usize = 20;
 const BUCKETS_PER_TURN: usize = 16;
 
 pub(crate) struct Occupancy {
@@ -86,7 +88,7 @@ impl Cache {
 
     pub(crate) async fn evict_continuously(self) {
         let (occupancy, ids) = (&self.0.occupancy, self.0.buckets.ids());
-        let (buckets, mut fruitless) = (ids.len(), 0);
+        let (buckets, mut fruitless, mut rests) = (ids.len(), 0, 0);
         let bare_locks = self.0.config.uncached_locks / buckets;
         for (step, id) in ids.cycle().enumerate() {
             while !occupancy.is_crowded() {
@@ -98,11 +100,19 @@ impl Cache {
                 shard.bucket.evict(bare_locks);
                 staying(&shard.bucket) < before
             });
-            fruitless = if freed { 0 } else { fruitless + 1 };
+            (fruitless, rests) = if freed { (0, 0) } else { (fruitless + 1, rests) };
             if fruitless > 2 * buckets {
                 // Every frame is in use, so spinning would only slow their users.
                 baton_host::sleep(Duration::from_millis(1)).await;
-                fruitless = 0;
+                (fruitless, rests) = (0, rests + 1);
+                if rests >= LONGEST_DEARTH && occupancy.is_full() {
+                    // Those who have gathered the blocks may all be waiting for room themselves.
+                    rare!("gathered blocks are given up to make room");
+                    for id in self.0.buckets.ids() {
+                        self.latch(id, |shard| shard.bucket.stop_sparing());
+                    }
+                    rests = 0;
+                }
             } else if step % BUCKETS_PER_TURN == 0 {
                 baton_host::yield_now().await;
             }

@@ -217,6 +217,11 @@ impl Bucket {
         self.holder.release_beyond(&mut self.cx, bare_locks);
     }
 
+    /// Lets eviction take the blocks that are lingering while their users fetch others.
+    pub fn stop_sparing(&mut self) {
+        self.holder.stop_sparing();
+    }
+
     /// Call this some time after each new view.
     pub fn flush_doomed(&mut self) {
         self.holder.flush_doomed(&mut self.cx);

@@ -99,6 +99,10 @@ impl Holder {
         victims.into_iter().for_each(|block| self.drop_frame(block));
     }
 
+    pub(crate) fn stop_sparing(&mut self) {
+        self.frames.iter_mut().for_each(|(_, frame)| frame.patience = 0);
+    }
+
     /// Repeats the requests for writes that eviction waits for, since a new view may have lost them.
     pub(crate) fn flush_doomed(&mut self, cx: &mut Context) {
         if self.doomed > 0 {
