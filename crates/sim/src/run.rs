@@ -18,6 +18,10 @@ use crate::{blocks, sql};
 
 /// How long a healthy cluster gets for each step that the simulator waits on.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How many commits of the full workload a cluster makes once it has healed.
+const MIXED_COMMITS: usize = 200;
+/// The most that a payment may cost, in mean delays of the network and the disk together.
+const DELAYS_PER_PAYMENT: u32 = 50;
 const LONGEST_SCRIPT: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
@@ -106,43 +110,58 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     let clients = cluster.start_clients();
     let tally = faults::inject(cluster).await;
     cluster.heal();
-    let late_pace = keep_committing(cluster).await?;
-    cluster.pace.stop();
+    let pace = &cluster.pace;
+    commit_until(cluster, pace.commits() + MIXED_COMMITS, LONGEST_SCRIPT).await?;
+    let late_pace = time_orderly_commits(cluster).await?;
+    pace.stop();
     step("finishing the clients' transactions", join_all(clients)).await?;
     if let Some(together) = late_pace {
-        let alone = step("timing lone payments", sql::time_lone_payments(cluster)).await?;
+        let host = &cluster.scenario.host;
+        let ceiling = (host.network_delay.mean() + host.disk_delay.mean()) * DELAYS_PER_PAYMENT;
+        let alone = step("timing lone payments", sql::time_lone_payments(cluster)).await??;
         require!(
             Checker::Progress,
-            together <= alone,
-            "commits crawl: {together:?}, {alone:?} alone"
+            together <= alone.min(ceiling),
+            "commits crawl: {together:?} each, {alone:?} alone, {ceiling:?} at most"
         );
     }
     Ok(tally)
 }
 
-/// Runs a cluster that has just healed up to the scenario's count of commits, or now and then for
-/// that many more. It may neither stall nor crawl. Clients still fight over the hot rows, but stop
-/// dawdling and deadlocking, so that the time is the cluster's own.
+/// Runs up to the scenario's count of commits, or now and then for that many more. Clients still
+/// fight over the hot rows, but stop dawdling and deadlocking, so that the time is the cluster's own.
 ///
 /// With the slowest disks and the smallest caches, SQL payments that all need one row cannot be
 /// done in time even with no pause between them. If they are late, this returns the time that each
-/// took, which must be no more than a payment takes with the cluster to itself.
-async fn keep_committing(cluster: &Cluster) -> Verdict<Option<Duration>> {
-    let (pace, healed, before) = (&cluster.pace, now(), cluster.pace.commits());
-    let target = cluster.scenario.commits + if one_in(4) { pace.commits() } else { 0 };
+/// took, which the caller holds to what the simulated hardware allows.
+async fn time_orderly_commits(cluster: &Cluster) -> Verdict<Option<Duration>> {
+    let (pace, began, before) = (&cluster.pace, now(), cluster.pace.commits());
+    let target = cluster.scenario.commits + if one_in(4) { before } else { 0 };
     pace.orderly.set(true);
-    let mut latest = (pace.commits(), now());
+    let limit = if cluster.scenario.stack == Stack::Sql { LONGEST_SCRIPT } else { PATIENCE };
+    commit_until(cluster, target, limit).await?;
+    let took = began.elapsed();
+    Ok((took > PATIENCE).then(|| took / (pace.commits() - before) as u32))
+}
+
+/// Keeps the clients of a healthy cluster running flat out. It may not stall.
+async fn commit_until(cluster: &Cluster, target: usize, limit: Duration) -> Verdict {
+    let (pace, began) = (&cluster.pace, now());
+    let mut latest = (pace.commits(), began);
     while latest.0 < target {
         pace.rush(40).await;
         if pace.commits() > latest.0 {
             latest = (pace.commits(), now());
         }
         require!(Checker::Progress, latest.1.elapsed() <= LONGEST_STALL, "commits have stopped");
-        let may_go_on = healed.elapsed() <= PATIENCE || cluster.scenario.stack == Stack::Sql;
-        require!(Checker::Progress, may_go_on, "commits crawl: {} of {target}", latest.0);
+        require!(
+            Checker::Progress,
+            began.elapsed() <= limit,
+            "commits crawl: {} of {target}",
+            latest.0
+        );
     }
-    let took = healed.elapsed();
-    Ok((took > PATIENCE).then(|| took / (latest.0 - before) as u32))
+    Ok(())
 }
 
 async fn conclude(cluster: &Rc<Cluster>) -> Verdict {

@@ -58,6 +58,10 @@ impl Delay {
         Self { least: least * 1000, most: most * 1000 }
     }
 
+    pub const fn mean(self) -> Duration {
+        Duration::from_nanos(self.least.midpoint(self.most))
+    }
+
     pub(crate) fn draw(self, rng: &mut Rng) -> Duration {
         let most = if rng.u8(..) < 4 { self.most * 10 } else { self.most };
         Duration::from_nanos(rng.u64(self.least..=most))
