@@ -9,6 +9,7 @@
 use std::cell::RefMut;
 
 use baton_tree::LeafMut;
+use smallvec::SmallVec;
 
 use crate::commit::knowledge::Standing;
 use crate::database::system;
@@ -96,10 +97,12 @@ impl Attempt<'_> {
         let (mode, overrides) = (self.request.mode, self.request.overrides);
         let writer = cell.versions.first().and_then(|new| Some((new.intent()?, new.kind.lock())));
         let writer = writer.filter(|&(xid, _)| self.look(xid) == Standing::Open);
-        let lockers =
-            cell.lockers.iter().filter(|locker| !locker.waiting && !self.is_friend(locker.xid));
-        let mut holders =
-            writer.into_iter().chain(lockers.map(|locker| (locker.xid, locker.mode))).peekable();
+        let holds = |locker: &&Locker| {
+            !locker.waiting && !self.is_friend(locker.xid) && !self.look(locker.xid).has_let_go()
+        };
+        let lockers = cell.lockers.iter().filter(holds).map(|locker| (locker.xid, locker.mode));
+        let lockers: SmallVec<[_; 2]> = lockers.collect();
+        let mut holders = writer.into_iter().chain(lockers).peekable();
         let is_free = holders.peek().is_none();
         let holder = holders.find(|&(_, held)| mode.conflicts_with(held) && !overrides.has(held));
         let queues = self.request.wait == Wait::Block && !self.has_a_lock(cell);

@@ -27,7 +27,12 @@ impl Cell<'_> {
         horizon: Timestamp,
     ) -> Litter {
         let mut litter = Litter::default();
-        self.lockers.retain(|locker| !standing(locker.xid).has_let_go());
+        // A queued commit has let go only for this node, whose later commits queue behind it. If
+        // its lock vanished now, another node could write the row and get an earlier timestamp.
+        self.lockers.retain(|locker| match standing(locker.xid) {
+            Standing::Queued(..) => !locker.waiting,
+            standing => !standing.has_let_go(),
+        });
         // From the oldest intent up, so that no stamp ends up above an intent.
         let mut stamped_below = true;
         for index in (0..self.writers().count()).rev() {
@@ -130,4 +135,25 @@ pub fn revision(
     let litter = edit(&mut cell);
     cell.encode(encoded);
     Ok((encoded != stored).then_some(litter))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RowLock;
+    use crate::commit::pipeline::Ticket;
+    use crate::row::cell::Locker;
+
+    #[test]
+    fn a_lock_stays_in_its_row_until_its_commit_is_logged() {
+        let (xid, step, mode) = (Xid(7), Default::default(), RowLock::Share.into());
+        let mut cell = Cell::default();
+        cell.lockers.push(Locker { xid, step, mode, waiting: false, urgent: false });
+        let mut locks_after = |standing| {
+            drop(cell.tidy(|_| standing, Timestamp(0)));
+            cell.lockers.len()
+        };
+        assert_eq!(locks_after(Standing::Queued(Ticket::default(), None)), 1);
+        assert_eq!(locks_after(Standing::Committed(Timestamp(5))), 0);
+    }
 }
