@@ -73,7 +73,10 @@ impl Holder {
             }
             ToHolder::FetchImage(view) => {
                 rare!("recovery: a past image is fetched");
-                assert_eq!(frame.mode, None, "block {block} is replayed over a current copy");
+                // A later view restarts the job, and a handoff over another link can then overtake
+                // this message. The master ignores the answer.
+                let is_outdated = view < cx.view();
+                assert!(is_outdated || frame.mode.is_none(), "block {block} has a current copy");
                 let page = frame.image().and(frame.page().cloned());
                 if page.is_none() {
                     rare!("a past image is stored before it is fetched");
@@ -217,5 +220,40 @@ impl Frame {
             traffic.cover_waiters();
             cx.tell_master(block, ToMaster::Request(need));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use baton_model::{Assignment, BucketId, LifeId, Member, NodeId, Slot, View, ViewNumber};
+
+    use super::*;
+    use crate::message::Message;
+    use crate::{Bucket, Envelope, Roster};
+
+    #[test]
+    fn a_handoff_may_overtake_an_earlier_views_request_for_the_past_image() {
+        let ([me, master, peer], epoch, block) = ([1, 2, 3].map(LifeId), ViewNumber(1), BlockId(0));
+        let member = |life: LifeId| {
+            let (node, slot, (sql, peer)) = (NodeId(0), Slot(life.0 as u8), Default::default());
+            Member { life, node, slot, admitted: epoch, token: 0, sql, peer }
+        };
+        let (members, buckets) = ([me, master, peer].map(member), [Assignment { master, epoch }]);
+        let (number, members, buckets) = (epoch.next(), members.into(), buckets.into());
+        let view = Arc::new(View { number, members, buckets, ..View::default() });
+        let mut bucket = Bucket::new(BucketId(0), Arc::new(Roster::new(me, view)));
+        let envelope = |message| Envelope { bucket: BucketId(0), epoch, message };
+
+        bucket.wait(block, Want::Share, None);
+        let handoff = ToHolder::Handoff(Grant { mode: Mode::Shared, cargo: None });
+        bucket.receive(peer, envelope(Message::Holder(block, handoff)));
+        bucket.receive(master, envelope(Message::Holder(block, ToHolder::FetchImage(epoch))));
+
+        let answer = envelope(Message::Master(block, ToMaster::Image { view: epoch, page: None }));
+        let last = std::iter::from_fn(|| bucket.next_effect()).last();
+        assert_eq!(last, Some(Effect::Send(master, answer)));
+        assert_eq!(bucket.mode(block), Some(Mode::Shared));
     }
 }
