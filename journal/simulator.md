@@ -51,6 +51,7 @@ share the faults, the history and the checkers.
 | `CREATE INDEX CONCURRENTLY` left stale entries, so a scan returned a row twice (11 of 56 seeds, once the workload had it) | The index first passes through a state in which writers only remove entries. |
 | A deadlock that the first look missed stood for 10 s | Looks repeat every 500 ms. |
 | A cache filled with blocks that pipelines had gathered, while those pipelines waited for room (1 of 1,500 seeds) | Eviction stops sparing them once it has freed nothing for 20 ms. |
+| A commit that was waiting for its tick lost its share lock, so another node's writer could commit before it | The lock stays in the row until the commit is logged. |
 
 Planted bugs showed gaps in the simulator itself. The first workload never let a snapshot grow old, so
 clients now dawdle. The timeline check let a read that was sent at the very instant of an
