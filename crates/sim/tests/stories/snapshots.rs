@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use baton_sim::sql::{self, Failure, Query, Session};
+use baton_sim::checks::Checker;
+use baton_sim::sql::{self, Failure, Query, Session, Statement};
 use baton_sim::{Scenario, Stack};
 
 use crate::stage::*;
@@ -112,4 +113,55 @@ fn a_concurrent_index_keeps_no_entry_that_an_old_writer_has_made_stale() {
         let ids = new.query(&Query::new("SELECT id FROM t WHERE n >= 0 ORDER BY n"), &[]).await;
         assert_eq!(ids.unwrap(), [["1"], ["2"]]);
     });
+}
+
+/// Node 0's own sessions may pass a lock whose commit waits for its tick. Node 1's may not.
+async fn a_share_lock_is_passed_locally_while_its_tick_is_late(stage: &Stage) {
+    let mut locker = sql::connect(stage, Some(0)).await;
+    let (mut passer, mut remote) =
+        (sql::connect(stage, Some(0)).await, sql::connect(stage, Some(1)).await);
+    let (begin, commit) = (Statement::plain("BEGIN"), [Statement::plain("COMMIT")]);
+    let [locking, passing, writing, reading] =
+        [&locker, &passer, &remote, &remote].map(Session::begin_attempt);
+    let pass = [begin.clone(), Statement::write(passing, 0, ""), Statement::plain("ROLLBACK")];
+    passer.send(passer.begin_attempt(), &[Statement::read(0, "")], false).await.unwrap();
+    let opening = [begin, Statement::read(0, "FOR SHARE"), Statement::write(locking, 63, "")];
+    locker.send(locking, &opening, false).await.unwrap();
+
+    // Holds the connection on which the commit asks for its tick, and no other.
+    let to_storage = stage.machine(0).link_to(stage.storage);
+    let _ = futures::join!(
+        async {
+            millis(5).await;
+            to_storage.hold_large_writes(1);
+            millis(2).await;
+            to_storage.hold_large_writes(usize::MAX);
+        },
+        async {
+            millis(5).await;
+            locker.send(locking, &commit, true).await
+        },
+        async {
+            millis(10).await;
+            passer.send(passing, &pass, false).await
+        },
+        async {
+            millis(20).await;
+            remote.send(writing, &[Statement::write(writing, 0, "")], true).await.unwrap();
+            remote.send(reading, &[Statement::read(63, "")], false).await
+        },
+        async {
+            millis(80).await;
+            to_storage.heal();
+        }
+    );
+}
+
+#[test]
+fn a_lock_holds_other_nodes_off_until_its_commit_has_a_timestamp() {
+    let scenario = |seed| Scenario { workers: 1, ..Scenario::story(Stack::Sql, 2, seed) };
+    let story = a_share_lock_is_passed_locally_while_its_tick_is_late;
+    (0..3).for_each(|seed| tell_once(scenario(seed), story));
+    let violation = expose_in("rule-22-queued-commit-loses-its-lock", scenario, story);
+    assert!(matches!(violation.checker, Checker::Isolation | Checker::Visibility), "{violation}");
 }
