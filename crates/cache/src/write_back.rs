@@ -30,13 +30,8 @@ struct State {
 impl WriteQueue {
     /// Background work waits here before it adds to the queue, which is what bounds it.
     pub(crate) async fn short(&self) {
-        loop {
-            let shorter = self.shorter.notified();
-            if self.state.lock().pages.len() < BATCH * WRITERS {
-                return;
-            }
-            shorter.await;
-        }
+        let is_short = || self.state.lock().pages.len() < BATCH * WRITERS;
+        baton_host::until_true(&self.shorter, is_short).await;
     }
 
     /// `None` tells the writer to stop.

@@ -14,6 +14,7 @@ pub mod platform;
 mod random;
 mod task;
 mod time;
+mod until;
 
 pub use net::{TcpListener, TcpStream, UdpSocket, bind_udp, connect, listen, resolve};
 pub use os::{cores, run};
@@ -24,6 +25,7 @@ pub use task::{
 pub use time::{
     Instant, Sleep, TimedOut, now, sleep, sleep_until, timeout, timeout_at, wall_clock,
 };
+pub use until::{until, until_true};
 
 #[doc(hidden)]
 pub use marks::{SIMULATION, is_planted, observe, reach};

@@ -78,13 +78,8 @@ impl Link {
     }
 
     pub async fn drained(&self) {
-        loop {
-            let acknowledged = pin!(self.acknowledged.notified());
-            if self.outgoing.lock().unacked.bytes() <= WINDOW || *self.is_cut.lock() {
-                return;
-            }
-            acknowledged.await;
-        }
+        let is_drained = || self.outgoing.lock().unacked.bytes() <= WINDOW || *self.is_cut.lock();
+        baton_host::until_true(&self.acknowledged, is_drained).await;
     }
 
     pub fn offer(&self, connection: Connection) {
@@ -100,12 +95,7 @@ impl Link {
     }
 
     async fn next_offer(&self) -> Connection {
-        loop {
-            if let Some(connection) = self.offered.lock().take() {
-                return connection;
-            }
-            self.was_offered.notified().await;
-        }
+        baton_host::until(&self.was_offered, || self.offered.lock().take()).await
     }
 
     /// Makes `sender` the way out, and sends what the other side lacks. Returns false for a

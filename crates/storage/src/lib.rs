@@ -20,14 +20,3 @@ pub use error::Error;
 pub use protocol::{MAX_APPEND, MAX_TICKS, Verification};
 pub use roster::{Contact, Joiner, Roster, Swap};
 pub use server::{Server, ServerConfig, ServerError};
-
-/// Waits until `ready` gives a value, asking again after each `notify_waiters` on `changed`.
-async fn until<T>(changed: &tokio::sync::Notify, mut ready: impl FnMut() -> Option<T>) -> T {
-    loop {
-        let notified = changed.notified();
-        if let Some(value) = ready() {
-            return value;
-        }
-        notified.await;
-    }
-}

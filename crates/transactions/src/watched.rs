@@ -27,12 +27,6 @@ impl<T> Watched<T> {
     }
 
     pub async fn until<R>(&self, mut ready: impl FnMut(&mut T) -> Option<R>) -> R {
-        loop {
-            let changed = self.changed.notified();
-            if let Some(result) = ready(&mut self.value.lock()) {
-                return result;
-            }
-            changed.await;
-        }
+        baton_host::until(&self.changed, || ready(&mut self.value.lock())).await
     }
 }

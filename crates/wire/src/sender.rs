@@ -4,7 +4,6 @@
 //! ready tasks, so one system call carries all of a turn's messages, and no other thread is woken.
 
 use std::io::ErrorKind;
-use std::pin::pin;
 use std::sync::Arc;
 
 use baton_host::TcpStream;
@@ -69,13 +68,7 @@ impl Sender {
 
     /// Waits until the backlog is at most `limit`, or the connection has closed.
     pub async fn drained(&self, limit: usize) {
-        loop {
-            let written = pin!(self.0.written.notified());
-            if self.backlog() <= limit {
-                return;
-            }
-            written.await;
-        }
+        baton_host::until_true(&self.0.written, || self.backlog() <= limit).await;
     }
 
     pub fn is_closed(&self) -> bool {

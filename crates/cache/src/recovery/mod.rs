@@ -70,13 +70,7 @@ impl Recovery {
     }
 
     async fn until(&self, done: impl Fn() -> bool) {
-        loop {
-            let progress = self.progress.notified();
-            if done() {
-                return;
-            }
-            progress.await;
-        }
+        baton_host::until_true(&self.progress, done).await;
     }
 }
 

@@ -10,7 +10,7 @@ use baton_model::{BlockId, LifeId, View};
 use baton_wire::Secret;
 
 use crate::protocol::{Answer, Purpose, Request, ToServer};
-use crate::{Contact, Error, Joiner, Roster, Swap, Verification, until};
+use crate::{Contact, Error, Joiner, Roster, Swap, Verification};
 use lane::Lane;
 use link::Link;
 
@@ -58,7 +58,7 @@ impl Storage {
 
     /// Waits until the roster differs from `known`.
     pub async fn watch(&self, known: &Roster) -> Roster {
-        until(&self.link.roster_changed, || {
+        baton_host::until(&self.link.roster_changed, || {
             let roster = &self.link.known().roster;
             let same = roster.view.number == known.view.number && roster.joiners == known.joiners;
             (!same).then(|| roster.clone())

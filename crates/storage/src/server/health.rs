@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::history::Progress;
-use crate::until;
 
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(100);
 
@@ -125,6 +124,6 @@ impl Health {
     }
 
     pub async fn failure(&self) -> ServerError {
-        until(&self.failed, || self.failure.lock().take()).await
+        baton_host::until(&self.failed, || self.failure.lock().take()).await
     }
 }

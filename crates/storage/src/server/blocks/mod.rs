@@ -18,7 +18,7 @@ use super::clients::Replier;
 use super::control::Record;
 use super::health::Health;
 use super::{ServerConfig, ServerError, is_fenced};
-use crate::{Error, Verification, until};
+use crate::{Error, Verification};
 use files::BlockFiles;
 use memory::Memory;
 use writer::Staging;
@@ -165,7 +165,7 @@ impl Blocks {
 
     /// Queues a write, and has it answered once it is durable.
     pub async fn write(&self, life: LifeId, pages: Vec<Page>, replier: Replier) {
-        let mut writes = until(&self.changed, || {
+        let mut writes = baton_host::until(&self.changed, || {
             Some(self.writes.lock()).filter(|writes| writes.queue.len() < MAX_QUEUED_WRITES)
         })
         .await;
@@ -184,7 +184,7 @@ impl Blocks {
             writes.queue.retain(|write| !is_fenced(view, write.life));
         }
         self.changed.notify_waiters();
-        until(&self.changed, || {
+        baton_host::until(&self.changed, || {
             let waits = self.writes.lock().staging.iter().any(|&life| is_fenced(view, life));
             if waits {
                 baton_host::rare!("storage-fence-waits-for-blocks");

@@ -21,8 +21,8 @@ use super::clients::Replier;
 use super::control::{LogStarts, Record};
 use super::health::Health;
 use super::{ServerConfig, ServerError, is_fenced};
+use crate::Error;
 use crate::protocol::Answer;
-use crate::{Error, until};
 use index::{Index, OnDisk};
 use journal::{Append, Journal};
 
@@ -119,7 +119,7 @@ impl Logs {
 
     /// Queues an append, and has it answered once it is durable. A repeated one is only answered.
     pub async fn append(&self, life: LifeId, at: Lsn, bytes: Bytes, replier: Replier) {
-        let mut state = until(&self.committed, || {
+        let mut state = baton_host::until(&self.committed, || {
             Some(self.state.lock()).filter(|state| state.queued_bytes < MAX_QUEUED)
         })
         .await;
@@ -169,7 +169,7 @@ impl Logs {
         };
         self.committed.notify_waiters();
         self.work.notify_one();
-        until(&self.committed, || {
+        baton_host::until(&self.committed, || {
             let state = self.state.lock();
             (!state.writing || state.extent.end > end).then_some(())
         })
