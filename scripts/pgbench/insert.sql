@@ -1,0 +1,2 @@
+\set account random(1, :accounts)
+INSERT INTO events (account, amount) VALUES (:account, 1);
