@@ -29,7 +29,7 @@ def main() -> None:
     fates = Counter(f"{attempt.fate} {attempt.error}".strip() for attempt in history.attempts)
     unknown = [each.token for each in history.attempts if each.fate == "unknown" and each.writes]
     print(f"{len(history.attempts)} transactions: {dict(fates)}")
-    print(f"{len(audit.committed)} writers committed")
+    print(f"{len(audit.committed)} writers committed, among them {dict(audit.work_done())}")
     print(f"{len(unknown)} writers in doubt, {len(audit.committed & set(unknown))} committed")
     print(f"{len(history.questions)} look-ups, {len(history.refusals)} refused log-ins")
     found: Counter[str] = Counter()

@@ -4,6 +4,8 @@ Times are Unix seconds, from one machine's monotonic clock.
 """
 
 import json
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
@@ -13,8 +15,12 @@ REPEATABLE_READ = "REPEATABLE READ"
 SERIALIZABLE = "SERIALIZABLE"
 
 Fate = Literal["committed", "aborted", "unknown"]
+Errand = Literal["", "open", "close", "adopt", "sit", "fail", "publish"]
+"""What a transfer also does, and so commits or aborts with it. See `schema.ERRANDS`."""
 Row = list[int]
 """An account as a client saw it: ID, version, balance, writer, previous writer."""
+Violations = Iterator[tuple[str, str]]
+"""Each is a kind, as the README lists them, and its evidence."""
 
 
 @dataclass
@@ -27,6 +33,15 @@ class Read:
     wanted: int
     entries: int | None = None
     total: int | None = None
+
+
+@dataclass
+class Lock:
+    """A lock on a row, a table or an advisory key, and when the client heard that it had it."""
+
+    name: str
+    exclusive: bool
+    granted: float
 
 
 @dataclass
@@ -54,6 +69,14 @@ class Attempt:
     wrote: list[Row] = field(default_factory=list)
     serials: list[int] = field(default_factory=list)
     ticket: int | None = None
+    held: list[Row] = field(default_factory=list)
+    """The accounts that it read `FOR SHARE` or `FOR UPDATE`."""
+    locks: list[Lock] = field(default_factory=list)
+    errand: Errand = ""
+    place: int = 0
+    """The errand's slot or room."""
+    parent: int | None = None
+    """The opener of the parent that the errand acted on: 0 for none, and None if no reply came."""
 
     @property
     def xid(self) -> int | None:
@@ -78,6 +101,18 @@ class Question:
 
 
 @dataclass
+class Migration:
+    """A DDL statement on the tables that the load is using."""
+
+    text: str
+    node: str
+    sent: float
+    received: float
+    error: str = ""
+    message: str = ""
+
+
+@dataclass
 class Refusal:
     """A log-in that the node answered with an error."""
 
@@ -97,6 +132,12 @@ class Ending:
     """Name and token."""
     entries: list[list[int]]
     """Serial, token, account and amount. Each node lists them through another of the indexes."""
+    parents: list[list[int]]
+    """Slot and opener."""
+    children: list[list[int]]
+    """Token and opener."""
+    seats: list[list[int]]
+    """Room and token."""
 
 
 @dataclass
@@ -115,10 +156,15 @@ class History:
     questions: list[Question] = field(default_factory=list)
     refusals: list[Refusal] = field(default_factory=list)
     endings: list[Ending] = field(default_factory=list)
+    migrations: list[Migration] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
 
 
-def line(record: Attempt | Question | Refusal | Ending) -> str:
+def repeated(values: Iterable[int]) -> list[int]:
+    return [value for value, count in Counter(values).items() if count > 1]
+
+
+def line(record: Attempt | Question | Migration | Refusal | Ending) -> str:
     return json.dumps([type(record).__name__, record], default=vars, separators=(",", ":")) + "\n"
 
 
@@ -127,6 +173,7 @@ def load(folder: Path) -> History:
     kinds: dict[str, tuple[Any, list[Any]]] = {
         "Attempt": (Attempt, history.attempts),
         "Question": (Question, history.questions),
+        "Migration": (Migration, history.migrations),
         "Refusal": (Refusal, history.refusals),
         "Ending": (Ending, history.endings),
     }
@@ -135,6 +182,7 @@ def load(folder: Path) -> History:
             for kind, fields in map(json.loads, lines):
                 if "reads" in fields:
                     fields["reads"] = [Read(**read) for read in fields["reads"]]
+                    fields["locks"] = [Lock(**lock) for lock in fields["locks"]]
                 make, records = kinds[kind]
                 records.append(make(**fields))
     return history

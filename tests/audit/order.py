@@ -6,9 +6,9 @@ to one that was over before the first began is a stale read.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable
 
-from history import READ_COMMITTED, SERIALIZABLE, Attempt
+from history import READ_COMMITTED, SERIALIZABLE, Attempt, Violations
 
 Versions = dict[tuple[int, int], int]
 """The token that wrote each account and version."""
@@ -31,7 +31,7 @@ class Events:
         if first is not None and second is not None and first != second:
             self.after[first].append(second)
 
-    def violations(self) -> Iterator[tuple[str, str]]:
+    def violations(self) -> Violations:
         waiting = [0] * len(self.names)
         for followers in self.after.values():
             for event in followers:
@@ -65,9 +65,14 @@ class Events:
 
 
 def violations(
-    attempts: list[Attempt], known_by: dict[int, float], versions: Versions
-) -> Iterator[tuple[str, str]]:
-    """`known_by` has each committed writer, with the time when a client first heard so."""
+    attempts: list[Attempt],
+    known_by: dict[int, float],
+    versions: Versions,
+    pairs: Iterable[tuple[int, int]],
+) -> Violations:
+    """`known_by` has each committed writer, with the time when a client first heard so. In each of
+    the `pairs` of tokens, the first must have committed first.
+    """
     events = Events()
     commits = {
         each.token: events.add("commit", each.token, each.commit_sent, known_by[each.token])
@@ -77,6 +82,9 @@ def violations(
     makers = {version: commits.get(token) for version, token in versions.items()}
     for (account, version), commit in makers.items():
         events.precedes(makers.get((account, version - 1)), commit)
+
+    for first, second in pairs:
+        events.precedes(commits.get(first), commits.get(second))
 
     def saw(event: int, account: int, version: int) -> None:
         events.precedes(makers.get((account, version)), event)
@@ -97,15 +105,20 @@ def violations(
                 saw(snapshot, account, version)
                 if attempt.level == SERIALIZABLE and commit is not None:
                     saw(commit, account, version)
+        replaced = [(account, version - 1) for account, version, *_ in attempt.wrote]
+        held = [(account, version) for account, version, *_ in attempt.held]
+        if commit is not None:
+            # What it locked was still the newest version when it committed.
+            for account, version in held:
+                saw(commit, account, version)
         if one_snapshot and commit is not None:
-            # What it overwrote was in its snapshot.
+            # What it overwrote or locked was in its snapshot.
             if snapshot is None:
                 snapshot = events.add("snapshot", token, attempt.began, attempt.ended)
-            for account, version, *_ in attempt.wrote:
-                saw(snapshot, account, version - 1)
+            for account, version in replaced + held:
+                saw(snapshot, account, version)
         elif commit is None:
             # Even a doomed write must not build on a version that was replaced before it began.
-            for account, version, *_ in attempt.wrote:
-                write = events.add("write", token, attempt.began, attempt.ended)
-                saw(write, account, version - 1)
+            for account, version in replaced + held:
+                saw(events.add("write", token, attempt.began, attempt.ended), account, version)
     yield from events.violations()

@@ -3,22 +3,17 @@
 import bisect
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
 
 import order
-from history import Attempt, Fault, History, Row
+from families import Families
+from history import Attempt, Fault, History, Row, Violations, repeated
 from wire import LOST
-
-Violations = Iterator[tuple[str, str]]
 
 LONGEST_WAIT = 5.0
 TIME_TO_FENCE = 1.5
 """A minority ends its lives after about 0.9 s."""
 RETRYABLE = {"", "40001", "40P01", "57P01", LOST}
-
-
-def repeated(values: Iterable[int]) -> list[int]:
-    return [value for value, count in Counter(values).items() if count > 1]
+KINDS_OF_WORK = ["claim", "held", "lock", "open", "close", "adopt", "sit", "publish", "migration"]
 
 
 class Audit:
@@ -45,6 +40,8 @@ class Audit:
             if question.answer == "committed" and token in self.known_by:
                 self.known_by[token] = min(self.known_by[token], question.received)
         self.versions: order.Versions = {}
+        self.writers = [attempt for attempt in history.attempts if attempt.token in self.committed]
+        self.families = Families(self.writers, self.known_by, self.ending)
 
     def violations(self) -> Violations:
         yield from self.commits_are_kept_whole()
@@ -52,7 +49,11 @@ class Audit:
         yield from self.each_version_has_one_committed_writer()
         yield from self.no_update_is_lost()
         yield from self.statements_are_consistent()
-        yield from order.violations(self.history.attempts, self.known_by, self.versions)
+        pairs = self.families.commit_order()
+        yield from order.violations(self.history.attempts, self.known_by, self.versions, pairs)
+        yield from self.locks_exclude()
+        yield from self.serializable_sees_no_phantom()
+        yield from self.families.violations(self.history.attempts)
         yield from self.ids_are_unique()
         yield from self.outcomes_are_true()
         yield from self.unique_indexes_hold()
@@ -60,11 +61,22 @@ class Audit:
         yield from self.errors_are_of_the_stated_forms()
         yield from self.minorities_confirm_nothing()
         yield from self.survivors_keep_committing()
+        done = self.work_done()
+        yield from (("vacuous", f"no {kind} committed") for kind in KINDS_OF_WORK if not done[kind])
+
+    def work_done(self) -> Counter[str]:
+        done = Counter[str](each.errand for each in self.writers if each.parent != 0)
+        done["claim"], done["sit"] = len(self.claims), len(self.ending.seats)
+        done["held"] = sum(bool(each.held) for each in self.writers)
+        done["lock"] = sum(len(periods) for periods in self.locked_periods().values())
+        done["migration"] = sum(not each.error for each in self.history.migrations)
+        del done[""]
+        return done
 
     def commits_are_kept_whole(self) -> Violations:
         for attempt in self.history.attempts:
             if attempt.token in self.committed:
-                if attempt.fate == "aborted":
+                if attempt.fate == "aborted" or attempt.errand == "fail":
                     yield "aborted-kept", f"{attempt}"
                 kept = sorted(self.kept.get(attempt.token, [])), self.claims.get(attempt.token)
                 if kept != (attempt.legs, attempt.claim):
@@ -75,7 +87,7 @@ class Audit:
             yield "aborted-kept", f"nobody sent {token}"
 
     def nodes_and_indexes_agree(self) -> Violations:
-        for table in ("accounts", "claims", "entries"):
+        for table in ("accounts", "claims", "entries", "parents", "children", "seats"):
             first, *others = (sorted(getattr(ending, table)) for ending in self.history.endings)
             for ending, rows in zip(self.history.endings[1:], others, strict=True):
                 if rows != first:
@@ -103,8 +115,8 @@ class Audit:
         for row in self.ending.accounts:
             yield from seen(row, "the last read")
         for attempt in self.history.attempts:
-            for read in attempt.reads:
-                for row in read.rows:
+            for rows in (attempt.held, *(read.rows for read in attempt.reads)):
+                for row in rows:
                     yield from seen(row, attempt)
             for row in attempt.wrote:
                 if attempt.token in self.committed:
@@ -135,6 +147,40 @@ class Audit:
                     yield "index", f"{attempt}"
             if attempt.fate == "committed" and len(attempt.wrote) != len(attempt.legs):
                 yield "partial", f"an update missed its row in {attempt}"
+
+    def locked_periods(self) -> dict[str, list[tuple[float, float, bool, int]]]:
+        """When each lock was surely held. An aborted transaction may have lost its locks early."""
+        periods = defaultdict(list)
+        for attempt in self.writers:
+            for lock in attempt.locks:
+                if lock.granted < attempt.commit_sent:
+                    period = lock.granted, attempt.commit_sent, lock.exclusive, attempt.token
+                    periods[lock.name].append(period)
+        return periods
+
+    def locks_exclude(self) -> Violations:
+        for name, periods in self.locked_periods().items():
+            last_holder = last_owner = (0.0, 0)
+            for start, end, exclusive, token in sorted(periods):
+                until, rival = last_holder if exclusive else last_owner
+                if start < until:
+                    yield "lock", f"{rival} and {token} both had {name} at {start}"
+                last_holder = max(last_holder, (end, token))
+                if exclusive:
+                    last_owner = max(last_owner, (end, token))
+
+    def serializable_sees_no_phantom(self) -> Violations:
+        """Whoever finds a room empty sits down in it, and no index forbids a second."""
+        for room in repeated(room for room, _ in self.ending.seats):
+            yield "phantom", f"two found room {room} empty"
+        taken = {room for room, _ in self.ending.seats}
+        sitters = {(each.place, each.token) for each in self.writers if each.errand == "sit"}
+        for room, token in self.ending.seats:
+            if (room, token) not in sitters:
+                yield "aborted-kept", f"{token} sits in room {room}"
+        for room, token in sitters:
+            if room not in taken:
+                yield "partial", f"room {room} is empty after {token}"
 
     def ids_are_unique(self) -> Violations:
         for attempt in self.history.attempts:
@@ -193,10 +239,13 @@ class Audit:
 
     def errors_are_of_the_stated_forms(self) -> Violations:
         for attempt in self.history.attempts:
-            is_duplicate = attempt.error == "23505" and attempt.claim is not None
-            if attempt.error not in RETRYABLE and not is_duplicate:
+            earned = {"adopt": "23503", "fail": "22012"}.get(attempt.errand)
+            if attempt.claim is not None:
+                earned = "23505"
+            if attempt.error not in RETRYABLE and attempt.error != earned:
                 yield "error", f"{attempt}"
-        yield from (("error", f"{q}") for q in self.history.questions if q.error not in RETRYABLE)
+        for calls in (self.history.questions, self.history.migrations):
+            yield from (("error", f"{call}") for call in calls if call.error not in RETRYABLE)
         yield from (("error", f"{r}") for r in self.history.refusals if r.error != "57P03")
 
     def minorities_confirm_nothing(self) -> Violations:

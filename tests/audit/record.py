@@ -11,13 +11,16 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import TextIO
 
+import schema
 import workload
-from history import READ_COMMITTED, Attempt, Ending, Question, Read, Refusal, line
+from history import READ_COMMITTED, Attempt, Ending, Lock, Migration, Question, Read, Refusal, line
 from wire import LOST, Connection, Refused, Reply, Rows, Statement
 
 EPOCH = time.time() - time.monotonic()
 PATIENCE = 8.0
 """Seconds before a client gives up on a reply: longer than any wait that is promised."""
+MIGRATING = 30.0
+"""The same for DDL, which builds indexes and rewrites tables."""
 SETTLING = 120.0
 """Seconds that the cluster has, after the load, to answer what is still open."""
 
@@ -32,7 +35,9 @@ def numbers(rows: Rows) -> list[list[int]]:
 
 def note(attempt: Attempt, step: workload.Step, rows: list[list[int]], sent: float) -> None:
     """Adds a statement's result to the record."""
-    role, (_, values) = step
+    role, (text, values) = step
+    if lock := schema.LOCKS.get(text):
+        attempt.locks.append(Lock(f"{lock[0]} {values}", lock[1], now()))
     match role:
         case "id":
             attempt.current_id = rows[0][0]
@@ -40,10 +45,14 @@ def note(attempt: Attempt, step: workload.Step, rows: list[list[int]], sent: flo
             attempt.ticket = rows[0][0]
         case "pay":
             attempt.wrote += rows
+        case "hold":
+            attempt.held += rows
+        case "errand":
+            attempt.parent = rows[0][0] if rows else 0
         case "enter":
             attempt.serials += rows[0]
         case "read":
-            attempt.reads.append(Read(sent, now(), rows, len(values)))
+            attempt.reads.append(Read(sent, now(), rows, len(values) or 1))
         case "count":
             entries = rows[0].pop() if rows else None
             attempt.reads.append(Read(sent, now(), rows, 1, entries=entries))
@@ -87,8 +96,8 @@ class Client:
         attempt.error, attempt.message = reply.error, reply.message
         return reply
 
-    async def transact(self, attempt: Attempt, heat: float) -> None:
-        program = workload.draw(attempt, heat)
+    async def transact(self, attempt: Attempt, habit: workload.Habit) -> None:
+        program = habit(attempt)
         if attempt.writes and not program.stepwise:
             reply = await self.send(attempt, [("SELECT baton_next_xact_id()", ())])
             if reply.error:
@@ -99,7 +108,7 @@ class Client:
             sent = now()
             if batch is batches[-1] and program.ending != "ROLLBACK":
                 attempt.commit_sent = sent
-            reply = await self.send(attempt, [statement for _, statement in batch])
+            reply = await self.send(attempt, [workload.spell(step, attempt) for step in batch])
             for step, rows in zip(batch, reply.rows, strict=False):
                 note(attempt, step, numbers(rows), sent)
             if reply.error:
@@ -124,6 +133,19 @@ class Client:
         while not await self.ask(xid, final=True) and now() < self.give_up:
             await asyncio.sleep(0.05)
 
+    async def migrate(self, texts: list[str]) -> bool:
+        """Runs the statements one by one, up to the first that fails."""
+        connection = await self.connect()
+        for text in texts:
+            sent = now()
+            reply = await connection.run([(text, ())], MIGRATING)
+            self.out.write(
+                line(Migration(text, self.node, sent, now(), reply.error, reply.message))
+            )
+            if reply.error:
+                return False
+        return True
+
 
 class Load:
     """One process's clients."""
@@ -131,18 +153,18 @@ class Load:
     def __init__(self, number: int, end: float) -> None:
         # Each client counts its tokens alone, or all would queue for one leaf of the unique index.
         self.first_tokens = itertools.count((number + 1) * 10**12, 10**8)
-        self.end = end
+        self.number, self.end = number, end
         self.running: dict[int, Attempt] = {}
         self.ask_again: list[int] = []
 
-    async def work(self, client: Client, heat: float) -> None:
+    async def work(self, client: Client, habit: workload.Habit, rest: float = 0) -> None:
         tokens = itertools.count(next(self.first_tokens))
         while now() < self.end:
             connection = await client.connect()
             token = next(tokens)
             attempt = Attempt(token, client.node, connection.session, READ_COMMITTED, now())
             self.running[token] = attempt
-            await client.transact(attempt, heat)
+            await client.transact(attempt, habit)
             del self.running[token]
             client.out.write(line(attempt))
             if attempt.error and connection.open:
@@ -153,6 +175,16 @@ class Load:
                 self.ask_again.append(attempt.xid)
                 if attempt.fate == "unknown":
                     await client.settle(attempt.xid)
+            await asyncio.sleep(rest)
+
+    async def migrate(self, clients: list[Client]) -> None:
+        """Changes the tables under the load, from one node after another."""
+        for texts in itertools.cycle(schema.MIGRATIONS):
+            while now() < self.end and not await random.choice(clients).migrate(texts):
+                await asyncio.sleep(0.1)
+            if now() > self.end:
+                return
+            await asyncio.sleep(3)
 
     async def meddle(self, client: Client) -> None:
         """Asks about transactions that are still running, to race their commits."""
@@ -167,11 +199,19 @@ class Load:
             await client.settle(self.ask_again.pop())
 
     async def run(self, nodes: list[str], count: int, out: TextIO) -> None:
-        homes = itertools.islice(itertools.cycle(nodes), count + len(nodes))
-        clients = [Client(nodes, home, out, self.end + SETTLING) for home in homes]
-        working = map(self.work, clients[:count], itertools.cycle(workload.HEATS))
-        await asyncio.gather(*working, *map(self.meddle, clients[count:]))
-        await asyncio.gather(*map(self.review, clients))
+        def hire(count: int) -> list[Client]:
+            """Each process starts at another node, so that every node gets every habit."""
+            homes = itertools.islice(itertools.cycle(nodes), self.number, self.number + count)
+            return [Client(nodes, home, out, self.end + SETTLING) for home in homes]
+
+        workers = hire(count)
+        jobs = [*map(self.work, workers, itertools.cycle(workload.HABITS))]
+        jobs += map(self.meddle, hire(len(nodes)))
+        jobs.append(self.work(hire(1)[0], workload.publish, rest=1))
+        if self.number == 0:
+            jobs.append(self.migrate(hire(len(nodes))))
+        await asyncio.gather(*jobs)
+        await asyncio.gather(*map(self.review, workers))
 
 
 def run_load(number: int, options: argparse.Namespace, end: float, epoch: float) -> None:
@@ -192,9 +232,12 @@ async def query(node: str, texts: list[str], out: TextIO) -> list[Rows]:
 
 def record_ending(node: str, index: str, path: Path) -> None:
     texts = [
-        f"SELECT {workload.COLUMNS} FROM audit_accounts",
+        f"SELECT {schema.COLUMNS} FROM audit_accounts",
         "SELECT name, token FROM audit_claims",
         f"SELECT serial, token, account, amount FROM audit_entries WHERE {index} >= 0",
+        "SELECT slot, opener FROM audit_parents",
+        "SELECT token, opener FROM audit_children",
+        "SELECT room, token FROM audit_seats",
     ]
     with path.open("w") as out:
         tables = asyncio.run(query(node, texts, out))
@@ -211,7 +254,7 @@ def main() -> None:
     options = parser.parse_args()
     options.history.mkdir(parents=True)
     with (options.history / "start.jsonl").open("w") as out:
-        asyncio.run(query(options.nodes[0], workload.SCHEMA, out))
+        asyncio.run(query(options.nodes[0], schema.TABLES, out))
     end = now() + options.seconds
     print(f"load from {now():.1f} to {end:.1f}", flush=True)
     indexes = itertools.cycle(["serial", "token", "account"])

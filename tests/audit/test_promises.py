@@ -15,6 +15,8 @@ from history import (
     Ending,
     Fault,
     History,
+    Lock,
+    Migration,
     Question,
     Read,
     Refusal,
@@ -26,6 +28,17 @@ from promises import Audit
 
 OLD = [[account, 0, 0, 0, 0] for account in range(4)]
 NEW = [[0, 1, -5, 1, 0], [1, 1, 5, 1, 0], [2, 1, -7, 2, 0], [3, 1, 7, 2, 0]]
+OTHERS = [[token, 1, 0, token, 0] for token in range(8, 15)]
+ERRANDS: list[dict[str, Any]] = [
+    {"errand": "open", "parent": 8, "held": [OLD[0]], "locks": [Lock("x", False, 0.01)]},
+    {"errand": "adopt", "parent": 8},
+    {"errand": "close", "parent": 8},
+    {"errand": "open", "parent": 11},
+    {"errand": "adopt", "parent": 11},
+    {"errand": "sit", "place": 5, "parent": 13},
+    {"errand": "publish"},
+]
+"""Tokens 8 to 14. Each runs alone, before the others, and pays nothing to an account of its own."""
 
 
 def attempt(token: int, began: float, ended: float, **fields: Any) -> Attempt:
@@ -36,6 +49,12 @@ def attempt(token: int, began: float, ended: float, **fields: Any) -> Attempt:
 def transfer(token: int, rows: list[Row]) -> Attempt:
     legs, serials = [[row[0], row[2]] for row in rows], [row[0] for row in rows]
     return attempt(token, 2, 3, legs=legs, wrote=rows, serials=serials, promised_id=100 + token)
+
+
+def errand(token: int, fields: dict[str, Any]) -> Attempt:
+    began = (token - 8) / 10
+    run = attempt(token, began, began + 0.09, legs=[[token, 0]], wrote=[[token, 1, 0, token, 0]])
+    return replace(run, commit_sent=began + 0.05, **fields)
 
 
 def read(at: float, *rows: Row) -> Read:
@@ -53,14 +72,17 @@ def sound() -> History:
         attempt(6, 4, 4.2, claim=9, promised_id=106),
         attempt(7, 4, 4.3, claim=9, promised_id=107, fate="aborted", error="23505", node="b"),
     ]
+    attempts += [errand(token, fields) for token, fields in enumerate(ERRANDS, 8)]
     questions = [
         Question(102, False, "b", 2.1, 2.2, "in progress"),
         Question(102, True, "b", 3.1, 3.2, "committed"),
         Question(107, True, "b", 5.0, 5.1, "aborted"),
     ]
-    entries = [[row[0], row[3], row[0], row[2]] for row in NEW]
-    endings = [Ending(node, list(NEW), [[9, 6]], list(entries)) for node in "ab"]
-    return History(attempts, questions, [Refusal("b", 1, "57P03", "")], endings)
+    entries = [[row[0], row[3], row[0], row[2]] for row in NEW + OTHERS]
+    tables = NEW + OTHERS, [[9, 6]], entries, [[0, 11]], [[12, 11]], [[5, 13]]
+    endings = [Ending(node, *map(list, tables)) for node in "ab"]
+    migrations = [Migration("DROP INDEX i", "a", 1, 2)]
+    return History(attempts, questions, [Refusal("b", 1, "57P03", "")], endings, migrations)
 
 
 Doctor = Callable[[History], object]
@@ -110,8 +132,8 @@ DOCTORED: list[tuple[str, list[Doctor]]] = [
     ("partial", [change(1, wrote=NEW[:1])]),
     ("disagreement", [lambda history: history.endings[1].entries.pop()]),
     ("dirty", [change(3, reads=[read(1, [0, 1, 1, -1, 0])])]),
-    ("lost-update", [everywhere(accounts=[OLD[0], *NEW[1:]])]),
-    ("lost-update", [everywhere(accounts=NEW[1:])]),
+    ("lost-update", [everywhere(accounts=[OLD[0], *NEW[1:], *OTHERS])]),
+    ("lost-update", [everywhere(accounts=NEW[1:] + OTHERS)]),
     ("lost-update", [change(5, reads=[read(4, [0, 1, -6, 1, 0])])]),
     ("torn-read", [change(3, reads=[Read(1, 2, [], 0, total=5)])]),
     ("torn-read", [change(3, reads=[Read(1, 2, [], 1)])]),
@@ -125,6 +147,33 @@ DOCTORED: list[tuple[str, list[Doctor]]] = [
     ("isolation", [change(4, level=REPEATABLE_READ)]),
     ("isolation", skew(SERIALIZABLE)),
     ("isolation", LONG_FORK),
+    ("isolation", [change(1, held=[OLD[2]]), change(2, held=[OLD[0]])]),
+    ("isolation", [change(1, held=[NEW[2]], level=REPEATABLE_READ, reads=[read(2, OLD[3])])]),
+    ("stale", [change(6, held=[OLD[0]])]),
+    ("stale", [change(7, held=[OLD[0]])]),
+    ("dirty", [change(7, held=[[0, 1, 1, -1, 0]])]),
+    ("lock", [change(9, locks=[Lock("x", True, 0.02)])]),
+    ("lock", [change(9, locks=[Lock("x", True, 0.0)])]),
+    ("phantom", [change(14, errand="sit", place=5), everywhere(seats=[[5, 13], [5, 14]])]),
+    ("aborted-kept", [everywhere(seats=[[5, 13], [6, 7]])]),
+    ("aborted-kept", [change(14, errand="fail")]),
+    ("partial", [change(14, errand="sit", place=6)]),
+    ("disagreement", [lambda history: history.endings[1].children.pop()]),
+    ("delete", [change(14, errand="close", parent=8)]),
+    ("delete", [change(14, errand="close", parent=11)]),
+    ("delete", [change(14, errand="open", parent=14, place=1)]),
+    ("aborted-kept", [everywhere(parents=[[0, 11], [1, 7]])]),
+    ("aborted-kept", [everywhere(children=[[12, 11], [7, 11]])]),
+    ("dirty", [change(14, errand="close", parent=7)]),
+    ("foreign-key", [everywhere(children=[[12, 11], [9, 8]])]),
+    ("foreign-key", [everywhere(children=[])]),
+    ("foreign-key", [change(7, claim=None, errand="adopt", error="23503")]),
+    ("stale", [change(14, errand="adopt", parent=8)]),
+    ("stale", [change(9, parent=11), everywhere(children=[[12, 11], [9, 11]])]),
+    ("vacuous", [lambda history: history.migrations.pop()]),
+    ("vacuous", [change(8, locks=[])]),
+    ("error", [lambda history: history.migrations.append(Migration("", "a", 1, 2, "XX000"))]),
+    ("error", [change(7, error="23503")]),
     ("id", [change(1, promised_id=102)]),
     ("id", [change(1, current_id=999)]),
     ("outcome", [answer(1, answer="aborted")]),
@@ -155,7 +204,15 @@ def test_a_violation_is_noticed(kind: str, doctors: list[Doctor]) -> None:
 
 @pytest.mark.parametrize(
     "doctors",
-    [[], skew(REPEATABLE_READ), [SLOW, fault("outage", 2, 5)], [fault("minority", 0, 9, ["b"])]],
+    [
+        [],
+        skew(REPEATABLE_READ),
+        [SLOW, fault("outage", 2, 5)],
+        [fault("minority", 0, 9, ["b"])],
+        [change(9, locks=[Lock("x", False, 0.02)])],
+        [change(7, claim=None, errand="adopt", error="23503", began=0.2)],
+        [change(2, errand="open", parent=2, place=1), change(1, errand="close", place=1)],
+    ],
 )
 def test_what_is_allowed_passes(doctors: list[Doctor]) -> None:
     assert found(doctors) == set()
@@ -165,5 +222,6 @@ def test_a_history_is_read_back_as_it_was_written(tmp_path: Path) -> None:
     history = sound()
     lines = [*map(line, history.attempts), *map(line, history.questions)]
     lines += [*map(line, history.refusals), *map(line, history.endings)]
+    lines += map(line, history.migrations)
     (tmp_path / "all.jsonl").write_text("".join(lines))
     assert load(tmp_path) == history

@@ -1,49 +1,24 @@
-"""The tables, and the random transactions that run on them.
-
-Each write of an account raises its version and signs it, so a row that a client sees names the
-transaction that made it, and the one before.
-"""
+"""The random transactions that clients run. All take their locks in one order."""
 
 import random
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Literal
 
-from history import READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE, Attempt
+import schema
+from history import READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE, Attempt, Errand
+from schema import ACCOUNTS, PAY, READ_ONE
 from wire import Statement
 
-ACCOUNTS = 40_000
 HOT = [*range(4), *range(1000, ACCOUNTS, 3500)]
 """Four hot rows share a leaf, and the others have one each."""
-HEATS = [0.5, 0.0, 0.0, 0.0, 0.0, 0.0]
-"""Clients take these in turn. If all wrote hot rows, the queues alone would take seconds."""
-COLUMNS = "id, version, balance, writer, previous"
+HOTTEST = HOT[2:6]
+SLOTS = 8
 
-SCHEMA = [
-    "CREATE TABLE audit_accounts (id int PRIMARY KEY, version bigint, balance bigint,"
-    " writer bigint, previous bigint, padding text)",
-    "INSERT INTO audit_accounts SELECT i, 0, 0, 0, 0, repeat('x', 200)"
-    f" FROM generate_series(0, {ACCOUNTS - 1}) i",
-    "CREATE TABLE audit_entries (serial bigserial PRIMARY KEY, token bigint, account int,"
-    " amount bigint, UNIQUE (token, account))",
-    "CREATE INDEX ON audit_entries (account)",
-    "CREATE TABLE audit_claims (token bigint PRIMARY KEY, name bigint UNIQUE)",
-    "CREATE SEQUENCE audit_tickets CACHE 1",
+Role = Literal[
+    "other", "id", "read", "count", "total", "pay", "enter", "ticket", "hold", "errand", "publish"
 ]
-PAY = (
-    "UPDATE audit_accounts SET version = version + 1, balance = balance + $3, previous = writer,"
-    f" writer = $1 WHERE id = $2 RETURNING {COLUMNS}"
-)
-ENTER = "INSERT INTO audit_entries (token, account, amount) VALUES ($1, $2, $3) RETURNING serial"
-CLAIM = "INSERT INTO audit_claims VALUES ($1, $2)"
-READ_ONE = f"SELECT {COLUMNS} FROM audit_accounts WHERE id = $1"
-READ_FOUR = f"SELECT {COLUMNS} FROM audit_accounts WHERE id IN ($1, $2, $3, $4)"
-COUNT_ENTRIES = (
-    f"SELECT {COLUMNS}, (SELECT count(*) FROM audit_entries WHERE account = $1)"
-    " FROM audit_accounts WHERE id = $1"
-)
-TOTAL = "SELECT sum(balance) FROM audit_accounts"
-
-Role = Literal["other", "id", "read", "count", "total", "pay", "enter", "ticket"]
 Step = tuple[Role, Statement]
 
 
@@ -56,11 +31,30 @@ class Program:
     ending: str = ""
 
 
+Habit = Callable[[Attempt], Program]
+"""Chooses what an attempt will do, and notes its intentions in it."""
+
+
 def plain(text: str, role: Role = "other") -> Step:
     return role, (text, ())
 
 
+def spell(step: Step, attempt: Attempt) -> Statement:
+    """DDL takes no parameters, so the row to publish goes into its text."""
+    role, (text, values) = step
+    return text.format(*attempt.wrote[0]) if role == "publish" else text, values
+
+
+def block(attempt: Attempt, steps: list[Step], stepwise: bool) -> Program:
+    ending = "ROLLBACK" if random.random() < 0.03 else "COMMIT"
+    if attempt.legs and (stepwise or random.random() < 0.2):
+        steps.insert(0, plain("SELECT pg_current_xact_id()", "id"))
+    begin = plain(f"BEGIN ISOLATION LEVEL {attempt.level}")
+    return Program([begin, *steps, plain(ending)], stepwise, ending)
+
+
 def accounts(count: int, heat: float) -> list[int]:
+    """`heat` is the chance that an account is hot."""
     chosen: set[int] = set()
     while len(chosen) < count:
         chosen.add(random.choice(HOT) if random.random() < heat else random.randrange(ACCOUNTS))
@@ -70,52 +64,91 @@ def accounts(count: int, heat: float) -> list[int]:
 def reads() -> list[Step]:
     kind = random.random()
     if kind < 0.002:
-        return [plain(TOTAL, "total")]
+        return [plain(schema.TOTAL, "total")]
     if kind < 0.2:
         cold = random.randrange(ACCOUNTS)
-        return [
-            ("read", (READ_ONE, (cold,))) if cold in HOT else ("count", (COUNT_ENTRIES, (cold,)))
-        ]
+        if cold not in HOT:
+            return [("count", (schema.COUNT_ENTRIES, (cold,)))]
     if kind < 0.6:
-        return [("read", (READ_FOUR, tuple(accounts(4, 0.8))))]
+        return [("read", (schema.READ_FOUR, tuple(accounts(4, 0.8))))]
     return [("read", (READ_ONE, (account,))) for account in accounts(3, 0.7)]
 
 
-def transfer(attempt: Attempt, heat: float) -> list[Step]:
-    """Moves money among two to four accounts, after perhaps reading others."""
-    chosen = accounts(random.randint(2, 4), heat)
-    amounts = [random.randint(-99, 99) for _ in chosen[1:]]
-    attempt.legs = [list(leg) for leg in zip(chosen, [-sum(amounts), *amounts], strict=True)]
+def transfer(attempt: Attempt, chosen: list[int], locking: float) -> list[Step]:
+    """Moves money among the accounts. `locking` is the chance that it only locks one of them."""
+    held = random.choice(chosen) if random.random() < locking else None
+    paid = [account for account in chosen if account != held]
+    amounts = [random.randint(-99, 99) for _ in paid[1:]]
+    legs = dict(zip(paid, [-sum(amounts), *amounts], strict=True))
+    attempt.legs = [list(leg) for leg in legs.items()]
     steps: list[Step] = []
-    if random.random() < 0.4:
-        steps += [("read", (READ_ONE, (account,))) for account in accounts(2, 0.3)]
-    steps += [("pay", (PAY, (attempt.token, *leg))) for leg in attempt.legs]
-    steps += [("enter", (ENTER, (attempt.token, *leg))) for leg in attempt.legs]
-    if random.random() < 0.03:
-        steps.insert(0, plain("SELECT nextval('audit_tickets')", "ticket"))
-    return steps
+    for account in chosen:
+        if account == held:
+            lock = random.choice([schema.FOR_SHARE, schema.FOR_SHARE, schema.FOR_UPDATE])
+            steps.append(("hold", (lock, (account,))))
+            continue
+        if random.random() < locking / 4:
+            steps.append(("hold", (schema.FOR_UPDATE, (account,))))
+        steps.append(("pay", (PAY, (attempt.token, account, legs[account]))))
+    return steps + [("enter", (schema.ENTER, (attempt.token, *leg))) for leg in attempt.legs]
 
 
-def draw(attempt: Attempt, heat: float) -> Program:
-    """Chooses what the attempt will do, and notes its intentions in it.
+def errand(attempt: Attempt) -> Step:
+    kinds: list[Errand] = ["open", "close", "adopt", "adopt", "fail"]
+    attempt.errand, attempt.place = random.choice(kinds), random.randrange(SLOTS)
+    if attempt.level == SERIALIZABLE and random.random() < 0.7:
+        attempt.errand, attempt.place = "sit", int(attempt.began * 10)
+    return "errand", (schema.ERRANDS[attempt.errand], (attempt.token, attempt.place))
 
-    `heat` is the chance that an account which it writes is hot.
-    """
+
+def anything(heat: float, attempt: Attempt) -> Program:
     kind = random.random()
     if kind < 0.1:
         attempt.claim = int(attempt.began * 100)
-        return Program([("other", (CLAIM, (attempt.token, attempt.claim)))])
-    steps = reads() if kind < 0.4 else transfer(attempt, heat)
-    if random.random() < 0.3:
+        return Program([("other", (schema.CLAIM, (attempt.token, attempt.claim)))])
+    if kind < 0.13:
+        return Program([plain(schema.READ_PUBLISHED, "read")])
+    implicit, stepwise = random.random() < 0.3, random.random() < 0.3
+    if not implicit:
+        attempt.level = random.choice([READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE])
+    if kind < 0.4:
+        return Program(reads()) if implicit else block(attempt, reads(), stepwise)
+    steps: list[Step] = []
+    if random.random() < 0.03:
+        steps.append(plain("SELECT nextval('audit_tickets')", "ticket"))
+    if stepwise and not implicit and not heat and random.random() < 0.1:
+        steps.append(plain(random.choice([*schema.WIDE_LOCKS])))
+    if random.random() < 0.4:
+        steps += [("read", (READ_ONE, (account,))) for account in accounts(2, 0.3)]
+    steps += transfer(attempt, accounts(random.randint(2, 4), heat), locking=0.3)
+    if random.random() < 0.2:
+        steps.append(errand(attempt))
+    if implicit:
         return Program(steps)
-    attempt.level = random.choice([READ_COMMITTED, REPEATABLE_READ, SERIALIZABLE])
-    stepwise = random.random() < 0.3
-    if attempt.legs and (stepwise or random.random() < 0.2):
-        steps.insert(0, plain("SELECT pg_current_xact_id()", "id"))
-    if attempt.legs and random.random() < 0.05:
+    if random.random() < 0.05:
         # Nobody may ever see this write, whose signature belongs to no attempt.
         undone: Step = ("other", (PAY, (-attempt.token, attempt.legs[0][0], 1)))
         steps += [plain("SAVEPOINT s"), undone, plain("ROLLBACK TO s")]
-    ending = "ROLLBACK" if random.random() < 0.03 else "COMMIT"
-    begin = plain(f"BEGIN ISOLATION LEVEL {attempt.level}")
-    return Program([begin, *steps, plain(ending)], stepwise, ending)
+    return block(attempt, steps, stepwise)
+
+
+def rush(attempt: Attempt) -> Program:
+    """One pipeline on two accounts, of which one or both are among the very hottest."""
+    hot, other = random.sample(HOTTEST, 2)
+    if random.random() < 0.6:
+        other = random.randrange(max(HOTTEST) + 1, ACCOUNTS)
+    steps = transfer(attempt, sorted([hot, other]), locking=0.15)
+    if random.random() < 0.03:
+        steps.append(errand(attempt))
+    return Program(steps) if random.random() < 0.5 else block(attempt, steps, stepwise=False)
+
+
+def publish(attempt: Attempt) -> Program:
+    attempt.errand = "publish"
+    steps = transfer(attempt, [schema.PUBLISHED], locking=0)
+    return block(attempt, [*steps, plain(schema.PUBLISH, "publish")], stepwise=True)
+
+
+HABITS: list[Habit] = [partial(anything, 0.5), rush, rush, *[partial(anything, 0.0)] * 4]
+"""Clients take these in turn. Few hold hot rows across round trips, since the queues behind those
+would take seconds with no fault at all."""
