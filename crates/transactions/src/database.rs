@@ -20,6 +20,7 @@ use crate::sequences::Sequences;
 use crate::session::Sessions;
 use crate::statistics::{Counter, Statistics};
 use crate::sweeper::Sweeper;
+use crate::vacuum::Vacuum;
 use crate::{Connection, Error, Result, Xid};
 
 /// The trees that every database has.
@@ -32,6 +33,8 @@ pub mod system {
     pub const OWNED_TREES: Tree = Tree::system(3);
     /// Its values are not cells, since sequences lie outside transactions.
     pub const SEQUENCES: Tree = Tree::system(4);
+
+    pub const OF_CELLS: [Tree; 4] = [ROOT, TABLE_LOCKS, ADVISORY_LOCKS, OWNED_TREES];
 }
 
 /// The version of this crate's stored formats, kept in [`system::SEQUENCES`] under the empty key.
@@ -51,6 +54,8 @@ pub struct Config {
     pub max_spans: usize,
     /// The most values that a node draws from a sequence at once.
     pub max_sequence_range: u64,
+    /// How long the vacuum lets the cluster settle before it starts.
+    pub vacuum_delay: Duration,
 }
 
 impl Default for Config {
@@ -62,6 +67,7 @@ impl Default for Config {
             cached_verdicts: 1 << 16,
             max_spans: 1 << 14,
             max_sequence_range: 1 << 16,
+            vacuum_delay: Duration::from_secs(120),
         }
     }
 }
@@ -74,6 +80,7 @@ impl Config {
             cached_verdicts: 64,
             max_spans: 8,
             max_sequence_range: 8,
+            vacuum_delay: Duration::from_millis(500),
             ..Self::default()
         }
     }
@@ -94,6 +101,7 @@ pub struct Node {
     pub sequences: Sequences,
     pub sessions: Sessions,
     pub sweeper: Sweeper,
+    pub vacuum: Vacuum,
     pub writers: Writers,
     forest: OnceLock<Forest>,
     serial: AtomicU64,
@@ -117,6 +125,7 @@ impl Node {
         }
         if view.lives().next() == Some(self.id) {
             self.sweeper.audit_trees();
+            self.vacuum.follow(view);
         }
     }
 
@@ -165,6 +174,7 @@ impl Database {
             sequences: Sequences::default(),
             sessions: Sessions::default(),
             sweeper: Sweeper::new(config.max_spans),
+            vacuum: Vacuum::default(),
             writers: Writers::new(life.id(), config.cached_verdicts),
             forest: OnceLock::new(),
             serial: AtomicU64::new(0),
@@ -195,6 +205,7 @@ impl Database {
         node.keep_running(async |node| node.run_pipeline().await);
         node.keep_running(async |node| node.finish_commits().await);
         node.keep_running(async |node| node.sweep().await);
+        node.keep_running(async |node| node.vacuum_when_asked().await);
         // A first tick gives the horizon somewhere to move to, even if no client comes.
         node.life.until_ended(node.pipeline.snapshot()).await??;
         Ok(())

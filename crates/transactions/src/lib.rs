@@ -29,6 +29,7 @@ mod sweeper;
 mod terms;
 mod transaction;
 mod trees;
+mod vacuum;
 mod watched;
 mod xid;
 

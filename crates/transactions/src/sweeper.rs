@@ -1,10 +1,10 @@
 //! Background cleaning: late stamps, aborted intents, deleted rows, values in overflow and trees
 //! that nothing owns.
 //!
-//! Its lists are hints, and die with the life. Scans report the litter that they step over, and
-//! every writer tidies the cell that it visits.
+//! Its lists are hints, and die with the life. Scans report the litter that they step over, every
+//! writer tidies the cell that it visits, and the vacuum finds the rest.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use baton_model::Timestamp;
@@ -24,6 +24,8 @@ use crate::{Direction, Error, Result};
 const WORTH_STAMPING: u64 = 100_000;
 /// How many rounds of sweeps may wait for the horizon before new ones join the last.
 const MAX_ROUNDS: usize = 8;
+/// How many values in overflow may wait to be freed, for each span that may. The vacuum finds any more.
+const VALUES_PER_SPAN: usize = 16;
 const CONCURRENT_SWEEPS: usize = 16;
 
 pub struct Sweeper {
@@ -38,7 +40,9 @@ struct Chores {
     /// Spans to be tidied once the horizon has reached a timestamp. New ones join the last round.
     rounds: VecDeque<(Timestamp, Spans)>,
     /// Values to be freed once the horizon has reached a timestamp.
-    overflows: BTreeMap<Timestamp, Vec<(Tree, OverflowId)>>,
+    overflows: BTreeSet<(Timestamp, Tree, OverflowId)>,
+    /// There were more of those than may wait.
+    has_forgotten: bool,
     sequences: Vec<u64>,
     /// Trees that may have lost their owners.
     trees: Vec<Tree>,
@@ -81,13 +85,13 @@ impl Sweeper {
 
     #[inline]
     pub fn free_after(&self, at: Timestamp, tree: Tree, ids: &[OverflowId]) {
-        if !ids.is_empty() {
-            self.chores
-                .lock()
-                .overflows
-                .entry(at)
-                .or_default()
-                .extend(ids.iter().map(|&id| (tree, id)));
+        for &id in ids {
+            let mut chores = self.chores.lock();
+            if chores.overflows.len() < self.max_spans * VALUES_PER_SPAN {
+                chores.overflows.insert((at, tree, id));
+            } else {
+                chores.has_forgotten = true;
+            }
         }
     }
 
@@ -108,7 +112,9 @@ impl Sweeper {
     fn take(&self, horizon: Timestamp) -> Chores {
         let mut chores = self.chores.lock();
         let mut due = std::mem::take(&mut *chores);
-        chores.overflows = due.overflows.split_off(&horizon.next());
+        if let Some(&first_kept) = due.overflows.iter().find(|(at, ..)| *at > horizon) {
+            chores.overflows = due.overflows.split_off(&first_kept);
+        }
         let ready = due.rounds.iter().take_while(|(at, _)| *at <= horizon).count();
         chores.rounds = due.rounds.split_off(ready);
         let open = chores.rounds.back().is_some_and(|(_, spans)| !spans.0.is_empty());
@@ -119,22 +125,28 @@ impl Sweeper {
     }
 }
 
-/// A chore that fails is left undone, and only the end of the life stops the sweeper.
-fn carry_on(result: Result<()>) -> Result<()> {
-    match result {
-        Err(Error::Evicted) => return result,
-        Ok(()) | Err(Error::TreeDropped | Error::DiskFull) => {}
-        Err(error) => tracing::warn!(%error, "could not clean up"),
-    }
-    Ok(())
-}
-
 impl Node {
+    /// A chore that fails is left to the vacuum, and only the end of the life stops the sweeper.
+    pub fn carry_on(&self, result: Result<()>) -> Result<()> {
+        match result {
+            Err(Error::Evicted) => return result,
+            Ok(()) | Err(Error::TreeDropped) => {}
+            Err(Error::DiskFull) => self.vacuum.ask(),
+            Err(error) => tracing::warn!(%error, "could not clean up"),
+        }
+        Ok(())
+    }
+
     pub async fn sweep(self: &Arc<Self>) -> Result<()> {
+        let carry_on = |result| self.carry_on(result);
         loop {
             baton_host::sleep(self.config.gossip_period).await;
             let chores = self.sweeper.take(self.horizon.get());
-            for (tree, id) in chores.overflows.into_values().flatten() {
+            if chores.has_forgotten {
+                baton_host::rare!("sweeper-forgets-values");
+                self.vacuum.ask();
+            }
+            for (_, tree, id) in chores.overflows {
                 carry_on(self.forest().free_overflow(tree, id).await.map_err(Error::from))?;
             }
             for id in chores.sequences {
@@ -148,7 +160,7 @@ impl Node {
             for mut spans in chores.rounds.into_iter().map(|(_, spans)| spans).chain([chores.spans])
             {
                 spans.merge_neighbours();
-                let tidy = async |span| carry_on(self.tidy_span(&span).await);
+                let tidy = async |span| carry_on(self.tidy_span(&span, async || ()).await);
                 stream::iter(spans.0)
                     .map(Ok)
                     .try_for_each_concurrent(CONCURRENT_SWEEPS, tidy)
@@ -157,7 +169,8 @@ impl Node {
         }
     }
 
-    async fn tidy_span(&self, span: &Span) -> Result<()> {
+    /// Calls `rest` after each leaf.
+    pub async fn tidy_span(&self, span: &Span, rest: impl AsyncFn()) -> Result<()> {
         let mut knowledge = Knowledge::new(LATEST);
         let mut scan = self.forest().scan(span.tree, span.bounds(), Direction::Forward);
         while let Some((leaf, entries)) = scan.next().await? {
@@ -173,6 +186,7 @@ impl Node {
             let tidy =
                 |cell: &mut Cell<'_>| cell.tidy(|xid| knowledge.look(self, None, xid), horizon);
             self.revise_copy(leaf, span, tidy).await?;
+            rest().await;
         }
         Ok(())
     }

@@ -74,9 +74,7 @@ impl Loader {
         let body = match value.len() {
             len if len > MAX_VALUE => return Err(Error::ValueTooLong { len, max: MAX_VALUE }),
             len if len <= max_inline(forest.limits()) => Body::Whole(value.into()),
-            _ => Body::Overflow(
-                connection.interruptible(Box::pin(forest.put_overflow(tree, value))).await??,
-            ),
+            _ => Body::Overflow(Box::pin(transaction.put_overflow(tree, key, value)).await?),
         };
         let author = Author::Stamp(Timestamp(0));
         let version = Version { kind: Kind::Insert, author, step: Step(0), body };

@@ -3,18 +3,22 @@
 //! A piece's key is its value's number and then its own. A value's number starts with the life
 //! that wrote it, so each node appends to leaves of its own. No number is used twice, so a reader
 //! who follows a reference too late finds nothing, never another value (rule 21).
+//!
+//! Piece 0 is the value's *label*: its length, and a note in which the caller says what refers to
+//! it. It is written first and removed last, so whatever a crash leaves of a value can be found.
 
-use std::ops::Range;
+use std::ops::{Bound, RangeInclusive};
 
 use crate::node::CELL_OVERHEAD;
 use crate::{Direction, Forest, Result, Tree, TreeError};
 
 const KEY: usize = 12;
+const LABEL: u32 = 0;
 const PIECES_PER_LEAF: usize = 4;
 const MAX_REMEMBERED: usize = 4096;
 
 /// A reference to an overflow value, to be kept in a cell of the tree that owns it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct OverflowId {
     number: u64,
     len: u32,
@@ -23,7 +27,7 @@ pub struct OverflowId {
 impl OverflowId {
     pub const ENCODED_LEN: usize = 12;
 
-    pub fn value_len(self) -> usize {
+    fn value_len(self) -> usize {
         self.len as usize
     }
 
@@ -49,7 +53,7 @@ impl OverflowId {
 
 impl Forest {
     /// Stores a value outside `tree`'s leaves. It lasts until it is freed or the tree is dropped.
-    pub async fn put_overflow(&self, tree: Tree, value: &[u8]) -> Result<OverflowId> {
+    pub async fn put_overflow(&self, tree: Tree, note: &[u8], value: &[u8]) -> Result<OverflowId> {
         let too_long = TreeError::CellTooLong { len: value.len(), max: u32::MAX as usize };
         let len = u32::try_from(value.len()).map_err(|_| too_long)?;
         let id = OverflowId { number: self.unique_number(), len };
@@ -57,7 +61,8 @@ impl Forest {
             Some(side) => side,
             None => self.register(tree.id.side(), &[], tree).await?,
         };
-        for (piece, bytes) in (0..).zip(value.chunks(self.piece_len())) {
+        self.put(side, &id.key(LABEL), &[&len.to_be_bytes(), note].concat()).await?;
+        for (piece, bytes) in self.pieces(id).zip(value.chunks(self.piece_len())) {
             self.put(side, &id.key(piece), bytes).await?;
         }
         Ok(id)
@@ -67,7 +72,7 @@ impl Forest {
     pub async fn read_overflow(&self, tree: Tree, id: OverflowId) -> Result<Option<Vec<u8>>> {
         let Some(side) = self.side_tree(tree).await? else { return Ok(None) };
         let mut value = Vec::with_capacity(id.value_len());
-        let (first, last) = (id.key(0), id.key(self.pieces(id).end.saturating_sub(1)));
+        let (first, last) = (id.key(LABEL + 1), id.key(*self.pieces(id).end()));
         let mut scan = self.scan(side, &first[..]..=&last[..], Direction::Forward);
         while let Some((leaf, pieces)) = scan.next().await? {
             pieces.for_each(|index| value.extend_from_slice(leaf.value(index)));
@@ -78,11 +83,31 @@ impl Forest {
     /// Frees a value, unless that has been done.
     pub async fn free_overflow(&self, tree: Tree, id: OverflowId) -> Result<()> {
         if let Some(side) = self.side_tree(tree).await? {
-            for piece in self.pieces(id) {
+            for piece in self.pieces(id).chain([LABEL]) {
                 self.remove(side, &id.key(piece)).await?;
             }
         }
         Ok(())
+    }
+
+    /// The first of a tree's values, or the one that follows `after`, with its note.
+    pub async fn next_overflow(
+        &self,
+        tree: Tree,
+        after: Option<OverflowId>,
+    ) -> Result<Option<(OverflowId, Vec<u8>)>> {
+        let Some(side) = self.side_tree(tree).await? else { return Ok(None) };
+        let last = after.map_or([0; KEY], |id| id.key(u32::MAX));
+        let mut scan =
+            self.scan(side, (Bound::Excluded(&last[..]), Bound::Unbounded), Direction::Forward);
+        while let Some((leaf, mut pieces)) = scan.next().await? {
+            if let Some(label) = pieces.find(|&index| leaf.key(index)[8..] == LABEL.to_be_bytes()) {
+                let (len, note) = leaf.value(label).split_at(4);
+                let id = [&leaf.key(label)[..8], len].concat().try_into().expect("twelve bytes");
+                return Ok(Some((OverflowId::from_bytes(id), note.to_vec())));
+            }
+        }
+        Ok(None)
     }
 
     fn piece_len(&self) -> usize {
@@ -90,8 +115,8 @@ impl Forest {
         (limits.room - limits.slack - 2 * KEY) / PIECES_PER_LEAF - CELL_OVERHEAD - KEY
     }
 
-    fn pieces(&self, id: OverflowId) -> Range<u32> {
-        0..id.len.div_ceil(self.piece_len() as u32)
+    fn pieces(&self, id: OverflowId) -> RangeInclusive<u32> {
+        LABEL + 1..=id.len.div_ceil(self.piece_len() as u32)
     }
 
     async fn side_tree(&self, owner: Tree) -> Result<Option<Tree>> {

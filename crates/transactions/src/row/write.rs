@@ -271,7 +271,7 @@ impl<'a> Attempt<'a> {
                 self.fetched = value.map(|value| (id, value));
             }
             Next::Store(value) => {
-                let id = node.life.until_ended(forest.put_overflow(tree, &value)).await??;
+                let id = self.transaction.put_overflow(tree, key, &value).await?;
                 self.stored.push((id, value));
             }
             Next::Split(len) => {

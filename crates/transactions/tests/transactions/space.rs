@@ -51,6 +51,78 @@ fn deleted_and_aborted_rows_go_with_their_big_values() {
     });
 }
 
+fn put_big(client: &Client, at: u32, byte: u8) -> Step<Result<()>> {
+    client.run(async move |statement, tree| statement.put(tree, &key(at), &[byte; 3000]).await)
+}
+
+fn get_big(client: &Client, at: u32) -> Step<Result<Vec<u8>>> {
+    client.run(async move |statement, tree| {
+        Ok(statement.get(tree, &key(at), Sight::Snapshot).await?.expect("a row").value.to_vec())
+    })
+}
+
+/// Nobody scans the table, so only the vacuum can find any of it.
+#[test]
+fn a_death_at_any_moment_leaves_no_big_value_or_deleted_row_behind() {
+    catches(&["vacuum-never-runs"], async |mut cluster| {
+        let empty = census(&cluster, 0).await;
+        for moment in 0..40 {
+            let victim = cluster.client(2).await;
+            let churn = victim.call(async move |connection| {
+                for at in 100 * (moment + 1).. {
+                    let transaction = connection.begin(ReadCommitted);
+                    let statement = || transaction.statement();
+                    statement().put(victim.tree, &key(at), &[1; 3000]).await.unwrap();
+                    statement().put(victim.tree, &key(at), &[2; 3000]).await.unwrap();
+                    statement().delete(victim.tree, &key(at)).await.unwrap();
+                    transaction.commit().await.unwrap();
+                }
+            });
+            sleep(millis(20 + 3 * u64::from(moment))).await;
+            victim.machine.kill();
+            churn.or_death().await;
+            cluster.nodes[2] = cluster.start_node(3).await.expect("it opens");
+        }
+        assert_eq!(census(&cluster, 0).await, empty);
+    });
+}
+
+#[test]
+fn the_vacuum_spares_a_value_that_only_a_savepoint_needs() {
+    catches(&["vacuum-ignores-writers"], async |cluster| {
+        let [writer, _, bystander] = cluster.clients(ReadCommitted).await;
+        let mut savepoints = Vec::new();
+        for byte in 0..5 {
+            put_big(&writer, 7, byte).await.unwrap();
+            savepoints.push(writer.transaction().savepoint());
+        }
+        bystander.machine.kill();
+        sleep(millis(3000)).await;
+        writer.rollback_to(savepoints.remove(0)).await.unwrap();
+        assert_eq!(get_big(&writer, 7).await, Ok(vec![0; 3000]));
+    });
+}
+
+#[test]
+fn the_vacuum_spares_a_value_that_only_a_snapshot_needs() {
+    catches(&["vacuum-ignores-snapshots"], async |cluster| {
+        let [writer, reader, bystander] = cluster.clients(RepeatableRead).await;
+        // The pass has begun, and takes a while over these before it reaches the reader's row.
+        fill(&writer, 700).await.unwrap();
+        put_big(&writer, 7, 0).await.unwrap();
+        writer.commit().await.unwrap();
+        bystander.machine.kill();
+        sleep(millis(700)).await;
+        assert_eq!(get_big(&reader, 7).await, Ok(vec![0; 3000]));
+        for byte in 1..10 {
+            put_big(&writer, 7, byte).await.unwrap();
+            writer.commit().await.unwrap();
+        }
+        sleep(millis(3000)).await;
+        assert_eq!(get_big(&reader, 7).await, Ok(vec![0; 3000]));
+    });
+}
+
 fn create(client: &Client) -> Step<Result<Tree>> {
     client.run(async |statement, _| statement.transaction().create_tree().await)
 }

@@ -200,7 +200,7 @@ fn an_overflow_value_is_read_whole_or_not_at_all() {
         let mut stored = Vec::new();
         for len in [1, 79, 80, 81, 500, 100_000] {
             let value: Vec<u8> = (0..len).map(|at| (at % 251) as u8).collect();
-            stored.push((forest.put_overflow(tree, &value).await.unwrap(), value));
+            stored.push((forest.put_overflow(tree, b"note", &value).await.unwrap(), value));
         }
         for (id, value) in stored {
             let id = baton_tree::OverflowId::from_bytes(id.to_bytes());

@@ -35,7 +35,7 @@ async fn write(forest: Forest, tree: Tree, me: u8, mut dice: Dice, steps: usize)
             1 => verify(&forest, tree, me, &mine, Direction::Backward).await,
             2 => {
                 let brief = forest.create_tree(&[me; 60]).await.unwrap();
-                forest.put_overflow(brief, &vec![me; dice.below(5000)]).await.unwrap();
+                forest.put_overflow(brief, b"note", &vec![me; dice.below(5000)]).await.unwrap();
                 forest.drop_tree(brief).await.unwrap();
             }
             3..60 => baton_host::yield_now().await,

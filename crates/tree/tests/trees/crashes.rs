@@ -58,7 +58,7 @@ async fn change(forest: &Forest, me: u8, record: &Record) -> Result<(), TreeErro
     }
     if below(10) == 0 {
         let brief = forest.create_tree(b"").await?;
-        forest.put_overflow(brief, &vec![me; below(4000) as usize]).await?;
+        forest.put_overflow(brief, b"note", &vec![me; below(4000) as usize]).await?;
         forest.drop_tree(brief).await?;
     }
     Ok(())

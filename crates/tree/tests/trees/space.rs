@@ -77,7 +77,7 @@ fn a_dropped_tree_gives_back_every_block() {
         for _ in 0..3 {
             let tree = forest.create_tree(b"born").await.unwrap();
             load(&forest, tree, 0..5000).await;
-            forest.put_overflow(tree, &[1; 20_000]).await.unwrap();
+            forest.put_overflow(tree, b"note", &[1; 20_000]).await.unwrap();
             forest.set_note(tree, b"doomed").await.unwrap();
             assert!(forest.trees().await.unwrap().contains(&(tree, b"doomed".to_vec())));
 
@@ -86,7 +86,7 @@ fn a_dropped_tree_gives_back_every_block() {
             let after = sound(&forest).await;
             assert_eq!(in_use(&after), in_use(&before));
             assert_eq!(forest.read(tree, b"").await.err(), Some(TreeError::Dropped(tree.id)));
-            assert!(forest.put_overflow(tree, b"late").await.is_err());
+            assert!(forest.put_overflow(tree, b"note", b"late").await.is_err());
             totals.push(total(&after));
         }
         assert!(totals[2] <= totals[0] + 40, "{totals:?}");

@@ -1,0 +1,127 @@
+//! The vacuum: a slow pass over every tree, for the litter that a sweeper has lost track of.
+//!
+//! The oldest member makes one after a life has ended, since that life's lists have gone with it.
+//! So does any node whose own sweeper has met a full disk or a full list.
+//!
+//! A value in overflow is labelled with its row and the transaction that stored it. Only that
+//! transaction ever makes a cell refer to the value. So once it has ended, a value that the cell
+//! lacks is needed at most by the snapshots that exist already, through a version block.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use baton_host::{planted, rare, sleep};
+use baton_model::View;
+use baton_tree::{OverflowId, Tree};
+use tokio::sync::Notify;
+
+use crate::commit::knowledge::LATEST;
+use crate::commit::status::{Inquiry, Report};
+use crate::database::{Node, system};
+use crate::row::cell::Cell;
+use crate::spans::Span;
+use crate::{Error, Result, Transaction, Xid};
+
+/// The pause after each leaf and each value, which holds a pass to 8 MB a second.
+const REST: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub struct Vacuum {
+    wanted: Notify,
+    /// How many lives had ended when a view last asked for a pass.
+    ended_lives: AtomicUsize,
+}
+
+impl Vacuum {
+    pub fn ask(&self) {
+        self.wanted.notify_one();
+    }
+
+    /// The oldest member calls this with each view.
+    pub fn follow(&self, view: &View) {
+        let ended = view.last_life.0 as usize - view.members.len();
+        if self.ended_lives.fetch_max(ended, Relaxed) < ended && !planted!("vacuum-never-runs") {
+            self.ask();
+        }
+    }
+}
+
+impl Transaction {
+    /// Stores a value that the cell of `key` is about to refer to.
+    pub(crate) async fn put_overflow(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<OverflowId> {
+        let (node, note) = (self.node(), [&self.xid()?.0.to_le_bytes(), key].concat());
+        let stored = node.life.until_ended(node.forest().put_overflow(tree, &note, value)).await?;
+        Ok(stored.inspect_err(|_| node.vacuum.ask())?)
+    }
+}
+
+impl Node {
+    pub async fn vacuum_when_asked(&self) -> Result<()> {
+        loop {
+            self.vacuum.wanted.notified().await;
+            sleep(self.config.vacuum_delay).await;
+            self.carry_on(self.vacuum_everything().await)?;
+        }
+    }
+
+    async fn vacuum_everything(&self) -> Result<()> {
+        self.outwait_snapshots().await?;
+        let owned = self.forest().trees().await?.into_iter().map(|(tree, _)| tree);
+        for tree in system::OF_CELLS.into_iter().chain(owned) {
+            let everything = Span::new(tree, &[], None);
+            self.carry_on(self.tidy_span(&everything, async || sleep(REST).await).await)?;
+            self.carry_on(self.free_lost_values(tree).await)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the horizon has passed the present.
+    async fn outwait_snapshots(&self) -> Result<()> {
+        let now = self.pipeline.snapshot().await?.0;
+        while self.horizon.get() < now {
+            sleep(self.config.gossip_period).await;
+        }
+        Ok(())
+    }
+
+    async fn free_lost_values(&self, tree: Tree) -> Result<()> {
+        let mut last = None;
+        while let Some((id, note)) = self.forest().next_overflow(tree, last).await? {
+            let (writer, key) = note.split_first_chunk().ok_or(Error::malformed("label"))?;
+            if self.is_lost(tree, key, id, Xid(u64::from_le_bytes(*writer))).await? {
+                rare!("vacuum-finds-a-lost-value");
+                let now = self.pipeline.snapshot().await?.0;
+                let at =
+                    if planted!("vacuum-ignores-snapshots") { Default::default() } else { now };
+                self.sweeper.free_after(at, tree, &[id]);
+            }
+            last = Some(id);
+            sleep(REST).await;
+        }
+        Ok(())
+    }
+
+    /// Whether the row's cell lacks the value, and always will.
+    async fn is_lost(&self, tree: Tree, key: &[u8], id: OverflowId, writer: Xid) -> Result<bool> {
+        let mut has_ended = planted!("vacuum-ignores-writers");
+        loop {
+            let leaf = self.forest().read(tree, key).await?;
+            if Cell::parse(leaf.get(key).unwrap_or_default())?.overflows().contains(&id) {
+                return Ok(false);
+            } else if has_ended {
+                return Ok(true);
+            }
+            has_ended =
+                matches!(self.inquire(writer, Inquiry::AsOf(LATEST)).await?, Report::Ended(_));
+            if !has_ended {
+                rare!("vacuum-waits-for-a-writer");
+                sleep(self.config.gossip_period).await;
+            }
+        }
+    }
+}
