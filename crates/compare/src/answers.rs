@@ -1,12 +1,12 @@
 //! Runs generated episodes on both servers, and compares every answer.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use futures::future::{join, try_join, try_join_all};
 
 use crate::client::{Answer, Connection, Servers};
+use crate::differences::Differences;
 use crate::generate::episode;
 
 #[derive(clap::Args)]
@@ -35,13 +35,12 @@ struct Tally {
     statements: u64,
     with_rows: u64,
     errors: u64,
-    /// Reports, under the SQLSTATEs that the servers gave.
-    differences: BTreeMap<String, Vec<String>>,
+    differences: Differences,
 }
 
 async fn run_episode(options: &Options, seed: u64, tally: &RefCell<Tally>) -> anyhow::Result<()> {
     let schema = format!("compare_{seed}");
-    let open = |url| Connection::open(url, &schema);
+    let open = |server| Connection::open(server, &schema);
     let (baton, postgres) =
         try_join(open(&options.servers.baton), open(&options.servers.postgres)).await?;
     for statement in episode(seed) {
@@ -55,12 +54,7 @@ async fn run_episode(options: &Options, seed: u64, tally: &RefCell<Tally>) -> an
             Answer::Error { .. } => tally.errors += 1,
         }
         if actual != expected {
-            let kind = format!("{} in PostgreSQL, {} in Baton", expected.state(), actual.state());
-            tally.differences.entry(kind).or_default().push(format!(
-                "seed {seed}: {statement}\n  PostgreSQL: {}\n  Baton:      {}\n",
-                expected.contrast(&actual),
-                actual.contrast(&expected)
-            ));
+            tally.differences.add(&format!("seed {seed}: {statement}"), &expected, &actual);
             if statement.changes_state {
                 break;
             }
@@ -81,23 +75,19 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         anyhow::Ok(())
     };
     let finished = try_join_all((0..options.jobs).map(job)).await;
-    let Tally { statements, with_rows, errors, mut differences } = tally.into_inner();
-    for (kind, reports) in &mut differences {
-        println!("== {} with {kind}\n", reports.len());
-        reports.sort_by_key(String::len);
-        reports.iter().take(options.show).for_each(|report| println!("{report}"));
-    }
+    let Tally { statements, with_rows, errors, differences } = tally.into_inner();
+    let differed = differences.print(options.show);
     let share = |count: u64| 100.0 * count as f64 / statements as f64;
     println!(
         "seeds {} to {}: {statements} statements, {:.1}% returned or changed rows, {:.1}% failed \
-         in PostgreSQL, {} differed",
+         in PostgreSQL, {differed} differed",
         options.seed,
         next_seed.get() - 1,
         share(with_rows),
         share(errors),
-        differences.values().map(Vec::len).sum::<usize>()
     );
     finished?;
-    ensure!(differences.is_empty(), "the answers differ");
+    ensure!(differed == 0, "the answers differ");
+    ensure!(share(with_rows) >= 80.0, "too few statements returned or changed rows");
     Ok(())
 }

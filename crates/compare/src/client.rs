@@ -6,8 +6,9 @@ use std::fmt;
 use anyhow::Context;
 use bytes::BytesMut;
 use futures::TryStreamExt;
+use tokio_postgres::config::Host;
 use tokio_postgres::types::{Format, FromSql, IsNull, ToSql, Type, to_sql_checked};
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
 
 use crate::generate::Statement;
 
@@ -15,12 +16,31 @@ type Failure = Box<dyn Error + Sync + Send>;
 
 #[derive(clap::Args)]
 pub struct Servers {
-    /// The URL of a Baton node.
+    /// The URL of a Baton cluster. Tests with several sessions use all of its hosts.
     #[arg(long)]
-    pub baton: String,
+    pub baton: Config,
     /// The URL of a PostgreSQL 15 database with the C locale and UTF-8.
     #[arg(long)]
-    pub postgres: String,
+    pub postgres: Config,
+}
+
+/// One configuration for each host of `cluster`.
+pub fn nodes(cluster: &Config) -> Vec<Config> {
+    let node = |(host, port): (&Host, &u16)| {
+        let mut node = Config::new();
+        match host {
+            Host::Tcp(name) => node.host(name),
+            Host::Unix(path) => node.host_path(path),
+        };
+        node.port(*port).user(cluster.get_user().unwrap_or_default());
+        node.password(cluster.get_password().unwrap_or_default());
+        node.dbname(cluster.get_dbname().unwrap_or_default());
+        node
+    };
+    match cluster.get_hosts() {
+        [_] => vec![cluster.clone()],
+        hosts => hosts.iter().zip(cluster.get_ports().iter().cycle()).map(node).collect(),
+    }
 }
 
 /// A parameter in text form, for whatever type the server infers.
@@ -64,15 +84,16 @@ impl FromSql<'_> for Binary {
     }
 }
 
-#[derive(Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Success {
     /// The parameters' types, then the columns' names and types.
     description: Vec<String>,
-    rows: Vec<Vec<Option<String>>>,
+    pub rows: Vec<Vec<Option<String>>>,
     /// How many rows were returned or changed.
     pub count: u64,
 }
 
+#[derive(Clone)]
 pub enum Answer {
     Success(Success),
     Error { state: String, message: String },
@@ -124,19 +145,30 @@ impl fmt::Display for Answer {
 pub struct Connection(pub Client);
 
 impl Connection {
-    /// Connects, and makes `schema` an empty schema in which unqualified names are found.
-    pub async fn open(url: &str, schema: &str) -> anyhow::Result<Connection> {
-        let (client, connection) =
-            tokio_postgres::connect(url, NoTls).await.context("connecting")?;
+    /// Connects, and looks for unqualified names in `schema`.
+    pub async fn join(server: &Config, schema: &str) -> anyhow::Result<Connection> {
+        let (client, connection) = server.connect(NoTls).await.context("connecting")?;
         tokio::spawn(connection);
-        for command in [
-            format!("DROP SCHEMA IF EXISTS {schema} CASCADE"),
-            format!("CREATE SCHEMA {schema}"),
-            format!("SET search_path = {schema}"),
-        ] {
-            client.batch_execute(&command).await.context(command)?;
-        }
+        client.batch_execute(&format!("SET search_path = {schema}")).await?;
         Ok(Connection(client))
+    }
+
+    /// Like [`Connection::join`], and makes the schema anew.
+    pub async fn open(server: &Config, schema: &str) -> anyhow::Result<Connection> {
+        let connection = Connection::join(server, schema).await?;
+        connection.empty(schema).await?;
+        Ok(connection)
+    }
+
+    pub async fn empty(&self, schema: &str) -> anyhow::Result<()> {
+        self.must(&format!("DROP SCHEMA IF EXISTS {schema} CASCADE")).await?;
+        self.must(&format!("CREATE SCHEMA {schema}")).await.map(drop)
+    }
+
+    /// Runs SQL that has no reason to fail, and gives its rows.
+    pub async fn must(&self, sql: &str) -> anyhow::Result<Vec<Vec<String>>> {
+        let rows = self.simple(sql).await.with_context(|| sql.to_owned())?.rows.into_iter();
+        Ok(rows.map(|row| row.into_iter().map(Option::unwrap_or_default).collect()).collect())
     }
 
     pub async fn close(self, schema: &str) -> anyhow::Result<()> {

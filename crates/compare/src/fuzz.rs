@@ -91,7 +91,7 @@ const GREEDY: &[&str] = &[
 pub struct Options {
     /// The URL of a Baton node, in a cluster that holds nothing of value.
     #[arg(long)]
-    baton: String,
+    baton: tokio_postgres::Config,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[arg(long, default_value_t = 100_000)]

@@ -5,9 +5,14 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod answers;
+mod calls;
 mod client;
+mod differences;
 mod fuzz;
 mod generate;
+mod races;
+mod schedule;
+mod suites;
 mod timing;
 
 use clap::Parser;
@@ -17,6 +22,12 @@ use clap::Parser;
 enum Command {
     /// Runs generated statements on both servers, and reports each result or SQLSTATE that differs.
     Answers(answers::Options),
+    /// Calls each of PostgreSQL's functions, operators and casts with awkward arguments.
+    Calls(calls::Options),
+    /// Interleaves generated transactions, and compares who waits and what each one gets.
+    Races(races::Options),
+    /// Runs Hermitage, PostgreSQL's isolation specs and sqllogictest from a folder.
+    Suites(suites::Options),
     /// Sends damaged and oversized statements, and reports any that is not answered in good order.
     Fuzz(fuzz::Options),
     /// Times each kind of statement on both servers.
@@ -27,6 +38,9 @@ enum Command {
 async fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Answers(options) => answers::run(&options).await,
+        Command::Calls(options) => calls::run(&options).await,
+        Command::Races(options) => races::run(&options).await,
+        Command::Suites(options) => suites::run(&options).await,
         Command::Fuzz(options) => fuzz::run(&options).await,
         Command::Timing(options) => timing::run(&options).await,
     }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
+use tokio_postgres::Config;
 
 use crate::client::{Connection, Servers, Untyped};
 
@@ -26,8 +27,8 @@ pub struct Options {
     only: String,
 }
 
-async fn load(url: &str, rows: u32) -> anyhow::Result<Connection> {
-    let connection = Connection::open(url, SCHEMA).await?;
+async fn load(server: &Config, rows: u32) -> anyhow::Result<Connection> {
+    let connection = Connection::open(server, SCHEMA).await?;
     let script = format!(
         "CREATE TABLE accounts (id int PRIMARY KEY, branch int, email text, balance numeric(14, 2), details jsonb);
          CREATE TABLE entries (id int PRIMARY KEY, account int, amount numeric(14, 2), at timestamptz);
@@ -107,8 +108,8 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         .filter(|line| !line.is_empty() && !line.starts_with('#'));
     let lines: Vec<Vec<_>> = lines.map(|line| line.splitn(3, " | ").collect()).collect();
     for &rows in &options.rows {
-        let urls = [&options.servers.baton, &options.servers.postgres];
-        let connections = try_join_all(urls.map(|url| load(url, rows))).await?;
+        let servers = [&options.servers.baton, &options.servers.postgres];
+        let connections = try_join_all(servers.map(|server| load(server, rows))).await?;
         println!(
             "\n| {rows} accounts | Kind | Baton, µs | PostgreSQL, µs | Ratio |\n| --- | --- | --: | --: | --: |"
         );

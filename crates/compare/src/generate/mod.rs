@@ -18,6 +18,7 @@ mod schema;
 
 use std::fmt;
 
+pub use self::literal::quote;
 use self::schema::Table;
 
 /// How many random steps follow an episode's set-up.
