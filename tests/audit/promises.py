@@ -209,7 +209,7 @@ class Audit:
             elif not question.error:
                 yield "outcome", f"{question}, but it {truth}: {attempt}"
         for attempt in self.history.attempts:
-            if attempt.fate == "unknown" and attempt.writes and attempt.xid not in decided_by:
+            if attempt.fate == "unknown" and attempt.xid and attempt.xid not in decided_by:
                 yield "no-outcome", f"{attempt}"
 
     def unique_indexes_hold(self) -> Violations:

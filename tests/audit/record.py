@@ -68,6 +68,8 @@ class Client:
         self.node = home
         self.connection: Connection | None = None
         self.connected = 0.0
+        self.may_be_promised = False
+        """An ID that a failed attempt left unused goes to the next writer, which must note it."""
 
     async def connect(self) -> Connection:
         if self.connection and self.node != self.home and now() > self.connected + 2:
@@ -98,7 +100,9 @@ class Client:
 
     async def transact(self, attempt: Attempt, habit: workload.Habit) -> None:
         program = habit(attempt)
-        if attempt.writes and not program.stepwise:
+        nameless = program.nameless and not self.may_be_promised
+        if attempt.writes and not (program.stepwise or nameless):
+            self.may_be_promised = True
             reply = await self.send(attempt, [("SELECT baton_next_xact_id()", ())])
             if reply.error:
                 return
@@ -117,6 +121,7 @@ class Client:
             return
         if reply.tags[-1:] == ["COMMIT"] or not (reply.error or program.ending):
             attempt.fate = "committed"
+            self.may_be_promised &= not attempt.writes
         elif reply.error == LOST:
             attempt.fate = "unknown"
 

@@ -2,7 +2,7 @@
 
 import random
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Literal
 
@@ -29,6 +29,8 @@ class Program:
     steps: list[Step]
     stepwise: bool = False
     ending: str = ""
+    nameless: bool = False
+    """It doesn't ask for the next ID first, as most applications don't."""
 
 
 Habit = Callable[[Attempt], Program]
@@ -140,7 +142,8 @@ def rush(attempt: Attempt) -> Program:
     steps = transfer(attempt, sorted([hot, other]), locking=0.15)
     if random.random() < 0.03:
         steps.append(errand(attempt))
-    return Program(steps) if random.random() < 0.5 else block(attempt, steps, stepwise=False)
+    program = Program(steps) if random.random() < 0.5 else block(attempt, steps, stepwise=False)
+    return replace(program, nameless=random.random() < 0.5)
 
 
 def publish(attempt: Attempt) -> Program:
