@@ -1,0 +1,85 @@
+//! Keeps the tree tidy, so that reviews can be about design.
+
+#![allow(clippy::disallowed_methods, reason = "it reads the repository")]
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const ROOT: &str = env!("CARGO_MANIFEST_DIR");
+/// Past this, a file has a second idea that wants a name.
+const MAX_LINES: usize = 600;
+
+/// The paths and texts of the project's files with this extension.
+fn files(extension: &str) -> Vec<(PathBuf, String)> {
+    let top = ["README.md", "crates", "docs", "examples", "journal", "src", "tests"];
+    let mut unvisited = Vec::from(top.map(|name| Path::new(ROOT).join(name)));
+    let mut found = Vec::new();
+    while let Some(path) = unvisited.pop() {
+        if path.is_dir() && !path.ends_with("target") && !path.ends_with("node_modules") {
+            unvisited.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+        } else if path.extension().is_some_and(|it| it == extension) {
+            let text = fs::read_to_string(&path).unwrap();
+            found.push((path, text));
+        }
+    }
+    assert!(!found.is_empty());
+    found
+}
+
+/// Each piece of `text` that follows `open`, up to the next `close`.
+fn between<'t>(text: &'t str, open: &'t str, close: &'t [char]) -> impl Iterator<Item = &'t str> {
+    text.split(open).skip(1).filter_map(move |rest| Some(rest.split_once(close)?.0))
+}
+
+fn has_heading(page: &Path, anchor: &str) -> bool {
+    let anchor_of = |heading: &str| {
+        let is_dropped = |c: char| !c.is_alphanumeric() && !" -_".contains(c);
+        heading.replace(is_dropped, "").trim().replace(' ', "-").to_lowercase()
+    };
+    let text = fs::read_to_string(page).unwrap();
+    text.lines().any(|line| line.starts_with('#') && anchor_of(line) == anchor)
+}
+
+#[test]
+fn modules_state_their_purpose_and_stay_short() {
+    let mut faults = Vec::new();
+    for (path, text) in files("rs") {
+        if !text.starts_with("//!") {
+            faults.push(format!("{} has no opening comment", path.display()));
+        }
+        if text.lines().count() > MAX_LINES {
+            faults.push(format!("{} has over {MAX_LINES} lines", path.display()));
+        }
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+}
+
+#[test]
+fn links_in_the_docs_lead_somewhere() {
+    let mut broken = Vec::new();
+    for (path, text) in files("md") {
+        for link in between(&text, "](", &[')']).filter(|link| !link.contains("://")) {
+            let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+            let target = if file.is_empty() { path.clone() } else { path.with_file_name(file) };
+            if !target.exists() || !anchor.is_empty() && !has_heading(&target, anchor) {
+                broken.push(format!("{link} in {}", path.display()));
+            }
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn the_tests_that_hold_the_guarantees_exist() {
+    let code = files("rs");
+    let functions: BTreeSet<_> =
+        code.iter().flat_map(|(_, text)| between(text, "fn ", &['(', '<'])).collect();
+    let page = fs::read_to_string(Path::new(ROOT).join("docs/guarantees.md")).unwrap();
+    let quoted = page.split('`').skip(1).step_by(2).filter_map(|name| name.rsplit("::").next());
+    // A test's name is a sentence, and so is longer than any function or setting of SQL's.
+    let tests: Vec<_> =
+        quoted.filter(|name| name.matches('_').count() > 3 && !name.contains(' ')).collect();
+    let missing: Vec<_> = tests.iter().filter(|name| !functions.contains(**name)).collect();
+    assert!(!tests.is_empty() && missing.is_empty(), "{missing:#?}");
+}
