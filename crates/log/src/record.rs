@@ -7,7 +7,6 @@
 use baton_model::{BlockId, Page, Version};
 
 pub(crate) const FORMAT: u8 = 1;
-const CHANGE_HEADER: usize = 20;
 
 /// Offset, length, then the bytes.
 const PUT: u8 = 1;
@@ -79,10 +78,6 @@ impl<'a> Change<'a> {
         out.extend_from_slice(&self.version.0.to_le_bytes());
         out.extend_from_slice(&(self.edits.len() as u32).to_le_bytes());
         out.extend_from_slice(self.edits);
-    }
-
-    pub fn encoded_len(&self) -> usize {
-        CHANGE_HEADER + self.edits.len()
     }
 
     /// Reads the change at the front of `bytes`, and moves past it.

@@ -89,10 +89,9 @@ pub fn panic_message(panic: &(dyn Any + Send)) -> &str {
     }
 }
 
-/// A panic ends the run, unless its process is already dead or is expected to stop this way.
+/// A panic ends the run, unless its process is already dead.
 fn handle(panic: Panic) {
-    let message = panic_message(&*panic);
-    if !world::with(|world| world.is_ghost() || world.absorb_panic(message)) {
+    if !world::with(|world| world.is_ghost()) {
         resume_unwind(panic);
     }
 }

@@ -21,8 +21,6 @@ pub struct MachineState {
     pub process: Option<ProcessId>,
     pub disk: DiskState,
     pub clock_lead: Duration,
-    expected_panic: Option<String>,
-    last_panic: Option<String>,
 }
 
 impl Machine {
@@ -35,8 +33,6 @@ impl Machine {
                 process: None,
                 disk: DiskState::default(),
                 clock_lead: Duration::ZERO,
-                expected_panic: None,
-                last_panic: None,
             });
             world.network.add_machine();
             Self(world.machines.len() - 1)
@@ -146,16 +142,6 @@ impl Machine {
     pub fn skew_wall_clock(self, lead: Duration) {
         world::with(|world| world.machines[self.0].clock_lead = lead);
     }
-
-    /// From now on, a panic whose message contains `text` stops the process and not the run.
-    pub fn expect_panic(self, text: &str) {
-        world::with(|world| world.machines[self.0].expected_panic = Some(text.to_owned()));
-    }
-
-    /// The message of the last expected panic.
-    pub fn last_panic(self) -> Option<String> {
-        world::with(|world| world.machines[self.0].last_panic.clone())
-    }
 }
 
 impl World {
@@ -186,17 +172,5 @@ impl World {
         self.machines[machine.0].powered = false;
         self.kill(machine);
         self.machines[machine.0].disk.lose_power(self.config.sector, &mut self.rng);
-    }
-
-    /// Stops the current process if it was expected to panic with `message`.
-    pub fn absorb_panic(&mut self, message: &str) -> bool {
-        let machine = self.machine();
-        let state = &mut self.machines[machine.0];
-        let expected = state.expected_panic.as_ref().is_some_and(|text| message.contains(text));
-        if expected {
-            state.last_panic = Some(message.to_owned());
-            self.kill(machine);
-        }
-        expected
     }
 }

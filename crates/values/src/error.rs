@@ -25,8 +25,6 @@ pub struct ErrorFields {
     pub message: String,
     pub detail: Option<String>,
     pub hint: Option<String>,
-    /// Where in the statement's text, in characters from 1.
-    pub position: Option<u32>,
     /// What was being done, such as the line and column of a COPY.
     pub context: Option<String>,
     pub schema: Option<String>,
@@ -55,7 +53,6 @@ impl SqlError {
             message: message.into(),
             detail: None,
             hint: None,
-            position: None,
             context: None,
             schema: None,
             table: None,
@@ -80,12 +77,6 @@ impl SqlError {
         with_constraint => constraint,
         with_routine => routine
     );
-
-    #[must_use]
-    pub fn with_position(mut self, position: u32) -> Self {
-        self.0.position = Some(position);
-        self
-    }
 }
 
 impl Deref for SqlError {

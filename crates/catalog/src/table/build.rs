@@ -25,7 +25,6 @@ pub struct TreeBuilder<'a> {
     index: Option<usize>,
     expressions: &'a dyn IndexExpressions,
     loader: Loader,
-    run_bytes: usize,
     /// Records, each a key and a value after their lengths.
     buffer: Vec<u8>,
     records: Vec<Record>,
@@ -71,25 +70,7 @@ impl<'a> TreeBuilder<'a> {
         let tree = index.map_or(rows.table.tree, |at| rows.table.indexes[at].tree);
         let loader = rows.statement.transaction().load(tree).await.or_sql()?;
         let (buffer, records, loaded_up_to, scratch, runs) = Default::default();
-        let run_bytes = RUN_BYTES;
-        Ok(Self {
-            rows,
-            index,
-            expressions,
-            loader,
-            run_bytes,
-            buffer,
-            records,
-            loaded_up_to,
-            scratch,
-            runs,
-        })
-    }
-
-    /// Sorts at most this much in memory at a time.
-    #[must_use]
-    pub fn with_memory(self, run_bytes: usize) -> Self {
-        Self { run_bytes, ..self }
+        Ok(Self { rows, index, expressions, loader, buffer, records, loaded_up_to, scratch, runs })
     }
 
     /// Adds the row that has `key` in the table. A table's own tree chooses keys itself.
@@ -105,7 +86,7 @@ impl<'a> TreeBuilder<'a> {
         let at = self.buffer.len();
         write_record(&mut self.buffer, &key, &value);
         self.records.push(Record { head: head(&key), at, end: self.buffer.len() });
-        if self.buffer.len() + self.records.len() * size_of::<Record>() >= self.run_bytes {
+        if self.buffer.len() + self.records.len() * size_of::<Record>() >= RUN_BYTES {
             self.end_run(false).await?;
         }
         Ok(())
