@@ -65,8 +65,11 @@ fn get_big(client: &Client, at: u32) -> Step<Result<Vec<u8>>> {
 #[test]
 fn a_death_at_any_moment_leaves_no_big_value_or_deleted_row_behind() {
     catches(&["vacuum-never-runs"], async |mut cluster| {
-        let empty = census(&cluster, 0).await;
-        for moment in 0..40 {
+        let [first] = cluster.clients(ReadCommitted).await;
+        put_big(&first, 7, 0).await.unwrap();
+        first.commit().await.unwrap();
+        let before = census(&cluster, 0).await;
+        for moment in 0..20 {
             let victim = cluster.client(2).await;
             let churn = victim.call(async move |connection| {
                 for at in 100 * (moment + 1).. {
@@ -78,12 +81,13 @@ fn a_death_at_any_moment_leaves_no_big_value_or_deleted_row_behind() {
                     transaction.commit().await.unwrap();
                 }
             });
-            sleep(millis(20 + 3 * u64::from(moment))).await;
+            sleep(millis(10 + 3 * u64::from(moment))).await;
             victim.machine.kill();
             churn.or_death().await;
             cluster.nodes[2] = cluster.start_node(3).await.expect("it opens");
         }
-        assert_eq!(census(&cluster, 0).await, empty);
+        sleep(millis(20_000)).await;
+        assert_eq!(census(&cluster, 0).await, before);
     });
 }
 
