@@ -27,6 +27,7 @@ pub struct Bucket {
 pub struct Census {
     pub locks_mastered: usize,
     pub locks_held: usize,
+    pub lock_bytes: usize,
     pub dirty_blocks: usize,
     pub past_images: usize,
 }
@@ -252,6 +253,7 @@ impl Bucket {
 
     pub fn count(&self, census: &mut Census) {
         census.locks_mastered += self.locks_mastered();
+        census.lock_bytes += self.master.as_ref().map_or(0, Master::bytes);
         self.holder.count(census);
     }
 }

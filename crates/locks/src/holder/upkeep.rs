@@ -127,6 +127,8 @@ impl Holder {
 
     pub(crate) fn count(&self, census: &mut Census) {
         census.locks_held += self.bare_shared.len() + self.bare_exclusive.len();
+        census.lock_bytes +=
+            self.bare_shared.allocation_size() + self.bare_exclusive.allocation_size();
         for frame in self.frames.values() {
             census.locks_held += usize::from(frame.mode.is_some());
             census.dirty_blocks += usize::from(frame.is_dirty());

@@ -1,7 +1,7 @@
 //! The master's record of who holds each lock, and who keeps a past image.
 //!
 //! A death changes nothing here. A dead holder is recognised when its entry is next read, because
-//! the entry names the view in which its set of holders was made (rule 13).
+//! the entry names its life, or the view in which its set of holders was made (rule 13).
 
 use baton_host::planted;
 use baton_model::{BlockId, BlockMap, LifeId, Version, ViewNumber};
@@ -13,59 +13,75 @@ use crate::roster::Members;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Directory {
+    /// Nearly all of the directory's memory, so an entry is kept as small as the block's ID.
     entries: BlockMap<Entry>,
+    /// The holders of each block whose entry is [`Entry::Several`].
+    sets: BlockMap<(Members, ViewNumber)>,
     /// Lists every past image that storage may lack. It may also list some that are gone.
     images: BlockMap<SmallVec<[(LifeId, Version); 1]>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Entry {
-    holders: Members,
-    made: ViewNumber,
-    /// Kept only to check the reports of a rebuild against each other.
-    reported_exclusive: bool,
+enum Entry {
+    #[default]
+    Nobody,
+    /// The mode is kept only to check the reports of a rebuild against each other.
+    One(LifeId, Mode),
+    Several,
 }
 
-impl Entry {
-    fn living(self, roster: &Roster) -> Members {
-        if self.made == roster.view.number {
-            self.holders
-        } else if planted!("rule-13-trust-a-reused-slot") {
-            self.holders & roster.survivors_since(roster.view.number)
-        } else {
-            self.holders & roster.survivors_since(self.made)
-        }
-    }
+/// The most entries that a rebuild makes room for on the strength of one report.
+const LARGEST_GUESS: usize = 14 << 10;
 
-    fn set(&mut self, roster: &Roster, holders: Members) {
-        (self.holders, self.made) = (holders, roster.view.number);
-    }
-}
+const _: () = assert!(size_of::<Entry>() <= size_of::<BlockId>());
 
 impl Directory {
     pub(super) fn len(&self) -> usize {
         self.entries.len()
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.entries.allocation_size() + self.sets.allocation_size() + self.images.allocation_size()
+    }
+
     /// The living holders, or `None` if the block has no entry.
     pub(super) fn holders(&self, roster: &Roster, block: BlockId) -> Option<Members> {
-        self.entries.get(&block).map(|entry| entry.living(roster))
+        Some(match *self.entries.get(&block)? {
+            Entry::Nobody => 0,
+            Entry::One(life, _) => roster.bit(life),
+            Entry::Several => living(roster, self.sets[&block]),
+        })
     }
 
     pub(super) fn grant(&mut self, roster: &Roster, block: BlockId, to: LifeId, mode: Mode) {
-        let entry = self.entries.entry(block).or_default();
-        let others = if mode == Mode::Shared { entry.living(roster) } else { 0 };
-        entry.set(roster, others | roster.bit(to));
+        let others = if mode == Mode::Shared { self.holders(roster, block) } else { None };
+        self.set(roster, block, others.unwrap_or(0) | roster.bit(to), mode);
     }
 
     pub(super) fn remove_holder(&mut self, roster: &Roster, block: BlockId, holder: LifeId) {
-        if let Some(entry) = self.entries.get_mut(&block) {
-            entry.set(roster, entry.living(roster) & !roster.bit(holder));
+        if let Some(holders) = self.holders(roster, block) {
+            self.set(roster, block, holders & !roster.bit(holder), Mode::Shared);
+        }
+    }
+
+    fn set(&mut self, roster: &Roster, block: BlockId, holders: Members, mode: Mode) {
+        let entry = match roster.lives(holders).next() {
+            None => Entry::Nobody,
+            Some(life) if holders.is_power_of_two() => Entry::One(life, mode),
+            Some(_) => Entry::Several,
+        };
+        let was = self.entries.insert(block, entry);
+        if entry == Entry::Several {
+            self.sets.insert(block, (holders, roster.view.number));
+        } else if was == Some(Entry::Several) {
+            self.sets.remove(&block);
         }
     }
 
     pub(super) fn remove(&mut self, block: BlockId) {
-        self.entries.remove(&block);
+        if self.entries.remove(&block) == Some(Entry::Several) {
+            self.sets.remove(&block);
+        }
     }
 
     /// Makes the block an orphan, unless it has an entry already.
@@ -74,18 +90,23 @@ impl Directory {
     }
 
     pub(super) fn learn(&mut self, roster: &Roster, from: LifeId, report: Report) {
-        let (bit, locks) = (roster.bit(from), report.shared.len() + report.exclusive.len());
+        let locks = report.shared.len() + report.exclusive.len();
         // Members hold similar shares, so the first report foretells the table's size.
         let expected = if self.entries.is_empty() { locks * roster.view.members.len() } else { 0 };
-        self.entries.reserve(expected.min(16 * 1024).max(locks));
-        for (blocks, exclusive) in [(report.shared, false), (report.exclusive, true)] {
+        self.entries.reserve(expected.min(LARGEST_GUESS).max(locks));
+        for (blocks, mode) in [(report.shared, Mode::Shared), (report.exclusive, Mode::Exclusive)] {
             for block in blocks {
                 let entry = self.entries.entry(block).or_default();
-                let others = entry.living(roster);
-                let rivals = others != 0 && (exclusive || entry.reported_exclusive);
+                if *entry == Entry::Nobody {
+                    *entry = Entry::One(from, mode);
+                    continue;
+                }
+                let is_exclusive =
+                    mode == Mode::Exclusive || matches!(entry, Entry::One(_, Mode::Exclusive));
+                let others = self.holders(roster, block).unwrap_or(0);
+                let rivals = others != 0 && is_exclusive;
                 assert!(!rivals, "block {block} has an exclusive holder and another");
-                entry.reported_exclusive = exclusive;
-                entry.set(roster, others | bit);
+                self.set(roster, block, others | roster.bit(from), mode);
             }
         }
         for (block, version) in report.images {
@@ -134,9 +155,28 @@ impl Directory {
     /// Removes the entries that have no living holder and no past image, unless `keep` objects.
     pub(super) fn sweep(&mut self, roster: &Roster, keep: impl Fn(BlockId) -> bool) {
         self.images.retain(|_, images| images.iter().any(|&(life, _)| roster.has(life)));
-        self.entries.retain(|&block, entry| {
-            entry.set(roster, entry.living(roster));
-            entry.holders != 0 || self.images.contains_key(&block) || keep(block)
-        });
+        let mut deserted = Vec::new();
+        for (&block, &entry) in self.entries.iter() {
+            let is_held = match entry {
+                Entry::Nobody => false,
+                Entry::One(life, _) => roster.has(life),
+                Entry::Several => living(roster, self.sets[&block]) != 0,
+            };
+            if !is_held && !self.images.contains_key(&block) && !keep(block) {
+                deserted.push(block);
+            }
+        }
+        deserted.into_iter().for_each(|block| self.remove(block));
+    }
+}
+
+/// The members of a set that have not died since the view that it was made in.
+fn living(roster: &Roster, (holders, made): (Members, ViewNumber)) -> Members {
+    if made == roster.view.number {
+        holders
+    } else if planted!("rule-13-trust-a-reused-slot") {
+        holders & roster.survivors_since(roster.view.number)
+    } else {
+        holders & roster.survivors_since(made)
     }
 }

@@ -81,6 +81,10 @@ impl Master {
         self.directory.len()
     }
 
+    pub(crate) fn bytes(&self) -> usize {
+        self.directory.bytes()
+    }
+
     pub(crate) fn is_rebuilding(&self) -> bool {
         matches!(self.stage, Stage::Rebuilding(_))
     }
