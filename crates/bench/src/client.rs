@@ -2,15 +2,19 @@
 //! application should.
 //!
 //! An aborted transaction is tried again. After a lost connection the client moves to another
-//! server at once, and asks what became of its commit. It goes back home when it can.
+//! server at once, even if it was idle, and asks what became of its commit. It goes back home when
+//! it can.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
+use futures::future::select;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::load::{Sample, Shared};
 use crate::postgres::{Connection, Failure, Row};
@@ -18,8 +22,10 @@ use crate::workload::{Generator, STATEMENTS, Transaction};
 
 /// A client that no server has served for this long ends the run.
 const PATIENCE: Duration = Duration::from_secs(120);
-/// The pause after every server has refused.
-const ROUND_PAUSE: Duration = Duration::from_millis(10);
+/// A client tries this many servers at once. If all refuse, the whole cluster is probably down, and
+/// it pauses before each further try so as to leave the machine's cores to the restart.
+const PROMPT_TRIES: usize = 3;
+const TRY_PAUSE: Duration = Duration::from_millis(100);
 const HOMING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A connection with the statements prepared.
@@ -151,14 +157,14 @@ impl Client {
     pub async fn run(mut self, start: Instant, interval: Option<Duration>) -> Result<()> {
         let shared = self.shared.clone();
         let mut due = start;
-        let mut stopping = std::pin::pin!(shared.stopping.notified());
+        let mut stopping = pin!(shared.stopping.notified().map(Ok));
         while !shared.is_stopping.load(Relaxed) {
             match interval {
                 Some(interval) => due += interval.mul_f64(-(1.0 - self.generator.rng.f64()).ln()),
                 None => due = Instant::now(),
             }
             if interval.is_some() && due > Instant::now() {
-                futures::future::select(std::pin::pin!(sleep_until(due)), &mut stopping).await;
+                select(pin!(self.rest_until(due)), &mut stopping).await.factor_first().0?;
                 if shared.is_stopping.load(Relaxed) {
                     break;
                 }
@@ -175,6 +181,19 @@ impl Client {
             let host =
                 self.displaced.filter(|&(_, until)| due < until).map_or(host, |(lost, _)| lost);
             shared.record(Sample::new(due - start, due.elapsed(), host));
+        }
+        Ok(())
+    }
+
+    /// Replaces a connection that ends meanwhile, as a pool would.
+    async fn rest_until(&mut self, due: Instant) -> Result<()> {
+        while let Err(failure) =
+            self.session.connection.idle(due.saturating_duration_since(Instant::now())).await
+        {
+            ensure!(failure.is_outage(), failure);
+            let lost = self.session.host;
+            self.reconnect(Instant::now()).await?;
+            self.displaced = Some((lost, Instant::now()));
         }
         Ok(())
     }
@@ -223,16 +242,19 @@ impl Client {
         fastrand::shuffle(&mut hosts);
         hosts.push(self.session.host);
         shared.reconnects.fetch_add(1, Relaxed);
-        self.session = 'connected: loop {
-            for &host in &hosts {
-                match shared.within_timeout(Session::open(&shared, host)).await {
-                    Ok(session) => break 'connected session,
-                    Err(failure) if failure.is_passing() && since.elapsed() < PATIENCE => {}
-                    Err(failure) => return Err(failure).context("cannot reconnect"),
-                }
+        for (tries, &host) in hosts.iter().cycle().enumerate() {
+            if tries >= PROMPT_TRIES {
+                sleep(TRY_PAUSE.mul_f64(0.5 + fastrand::f64())).await;
             }
-            sleep(ROUND_PAUSE).await;
-        };
+            match shared.within_timeout(Session::open(&shared, host)).await {
+                Ok(session) => {
+                    self.session = session;
+                    break;
+                }
+                Err(failure) if failure.is_passing() && since.elapsed() < PATIENCE => {}
+                Err(failure) => return Err(failure).context("cannot reconnect"),
+            }
+        }
         if self.session.host == self.home {
             self.homing = JoinSet::new();
         } else if self.homing.is_empty() {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -61,7 +61,7 @@ impl LocalCluster {
             folder: folder.to_owned(),
             secret: secret_in(folder).context("cannot keep the cluster's secret")?,
             node_arguments,
-            ports: free_ports(1 + 2 * nodes),
+            ports: free_ports(1 + 2 * nodes)?,
             routes: BTreeMap::new(),
             ending: BTreeSet::new(),
             children: (0..=nodes).map(|_| None).collect(),
@@ -258,13 +258,19 @@ fn secret_in(folder: &Path) -> std::io::Result<String> {
     Ok(std::fs::read_to_string(path)?.trim().to_owned())
 }
 
-/// Picks ports below the range for outgoing connections, one of which could otherwise take the
+/// Picks ports outside the range for outgoing connections, one of which could otherwise take the
 /// port of a node while it is down.
-fn free_ports(count: usize) -> Vec<u16> {
-    let is_free = |port: u16| {
+fn free_ports(count: usize) -> Result<Vec<u16>> {
+    const OUTGOING: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+    let range = std::fs::read_to_string(OUTGOING).context(OUTGOING)?;
+    let ends = range.split_whitespace().map(str::parse).collect::<Result<Vec<u16>, _>>()?;
+    let mut ports = Vec::from_iter((10_000..=u16::MAX).filter(|&p| p < ends[0] || p > ends[1]));
+    fastrand::shuffle(&mut ports);
+    let is_free = |&port: &u16| {
         let address = (Ipv4Addr::LOCALHOST, port);
         TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()
     };
-    let first = fastrand::u16(10_000..20_000);
-    (first..).filter(|&port| is_free(port)).take(count).collect()
+    let free = Vec::from_iter(ports.into_iter().filter(is_free).take(count));
+    ensure!(free.len() == count, "too few ports are free outside the range in {OUTGOING}");
+    Ok(free)
 }

@@ -37,6 +37,7 @@ pub fn run(options: Options) -> Result<()> {
     runtime.worker_threads(threads.max(1)).enable_all().build()?.block_on(async {
         match options.mode {
             Some(Mode::Failover(options)) => failover::run(options).await,
+            Some(Mode::Watch(options)) => failover::watch(options).await,
             None => {
                 let servers = Servers::parse(&options.url.context("--url is required")?)?;
                 let load = Load::start(servers, &options.workload, false).await?;

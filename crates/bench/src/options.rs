@@ -28,12 +28,15 @@ pub struct Options {
 pub enum Mode {
     /// Start a cluster, inject faults under load, and measure how long clients wait
     Failover(Failover),
+    /// Load a running cluster, and measure how long clients wait whenever one of its nodes fails
+    Watch(Watch),
 }
 
 impl Options {
     pub(crate) fn workload(&self) -> &Workload {
         match &self.mode {
             Some(Mode::Failover(failover)) => &failover.workload,
+            Some(Mode::Watch(watch)) => &watch.workload,
             None => &self.workload,
         }
     }
@@ -66,7 +69,7 @@ pub struct Workload {
     /// Do not ask Baton for transaction IDs, without which a lost commit cannot be looked up
     #[arg(long)]
     pub no_outcomes: bool,
-    /// Give up on a silent server after this many milliseconds [default: 30000, or 1000 if nodes are frozen]
+    /// Give up on a silent server after this many milliseconds [default: 30000, or 1000 if nodes are frozen or watched]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub timeout_ms: Option<u64>,
     /// [default: new for each run]
@@ -119,7 +122,7 @@ impl FromStr for Mix {
 
 #[derive(Args, Debug)]
 pub struct Failover {
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..=64))]
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=64))]
     pub nodes: u16,
     /// Each node's cache, such as 1GiB
     #[arg(long, value_name = "SIZE")]
@@ -139,7 +142,7 @@ pub struct Failover {
     /// The kinds of fault, separated by commas
     #[arg(long, value_enum, value_delimiter = ',', default_value = "kill")]
     pub faults: Vec<Fault>,
-    /// How many faults of each kind
+    /// How many faults of each kind. With 0, the run fails if a node is evicted
     #[arg(long, default_value_t = 10)]
     pub repeat: usize,
     /// Seconds of load before the first fault
@@ -148,11 +151,31 @@ pub struct Failover {
     /// Seconds for which a victim stays down
     #[arg(long, default_value_t = 3.0, value_parser = not_negative)]
     pub down: f64,
-    /// Where to draw throughput and latency over time
-    #[arg(long, value_name = "FILE", default_value = "failover.svg")]
-    pub chart: PathBuf,
+    #[command(flatten)]
+    pub chart: Chart,
     #[command(flatten)]
     pub workload: Workload,
+}
+
+#[derive(Args, Debug)]
+pub struct Watch {
+    /// A postgresql:// URL that names every node
+    #[arg(long)]
+    pub url: String,
+    /// How long to run, in seconds
+    #[arg(long, default_value_t = 60.0, value_parser = not_negative)]
+    pub duration: f64,
+    #[command(flatten)]
+    pub chart: Chart,
+    #[command(flatten)]
+    pub workload: Workload,
+}
+
+#[derive(Args, Debug)]
+pub struct Chart {
+    /// Where to draw throughput and latency over time
+    #[arg(long = "chart", value_name = "FILE", default_value = "failover.svg")]
+    pub path: PathBuf,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
@@ -170,11 +193,14 @@ pub enum Fault {
     KillStorage,
     /// SIGKILL every process, and start them again at once
     KillAll,
+    /// Whatever `baton bench watch` saw befall a node
+    #[value(hide = true)]
+    Outage,
 }
 
 impl std::fmt::Display for Fault {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.pad(self.to_possible_value().expect("no fault is hidden").get_name())
+        f.pad(self.to_possible_value().expect("every fault has a name").get_name())
     }
 }
 

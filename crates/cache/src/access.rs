@@ -6,7 +6,6 @@ use std::task::Poll;
 use baton_host::rare;
 use baton_locks::{Bucket, Copy, Miss, Mode, Ticket, Want};
 use baton_model::{BlockId, Evicted};
-use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{Block, BlockMut, Cache, CacheError};
 
@@ -14,6 +13,8 @@ use crate::{Block, BlockMut, Cache, CacheError};
 const SPINS: usize = 12;
 /// Above the data blocks, and below the outcome blocks.
 const SPARE_BLOCKS: u64 = 1 << 52;
+/// How many spare locks are asked for at once.
+const SPARE_WINDOW: usize = 4096;
 
 /// A gathered block lingers for at most 2^this times the usual stay.
 const MOST_PATIENCE: u8 = 5;
@@ -123,14 +124,22 @@ impl Cache {
     /// lets a small database be measured with the lock tables of a large one.
     pub async fn hold_spare_locks(&self, count: u32) -> Result<(), CacheError> {
         let first = SPARE_BLOCKS + (u64::from(self.0.life.node().0) << 32);
-        let blocks = stream::iter(first..first + u64::from(count)).map(BlockId).map(Ok);
-        blocks
-            .try_for_each_concurrent(1024, async |id| {
-                // A lock that this node masters takes no wait, and the worker has other work too.
-                baton_host::yield_now().await;
-                self.get(id, Want::Lock, Room::Needed).await.map(drop)
-            })
-            .await
+        let end = first + u64::from(count);
+        for start in (first..end).step_by(SPARE_WINDOW) {
+            let window = (start..end).take(SPARE_WINDOW).map(BlockId);
+            self.make_room(BlockId(start)).await?;
+            for id in window.clone() {
+                self.latch_block(id, |shard| shard.bucket.wait(id, Want::Lock, None));
+            }
+            // Locks that this node masters take no wait, and the worker has other work too.
+            baton_host::yield_now().await;
+            for id in window {
+                if self.latch_block(id, |shard| shard.bucket.mode(id)) != Some(Mode::Exclusive) {
+                    self.get(id, Want::Lock, Room::Reserved).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn read_as(&self, id: BlockId, want: Want) -> Result<Block, CacheError> {

@@ -13,6 +13,8 @@ use crate::Cache;
 pub struct Statistics {
     pub locks_mastered: u64,
     pub locks_held: u64,
+    /// The memory of the lock tables, as master and as holder. Cached blocks have theirs in the cache.
+    pub lock_bytes: u64,
     pub cached_blocks: u64,
     pub dirty_blocks: u64,
     pub past_images: u64,
@@ -33,6 +35,10 @@ pub struct RecoveryReport {
     pub started_us: u64,
     pub locks_total: u64,
     pub locks_touched: u64,
+    /// This node's share of the dead logs.
+    pub log_bytes: u64,
+    /// The blocks of this node's buckets that the dead logs change.
+    pub blocks_logged: u64,
     pub blocks_replayed: u64,
     pub blocks_from_past_image: u64,
     /// Each phase's end, from the adoption of the view. `None` while it runs.
@@ -70,6 +76,7 @@ impl Cache {
         Statistics {
             locks_mastered: census.locks_mastered as u64,
             locks_held: census.locks_held as u64,
+            lock_bytes: census.lock_bytes as u64,
             cached_blocks: self.0.occupancy.frames() as u64,
             dirty_blocks: census.dirty_blocks as u64,
             past_images: census.past_images as u64,

@@ -10,7 +10,7 @@ use crate::millis;
 
 const PANEL_WIDTH: f64 = 430.0;
 const PANEL_HEIGHT: f64 = 150.0;
-const PHASE_COLOURS: [&str; 5] = ["#d1495b", "#edae49", "#00798c", "#9aa5b1", "#5b6570"];
+const PHASE_COLOURS: [&str; 4] = ["#d1495b", "#edae49", "#00798c", "#9aa5b1"];
 
 /// Maps a time in the panel's unit, and a share of its height, to the page.
 struct Panel {
@@ -122,8 +122,9 @@ pub fn draw(samples: &[Sample], episodes: &[Episode], waits: &[Waits]) -> String
 
     let pause = |waits: &Waits| waits.survivor_ms.or(waits.orphan_ms).unwrap_or(0.0);
     // A fault of storage has no recovery to show, so it is chosen only if there is no other.
-    let rank =
-        |&(episode, waits): &(&Episode, &Waits)| (!episode.phases.is_empty(), pause(waits) as u64);
+    let rank = |&(episode, waits): &(&Episode, &Waits)| {
+        (!episode.recovery.phases.is_empty(), pause(waits) as u64)
+    };
     let worst = episodes.iter().zip(waits).max_by_key(rank);
     if let Some((episode, waits)) = worst {
         let struck = episode.down.start;
@@ -134,8 +135,8 @@ pub fn draw(samples: &[Sample], episodes: &[Episode], waits: &[Waits]) -> String
         svg.text((close.left, 24.0), BOLD, &title);
         svg.line(PHASE_COLOURS[0], [(close.x(0.0), close.top), (close.x(0.0), 415.0)]);
         // The later phases overlap, so each is drawn from the new view to its end.
-        let fenced = episode.phases.first().map_or(0.0, |phase| phase.ends_ms);
-        for ((phase, colour), row) in episode.phases.iter().zip(PHASE_COLOURS).zip(0..) {
+        let fenced = episode.recovery.phases.first().map_or(0.0, |phase| phase.ends_ms);
+        for ((phase, colour), row) in episode.recovery.phases.iter().zip(PHASE_COLOURS).zip(0..) {
             let top = 440.0 + 15.0 * f64::from(row);
             let from = if row == 0 { 0.0 } else { fenced };
             let span = close.x(from)..close.x(phase.ends_ms);

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::observers::Probes;
+use super::bystanders::Probes;
+use super::counters::{Counts, Phase, Recovery};
 use crate::load::Sample;
 use crate::millis;
 use crate::options::Fault;
@@ -15,22 +16,6 @@ use crate::options::Fault;
 const SLICE: Duration = Duration::from_millis(100);
 const NORMAL: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Phase {
-    pub name: &'static str,
-    /// Counted from the fault.
-    pub ends_ms: f64,
-}
-
-impl Phase {
-    pub const NAMES: [&str; 5] =
-        ["detect and fence", "remaster", "scan the log", "replay the rest", "retire the log"];
-
-    pub fn new(name: &'static str, ends: Duration) -> Self {
-        Self { name, ends_ms: millis(ends) }
-    }
-}
-
 /// One fault and its undoing. Times count from the start of the load.
 pub struct Episode {
     pub fault: Fault,
@@ -38,8 +23,8 @@ pub struct Episode {
     pub calm: Range<Duration>,
     pub down: Range<Duration>,
     pub rejoin: Option<Range<Duration>>,
-    pub phases: Vec<Phase>,
-    pub looked_up: u64,
+    pub recovery: Recovery,
+    pub looked_up: Option<u64>,
 }
 
 /// The longest wait of each kind of client, or none if there was no such client.
@@ -53,12 +38,13 @@ pub struct Waits {
     pub orphan_ms: Option<f64>,
     /// When the 99th percentile was last over 20 ms, counted from the fault.
     normal_after_ms: f64,
-    /// Of the clients of the other nodes, while the victims rejoined.
+    /// Of any client, while the victims rejoined.
     rejoin_ms: Option<f64>,
     calm_ms: Option<f64>,
     calm_bystander_ms: Option<f64>,
-    outcomes_looked_up: u64,
+    outcomes_looked_up: Option<u64>,
     phases: Vec<Phase>,
+    counts: Counts,
 }
 
 impl Waits {
@@ -69,9 +55,8 @@ impl Waits {
             |sample: &Sample| sample.finished() >= down.start && sample.due() < down.end;
         let survives = |sample: &Sample| meets_fault(sample) && !on_victim(sample);
         let is_calm = |sample: &Sample| calm.start <= sample.due() && sample.finished() < calm.end;
-        let meets_rejoin = |sample: &Sample| {
-            !on_victim(sample) && episode.rejoin.iter().any(|rejoin| rejoin.contains(&sample.due()))
-        };
+        let meets_rejoin =
+            |sample: &Sample| episode.rejoin.iter().any(|rejoin| rejoin.contains(&sample.due()));
         let slow_slices = p99_by_slice(samples.iter().filter(|sample| meets_fault(sample)), SLICE)
             .filter(|&(_, p99)| p99 > NORMAL);
         Self {
@@ -81,7 +66,7 @@ impl Waits {
             bystander_errors: probes
                 .errors
                 .iter()
-                .filter(|e| survives(e) || meets_rejoin(e))
+                .filter(|e| !on_victim(e) && (meets_fault(e) || meets_rejoin(e)))
                 .count(),
             survivor_ms: longest(samples, survives),
             orphan_ms: longest(samples, |sample| meets_fault(sample) && on_victim(sample)),
@@ -92,7 +77,8 @@ impl Waits {
             calm_ms: longest(samples, is_calm),
             calm_bystander_ms: longest(&probes.commits, is_calm),
             outcomes_looked_up: episode.looked_up,
-            phases: episode.phases.clone(),
+            phases: episode.recovery.phases.clone(),
+            counts: episode.recovery.counts,
         }
     }
 
@@ -140,7 +126,9 @@ pub fn print(all: &[Waits], timeout_ms: u64) {
             let mut figures: Vec<_> = waits.iter().filter_map(figure).collect();
             figures.sort_by(f64::total_cmp);
             if let Some(worst) = figures.last() {
-                println!("  {name:<42}{:>10.1}{worst:>10.1}", figures[figures.len() / 2]);
+                let digits = if *worst < 10.0 && worst.fract() != 0.0 { 2 } else { 0 };
+                let median = figures[figures.len() / 2];
+                println!("  {name:<42}{median:>10.digits$}{worst:>10.digits$}");
             }
         };
         row("bystander wait, ms", &|waits| waits.bystander_ms);
@@ -151,9 +139,12 @@ pub fn print(all: &[Waits], timeout_ms: u64) {
         row("wait before the fault, ms", &|waits| waits.calm_ms);
         row("bystander wait before the fault, ms", &|waits| waits.calm_bystander_ms);
         row("bystander errors", &|waits| Some(waits.bystander_errors as f64));
-        row("outcomes looked up", &|waits| Some(waits.outcomes_looked_up as f64));
+        row("outcomes looked up", &|waits| Some(waits.outcomes_looked_up? as f64));
         for name in Phase::NAMES {
             row(&format!("{name}: done after, ms"), &|waits| waits.phase(name));
+        }
+        for (at, (name, _)) in waits[0].counts.rows().into_iter().enumerate() {
+            row(name, &|waits| waits.counts.rows()[at].1);
         }
     }
 }
@@ -172,8 +163,8 @@ mod tests {
             calm: ms(0)..ms(1000),
             down: ms(1000)..ms(3000),
             rejoin: Some(ms(3000)..ms(4000)),
-            phases: Vec::new(),
-            looked_up: 0,
+            recovery: Recovery::default(),
+            looked_up: None,
         };
         let samples = [
             sample(500, 7, 1),

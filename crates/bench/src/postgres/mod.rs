@@ -82,6 +82,15 @@ impl Row {
         let text = self.text(column).unwrap_or("0");
         text.parse().map_err(|_| Failure::Unexpected(format!("{text:?} is not a whole number")))
     }
+
+    /// The first columns.
+    pub fn numbers<const N: usize>(&self) -> Result<[i128; N], Failure> {
+        let mut numbers = [0; N];
+        for (column, number) in numbers.iter_mut().enumerate() {
+            *number = self.number(column)?;
+        }
+        Ok(numbers)
+    }
 }
 
 impl Connection {
@@ -156,14 +165,19 @@ impl Connection {
         self.query(sql, |_| Ok(())).await
     }
 
-    /// The last row of the result, which must have one.
-    pub async fn row(&mut self, sql: &str) -> Result<Row, Failure> {
-        let mut last = None;
+    pub async fn rows(&mut self, sql: &str) -> Result<Vec<Row>, Failure> {
+        let mut rows = Vec::new();
         let keep = |row| {
-            last = Some(row);
+            rows.push(row);
             Ok(())
         };
         self.query(sql, keep).await?;
+        Ok(rows)
+    }
+
+    /// The last row of the result, which must have one.
+    pub async fn row(&mut self, sql: &str) -> Result<Row, Failure> {
+        let last = self.rows(sql).await?.pop();
         last.ok_or_else(|| Failure::Unexpected(format!("no row came from {sql}")))
     }
 

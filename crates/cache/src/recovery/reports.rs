@@ -67,6 +67,13 @@ impl Reports {
         }
     }
 
+    pub(super) fn count_scan(&mut self, log_bytes: usize, blocks: usize) {
+        if let Some(report) = self.running() {
+            report.log_bytes += log_bytes as u64;
+            report.blocks_logged += blocks as u64;
+        }
+    }
+
     fn running(&mut self) -> Option<&mut RecoveryReport> {
         let (_, report) = self.recent.back_mut()?;
         (report.remaster_ms.is_none() || report.replay_ms.is_none()).then_some(report)

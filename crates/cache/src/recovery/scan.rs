@@ -42,8 +42,10 @@ impl Cache {
             let mut since_yield = 0;
             for (id, parts) in buckets {
                 let changes = Bytes::from(parts.concat());
-                since_yield += changes.len();
+                let bytes = changes.len();
+                since_yield += bytes;
                 let histories = index(changes).expect("a member sends whole changes");
+                cache.0.recovery.reports.lock().count_scan(bytes, histories.len());
                 let scan = outcome.clone().map(|()| histories);
                 cache.latch(id, |shard| shard.bucket.scanned(view, scan));
                 if since_yield >= TURN {

@@ -22,6 +22,7 @@ pub async fn nodes(env: &Environment, out: &mut Output) -> Result<()> {
             address = member.sql,
             locks_mastered = node.locks_mastered,
             locks_held = node.locks_held,
+            lock_bytes = node.lock_bytes,
             cached_blocks = node.cached_blocks,
             dirty_blocks = node.dirty_blocks,
             past_images = node.past_images,
@@ -45,16 +46,21 @@ pub async fn recoveries(env: &Environment, out: &mut Output) -> Result<()> {
     }
     for (view, parts) in by_view {
         let total = |count: fn(&RecoveryReport) -> u64| parts.iter().map(count).sum::<u64>();
-        let longest = |phase: fn(&RecoveryReport) -> Option<f64>| {
-            parts.iter().try_fold(0.0, |longest, part| Some(phase(part)?.max(longest)))
-        };
         let started = parts.iter().map(|part| part.started_us as i64).min();
+        let longest = |phase: fn(&RecoveryReport) -> Option<f64>| {
+            parts.iter().try_fold(0.0, |longest, part| {
+                let late_ms = (part.started_us as i64 - started?) as f64 / 1000.0;
+                Some((late_ms + phase(part)?).max(longest))
+            })
+        };
         row!(
             out,
             view = view.0,
             started = started.map(timestamp_from_unix_micros).map(Value::Timestamp),
             locks_total = total(|part| part.locks_total),
             locks_touched = total(|part| part.locks_touched),
+            log_bytes = total(|part| part.log_bytes),
+            blocks_logged = total(|part| part.blocks_logged),
             blocks_replayed = total(|part| part.blocks_replayed),
             blocks_from_past_image = total(|part| part.blocks_from_past_image),
             remaster_ms = longest(|part| part.remaster_ms),
