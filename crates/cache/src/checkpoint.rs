@@ -24,6 +24,7 @@ impl Cache {
             if needed > trimmed && self.trim(needed).await.is_ok() {
                 trimmed = needed;
             }
+            self.weigh_buckets();
         }
     }
 

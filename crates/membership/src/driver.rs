@@ -31,7 +31,7 @@ pub(crate) async fn run(
     let config = &shared.config;
     let (sql, peer) = (config.sql.clone(), config.peer.clone());
     let me = Joiner { node: config.node, token: baton_host::random_u64(), sql, peer };
-    let mut machine = Machine::new(me, config.timing, config.buckets, storage.roster());
+    let mut machine = Machine::new(me, config, storage.roster());
     let started = baton_host::now();
     spawn(follow_roster(shared.clone(), storage.clone()));
 
@@ -53,6 +53,11 @@ pub(crate) async fn run(
             machine.handle(started.elapsed(), event, &mut effects);
         }
         driver.shared.healthy.store(machine.is_healthy(), Ordering::Relaxed);
+        let is_cut_off = machine.is_cut_off();
+        driver
+            .shared
+            .cut_off
+            .send_if_modified(|was| std::mem::replace(was, is_cut_off) != is_cut_off);
         effects.drain(..).for_each(|effect| driver.carry_out(effect));
     }
 }

@@ -240,6 +240,21 @@ impl Life {
         self.end_for(EndReason::GaveUp(reason.to_string()));
     }
 
+    /// Ends this life because storage has refused it, which can come before the view that says so.
+    pub fn end_as_fenced(&self) {
+        self.end_for(EndReason::Evicted);
+    }
+
+    /// Waits until this process lacks storage or half of the nodes. No next life will come soon then.
+    pub async fn cut_off(&self) {
+        drop(self.shared.cut_off.subscribe().wait_for(|&is_cut_off| is_cut_off).await);
+    }
+
+    /// Says how many locks this life's average bucket has, which paces the handing over of buckets.
+    pub fn set_bucket_locks(&self, locks: usize) {
+        self.shared.tell(Event::BucketLocks(locks));
+    }
+
     /// Ends this life, and waits a moment for the others to take over. The last member, or one of
     /// too few, stays in the view until nodes start again.
     pub async fn leave(&self) {

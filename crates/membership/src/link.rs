@@ -4,6 +4,9 @@
 //! The younger member dials. Each side counts the messages that it has delivered, and tells the
 //! other on connecting, and now and then after. A message is its channel (1 byte), its sender's view
 //! number (4, little-endian) and its body. An acknowledgement is the byte 255 and the count (8).
+//!
+//! A broken connection alone says nothing of the other member. The link counts as closed only once
+//! a new connection has failed too, which takes one round trip if the process is dead.
 
 use std::cell::Cell;
 use std::pin::pin;
@@ -18,7 +21,7 @@ use serde::Serialize;
 use tokio::sync::Notify;
 
 use crate::life::MessageHandlers;
-use crate::port::{Purpose, call};
+use crate::port::{Purpose, call, probe};
 use crate::protocol::{Event, LinkState};
 use crate::unacked::Unacked;
 use crate::{Channel, Life};
@@ -138,13 +141,32 @@ impl Keeper {
     }
 
     async fn keep_dialing(&self) {
+        let (timing, mut was_open) = (self.life.shared().config.timing, false);
         loop {
-            let result = baton_host::timeout(HANDSHAKE_TIME, self.dial()).await;
+            let dial = baton_host::timeout(HANDSHAKE_TIME, self.dial());
+            let patience = if was_open { timing.silence } else { HANDSHAKE_TIME };
+            let result = self.closed_after(baton_host::sleep(patience), dial).await;
+            was_open = matches!(result, Ok(Ok(_)));
             if let Ok(Ok(connection)) = result {
                 self.converse(connection).await;
             } else {
                 self.report(LinkState::Closed);
-                baton_host::sleep(self.life.shared().config.timing.turn()).await;
+                baton_host::sleep(timing.turn()).await;
+            }
+        }
+    }
+
+    /// Waits for `connecting`, and reports the link closed if `patience` ends first.
+    async fn closed_after<T>(
+        &self,
+        patience: impl Future,
+        connecting: impl Future<Output = T>,
+    ) -> T {
+        match select(pin!(connecting), pin!(patience)).await {
+            Either::Left((connected, _)) => connected,
+            Either::Right((_, connecting)) => {
+                self.report(LinkState::Closed);
+                connecting.await
             }
         }
     }
@@ -163,9 +185,19 @@ impl Keeper {
             connection.sender.send(&self.delivered.get());
             let (conversation, next) = (self.converse(connection), self.link.next_offer());
             connection = match select(pin!(conversation), pin!(next)).await {
-                Either::Left(((), next)) => next.await,
+                Either::Left(((), next)) => self.closed_after(self.allow_redial(), next).await,
                 Either::Right((next, _)) => next,
             };
+        }
+    }
+
+    /// Gives the other member time to dial again, unless its port shows that it is dead.
+    async fn allow_redial(&self) {
+        let config = &self.life.shared().config;
+        let deadline = baton_host::now() + config.timing.silence;
+        if baton_host::timeout_at(deadline, probe(&self.peer.peer, config)).await.is_ok_and(|up| up)
+        {
+            baton_host::sleep_until(deadline).await;
         }
     }
 
@@ -179,8 +211,10 @@ impl Keeper {
             let (receiving, timer) = (self.receive(&mut receiver, &sender), self.tick(&sender));
             let (error, _) = select(pin!(receiving), pin!(timer)).await.factor_first();
             tracing::debug!(node = %self.peer.node, %error, "lost the connection to a member");
+            if matches!(error, WireError::Timeout) {
+                self.report(LinkState::Closed);
+            }
         }
-        self.report(LinkState::Closed);
     }
 
     async fn receive(&self, receiver: &mut Receiver, sender: &Sender) -> WireError {

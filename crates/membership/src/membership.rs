@@ -29,13 +29,15 @@ pub struct Config {
     pub timing: Timing,
     /// How many buckets the database gets, if this process writes its first view.
     pub buckets: usize,
+    /// About how many locks one view may move to a newcomer.
+    pub handover_locks: usize,
 }
 
 impl Config {
     pub fn new(node: NodeId, storage: &str, peer: &str, secret: Secret) -> Self {
         let (storage, peer) = (storage.into(), peer.into());
-        let timing = Timing::default();
-        Self { node, storage, peer, sql: String::new(), secret, timing, buckets: 4096 }
+        let (sql, timing) = Default::default();
+        Self { node, storage, peer, sql, secret, timing, buckets: 4096, handover_locks: 128 << 10 }
     }
 }
 
@@ -57,6 +59,7 @@ pub(crate) struct Shared {
     pub view: watch::Sender<Arc<View>>,
     pub life: watch::Sender<Option<Arc<Life>>>,
     pub healthy: AtomicBool,
+    pub cut_off: watch::Sender<bool>,
     pub operators: mpsc::Sender<(Sender, Receiver)>,
 }
 
@@ -80,8 +83,8 @@ impl Membership {
         let (listener, socket) = bind(&mut config.peer).await?;
         let (events, inbox) = mpsc::unbounded_channel();
         let (operators, waiting) = mpsc::channel(WAITING_OPERATORS);
-        let (view, life, healthy) = Default::default();
-        let shared = Arc::new(Shared { config, events, view, life, healthy, operators });
+        let (view, life, healthy, cut_off) = Default::default();
+        let shared = Arc::new(Shared { config, events, view, life, healthy, cut_off, operators });
 
         let (report, connected) = oneshot::channel();
         let for_thread = shared.clone();

@@ -141,7 +141,11 @@ async fn live(
         life.start();
         *state.parts.lock() = Some(Parts { life: life.clone(), cache, database: database.clone() });
         let open = async {
-            database.open().await.map_err(|error| error.to_string())?;
+            let opened = database.open().await;
+            if matches!(opened, Err(baton_transactions::Error::Evicted)) {
+                life.end_as_fenced();
+            }
+            opened.map_err(|error| error.to_string())?;
             attachment.serve().await.map_err(|error| error.to_string())
         };
         match life.until_ended(open).await {

@@ -66,6 +66,7 @@ async fn serve(cluster: &Cluster, slot: &NodeMachine, node: usize) {
     config.sql = slot.machine.address(SQL_PORT).to_string();
     config.timing = Timing { silence: cluster.scenario.silence };
     config.buckets = cluster.scenario.buckets;
+    config.handover_locks = 16;
     let result = match cluster.scenario.stack {
         Stack::Sql => whole_node(&cluster.scenario, slot, config).await,
         Stack::Blocks => cache_only(&cluster.scenario, slot, config).await,

@@ -133,8 +133,10 @@ impl Node {
     fn keep_running(self: &Arc<Self>, task: impl AsyncFnOnce(&Arc<Self>) -> Result<()> + 'static) {
         let node = self.clone();
         self.life.spawn(async move {
-            if let Err(error) = task(&node).await {
-                node.life.end(format_args!("its transaction layer failed: {error}"));
+            match task(&node).await {
+                Ok(()) => {}
+                Err(Error::Evicted) => node.life.end_as_fenced(),
+                Err(error) => node.life.end(format_args!("its transaction layer failed: {error}")),
             }
         });
     }

@@ -156,6 +156,13 @@ impl Cache {
         }
     }
 
+    /// Tells membership what a newcomer must learn for each bucket that it is handed.
+    pub(crate) fn weigh_buckets(&self) {
+        let ids = self.mastered(&self.0.life.view());
+        let locks = ids.iter().map(|&id| self.latch(id, |shard| shard.bucket.locks_mastered()));
+        self.0.life.set_bucket_locks(locks.sum::<usize>() / ids.len().max(1));
+    }
+
     fn mastered(&self, view: &View) -> Vec<BucketId> {
         let ids = self.0.buckets.ids();
         ids.filter(|&id| view.assignment(id).master == self.0.life.id()).collect()

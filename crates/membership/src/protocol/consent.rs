@@ -14,6 +14,13 @@ use baton_storage::{Joiner, Roster};
 use super::heartbeat::{Heartbeat, Opinion};
 use super::next_view::Change;
 
+#[derive(Clone, Copy)]
+pub(super) struct Handover {
+    pub locks: usize,
+    /// Whether a member is short of its share, and it is time for a view just to give it more.
+    pub is_due: bool,
+}
+
 /// The opinions that one process can count, its own first.
 pub(super) struct Poll<'a> {
     roster: &'a Roster,
@@ -36,8 +43,13 @@ impl<'a> Poll<'a> {
         self.is_half(self.opinions())
     }
 
-    /// The change that has enough consent now, if any does.
-    pub fn change(&self, retire: &BTreeSet<LifeId>) -> Option<Change> {
+    pub fn reaches_more_than_half(&self) -> bool {
+        2 * self.count(self.opinions()) > self.electorate.len()
+    }
+
+    /// The change that has enough consent now, if any does. It hands over buckets with at most
+    /// `handover.locks` locks between them.
+    pub fn change(&self, retire: &BTreeSet<LifeId>, handover: Handover) -> Option<Change> {
         let view = &self.roster.view;
         let mut evict = Vec::new();
         for &life in &self.voices[0].opinion.evict {
@@ -52,13 +64,20 @@ impl<'a> Poll<'a> {
         let retire: Vec<_> =
             view.unretired.iter().copied().filter(|life| retire.contains(life)).collect();
 
-        let changes = !(evict.is_empty() && admit.is_empty() && retire.is_empty());
+        let bucket_locks = self.voices.iter().map(|voice| voice.bucket_locks).max().unwrap_or(0);
+        let step = handover.locks.checked_div(bucket_locks).map_or(usize::MAX, |step| step.max(1));
+        // A crash's recovery is not made to wait for any other bucket.
+        let hands_over = !admit.is_empty() || handover.is_due && evict.is_empty();
+        let hand_over = if hands_over { step } else { 0 };
+
+        let changes = hands_over || !(evict.is_empty() && retire.is_empty());
         let is_staying = |opinion: &Opinion| staying.contains(&(opinion.node, opinion.token));
         let has_heir = !admit.is_empty() || self.consenting(&evict).any(is_staying);
         (changes && has_heir && self.is_half(self.consenting(&evict))).then_some(Change {
             evict,
             admit,
             retire,
+            hand_over,
         })
     }
 
@@ -91,8 +110,11 @@ impl<'a> Poll<'a> {
     }
 
     fn is_half<'o>(&self, opinions: impl Iterator<Item = &'o Opinion>) -> bool {
+        2 * self.count(opinions) >= self.electorate.len() || planted!("rule-4-minority-consents")
+    }
+
+    fn count<'o>(&self, opinions: impl Iterator<Item = &'o Opinion>) -> usize {
         let nodes: BTreeSet<_> = opinions.map(|opinion| opinion.node).collect();
-        2 * nodes.intersection(&self.electorate).count() >= self.electorate.len()
-            || planted!("rule-4-minority-consents")
+        nodes.intersection(&self.electorate).count()
     }
 }

@@ -5,12 +5,14 @@ use std::time::Duration;
 use baton_model::{LifeId, NodeId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     /// Rises with each heartbeat of a process, so that a late one can't undo a newer one.
     pub sequence: u64,
     /// For how long storage has been answering without a hiccup, if it is now.
     pub storage_for: Option<Duration>,
+    /// The locks in an average bucket that the sender masters.
+    pub bucket_locks: usize,
     pub opinion: Opinion,
 }
 

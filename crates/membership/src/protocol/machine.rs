@@ -11,11 +11,12 @@ use baton_host::rare;
 use baton_model::{LifeId, Member, View};
 use baton_storage::{Contact, Joiner, Roster};
 
-use super::consent::Poll;
+use super::consent::{Handover, Poll};
 use super::detector::{Detector, LinkState, Pulse};
 use super::heartbeat::{Heartbeat, Opinion};
-use super::next_view::Change;
+use super::next_view::{Change, is_even};
 use super::timing::Timing;
+use crate::Config;
 
 /// Why a life ended.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +27,8 @@ pub enum EndReason {
     Minority,
     #[error("it could not reach storage while others could")]
     NoStorage,
+    #[error("it could reach neither storage nor most of the nodes")]
+    CutOff,
     #[error("it left the cluster")]
     Left,
     #[error("{0}")]
@@ -54,6 +57,7 @@ pub(crate) enum Event {
     Join,
     End(LifeId, EndReason),
     Retire(Vec<LifeId>),
+    BucketLocks(usize),
 }
 
 #[derive(Debug)]
@@ -100,6 +104,10 @@ pub(crate) struct Machine {
     me: Joiner,
     timing: Timing,
     buckets: usize,
+    handover_locks: usize,
+    bucket_locks: usize,
+    /// When to hand more buckets to a member that is short of its share, if one is.
+    hand_over_at: Option<Duration>,
     /// The host's time at the last event.
     host_time: Duration,
     /// Time as this process has lived it, without its own pauses. All other times are on this clock.
@@ -122,14 +130,17 @@ pub(crate) struct Machine {
 
 impl Machine {
     /// Times count from this call, just before which storage has answered with `roster`.
-    pub fn new(me: Joiner, timing: Timing, buckets: usize, roster: Roster) -> Self {
-        let now = Duration::ZERO;
+    pub fn new(me: Joiner, config: &Config, roster: Roster) -> Self {
+        let (now, &Config { timing, buckets, handover_locks, .. }) = (Duration::ZERO, config);
         let mut detector = Detector::new(timing);
         detector.watch(now, &roster.view);
         Self {
             me,
             timing,
             buckets,
+            handover_locks,
+            bucket_locks: 0,
+            hand_over_at: None,
             host_time: now,
             now,
             standing: Standing::Outside,
@@ -140,7 +151,7 @@ impl Machine {
             asking_contacts: false,
             probes: BTreeMap::new(),
             retire: BTreeSet::new(),
-            sent: Heartbeat { sequence: 0, storage_for: None, opinion: Opinion::default() },
+            sent: Heartbeat::default(),
             next_beat: now,
             offer_at: None,
             swapping: false,
@@ -158,6 +169,15 @@ impl Machine {
         let is_recent = |at| self.now - at < self.timing.silence;
         matches!(self.standing, Standing::Member { with_half_at, .. } if is_recent(with_half_at))
             && is_recent(self.storage.last)
+    }
+
+    /// Whether this process lacks storage or half of the nodes, and so cannot have a life soon.
+    pub fn is_cut_off(&self) -> bool {
+        self.now - self.storage.last >= self.timing.silence || !self.poll().reaches_half()
+    }
+
+    fn poll(&self) -> Poll<'_> {
+        Poll::new(&self.roster, &self.sent, self.detector.heard(self.now))
     }
 
     /// Applies one event, appending what it causes to `out`.
@@ -192,6 +212,7 @@ impl Machine {
             }
             Event::Join => return,
             Event::Retire(logs) => self.retire.extend(logs),
+            Event::BucketLocks(locks) => return self.bucket_locks = locks,
         }
         let beat_is_due = now >= self.next_beat;
         if beat_is_due {
@@ -242,6 +263,9 @@ impl Machine {
         let view = roster.view.clone();
         self.roster = roster;
         self.offer_at = None;
+        // Every view starts the recovery of the dead logs again, so that goes first.
+        let may_hand_over = view.unretired.is_empty() && !is_even(&view);
+        self.hand_over_at = may_hand_over.then(|| self.now + self.timing.handover());
         self.detector.watch(self.now, &view);
         self.retire.retain(|&log| !view.has_retired(log));
         let seat = view.members.iter().find(|member| member.token == self.me.token);
@@ -295,12 +319,16 @@ impl Machine {
     fn give_up_if_cut_off(&mut self, out: &mut Vec<Effect>) {
         let Standing::Member { with_half_at, .. } = &mut self.standing else { return };
         let (now, limit) = (self.now, self.timing.give_up());
-        if Poll::new(&self.roster, &self.sent, self.detector.heard(now)).reaches_half() {
+        let poll = Poll::new(&self.roster, &self.sent, self.detector.heard(now));
+        if poll.reaches_half() {
             *with_half_at = now;
         }
         // When nobody reaches storage it is down, and ending lives would only add recoveries.
         let others_have_storage = || self.detector.heard(now).any(|h| h.storage_for >= Some(limit));
-        if now - *with_half_at >= limit {
+        if now - self.storage.last >= self.timing.cut_off() && !poll.reaches_more_than_half() {
+            rare!("membership-cut-off-gives-up");
+            self.end_life(EndReason::CutOff, out);
+        } else if now - *with_half_at >= limit {
             rare!("membership-minority-gives-up");
             self.end_life(EndReason::Minority, out);
         } else if now - self.storage.last >= limit && others_have_storage() {
@@ -333,7 +361,8 @@ impl Machine {
         let is_news = opinion != self.sent.opinion
             || storage_for.is_some() != self.sent.storage_for.is_some();
         if beat_is_due || is_news {
-            self.sent = Heartbeat { sequence: self.sent.sequence + 1, storage_for, opinion };
+            let (sequence, bucket_locks) = (self.sent.sequence + 1, self.bucket_locks);
+            self.sent = Heartbeat { sequence, storage_for, bucket_locks, opinion };
             let members = view.members.iter().map(|member| &member.peer);
             let listed = members.chain(joiners.iter().map(|joiner| &joiner.peer));
             let all = listed.chain(heard().map(|other| &other.peer));
@@ -343,15 +372,19 @@ impl Machine {
     }
 
     fn offer_next_view(&mut self, out: &mut Vec<Effect>) {
-        let poll = Poll::new(&self.roster, &self.sent, self.detector.heard(self.now));
-        let change = poll.change(&self.retire).filter(|_| self.sent.storage_for.is_some());
-        let Some(change) = change else {
+        let is_due = self.life().is_some() && self.hand_over_at.is_some_and(|at| at <= self.now);
+        let change =
+            self.poll().change(&self.retire, Handover { locks: self.handover_locks, is_due });
+        let Some(change) = change.filter(|_| self.sent.storage_for.is_some()) else {
             self.offer_at = None;
             return;
         };
         let turn = self.now + self.timing.turn() * self.rank(&change);
         if *self.offer_at.get_or_insert(turn) <= self.now && !self.swapping {
             self.swapping = true;
+            if is_due {
+                rare!("membership-handover-in-steps");
+            }
             self.offer_at = Some(self.now + self.timing.beat());
             let next = change.apply(&self.roster.view, self.buckets);
             out.push(Effect::Swap { next, joiners: self.roster.joiners.clone() });

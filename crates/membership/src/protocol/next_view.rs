@@ -1,5 +1,8 @@
 //! Computes the view that follows a change, moving as few buckets as it can: those of the departed,
 //! and an even share for each newcomer.
+//!
+//! A bucket that moves serves nobody until its new master has learnt its locks, and a newcomer has
+//! to learn all of its share alone. So it is handed a large share over several views.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +17,8 @@ pub(crate) struct Change {
     pub evict: Vec<LifeId>,
     pub admit: Vec<Joiner>,
     pub retire: Vec<LifeId>,
+    /// The most buckets that may be taken from living masters.
+    pub hand_over: usize,
 }
 
 impl Change {
@@ -46,31 +51,57 @@ impl Change {
         if next.buckets.is_empty() {
             next.buckets = vec![Assignment { master: LifeId(0), epoch: next.number }; buckets];
         }
-        deal_buckets(&mut next, last.last_life);
+        deal_buckets(&mut next, self.hand_over);
         next
     }
 }
 
-/// Members after `last_old_life` are newcomers.
-fn deal_buckets(view: &mut View, last_old_life: LifeId) {
-    let mut hands: BTreeMap<LifeId, Vec<usize>> = view.lives().map(|l| (l, Vec::new())).collect();
-    assert!(!hands.is_empty(), "a view needs a member to master its buckets");
-    let mut loose = Vec::new();
-    for (bucket, assignment) in view.buckets.iter().enumerate() {
-        hands.get_mut(&assignment.master).unwrap_or(&mut loose).push(bucket);
+/// The buckets of each member.
+struct Hands(BTreeMap<LifeId, Vec<usize>>);
+
+impl Hands {
+    /// Also returns the buckets whose master is no member.
+    fn of(view: &View) -> (Self, Vec<usize>) {
+        let mut hands: BTreeMap<_, _> = view.lives().map(|life| (life, Vec::new())).collect();
+        let mut loose = Vec::new();
+        for (bucket, assignment) in view.buckets.iter().enumerate() {
+            hands.get_mut(&assignment.master).unwrap_or(&mut loose).push(bucket);
+        }
+        (Self(hands), loose)
     }
-    let newcomers = hands.keys().filter(|&&life| life > last_old_life).count();
-    let share = view.buckets.len() / hands.len();
-    while loose.len() < newcomers * share || hands.values().any(|hand| hand.len() > share + 1) {
-        let fullest = hands.values_mut().max_by_key(|hand| hand.len());
-        loose.extend(fullest.and_then(Vec::pop));
+
+    fn are_even(&self) -> bool {
+        let sizes = || self.0.values().map(Vec::len);
+        sizes().max() <= sizes().min().map(|least| least + 1)
     }
-    for bucket in loose {
-        // Ties go to the youngest, so that what was taken for a newcomer reaches one.
-        let emptiest = hands.iter_mut().rev().min_by_key(|(_, hand)| hand.len());
-        let (&master, hand) = emptiest.expect("there is a member");
+
+    fn take_from_fullest(&mut self) -> Option<usize> {
+        self.0.values_mut().max_by_key(|hand| hand.len())?.pop()
+    }
+
+    /// Ties go to the youngest, so that what was taken for a newcomer reaches one.
+    fn give_to_emptiest(&mut self, bucket: usize, view: &mut View) {
+        let emptiest = self.0.iter_mut().rev().min_by_key(|(_, hand)| hand.len());
+        let (&master, hand) = emptiest.expect("a view needs a member to master its buckets");
         hand.push(bucket);
         view.buckets[bucket] = Assignment { master, epoch: view.number };
+    }
+}
+
+/// Whether every member has its share of the buckets.
+pub(super) fn is_even(view: &View) -> bool {
+    Hands::of(view).0.are_even()
+}
+
+fn deal_buckets(view: &mut View, hand_over: usize) {
+    let (mut hands, loose) = Hands::of(view);
+    loose.into_iter().for_each(|bucket| hands.give_to_emptiest(bucket, view));
+    for _ in 0..hand_over {
+        if hands.are_even() {
+            return;
+        }
+        let bucket = hands.take_from_fullest().expect("an uneven deal has a bucket");
+        hands.give_to_emptiest(bucket, view);
     }
 }
 
@@ -83,6 +114,19 @@ mod tests {
 
     fn joiner(node: u16) -> Joiner {
         Joiner { node: NodeId(node), token: node.into(), sql: String::new(), peer: String::new() }
+    }
+
+    #[test]
+    fn a_newcomer_gets_its_share_in_steps_and_no_bucket_moves_twice() {
+        let change = |admit| Change { admit, hand_over: 100, ..Change::default() };
+        let first = change((0..3).map(joiner).collect()).apply(&View::default(), 1000);
+        let mut view = change(vec![joiner(3)]).apply(&first, 0);
+        for share in [100, 200, 250] {
+            let moved = first.buckets.iter().zip(&view.buckets).filter(|(old, new)| old != new);
+            let masters: Vec<_> = moved.map(|(_, new)| new.master).collect();
+            assert_eq!((masters, is_even(&view)), (vec![view.last_life; share], share == 250));
+            view = change(Vec::new()).apply(&view, 0);
+        }
     }
 
     proptest! {
@@ -98,7 +142,9 @@ mod tests {
                 let evict: Vec<_> =
                     others.filter(|(i, _)| doomed >> (i % 16) & 1 == 1).map(|(_, l)| l).collect();
                 let admit = (0..joining).map(|i| joiner(step * 3 + i)).collect();
-                let next = Change { evict: evict.clone(), admit, retire: vec![] }.apply(&view, 0);
+                let change =
+                    Change { evict: evict.clone(), admit, retire: vec![], hand_over: usize::MAX };
+                let next = change.apply(&view, 0);
 
                 for (old, new) in view.buckets.iter().zip(&next.buckets) {
                     prop_assert!(next.has(new.master));

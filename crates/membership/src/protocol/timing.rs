@@ -42,6 +42,17 @@ impl Timing {
         self.silence * 2
     }
 
+    /// How long a member goes without storage, and without most of the nodes too, before it ends its
+    /// life. The others have evicted it by then, if they can.
+    pub(crate) fn cut_off(self) -> Duration {
+        self.silence + self.beat()
+    }
+
+    /// The least time between two views that only hand buckets over.
+    pub(crate) fn handover(self) -> Duration {
+        self.beat() / 2
+    }
+
     /// How long each process leaves to the one before it to offer the next view.
     pub(crate) fn turn(self) -> Duration {
         self.silence / 30

@@ -94,9 +94,23 @@ fn a_member_that_alone_lacks_storage_gives_up() {
 }
 
 #[test]
+fn an_unplugged_member_soon_knows_that_it_is_cut_off() {
+    for_seeds(|| async {
+        let size = 2 + random::below(4);
+        let cluster = Cluster::new(size).await;
+        let life = cluster.life(0);
+        cluster.cut_between(&[0], &Vec::from_iter(1..size));
+        cluster.nodes[0].link_to(cluster.storage).cut_both_ways();
+        let end = async { (life.ended().await, life.cut_off().await) };
+        assert_eq!(baton_host::timeout(ms(410), end).await, Ok((&EndReason::CutOff, ())));
+        cluster.repair().await;
+    });
+}
+
+#[test]
 fn messages_survive_reset_connections() {
     for_seeds(|| async {
-        let cluster = Cluster::new(3).await;
+        let cluster = Cluster::new(2 + random::below(2)).await;
         let view = cluster.view();
         let link = cluster.nodes[0].link_to(cluster.nodes[1]);
         for _ in 0..20 {

@@ -20,6 +20,25 @@ fn a_leaving_node_is_out_of_the_view_when_it_exits() {
 }
 
 #[test]
+fn a_newcomer_gets_heavy_buckets_a_few_at_a_time() {
+    for_seeds(|| async {
+        let cluster = Cluster::new(2).await;
+        cluster.life(0).set_bucket_locks(32 << 10);
+        sleep(ms(100)).await;
+        let (newcomer, mut shares) = (Machine::new("newcomer"), Vec::new());
+        cluster.start_on(newcomer, 2);
+        let mut roster = cluster.observer.roster();
+        while let Ok(next) = baton_host::timeout(ms(500), cluster.observer.watch(&roster)).await {
+            roster = next;
+            let masters = roster.view.buckets.iter().map(|bucket| bucket.master);
+            shares.push(masters.filter(|master| master.0 == 3).count());
+        }
+        shares.dedup();
+        assert_eq!(shares, [0, 4, 8, 12, 16, 20]);
+    });
+}
+
+#[test]
 fn a_second_process_with_a_members_id_waits_for_the_first_to_die() {
     for_seeds(|| async {
         let cluster = Cluster::new(2).await;

@@ -4,6 +4,7 @@ mod peers;
 mod registry;
 mod statistics;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use baton_model::NodeId;
 use baton_query::MemoryPool;
 use baton_transactions::{CommitError, Database, Isolation};
 use baton_values::{Result, SqlError, SqlState, sql_error};
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -44,6 +46,8 @@ pub struct Engine {
     config: Config,
     service: watch::Sender<Option<Arc<Service>>>,
     draining: AtomicBool,
+    /// Whether the sessions have been closed for want of a life, and none has come since.
+    abandoned: AtomicBool,
     pub(crate) sessions: Arc<Registry>,
     pub(crate) memory: MemoryPool,
     workers: Box<[Worker]>,
@@ -79,6 +83,7 @@ impl Engine {
             config,
             service: watch::Sender::new(None),
             draining: AtomicBool::new(false),
+            abandoned: AtomicBool::new(false),
             memory: MemoryPool::new(QUERY_MEMORY),
             workers: (0..baton_host::workers()).map(|_| Worker::default()).collect(),
         })
@@ -160,7 +165,9 @@ impl Engine {
         let alive = |service: &Option<Arc<Service>>| {
             service.as_ref().is_some_and(|service| !service.life.is_ended())
         };
-        baton_host::timeout(PATIENCE, services.wait_for(alive)).await.ok()?.ok()?.clone()
+        let settled =
+            services.wait_for(|next| alive(next) || self.abandoned.load(Ordering::Relaxed));
+        Some(baton_host::timeout(PATIENCE, settled).await.ok()?.ok()?.clone()).filter(alive)?
     }
 
     /// The life that a new session gets, and the roles as they are now,
@@ -186,11 +193,13 @@ impl Engine {
         self.service.send_if_modified(|service| {
             service.take_if(|service| Arc::ptr_eq(&service.life, &life)).is_some()
         });
-        drop(life);
         self.workers.iter().for_each(|worker| worker.plans.lock().clear());
         self.sessions.wake_all();
-        if self.wait_for_service().await.is_none() {
+        let (next, cut_off) = (pin!(self.wait_for_service()), pin!(life.cut_off()));
+        if !matches!(select(next, cut_off).await, Either::Left((Some(_), _))) {
             baton_host::rare!("sql: sessions closed for want of a life");
+            self.service
+                .send_modify(|next| self.abandoned.store(next.is_none(), Ordering::Relaxed));
             self.sessions.signal_all(Signal::Terminate);
         }
     }
@@ -248,6 +257,7 @@ impl Attached {
         service.initialize(engine.config.first_password.as_deref()).await?;
         let life = service.life.clone();
         engine.service.send_replace(Some(service));
+        engine.abandoned.store(false, Ordering::Relaxed);
         baton_host::spawn(engine.outlive(life));
         Ok(())
     }
