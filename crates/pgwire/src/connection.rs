@@ -45,6 +45,7 @@ pub struct Connection {
     pub key: Option<CancelKey>,
     /// Why the connection must close, if the client is to be told.
     complaint: Option<SqlError>,
+    said_fatal: bool,
 }
 
 impl Connection {
@@ -60,6 +61,7 @@ impl Connection {
             receiving: false,
             key: None,
             complaint: None,
+            said_fatal: false,
         }
     }
 
@@ -97,14 +99,14 @@ impl Connection {
                 self.output.clear();
                 self.reply(Reply::Fatal(&error));
                 self.flush().await.ok()?;
-                self.stream.shutdown().await.ok()?;
-                // Closing with input unread would reset the connection, and lose the error.
-                while poll_fn(|cx| self.poll_fill(cx)).await.is_ok() {
-                    self.input.clear();
-                    baton_host::yield_now().await;
-                }
             }
-            self.stream.shutdown().await.ok()
+            self.stream.shutdown().await.ok()?;
+            // Closing with input unread would reset the connection, and lose the error.
+            while self.said_fatal && poll_fn(|cx| self.poll_fill(cx)).await.is_ok() {
+                self.input.clear();
+                baton_host::yield_now().await;
+            }
+            Some(())
         };
         let _gone_either_way = baton_host::timeout(PARTING_TIME, parting).await;
     }
@@ -189,8 +191,10 @@ impl Client for Connection {
     }
 
     fn reply(&mut self, reply: Reply<'_>) {
-        if let Reply::BackendKey(key) = reply {
-            self.key = Some(key);
+        match reply {
+            Reply::BackendKey(key) => self.key = Some(key),
+            Reply::Fatal(_) => self.said_fatal = true,
+            _ => {}
         }
         encode::reply(&mut self.output, reply);
     }

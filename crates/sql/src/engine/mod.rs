@@ -115,7 +115,7 @@ impl Engine {
         self.workers.iter().fold(sessions, |sum, worker| sum.plus(&worker.statistics.lock()))
     }
 
-    /// Admits no more sessions, and ends each one once it is outside a transaction, or else after
+    /// Admits no more sessions, and ends each one between two transactions, or else after
     /// a short grace. A commit that is under way gets its answer.
     pub async fn drain(&self) {
         self.draining.store(true, Ordering::Relaxed);

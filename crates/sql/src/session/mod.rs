@@ -37,6 +37,10 @@ use crate::environment::{Environment, SessionState, wall_clock};
 use crate::settings::Values;
 use crate::{Client, Disconnected, Reply, Request, TransactionStatus};
 
+/// How long a leaving node waits for an idle session's next statement.
+const PARTING_SILENCE: std::time::Duration = std::time::Duration::from_millis(500);
+const LEAVING: &str = "this node is leaving the cluster";
+
 /// A client that has logged in. Give it its connection with [`Session::serve`].
 pub struct Session(Rc<SessionState>);
 
@@ -305,7 +309,7 @@ impl Conversation<'_> {
     async fn wait_for_request(&mut self) -> Outcome {
         self.check_signal()?;
         if !self.requests.is_empty() {
-            return Ok(());
+            return self.refuse_if_dismissed();
         }
         self.forget_last_read();
         let (limit, state, what) = {
@@ -321,16 +325,17 @@ impl Conversation<'_> {
                 ),
             }
         };
-        let mut timer = limit.map(baton_host::sleep);
+        let (mut timer, mut parting) = (limit.map(baton_host::sleep), None);
         poll_fn(|cx| {
             self.state.handle.waker.register(cx.waker());
             self.check_signal()?;
             self.notice_end_of_life()?;
             if self.client.poll_receive(cx, &mut self.requests)?.is_ready() {
-                return Poll::Ready(Ok(()));
+                return Poll::Ready(self.refuse_if_dismissed());
             }
-            if self.block.is_idle() && self.state.handle.has(Signal::Drain) {
-                return Poll::Ready(Err(terminated("this node is leaving the cluster")));
+            let wait = || baton_host::sleep(PARTING_SILENCE);
+            if self.is_dismissed() && parting.get_or_insert_with(wait).poll_unpin(cx).is_ready() {
+                return Poll::Ready(Err(terminated(LEAVING)));
             }
             match timer.as_mut().map(|timer| timer.poll_unpin(cx)) {
                 Some(Poll::Ready(())) => {
@@ -341,6 +346,18 @@ impl Conversation<'_> {
             }
         })
         .await
+    }
+
+    fn is_dismissed(&self) -> bool {
+        self.state.handle.has(Signal::Drain) && self.block.is_idle()
+    }
+
+    /// A leaving node says so in answer to the next statement. Sent right behind the last reply, the
+    /// error can reach a driver first, and make it report a failure for a commit that succeeded.
+    fn refuse_if_dismissed(&self) -> Outcome {
+        use Request::{Bind, Parse, Query};
+        let is_statement = matches!(self.requests.front(), Some(Query(_) | Parse { .. } | Bind(_)));
+        if is_statement && self.is_dismissed() { Err(terminated(LEAVING)) } else { Ok(()) }
     }
 
     /// The next request of a `COPY`, whose wait a cancel or the statement's timeout cuts short.

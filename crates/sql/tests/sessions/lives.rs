@@ -153,7 +153,9 @@ fn a_drain_lets_an_open_transaction_commit() {
         let clients = async {
             assert_eq!(idle.answer().await, "FATAL:  57P01, <closed>");
             assert_eq!(busy.ask("COMMIT").await, "COMMIT");
-            assert_eq!(busy.answer().await, "FATAL:  57P01, <closed>");
+            let pause = std::time::Duration::from_millis(100);
+            assert!(baton_host::timeout(pause, busy.answer()).await.is_err(), "it is too soon");
+            assert_eq!(busy.ask("UPDATE t SET v = 2").await, "FATAL:  57P01, <closed>");
         };
         futures::future::join(drained, clients).await;
     });
