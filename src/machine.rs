@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::pin::pin;
 
+use anyhow::{Result, ensure};
 use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
@@ -14,9 +15,11 @@ pub const SUPERVISED: &str = "BATON_SUPERVISED";
 
 /// Each client needs a file.
 const ENOUGH_FILES: u64 = 4096;
+/// With fewer, a cluster could run out of them for its own connections and blocks.
+const LEAST_FILES: u64 = 1024;
 
 /// Starts the log, raises the limit on files, and ties the process to its supervisor if it has one.
-pub fn become_server() {
+pub fn become_server() -> Result<()> {
     let level = options::variable("BATON_LOG").and_then(|level| level.parse().ok());
     let log = tracing_subscriber::fmt()
         .with_max_level(level.unwrap_or(Level::INFO))
@@ -33,11 +36,14 @@ pub fn become_server() {
     }
     baton_bench::allow_many_connections();
     if let Some(limit) = getrlimit(Resource::Nofile).current.filter(|&n| n < ENOUGH_FILES) {
-        tracing::warn!(
+        let advice = format!(
             "this process may open only {limit} files, and each connection needs one; raise \
-             `ulimit -Hn`, or LimitNOFILE under systemd"
+             `ulimit -Hn`, or LimitNOFILE under systemd, to {ENOUGH_FILES} or more"
         );
+        ensure!(limit >= LEAST_FILES, advice);
+        tracing::warn!("{advice}");
     }
+    Ok(())
 }
 
 /// Catches SIGINT and SIGTERM from now on. The future ends at the first of them.

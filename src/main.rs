@@ -8,10 +8,11 @@ mod machine;
 mod memory;
 mod options;
 mod supervisor;
+mod usage;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// A clustered SQL database in which a node crash costs a blink.
 #[derive(Parser)]
@@ -42,7 +43,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Arguments::parse().command {
+    let arguments = Arguments::try_parse();
+    let arguments = arguments.unwrap_or_else(|error| usage::exit(&error, &Arguments::command()));
+    let result = match arguments.command {
         Command::Up(options) => commands::up::run(&options),
         Command::Storage(options) => commands::storage::run(options),
         Command::Node(options) => commands::node::run(options),
@@ -52,7 +55,6 @@ fn main() -> ExitCode {
         Command::PageKey(source) => {
             source.secret().and_then(|secret| commands::say(baton_node::page_key(&secret)))
         }
-
         Command::Bench(options) => baton_bench::run(*options),
     };
     match result {

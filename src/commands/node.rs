@@ -56,7 +56,7 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     let threads = options.threads.unwrap_or(baton_host::cores().min(8));
     let config = configure(options)?;
-    machine::become_server();
+    machine::become_server()?;
     memory::prepare(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());

@@ -34,7 +34,7 @@ pub fn run(options: Options) -> Result<()> {
         log_memory: bytes / 3,
         ..ServerConfig::new(options.dir, options.listen, options::secret()?)
     };
-    machine::become_server();
+    machine::become_server()?;
     memory::prepare(bytes);
     baton_host::run(options.threads.unwrap_or((baton_host::cores() / 4).clamp(2, 8)), async {
         let stop = machine::stop_signal();

@@ -3,15 +3,7 @@
 use std::net::TcpListener;
 use std::process::Command;
 
-use crate::harness::{Cluster, baton, free_address};
-
-#[track_caller]
-fn assert_advises(command: &mut Command, advice: &str) {
-    let output = command.output().unwrap();
-    let message = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success());
-    assert!(message.lines().next().is_some_and(|line| line.contains(advice)), "{message}");
-}
+use crate::harness::{Cluster, assert_advises, baton, free_address};
 
 fn node(storage: &str, sql: &str, peer: &str) -> Command {
     baton(&format!("node --id 9 --threads 1 --storage {storage} --sql {sql} --peer {peer}"))
@@ -19,6 +11,11 @@ fn node(storage: &str, sql: &str, peer: &str) -> Command {
 
 #[test]
 fn wrong_flags() {
+    assert_advises(&mut baton("up --node 3"), "'--nodes'");
+    assert_advises(&mut baton("up --colour"), "see `baton up --help`");
+    assert_advises(&mut baton("stats"), "'status'");
+    assert_advises(&mut baton("node --id 1"), "--storage <HOST:PORT");
+    assert_advises(&mut baton("bench failover --nodes"), "see `baton bench failover --help`");
     assert_advises(&mut baton("up --cache lots"), "write it like 256MiB");
     assert_advises(&mut baton("up --cache 1KiB"), "at least 1MiB");
     assert_advises(&mut baton("up --threads 0"), "from 1 to 64");
@@ -37,6 +34,10 @@ fn taken_ports() {
     let (taken, free) = (address.to_string(), free_address());
     assert_advises(&mut node(&free, &taken, &free_address()), "another --sql");
     assert_advises(&mut node(&free, &free_address(), &taken), "another --peer");
+    let mut http = node(&free, &free_address(), &free_address());
+    assert_advises(http.args(["--http", &taken]), "another --http");
+    let mut storage = baton(&format!("storage --listen {taken} --dir"));
+    assert_advises(storage.arg(dir.path().join("storage")), "another --listen");
     let mut up = baton(&format!("up --port {}", address.port()));
     assert_advises(up.arg("--dir").arg(dir.path()), "another --port");
 }
@@ -52,4 +53,17 @@ fn wrong_secrets_and_addresses() {
     let evict = |node| baton(&format!("evict --storage {} --nodes {node}", cluster.storage));
     assert_advises(&mut evict(7), "node 7 is not a member");
     assert_advises(&mut evict(0), "would leave no node");
+}
+
+#[test]
+fn a_low_file_limit() {
+    let dir = tempfile::tempdir().unwrap();
+    let storage = format!("storage --listen {} --dir {}", free_address(), dir.path().display());
+    let node = node(&free_address(), &free_address(), &free_address());
+    for command in [baton(&storage), node] {
+        let mut limited = Command::new("sh");
+        limited.args(["-c", "ulimit -n 200 && exec \"$@\"", "sh"]).arg(command.get_program());
+        limited.args(command.get_args()).env("BATON_SECRET", "the tests' secret");
+        assert_advises(&mut limited, "raise `ulimit -Hn`");
+    }
 }

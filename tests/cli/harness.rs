@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
@@ -28,6 +29,15 @@ pub fn output(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{output:?}");
     String::from_utf8(output.stdout).unwrap()
+}
+
+/// Runs a command that must fail, with one line that holds `advice`.
+#[track_caller]
+pub fn assert_advises(command: &mut Command, advice: &str) {
+    let output = command.output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success());
+    assert!(message.lines().count() == 1 && message.contains(advice), "{message}");
 }
 
 pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
@@ -85,8 +95,12 @@ impl Process {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
     }
 
-    pub fn stop(mut self, signal: Signal) -> ExitStatus {
+    pub fn stop(self, signal: Signal) -> ExitStatus {
         self.signal(signal);
+        self.wait()
+    }
+
+    pub fn wait(mut self) -> ExitStatus {
         eventually("a process to end", || self.0.try_wait().unwrap())
     }
 }
@@ -128,15 +142,24 @@ impl Cluster {
 
     pub fn start(size: usize) -> Self {
         let mut cluster = Self::plan(size);
-        cluster.start_storage();
-        (0..size).for_each(|id| cluster.start_node(id));
-        (0..size).for_each(|id| cluster.await_health(id, 200));
+        cluster.start_all();
         cluster
+    }
+
+    pub fn start_all(&mut self) {
+        self.start_storage();
+        (0..self.nodes.len()).for_each(|id| self.start_node(id));
+        (0..self.nodes.len()).for_each(|id| self.await_health(id, 200));
+    }
+
+    /// The storage server's.
+    pub fn folder(&self) -> PathBuf {
+        self.dir.path().join("storage")
     }
 
     pub fn start_storage(&mut self) {
         let mut command = baton(&format!("storage --threads 2 --listen {}", self.storage));
-        self.server = Some(Process::start(command.arg("--dir").arg(self.dir.path())));
+        self.server = Some(Process::start(command.arg("--dir").arg(self.folder())));
     }
 
     /// Silence is given long, so that a test machine that stalls evicts nobody.
@@ -162,9 +185,13 @@ impl Cluster {
         eventually(&format!("node {id}'s health to be {code}"), answer);
     }
 
-    pub fn try_connect(&self, id: usize) -> Result<Client, postgres::Error> {
+    pub fn login(&self, id: usize) -> tokio_postgres::Config {
         let url = format!("postgresql://baton@{}/baton", self.nodes[id].sql);
-        url.parse::<postgres::Config>()?.password(PASSWORD).connect(NoTls)
+        url.parse::<tokio_postgres::Config>().unwrap().password(PASSWORD).clone()
+    }
+
+    pub fn try_connect(&self, id: usize) -> Result<Client, postgres::Error> {
+        postgres::Config::from(self.login(id)).connect(NoTls)
     }
 
     pub fn connect(&self, id: usize) -> Client {

@@ -1,6 +1,8 @@
 //! The `baton` program as an operator uses it: real processes, sockets and files.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod bank;
+mod day_to_day;
 mod errors;
 mod harness;
 mod monitoring;

@@ -59,17 +59,3 @@ fn a_client_stays_connected_while_its_node_is_evicted_and_rejoins() {
     assert_eq!(refusal.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
     assert_eq!(number(&mut client, ADD), 2);
 }
-
-#[test]
-fn a_lone_survivor_serves_once_an_operator_evicts_the_rest() {
-    let mut cluster = Cluster::start(3);
-    cluster.connect(1).batch_execute(TABLE).unwrap();
-    [1, 2].into_iter().for_each(|id| cluster.signal_node(id, Signal::STOP));
-    [1, 2].into_iter().for_each(|id| assert!(!cluster.stop_node(id, Signal::KILL).success()));
-    cluster.await_health(0, 503);
-    assert_eq!(cluster.members(), [0, 1, 2]);
-
-    cluster.operate("evict --nodes 1,2");
-    cluster.await_health(0, 200);
-    assert_eq!(number(&mut cluster.connect(0), ADD), 1);
-}

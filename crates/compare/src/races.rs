@@ -76,14 +76,20 @@ fn race(seed: u64) -> Schedule {
     let mut pick = |choices: &[&'static str]| choices[random.usize(..choices.len())];
     let level = pick(&["READ COMMITTED", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"]);
     let key = pick(&["PRIMARY KEY", "PRIMARY KEY", "NOT NULL UNIQUE"]);
-    let action = pick(&["", "ON DELETE CASCADE ON UPDATE CASCADE", "ON DELETE SET NULL", "INITIALLY DEFERRED"]);
+    let action = pick(&[
+        "",
+        "ON DELETE CASCADE ON UPDATE CASCADE",
+        "ON DELETE SET NULL",
+        "INITIALLY DEFERRED",
+    ]);
     let setup = format!(
         "CREATE TABLE account (id int {key}, code int UNIQUE, balance int);
          CREATE TABLE entry (id int PRIMARY KEY, account int REFERENCES account (id) {action});
          INSERT INTO account VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3);
          INSERT INTO entry VALUES (1, 1)"
     );
-    let (is_serializable, begin) = (level == "SERIALIZABLE", format!("BEGIN ISOLATION LEVEL {level}"));
+    let (is_serializable, begin) =
+        (level == "SERIALIZABLE", format!("BEGIN ISOLATION LEVEL {level}"));
     let mut steps = Vec::new();
     let mut add = |session, sql: String| steps.push(Step { session, sql, pace: Pace::IfFree });
     for session in 0..2 {
@@ -104,7 +110,10 @@ fn race(seed: u64) -> Schedule {
     }
     let first = random.usize(..2);
     for session in [first, 1 - first, first] {
-        add(session, if is_serializable || random.u32(..5) > 0 { "COMMIT" } else { "ROLLBACK" }.into());
+        add(
+            session,
+            if is_serializable || random.u32(..5) > 0 { "COMMIT" } else { "ROLLBACK" }.into(),
+        );
     }
     Schedule { name: format!("seed {seed}: id {key}, {action}"), setup: vec![setup], steps }
 }

@@ -152,7 +152,8 @@ impl Stage {
                 pending.insert(step.session, (at, Box::pin(answer)));
             }
             // An answer may free the others, so they are all looked at again.
-            let (mut waits, mut sessions) = (BTreeMap::new(), pending.keys().copied().collect_vec());
+            let (mut waits, mut sessions) =
+                (BTreeMap::new(), pending.keys().copied().collect_vec());
             sessions.sort_by_key(|session| *session != step.session);
             while let Some(&session) = sessions.iter().find(|each| !waits.contains_key(*each)) {
                 let expected = match guide {
@@ -243,7 +244,11 @@ async fn has_serial_order(
     Ok(false)
 }
 
-pub async fn judge(schedule: &Schedule, baton: &Stage, postgres: &Stage) -> anyhow::Result<Verdict> {
+pub async fn judge(
+    schedule: &Schedule,
+    baton: &Stage,
+    postgres: &Stage,
+) -> anyhow::Result<Verdict> {
     let name = &schedule.name;
     let expected = postgres.play(schedule, None).await.context(format!("{name} in PostgreSQL"))?;
     let actual = baton.play(schedule, Some(&expected)).await.context(format!("{name} in Baton"))?;

@@ -39,7 +39,11 @@ fn passes(header: &[&str], expected: &str, answer: &Answer) -> bool {
 }
 
 /// The records go to the nodes in turn. Says how they went, and how many failed.
-pub async fn run(text: &str, nodes: &[Config], postgres: &Config) -> anyhow::Result<(String, usize)> {
+pub async fn run(
+    text: &str,
+    nodes: &[Config],
+    postgres: &Config,
+) -> anyhow::Result<(String, usize)> {
     let postgres = Connection::open(postgres, SCHEMA).await?;
     let baton = try_join_all(nodes.iter().map(|node| Connection::join(node, SCHEMA))).await?;
     baton[0].empty(SCHEMA).await?;

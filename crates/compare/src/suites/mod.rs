@@ -64,7 +64,9 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             let (summary, failures) = match name.rsplit('.').next() {
                 Some("spec") => play(&isolation::read(&name, &text)?, baton, postgres).await?,
                 Some("test") => logic::run(&text, baton, postgres).await?,
-                _ if name == "postgres.md" => play(&hermitage::read(&text), baton, postgres).await?,
+                _ if name == "postgres.md" => {
+                    play(&hermitage::read(&text), baton, postgres).await?
+                }
                 _ => continue,
             };
             println!("{name} on {} of {} nodes: {summary}", baton.len(), cluster.len());

@@ -20,7 +20,7 @@ const RETRY_WHEN_FULL: Duration = Duration::from_millis(100);
 pub enum ServerError {
     #[error("another storage server is using {}: stop it, or choose another folder", .0.display())]
     InUse(PathBuf),
-    #[error("cannot listen on {0}: {1}")]
+    #[error("cannot listen on {0}: {1}; choose another --listen address")]
     Listen(String, io::Error),
     #[error("cannot use {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
