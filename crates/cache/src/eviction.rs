@@ -2,6 +2,10 @@
 //!
 //! A dirty victim is *doomed*: it is written, and dropped when storage has it. The hand starts
 //! before the cache is full, so that users seldom wait for room.
+//!
+//! A cache that is smaller than a few transactions' working set would evict each block just before
+//! its next use, whatever it chose. So there the hand is slowed down, and the cache overdraws up to
+//! a *ceiling* to keep the blocks that are in use. Any larger cache is its own ceiling.
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -11,16 +15,19 @@ use baton_model::{BlockId, Evicted};
 use tokio::sync::Notify;
 
 use crate::buckets::Counted;
-use crate::{Cache, CacheError};
+use crate::{Cache, CacheError, Config};
 
 /// What a frame costs beyond its block.
 pub(crate) const FRAME_BYTES: usize = 256;
 /// How many times in a row the hand rests, having freed nothing, before it spares no block.
 const LONGEST_DEARTH: usize = 20;
+/// The least time for one lap of the hand, while there is room below the ceiling.
+const SLOW_LAP: Duration = Duration::from_millis(500);
 const BUCKETS_PER_TURN: usize = 16;
 
 pub(crate) struct Occupancy {
     capacity: usize,
+    ceiling: usize,
     frames: AtomicUsize,
     doomed: AtomicUsize,
     crowded: Notify,
@@ -28,10 +35,10 @@ pub(crate) struct Occupancy {
 }
 
 impl Occupancy {
-    pub(crate) fn new(capacity_bytes: usize, block_size: usize) -> Self {
+    pub(crate) fn new(config: &Config, block_size: usize) -> Self {
         let (frames, doomed, crowded, room) = Default::default();
-        let capacity = (capacity_bytes / (block_size + FRAME_BYTES)).max(8);
-        Self { capacity, frames, doomed, crowded, room }
+        let capacity = (config.capacity_bytes / (block_size + FRAME_BYTES)).max(8);
+        Self { capacity, ceiling: capacity.max(config.working_set), frames, doomed, crowded, room }
     }
 
     pub(crate) fn frames(&self) -> usize {
@@ -39,25 +46,28 @@ impl Occupancy {
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.frames() >= self.capacity
+        self.frames() >= self.ceiling
     }
 
     /// Whether the hand should move. Past images can't be stored while their block's holder is
     /// silent, so a full cache looks for more victims even when many are doomed already.
-    fn is_crowded(&self) -> bool {
+    fn crowds(&self, limit: usize) -> bool {
         let (frames, doomed) = (self.frames(), self.doomed.load(SeqCst));
         let staying = frames.saturating_sub(doomed);
-        staying > self.capacity - self.capacity / 8
-            || frames >= self.capacity && doomed <= self.capacity / 3
+        staying > limit - limit / 8 || frames >= limit && doomed <= limit / 3
+    }
+
+    async fn until_it_crowds(&self, limit: usize) {
+        baton_host::until_true(&self.crowded, || self.crowds(limit)).await;
     }
 
     pub(crate) fn update(&self, was: Counted, now: Counted) {
         self.doomed.fetch_add(now.doomed.wrapping_sub(was.doomed), SeqCst);
         let before = self.frames.fetch_add(now.frames.wrapping_sub(was.frames), SeqCst);
-        if before >= self.capacity && now.frames < was.frames {
+        if before >= self.ceiling && now.frames < was.frames {
             self.room.notify_one();
         }
-        if self.is_crowded() {
+        if self.crowds(self.capacity) {
             self.crowded.notify_one();
         }
     }
@@ -91,8 +101,11 @@ impl Cache {
         let (buckets, mut fruitless, mut rests) = (ids.len(), 0, 0);
         let bare_locks = self.0.config.uncached_locks / buckets;
         for (step, id) in ids.cycle().enumerate() {
-            while !occupancy.is_crowded() {
-                occupancy.crowded.notified().await;
+            occupancy.until_it_crowds(occupancy.capacity).await;
+            if !occupancy.crowds(occupancy.ceiling) {
+                let pause = SLOW_LAP / buckets as u32;
+                let _ =
+                    baton_host::timeout(pause, occupancy.until_it_crowds(occupancy.ceiling)).await;
             }
             let freed = self.latch(id, |shard| {
                 let staying = |bucket: &baton_locks::Bucket| bucket.frames() - bucket.doomed();

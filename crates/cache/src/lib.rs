@@ -47,6 +47,8 @@ pub enum CacheError {
 pub struct Config {
     /// The memory for blocks, past images included.
     pub capacity_bytes: usize,
+    /// A cache of fewer blocks than this may grow to so many while they are all in use.
+    pub working_set: usize,
     /// How many locks are kept on blocks that have left the cache.
     pub uncached_locks: usize,
     /// How long a block may stay dirty. A longer time absorbs more changes per write.
@@ -61,6 +63,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             capacity_bytes: 1 << 30,
+            working_set: 256,
             uncached_locks: 4 << 20,
             horizon: Duration::from_secs(12),
             log_bytes: 64 << 20,
@@ -74,6 +77,7 @@ impl Config {
     pub fn tiny(block_size: usize, blocks: usize) -> Self {
         Self {
             capacity_bytes: blocks * (block_size + eviction::FRAME_BYTES),
+            working_set: 0,
             uncached_locks: blocks,
             horizon: Duration::from_millis(400),
             log_bytes: 32 << 10,
@@ -104,7 +108,7 @@ impl Cache {
             life: life.clone(),
             log: Log::new(life.storage().clone()),
             buckets: Buckets::new(&Arc::new(Roster::new(life.id(), life.view()))),
-            occupancy: Occupancy::new(config.capacity_bytes, life.storage().block_size()),
+            occupancy: Occupancy::new(&config, life.storage().block_size()),
             writes: WriteQueue::default(),
             recovery: Recovery::default(),
             counters: Counters::default(),
