@@ -33,6 +33,8 @@ pub struct Cluster {
     pub(crate) twin: NodeMachine,
     pub(crate) pace: Pace,
     pub(crate) violation: SetOnce<Violation>,
+    /// The commits after healing were too slow. The run goes on, so that its history is checked.
+    pub(crate) lateness: Cell<Option<Violation>>,
     pub(crate) disk_has_been_full: Cell<bool>,
     /// While set, storage may stop because its folder is an older copy.
     pub folder_is_older: Cell<bool>,
@@ -74,6 +76,7 @@ impl Cluster {
             scenario,
             pace: Pace::default(),
             violation: SetOnce::new(),
+            lateness: Cell::new(None),
             disk_has_been_full: Cell::new(false),
             folder_is_older: Cell::new(false),
             disk_has_failed: Cell::new(false),

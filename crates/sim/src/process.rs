@@ -80,6 +80,11 @@ type Exit = Result<(), Box<dyn std::error::Error>>;
 
 fn cache_config(scenario: &Scenario) -> baton_cache::Config {
     baton_cache::Config {
+        working_set: if scenario.cache_overdraws {
+            baton_cache::Config::default().working_set
+        } else {
+            0
+        },
         uncached_locks: scenario.lock_limit,
         horizon: scenario.checkpoint_horizon,
         log_bytes: scenario.log_limit,

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_host::{now, sleep, timeout};
+use baton_host::{Instant, now, sleep, timeout};
 use baton_simhost::random::one_in;
 use futures::future::{Either, join_all, select};
 
@@ -20,8 +20,6 @@ use crate::{blocks, sql};
 const PATIENCE: Duration = Duration::from_secs(30);
 /// How many commits of the full workload a cluster makes once it has healed.
 const MIXED_COMMITS: usize = 200;
-/// The most that a payment may cost, in mean delays of the network and the disk together.
-const DELAYS_PER_PAYMENT: u32 = 50;
 const LONGEST_SCRIPT: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
@@ -65,7 +63,12 @@ pub fn simulate<T: 'static>(
             let output = timeout(LONGEST_SCRIPT, script(&cluster)).await;
             let output =
                 output.map_err(|_| Checker::Progress.violation("the script is stuck"))??;
-            conclude(&cluster).await.map(|()| output)
+            let concluded = conclude(&cluster).await;
+            match (concluded, cluster.lateness.take()) {
+                (Err(graver), _) if graver.checker != Checker::Progress => Err(graver),
+                (_, Some(lateness)) => Err(lateness),
+                (concluded, None) => concluded.map(|()| output),
+            }
         };
         let verdict = match select(pin!(cluster.violation.wait()), pin!(work)).await {
             Either::Left((violation, _)) => Err(violation.clone()),
@@ -110,57 +113,40 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     let clients = cluster.start_clients();
     let tally = faults::inject(cluster).await;
     cluster.heal();
-    let pace = &cluster.pace;
-    commit_until(cluster, pace.commits() + MIXED_COMMITS, LONGEST_SCRIPT).await?;
-    let late_pace = time_orderly_commits(cluster).await?;
-    pace.stop();
+    cluster.lateness.set(commit_after_healing(cluster).await.err());
+    cluster.pace.stop();
     step("finishing the clients' transactions", join_all(clients)).await?;
-    if let Some(together) = late_pace {
-        let host = &cluster.scenario.host;
-        let ceiling = (host.network_delay.mean() + host.disk_delay.mean()) * DELAYS_PER_PAYMENT;
-        let alone = step("timing lone payments", sql::time_lone_payments(cluster)).await??;
-        require!(
-            Checker::Progress,
-            together <= alone.min(ceiling),
-            "commits crawl: {together:?} each, {alone:?} alone, {ceiling:?} at most"
-        );
-    }
     Ok(tally)
 }
 
-/// Runs up to the scenario's count of commits, or now and then for that many more. Clients still
-/// fight over the hot rows, but stop dawdling and deadlocking, so that the time is the cluster's own.
-///
-/// With the slowest disks and the smallest caches, SQL payments that all need one row cannot be
-/// done in time even with no pause between them. If they are late, this returns the time that each
-/// took, which the caller holds to what the simulated hardware allows.
-async fn time_orderly_commits(cluster: &Cluster) -> Verdict<Option<Duration>> {
-    let (pace, began, before) = (&cluster.pace, now(), cluster.pace.commits());
-    let target = cluster.scenario.commits + if one_in(4) { before } else { 0 };
+/// Reaches the scenario's count of commits in time: first with the full workload, and then with
+/// payments that fight over the hot rows, but neither dawdle nor deadlock. Now and then the payments
+/// must make up the whole count by themselves, in a time of their own.
+async fn commit_after_healing(cluster: &Cluster) -> Verdict {
+    let (pace, count, deadline) = (&cluster.pace, cluster.scenario.commits, now() + PATIENCE);
+    commit_until(cluster, pace.commits() + MIXED_COMMITS, deadline).await?;
     pace.orderly.set(true);
-    let limit = if cluster.scenario.stack == Stack::Sql { LONGEST_SCRIPT } else { PATIENCE };
-    commit_until(cluster, target, limit).await?;
-    let took = began.elapsed();
-    Ok((took > PATIENCE).then(|| took / (pace.commits() - before) as u32))
+    let again = one_in(4).then(|| (pace.commits() + count, now() + PATIENCE));
+    commit_until(cluster, count, deadline).await?;
+    if let Some((target, deadline)) = again {
+        commit_until(cluster, target, deadline).await?;
+    }
+    Ok(())
 }
 
-/// Keeps the clients of a healthy cluster running flat out. It may not stall.
-async fn commit_until(cluster: &Cluster, target: usize, limit: Duration) -> Verdict {
-    let (pace, began) = (&cluster.pace, now());
-    let mut latest = (pace.commits(), began);
+/// Keeps the clients of a healthy cluster running flat out. It may neither stall nor be late.
+async fn commit_until(cluster: &Cluster, target: usize, deadline: Instant) -> Verdict {
+    let pace = &cluster.pace;
+    let mut latest = (pace.commits(), now());
     while latest.0 < target {
         pace.rush(40).await;
         if pace.commits() > latest.0 {
             latest = (pace.commits(), now());
         }
         require!(Checker::Progress, latest.1.elapsed() <= LONGEST_STALL, "commits have stopped");
-        require!(
-            Checker::Progress,
-            began.elapsed() <= limit,
-            "commits crawl: {} of {target}",
-            latest.0
-        );
+        require!(Checker::Progress, now() <= deadline, "commits crawl: {} of {target}", latest.0);
     }
+    tracing::info!(target, spare = ?(deadline - now()), "the commits are done");
     Ok(())
 }
 

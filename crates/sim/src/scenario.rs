@@ -31,6 +31,9 @@ pub struct Scenario {
     pub workers: usize,
     pub block_size: usize,
     pub cache_blocks: usize,
+    /// The cache may overdraw, as a shipped one of this size does. Without that, its users wait for
+    /// room all the time, and no thousand payments fit in 30 s on the slowest disks or network.
+    pub cache_overdraws: bool,
     pub lock_limit: usize,
     pub buckets: usize,
     pub checkpoint_horizon: Duration,
@@ -67,7 +70,9 @@ impl Scenario {
         let many = 6 + seed.wrapping_mul(7) % 11;
         let nodes = pick(&[2, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, many]) as usize;
         let outages = nodes > 2 && pick(&[0, 0, 0, 0, 0, 0, 0, 1]) == 1;
+        let is_slow = host.network_delay.mean().max(host.disk_delay.mean()).as_micros() > 500;
         Self {
+            cache_overdraws: stack == Stack::Sql && (is_slow || seed.is_multiple_of(3)),
             stack,
             host,
             nodes,
@@ -102,6 +107,7 @@ impl Scenario {
             workers: 2,
             block_size: 1024,
             cache_blocks: 4096,
+            cache_overdraws: false,
             lock_limit: 1 << 20,
             buckets: 16,
             checkpoint_horizon: Duration::from_secs(3600),

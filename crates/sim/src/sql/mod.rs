@@ -161,26 +161,6 @@ pub async fn write_through(cluster: &Rc<Cluster>, node: usize, keys: Range<u64>)
     persist(cluster, Some(node), write).await;
 }
 
-/// The mean time of an orderly payment, when they run one at a time on random nodes.
-pub async fn time_lone_payments(cluster: &Rc<Cluster>) -> Verdict<Duration> {
-    const PAYMENTS: u32 = 100;
-    let mut sessions = Vec::new();
-    for node in 0..cluster.scenario.nodes {
-        sessions.push(connect(cluster, Some(node)).await);
-    }
-    let began = baton_host::now();
-    for _ in 0..PAYMENTS {
-        let session = &mut sessions[below(cluster.scenario.nodes)];
-        session.patience = LONGEST_STALL * 2;
-        let id = session.begin_attempt();
-        let author = Author { scenario: &cluster.scenario, id, own_rows: &[] };
-        let committed =
-            matches!(session.run(id, author.draw_orderly()).await, Ending::Acknowledged(_));
-        require!(Checker::Progress, committed, "{id} failed with the cluster to itself");
-    }
-    Ok(began.elapsed() / PAYMENTS)
-}
-
 /// Asks again about every outcome that was ever unknown, and about some others.
 pub async fn recall_outcomes(cluster: &Rc<Cluster>) {
     let attempts = cluster.history().attempts.clone();

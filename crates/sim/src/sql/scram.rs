@@ -2,11 +2,11 @@
 //! controls, and stretch the password anew for each connection, which would dominate a run.
 
 use std::cell::RefCell;
+use std::num::NonZeroU32;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use hmac::{Hmac, KeyInit, Mac};
-use sha2::{Digest, Sha256};
+use ring::{digest, hmac, pbkdf2};
 
 pub const PASSWORD: &str = "simulated";
 
@@ -14,21 +14,28 @@ type Key = [u8; 32];
 
 thread_local! {
     /// The last salt and count of rounds, and the key that they gave.
-    static STRETCHED: RefCell<Option<((String, u32), Key)>> = const { RefCell::new(None) };
+    static STRETCHED: RefCell<Option<((String, NonZeroU32), Key)>> = const { RefCell::new(None) };
 }
 
-fn sign(key: &[u8], message: &[u8]) -> Key {
-    let mac = Hmac::<Sha256>::new_from_slice(key).expect("any key length is valid");
-    mac.chain_update(message).finalize().into_bytes().into()
+fn sign(key: &[u8], message: &[u8]) -> hmac::Tag {
+    hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), message)
 }
 
-fn stretch(salt: &str, rounds: u32) -> Key {
+fn stretch(salt: &str, rounds: NonZeroU32) -> Key {
     let recipe = (salt.to_owned(), rounds);
     STRETCHED.with_borrow_mut(|last| {
         last.take_if(|(known, _)| *known != recipe);
         let fresh = || {
             let salt = BASE64.decode(salt).expect("the salt is base64");
-            (recipe, pbkdf2::pbkdf2_hmac_array::<Sha256, 32>(PASSWORD.as_bytes(), &salt, rounds))
+            let mut key = Key::default();
+            pbkdf2::derive(
+                pbkdf2::PBKDF2_HMAC_SHA256,
+                rounds,
+                &salt,
+                PASSWORD.as_bytes(),
+                &mut key,
+            );
+            (recipe, key)
         };
         last.get_or_insert_with(fresh).1
     })
@@ -57,8 +64,9 @@ impl Scram {
         let key = sign(&stretch(field("s="), rounds), b"Client Key");
         let answer = format!("c=biws,r={}", field("r="));
         let transcript = format!("{},{challenge},{answer}", self.greeting);
-        let signature = sign(&Sha256::digest(key), transcript.as_bytes());
-        let proof: Key = std::array::from_fn(|at| key[at] ^ signature[at]);
+        let signature =
+            sign(digest::digest(&digest::SHA256, key.as_ref()).as_ref(), transcript.as_bytes());
+        let proof: Key = std::array::from_fn(|at| key.as_ref()[at] ^ signature.as_ref()[at]);
         format!("{answer},p={}", BASE64.encode(proof)).into_bytes()
     }
 }
