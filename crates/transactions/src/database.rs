@@ -52,6 +52,8 @@ pub struct Config {
     pub cached_verdicts: usize,
     /// Key ranges that a transaction or the sweeper tracks before it merges neighbours.
     pub max_spans: usize,
+    /// Values in overflow that the sweeper keeps track of. The vacuum finds any more.
+    pub max_values_to_free: usize,
     /// The most values that a node draws from a sequence at once.
     pub max_sequence_range: u64,
     /// How long the vacuum lets the cluster settle before it starts.
@@ -66,6 +68,7 @@ impl Default for Config {
             spare_blocks: 64,
             cached_verdicts: 1 << 16,
             max_spans: 1 << 14,
+            max_values_to_free: 1 << 18,
             max_sequence_range: 1 << 16,
             vacuum_delay: Duration::from_secs(120),
         }
@@ -79,6 +82,7 @@ impl Config {
             spare_blocks: 4,
             cached_verdicts: 64,
             max_spans: 8,
+            max_values_to_free: 32,
             max_sequence_range: 8,
             vacuum_delay: Duration::from_millis(500),
             ..Self::default()
@@ -175,7 +179,7 @@ impl Database {
             scratch: Scratch::new(life.member().slot, config.spare_blocks),
             sequences: Sequences::default(),
             sessions: Sessions::default(),
-            sweeper: Sweeper::new(config.max_spans),
+            sweeper: Sweeper::new(&config),
             vacuum: Vacuum::default(),
             writers: Writers::new(life.id(), config.cached_verdicts),
             forest: OnceLock::new(),

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::commit::knowledge::{Knowledge, LATEST};
-use crate::database::{Node, system};
+use crate::database::{Config, Node, system};
 use crate::row::cell::Cell;
 use crate::row::tidy::{Litter, revision};
 use crate::spans::{Span, Spans, Writes};
@@ -24,12 +24,11 @@ use crate::{Direction, Error, Result};
 const WORTH_STAMPING: u64 = 100_000;
 /// How many rounds of sweeps may wait for the horizon before new ones join the last.
 const MAX_ROUNDS: usize = 8;
-/// How many values in overflow may wait to be freed, for each span that may. The vacuum finds any more.
-const VALUES_PER_SPAN: usize = 16;
 const CONCURRENT_SWEEPS: usize = 16;
 
 pub struct Sweeper {
     max_spans: usize,
+    max_values: usize,
     chores: Mutex<Chores>,
 }
 
@@ -50,8 +49,8 @@ struct Chores {
 }
 
 impl Sweeper {
-    pub fn new(max_spans: usize) -> Self {
-        Self { max_spans, chores: Mutex::default() }
+    pub fn new(&Config { max_spans, max_values_to_free, .. }: &Config) -> Self {
+        Self { max_spans, max_values: max_values_to_free, chores: Mutex::default() }
     }
 
     pub fn sweep_soon(&self, spans: impl IntoIterator<Item = Span>) {
@@ -87,7 +86,7 @@ impl Sweeper {
     pub fn free_after(&self, at: Timestamp, tree: Tree, ids: &[OverflowId]) {
         for &id in ids {
             let mut chores = self.chores.lock();
-            if chores.overflows.len() < self.max_spans * VALUES_PER_SPAN {
+            if chores.overflows.len() < self.max_values {
                 chores.overflows.insert((at, tree, id));
             } else {
                 chores.has_forgotten = true;
