@@ -17,7 +17,7 @@ pub const ENVIRONMENT: &str = "\
 Environment:
   BATON_SECRET            What storage, nodes and commands prove to each other
   BATON_PASSWORD          The first password of the superuser `baton`
-  BATON_ENCRYPT_LOOPBACK  Set to 1 to encrypt the cluster's traffic on loopback too
+  BATON_ENCRYPT_LOOPBACK  Set to 1 to encrypt all traffic on loopback too, clients' included
   BATON_LOG               error, warn, info (the default) or debug
   BATON_LOG_FORMAT        Set to json for one JSON object per line";
 
@@ -29,11 +29,14 @@ pub fn variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
+/// Whether to protect traffic that stays on this machine like any other.
+pub fn encrypts_loopback() -> bool {
+    variable(ENCRYPT_LOOPBACK).is_some_and(|value| value != "0")
+}
+
 pub fn secret_from(text: &str) -> Secret {
-    match variable(ENCRYPT_LOOPBACK).as_deref() {
-        None | Some("0") => Secret::new(text),
-        Some(_) => Secret::new(text).encrypting_loopback(),
-    }
+    let secret = Secret::new(text);
+    if encrypts_loopback() { secret.encrypting_loopback() } else { secret }
 }
 
 pub fn secret() -> Result<Secret> {

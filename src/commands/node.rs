@@ -97,6 +97,6 @@ fn tls(options: &Options) -> Result<Option<Tls>> {
     }
     let addresses = options.sql.to_socket_addrs();
     let is_local = addresses.is_ok_and(|mut all| all.all(|address| address.ip().is_loopback()));
-    let is_wanted = options.tls || !is_local;
+    let is_wanted = options.tls || !is_local || options::encrypts_loopback();
     Ok(is_wanted.then(Tls::self_signed).transpose()?)
 }

@@ -1,4 +1,4 @@
-//! Heartbeats on the wire: one signed UDP datagram each, which begins with the protocol's version.
+//! Heartbeats on the wire: one encrypted UDP datagram each, which begins with the protocol's version.
 
 use std::cell::Cell;
 use std::net::SocketAddr;
@@ -36,7 +36,7 @@ impl Datagrams {
     }
 
     pub fn send(&mut self, heartbeat: &Heartbeat, to: impl IntoIterator<Item = String>) {
-        let datagram = self.secret.sign(&(PROTOCOL.version, heartbeat));
+        let datagram = self.secret.seal(&(PROTOCOL.version, heartbeat));
         for peer in to {
             if let Some(address) = peer.parse().ok().or_else(|| self.look_up(peer)) {
                 self.socket.send_to(&datagram, address);
@@ -60,8 +60,8 @@ impl Datagrams {
         self.verify(length)
     }
 
-    fn verify(&self, length: usize) -> Option<Heartbeat> {
-        let (version, heartbeat): (u32, _) = self.secret.verify(&self.buffer[..length])?;
+    fn verify(&mut self, length: usize) -> Option<Heartbeat> {
+        let (version, heartbeat): (u32, _) = self.secret.open(&mut self.buffer[..length])?;
         (version == PROTOCOL.version).then_some(heartbeat)
     }
 

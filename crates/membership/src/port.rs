@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use baton_host::{TcpListener, TcpStream};
 use baton_model::LifeId;
-use baton_wire::{HANDSHAKE_TIME, Protocol, Receiver, Secret, Sender, WireError};
+use baton_wire::{HANDSHAKE_TIME, Lobby, Protocol, Receiver, Secret, Sender, WireError};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 
 use crate::link::Connection;
 use crate::membership::Shared;
@@ -14,9 +13,6 @@ use crate::{Config, Life};
 
 /// Covers heartbeats, and every message of every channel.
 pub(crate) const PROTOCOL: Protocol = Protocol { name: "peer", version: 1 };
-
-/// Callers that may be in the handshake at once. More wait in the listener's queue.
-const STRANGERS: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
@@ -47,26 +43,17 @@ pub(crate) async fn probe(peer: &str, config: &Config) -> bool {
 }
 
 pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
-    let strangers = Arc::new(Semaphore::new(STRANGERS));
+    let lobby = Lobby::new("peer");
     loop {
-        let place = strangers.clone().acquire_owned().await;
-        match listener.accept().await {
-            Ok((stream, from)) => {
-                let greeting = baton_host::timeout(HANDSHAKE_TIME, greet(stream, shared.clone()));
-                baton_host::spawn(async move {
-                    if let Ok(Err(error)) = greeting.await
-                        && error.is_permanent()
-                    {
-                        tracing::warn!(%from, %error, "refused a caller on the peer port");
-                    }
-                    drop(place);
-                });
+        let (stream, stranger) = lobby.admit(&listener).await;
+        let greeting = baton_host::timeout(HANDSHAKE_TIME, greet(stream, shared.clone()));
+        baton_host::spawn(async move {
+            if let Ok(Err(error)) = greeting.await
+                && error.is_permanent()
+            {
+                stranger.log_refusal(error);
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept on the peer port");
-                baton_host::sleep(shared.config.timing.beat()).await;
-            }
-        }
+        });
     }
 }
 

@@ -9,19 +9,17 @@ use std::time::Duration;
 
 use baton_host::{TcpListener, TcpStream, timeout};
 use baton_model::Member;
-use baton_wire::Secret;
+use baton_wire::{Lobby, Secret};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::Semaphore;
 
 use crate::node::State;
 use crate::operator::{self, Report};
-use crate::{metrics, ports};
+use crate::metrics;
 
 const PAGE: &str = include_str!("page.html");
 const PAGE_KEY: &str = "cluster page";
 
-const CONNECTIONS: usize = 128;
 const LONGEST_REQUEST: usize = 8 << 10;
 const REQUEST_TIME: Duration = Duration::from_secs(3);
 /// A member that takes longer to report is shown as silent.
@@ -55,10 +53,9 @@ impl Response {
 }
 
 pub(crate) async fn serve(listener: TcpListener, state: Arc<State>) {
-    let places = Arc::new(Semaphore::new(CONNECTIONS));
+    let lobby = Lobby::new("http");
     loop {
-        let place = places.clone().acquire_owned().await;
-        let (stream, state) = (ports::accept(&listener).await, state.clone());
+        let ((stream, place), state) = (lobby.admit(&listener).await, state.clone());
         baton_host::spawn(async move {
             // A caller that fails or dawdles is simply dropped.
             let _ = timeout(REQUEST_TIME, exchange(stream, &state)).await;

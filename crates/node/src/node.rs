@@ -85,6 +85,7 @@ impl Node {
         let (node, first_password) = (config.membership.node, config.first_password);
         let engine = Engine::new(baton_sql::Config { node, first_password });
         let secret = config.membership.secret.clone();
+        config.clients.decoy_key = secret.token("unknown users");
         let (membership, parts) = Default::default();
         let state = Arc::new(State { engine: engine.clone(), secret, membership, parts });
 

@@ -1,33 +1,25 @@
 //! Admission control: how many connections there may be, and which worker each one gets.
-//!
-//! A *stranger* is a connection that has not logged in. When there are too many, new ones wait in
-//! the kernel's queue, and the oldest is closed once it has had a fair time. So a stampede is
-//! served in order, and connections that say nothing can't keep others out for long.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_host::{Instant, TcpStream};
-use baton_values::{Result, sql_error};
+use baton_host::{TcpListener, TcpStream};
+use baton_values::{Result, SqlError, sql_error};
+use baton_wire::{Lobby, Stranger};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use crate::Config;
 
-/// How long a stranger may keep its place while others wait for one.
+/// How long a client has to log in while others wait. It must stretch its password in that time.
 const FAIR_TIME: Duration = Duration::from_secs(3);
 
 pub struct Door {
     max_connections: usize,
-    max_strangers: usize,
+    lobby: Arc<Lobby>,
     crowd: Mutex<Crowd>,
-    stranger_left: Notify,
 }
 
 struct Crowd {
-    admitted: u64,
-    strangers: BTreeMap<u64, (Instant, TcpStream)>,
     sessions: usize,
     per_worker: Vec<usize>,
 }
@@ -35,54 +27,28 @@ struct Crowd {
 /// One connection's place, given up on drop.
 pub struct Pass {
     door: Arc<Door>,
-    number: u64,
     worker: usize,
-    seated: bool,
+    /// `None` once it has a seat.
+    stranger: Option<Stranger>,
 }
 
 impl Door {
     pub fn new(config: &Config) -> Self {
-        let per_worker = vec![0; baton_host::workers()];
-        let crowd = Crowd { admitted: 0, strangers: BTreeMap::new(), sessions: 0, per_worker };
         Self {
             max_connections: config.max_connections,
-            max_strangers: config.max_strangers.max(1),
-            crowd: Mutex::new(crowd),
-            stranger_left: Notify::new(),
+            lobby: Lobby::with_room("sql", config.max_strangers, FAIR_TIME),
+            crowd: Mutex::new(Crowd { sessions: 0, per_worker: vec![0; baton_host::workers()] }),
         }
     }
 
-    /// Waits until one more stranger can be admitted, if need be in place of the oldest.
-    pub async fn wait_for_room(&self) {
-        loop {
-            let oldest = {
-                let crowd = self.crowd.lock();
-                let is_full = crowd.strangers.len() >= self.max_strangers;
-                crowd.strangers.values().next().filter(|_| is_full).map(|&(since, _)| since)
-            };
-            let Some(since) = oldest else { return };
-            let left = self.stranger_left.notified();
-            if baton_host::timeout_at(since + FAIR_TIME, left).await.is_err() {
-                return;
-            }
-        }
-    }
-
-    /// Gives the connection to the worker that has the fewest.
-    pub fn admit(self: &Arc<Self>, socket: &TcpStream) -> Pass {
+    /// Gives the next connection to the worker that has the fewest.
+    pub async fn admit(self: &Arc<Self>, listener: &TcpListener) -> (TcpStream, Pass) {
+        let (socket, stranger) = self.lobby.admit(listener).await;
         let mut crowd = self.crowd.lock();
-        if crowd.strangers.len() >= self.max_strangers
-            && let Some((_, (_, oldest))) = crowd.strangers.pop_first()
-        {
-            oldest.close();
-        }
-        crowd.admitted += 1;
-        let number = crowd.admitted;
-        crowd.strangers.insert(number, (baton_host::now(), socket.clone()));
         let workers = 0..crowd.per_worker.len();
         let worker = workers.min_by_key(|&worker| crowd.per_worker[worker]).expect("a worker");
         crowd.per_worker[worker] += 1;
-        Pass { door: self.clone(), number, worker, seated: false }
+        (socket, Pass { door: self.clone(), worker, stranger: Some(stranger) })
     }
 }
 
@@ -99,10 +65,18 @@ impl Pass {
             return Err(sql_error!(CANNOT_CONNECT_NOW, "this node has its {limit} connections"));
         }
         crowd.sessions += 1;
-        crowd.strangers.remove(&self.number);
-        self.seated = true;
-        self.door.stranger_left.notify_one();
+        self.stranger = None;
         Ok(())
+    }
+
+    /// A wrong password is the operator's business. A node that isn't serving has said so already.
+    pub fn log_refusal(&self, error: &SqlError) {
+        match &self.stranger {
+            Some(stranger) if error.state == baton_values::SqlState::INVALID_PASSWORD => {
+                stranger.log_refusal(&error.message);
+            }
+            _ => tracing::debug!(reason = error.message, "refused a client"),
+        }
     }
 }
 
@@ -110,9 +84,6 @@ impl Drop for Pass {
     fn drop(&mut self) {
         let mut crowd = self.door.crowd.lock();
         crowd.per_worker[self.worker] -= 1;
-        crowd.sessions -= usize::from(self.seated);
-        if crowd.strangers.remove(&self.number).is_some() {
-            self.door.stranger_left.notify_one();
-        }
+        crowd.sessions -= usize::from(self.stranger.is_none());
     }
 }

@@ -39,6 +39,9 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// Whether a client may log in without TLS although it is on offer.
     pub allow_plain: bool,
+    /// Makes up salts for users who don't exist. Every node needs the same secret one, or comparing
+    /// two nodes' salts would show which users do.
+    pub decoy_key: String,
 }
 
 impl Default for Config {
@@ -49,6 +52,7 @@ impl Default for Config {
             login_timeout: Duration::from_secs(60),
             tls: None,
             allow_plain: false,
+            decoy_key: String::new(),
         }
     }
 }
@@ -59,17 +63,8 @@ pub async fn serve(listener: TcpListener, engine: Arc<Engine>, config: Config) {
     let login = Arc::new(Login::new(engine, config));
     loop {
         for _ in 0..ACCEPTS_PER_TURN {
-            door.wait_for_room().await;
-            match listener.accept().await {
-                Ok((socket, _)) => {
-                    let (pass, login) = (door.admit(&socket), login.clone());
-                    baton_host::spawn_on(pass.worker(), move || converse(socket, pass, login));
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a client; is the open-file limit low?");
-                    baton_host::sleep(Duration::from_millis(100)).await;
-                }
-            }
+            let ((socket, pass), login) = (door.admit(&listener).await, login.clone());
+            baton_host::spawn_on(pass.worker(), move || converse(socket, pass, login));
         }
         baton_host::yield_now().await;
     }

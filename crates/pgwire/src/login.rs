@@ -16,6 +16,7 @@ use crate::scram;
 
 /// The prefix of startup parameters that ask for extensions of the protocol.
 const PROTOCOL_OPTION: &str = "_pq_.";
+const LONGEST_NAME: usize = 63;
 
 pub struct Login {
     pub engine: Arc<Engine>,
@@ -49,9 +50,8 @@ impl From<SqlError> for NoSession {
 
 impl Login {
     pub fn new(engine: Arc<Engine>, config: Config) -> Self {
-        let mut secret = [0; 32];
-        baton_host::fill_random(&mut secret);
-        Self { engine, config, decoy_key: hmac::Key::new(hmac::HMAC_SHA256, &secret) }
+        let decoy_key = hmac::Key::new(hmac::HMAC_SHA256, config.decoy_key.as_bytes());
+        Self { engine, config, decoy_key }
     }
 
     pub async fn run(&self, socket: TcpStream, pass: &mut Pass) -> Option<(Connection, Session)> {
@@ -61,7 +61,7 @@ impl Login {
             Ok(session) => return Some((connection, session)),
             Err(NoSession::Over) => connection.close().await,
             Err(NoSession::Refused(error)) => {
-                tracing::debug!(%error, "refused a client");
+                pass.log_refusal(&error);
                 connection.refuse(error).await;
             }
         }
@@ -109,14 +109,15 @@ impl Login {
         if minor_version > 0 || !options.is_empty() {
             encode::negotiate_version(&mut connection.output, &options);
         }
-        let user = parameters.iter().rfind(|(name, user)| name == "user" && !user.is_empty());
-        let Some((_, user)) = user else {
+        // The session is for this very user, whom no other parameter can replace.
+        let user = parameters.extract_if(.., |(name, _)| name == "user").last();
+        let Some((_, user)) = user.filter(|(_, user)| !user.is_empty()) else {
             let message = "no PostgreSQL user name specified in startup packet";
             return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}").into());
         };
-        self.authenticate(connection, user, tls.and_then(|tls| tls.end_point())).await?;
+        self.authenticate(connection, &user, tls.and_then(|tls| tls.end_point())).await?;
         pass.take_seat()?;
-        let session = self.engine.connect(&parameters).await?;
+        let session = self.engine.connect(&user, Some(socket.peer_addr()), &parameters).await?;
         encode::authentication(&mut connection.output, Authentication::Ok, &[]);
         Ok(session)
     }
@@ -139,6 +140,7 @@ impl Login {
         let exchange = scram::Exchange::begin(&verifier, end_point, &mechanism, &message, &nonce)?;
         let last = ask(connection, Authentication::SaslContinue, exchange.challenge()).await?;
         let Some(signature) = exchange.finish(&last.0)? else {
+            let user = &user[..user.floor_char_boundary(LONGEST_NAME)];
             let error = format!("password authentication failed for user \"{user}\"");
             return Err(SqlError::new(SqlState::INVALID_PASSWORD, error).into());
         };

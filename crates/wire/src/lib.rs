@@ -7,6 +7,7 @@
 mod error;
 mod frame;
 mod handshake;
+mod lobby;
 mod receiver;
 mod secret;
 mod sender;
@@ -14,6 +15,7 @@ mod sender;
 pub use error::WireError;
 pub use frame::{MAX_FRAME, decode, encode};
 pub use handshake::{HANDSHAKE_TIME, Protocol, accept, connect};
+pub use lobby::{Lobby, Stranger};
 pub use receiver::Receiver;
 pub use secret::Secret;
 pub use sender::Sender;

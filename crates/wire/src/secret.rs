@@ -1,5 +1,8 @@
 //! The cluster's shared secret, and the proofs and keys that come from it.
 
+use std::sync::Arc;
+
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
@@ -10,12 +13,16 @@ pub(crate) const PROOF: usize = 32;
 #[derive(Clone)]
 pub struct Secret {
     key: hmac::Key,
+    datagrams: Arc<LessSafeKey>,
     pub(crate) encrypt_loopback: bool,
 }
 
 impl Secret {
     pub fn new(text: &str) -> Self {
-        Self { key: hmac::Key::new(hmac::HMAC_SHA256, text.as_bytes()), encrypt_loopback: false }
+        let key = hmac::Key::new(hmac::HMAC_SHA256, text.as_bytes());
+        let derived = hmac::sign(&key, &labelled("datagram", &[]));
+        let cipher = UnboundKey::new(&AES_256_GCM, derived.as_ref()).expect("it has 256 bits");
+        Self { key, datagrams: Arc::new(LessSafeKey::new(cipher)), encrypt_loopback: false }
     }
 
     /// Encrypts every connection made with this secret, even one that stays on the machine.
@@ -24,18 +31,26 @@ impl Secret {
         Self { encrypt_loopback: true, ..self }
     }
 
-    /// A message and the proof of its origin, to travel outside a connection. It is not encrypted.
-    pub fn sign(&self, message: &impl Serialize) -> Vec<u8> {
+    /// Encrypts and authenticates a message that is to travel outside a connection.
+    ///
+    /// All processes share the key, so no counter can serve as the nonce. It is a keyed hash of the
+    /// message, and so repeats only with the message itself.
+    pub fn seal(&self, message: &impl Serialize) -> Vec<u8> {
         let mut datagram = Vec::with_capacity(256);
         encode(message, &mut datagram);
-        datagram.extend(self.derive("datagram", &datagram));
+        let nonce = *self.derive("nonce", &datagram).first_chunk().expect("a hash is longer");
+        let unique = Nonce::assume_unique_for_key(nonce);
+        let sealed = self.datagrams.seal_in_place_append_tag(unique, Aad::empty(), &mut datagram);
+        sealed.expect("a datagram is within AES-GCM's limit");
+        datagram.extend(nonce);
         datagram
     }
 
-    /// The message in `datagram`, if it was signed with this secret.
-    pub fn verify<'a, T: Deserialize<'a>>(&self, datagram: &'a [u8]) -> Option<T> {
-        let (message, proof) = datagram.split_last_chunk::<PROOF>()?;
-        self.is_proof("datagram", message, proof).then(|| decode(message).ok())?
+    /// The message in `datagram`, if it was sealed with this secret. It is decrypted where it lies.
+    pub fn open<'a, T: Deserialize<'a>>(&self, datagram: &'a mut [u8]) -> Option<T> {
+        let (sealed, nonce) = datagram.split_last_chunk_mut::<NONCE_LEN>()?;
+        let nonce = Nonce::assume_unique_for_key(*nonce);
+        decode(self.datagrams.open_in_place(nonce, Aad::empty(), sealed).ok()?).ok()
     }
 
     /// A password for one lesser purpose, from which the secret cannot be worked out.
@@ -86,16 +101,17 @@ mod tests {
     }
 
     #[test]
-    fn a_datagram_is_accepted_only_intact_and_with_the_same_secret() {
+    fn a_datagram_is_unreadable_and_accepted_only_intact_and_with_the_same_secret() {
         let secret = Secret::new("one");
-        let datagram = secret.sign(&"hello");
-        assert_eq!(secret.verify(&datagram), Some("hello"));
-        assert_eq!(Secret::new("two").verify::<&str>(&datagram), None);
+        let datagram = secret.seal(&"hello");
+        assert!(!datagram.windows(3).any(|window| window == b"hel"));
+        assert_eq!(secret.open(&mut datagram.clone()), Some("hello"));
+        assert_eq!(Secret::new("two").open::<&str>(&mut datagram.clone()), None);
         for at in 0..datagram.len() {
             let mut changed = datagram.clone();
             changed[at] ^= 1;
-            assert_eq!(secret.verify::<&str>(&changed), None);
-            assert_eq!(secret.verify::<&str>(&datagram[..at]), None);
+            assert_eq!(secret.open::<&str>(&mut changed), None);
+            assert_eq!(secret.open::<&str>(&mut datagram[..at].to_vec()), None);
         }
     }
 }

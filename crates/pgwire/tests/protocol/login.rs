@@ -23,6 +23,30 @@ fn a_wrong_password_and_an_unknown_user_look_alike() {
 }
 
 #[test]
+fn a_session_is_for_the_user_whose_password_was_proved() {
+    with_server(Config::default(), async |address| {
+        Raw::session(address).await.ask(&query("CREATE USER app PASSWORD 'own'")).await;
+        let mut client = Raw::connect(address).await;
+        client.send(&opening(3 << 16, b"user\0baton\0user\0app\0database\0baton\0\0")).await;
+        assert!(client.prove("own", None).await.ends_with("Z(I)"));
+        assert_eq!(client.ask(&query("SELECT session_user")).await, "T D(app) C Z(I)");
+
+        for (name, value, expected) in [
+            ("session_authorization", "baton", "E(42501)"),
+            ("role", "baton", "E(42501)"),
+            ("options", "-c role=baton", "E(42501)"),
+            ("options", "-c session_authorization=baton", "E(42501)"),
+            ("is_superuser", "on", "E(55P02)"),
+        ] {
+            let mut client = Raw::connect(address).await;
+            let parameters = format!("user\0app\0database\0baton\0{name}\0{value}\0\0");
+            client.send(&opening(3 << 16, parameters.as_bytes())).await;
+            assert_eq!(client.prove("own", None).await, format!("{expected} closed"), "{name}");
+        }
+    });
+}
+
+#[test]
 fn nothing_runs_before_the_password() {
     with_server(Config::default(), async |address| {
         let eager = [startup("baton"), query("SELECT 1")].concat();

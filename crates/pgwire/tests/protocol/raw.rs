@@ -96,6 +96,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Raw<S> {
     /// Logs in, binding to the channel if `end_point` is given, and returns the last replies.
     pub async fn log_in(&mut self, user: &str, password: &str, end_point: Option<&[u8]>) -> String {
         self.send(&startup(user)).await;
+        self.prove(password, end_point).await
+    }
+
+    /// Goes on from the startup packet.
+    pub async fn prove(&mut self, password: &str, end_point: Option<&[u8]>) -> String {
         assert_eq!(self.receive().await.unwrap().0, b'R');
         let (name, binding) = match end_point {
             Some(hash) => ("SCRAM-SHA-256-PLUS", ChannelBinding::tls_server_end_point(hash.into())),

@@ -5,6 +5,7 @@ mod registry;
 mod statistics;
 
 use std::pin::pin;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -133,13 +134,18 @@ impl Engine {
         Ok(directory.role_named(user).and_then(|role| role.password.clone()))
     }
 
-    /// Opens a session for a client that has proved its `user`, given its startup parameters.
-    pub async fn connect(self: &Arc<Self>, parameters: &[(String, String)]) -> Result<Session> {
+    /// Opens a session for a client that has proved to be `user`, given its other startup parameters.
+    pub async fn connect(
+        self: &Arc<Self>,
+        user: &str,
+        client: Option<SocketAddr>,
+        parameters: &[(String, String)],
+    ) -> Result<Session> {
         let (_, directory) = self.admit().await?;
         if !self.is_serving() {
             return Err(not_serving());
         }
-        Session::new(self, &directory, parameters)
+        Session::new(self, &directory, user, client, parameters)
     }
 
     /// Cancels the statement of a session, which may be on another node.

@@ -1,6 +1,7 @@
 //! The process's sessions as others see them: to list, to cancel and to end.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
@@ -63,6 +64,7 @@ pub(crate) struct Activity {
     pub pid: i32,
     pub node: NodeId,
     pub role: Oid,
+    pub client: Option<SocketAddr>,
     pub application: String,
     pub phase: Phase,
     pub query: Option<Arc<str>>,
@@ -159,7 +161,7 @@ impl Handle {
         };
         let mut activity = is_wanted.then(|| self.activity.lock().clone())?;
         activity.query =
-            activity.query.map(|it| it[..it.floor_char_boundary(SHOWN_QUERY_BYTES)].into());
+            activity.query.map(|text| shown(&text).into());
         activity.lock_wait = canceller.and_then(|canceller| canceller.lock_wait());
         Some(activity)
     }
@@ -186,5 +188,17 @@ impl Handle {
         if key == self.key {
             self.cancel();
         }
+    }
+}
+
+/// The start of a statement, ending before any password in it. That goes by words and not by
+/// grammar, because a statement that doesn't parse is shown too.
+fn shown(text: &str) -> String {
+    let text = &text[..text.floor_char_boundary(SHOWN_QUERY_BYTES)];
+    let lower = text.to_ascii_lowercase();
+    let verb = ["create", "alter"].iter().filter_map(|word| lower.find(word)).min();
+    match verb.and_then(|from| Some(from + lower[from..].find("password")?)) {
+        Some(at) => format!("{} <hidden>", &text[..at + "password".len()]),
+        None => text.into(),
     }
 }

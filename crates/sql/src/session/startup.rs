@@ -1,6 +1,7 @@
 //! Makes a session from the parameters of a startup packet.
 
 use std::cell::RefCell;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -16,13 +17,14 @@ impl Session {
     pub(crate) fn new(
         engine: &Arc<Engine>,
         directory: &Directory,
+        user: &str,
+        client: Option<SocketAddr>,
         parameters: &[(String, String)],
     ) -> Result<Self> {
         let given = |name: &str| {
-            let found = parameters.iter().find(|(key, value)| key == name && !value.is_empty());
+            let found = parameters.iter().rfind(|(key, value)| key == name && !value.is_empty());
             found.map(|(_, value)| value.as_str())
         };
-        let user = given("user").unwrap_or_default();
         let Some(role) = directory.role_named(user).filter(|role| role.login) else {
             let message = format!("role \"{user}\" is not permitted to log in");
             return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}"));
@@ -34,10 +36,12 @@ impl Session {
         }
         let mut settings = options(given("options").unwrap_or_default())?;
         let is_setting = |name: &str| {
-            !matches!(name, "user" | "database" | "options") && !name.starts_with("_pq_.")
+            !matches!(name, "database" | "options") && !name.starts_with("_pq_.")
         };
         settings.extend(parameters.iter().filter(|(name, _)| is_setting(name)).cloned());
-        Self::for_role(engine, directory, role, &settings)
+        let session = Self::for_role(engine, directory, role, &settings)?;
+        session.0.handle.activity.lock().client = client;
+        Ok(session)
     }
 
     /// The superuser's connection to the current life, for the node's own work.

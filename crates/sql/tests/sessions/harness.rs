@@ -91,13 +91,14 @@ impl Node {
     }
 
     pub async fn connect_with(&self, parameters: &[(&str, &str)]) -> Result<Connection, SqlError> {
-        let parameters: Vec<_> =
+        let mut parameters: Vec<_> =
             parameters.iter().map(|(name, value)| (name.to_string(), value.to_string())).collect();
+        let (_, user) = parameters.extract_if(.., |(name, _)| name == "user").last().unwrap();
         let ((requests, incoming), (outgoing, replies)) =
             (unbounded_channel(), unbounded_channel());
         let engine = self.engine.clone();
         let connected = self.machine.call(async move {
-            let session = engine.connect(&parameters).await?;
+            let session = engine.connect(&user, None, &parameters).await?;
             let mut client = Pipe { incoming, outgoing, buffer: Vec::new() };
             baton_host::spawn(async move { session.serve(&mut client).await });
             Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_host::TcpStream;
 use baton_model::{BlockId, LifeId};
-use baton_wire::{Receiver, Secret, WireError};
+use baton_wire::{Receiver, Secret, Stranger, WireError};
 
 use super::ServerError;
 use super::clients::{Client, Replier};
@@ -22,7 +22,8 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BACKLOG: usize = 32 << 20;
 
 /// Greets a client, and serves it on a worker that suits its purpose.
-pub async fn accept(service: Arc<Service>, secret: Secret, stream: TcpStream, id: u64) {
+pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, Stranger), id: u64) {
+    let (stream, stranger) = caller;
     let peer = stream.peer_addr();
     let handshake = async {
         let (sender, mut receiver) = baton_wire::accept(stream, &secret, PROTOCOL).await?;
@@ -31,9 +32,10 @@ pub async fn accept(service: Arc<Service>, secret: Secret, stream: TcpStream, id
     };
     let (sender, mut receiver, hello) = match baton_host::timeout(HELLO_TIMEOUT, handshake).await {
         Ok(Ok(opened)) => opened,
-        Ok(Err(error)) if error.is_permanent() => return tracing::warn!("refused {peer}: {error}"),
+        Ok(Err(error)) if error.is_permanent() => return stranger.log_refusal(error),
         Ok(Err(_)) | Err(_) => return,
     };
+    drop(stranger);
     let progress = service.health.progress();
     if let Some(Err(wrong)) = hello.witness.map(|seen| service.history.check(&seen, progress)) {
         baton_host::rare!("storage-wrong-folder");

@@ -18,7 +18,6 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_host::disk::ALIGNMENT;
 use baton_host::{Task, TcpListener};
@@ -127,16 +126,10 @@ impl Server {
 }
 
 async fn listen(listener: TcpListener, service: Arc<Service>, secret: Secret) {
+    let lobby = baton_wire::Lobby::new("storage");
     for id in 0.. {
-        match listener.accept().await {
-            Ok((stream, _)) => {
-                baton_host::spawn(connection::accept(service.clone(), secret.clone(), stream, id));
-            }
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                baton_host::sleep(Duration::from_millis(100)).await;
-            }
-        }
+        let caller = lobby.admit(&listener).await;
+        baton_host::spawn(connection::accept(service.clone(), secret.clone(), caller, id));
     }
 }
 
