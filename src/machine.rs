@@ -27,7 +27,10 @@ pub fn become_server() -> Result<()> {
         .log_internal_errors(false)
         .with_writer(std::io::stderr);
     match options::variable("BATON_LOG_FORMAT").as_deref() {
-        Some("json") => log.json().flatten_event(true).init(),
+        Some("json") => {
+            log.json().flatten_event(true).init();
+            std::panic::set_hook(Box::new(|panic| tracing::error!("{panic}")));
+        }
         _ => log.with_ansi(std::io::stderr().is_terminal()).init(),
     }
     if options::variable(SUPERVISED).is_some() {

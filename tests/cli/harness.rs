@@ -12,7 +12,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const PASSWORD: &str = "first password";
+pub const SECRET: &str = "the tests' secret";
+pub const PASSWORD: &str = "first password";
 /// Generous, since these tests assert no speeds.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -20,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub fn baton(words: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_baton"));
     command.args(words.split_whitespace()).stdin(Stdio::null());
-    command.env("BATON_SECRET", "the tests' secret").env("BATON_PASSWORD", PASSWORD);
+    command.env("BATON_SECRET", SECRET).env("BATON_PASSWORD", PASSWORD);
     command
 }
 
@@ -115,7 +116,7 @@ impl Drop for Process {
 pub struct Node {
     pub sql: String,
     pub http: String,
-    peer: String,
+    pub peer: String,
     pub process: Option<Process>,
 }
 

@@ -7,4 +7,5 @@ mod errors;
 mod harness;
 mod monitoring;
 mod nodes;
+mod security;
 mod up;

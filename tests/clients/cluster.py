@@ -6,7 +6,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,7 +15,10 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict
 
 HERE = Path(__file__).parent
+ROOT = HERE.parent.parent
+JAR = os.environ.get("JDBC_JAR", "/usr/share/java/postgresql.jar")
 NODES = 3
+SECRET = "a secret for tests"
 PASSWORD = "for-tests"
 
 
@@ -59,10 +62,23 @@ class Node:
     def psql(self, script: str, *options: str) -> str:
         return self.run("psql", "-XqAt", "-v", "ON_ERROR_STOP=1", *options, stdin=script)
 
+    def answers(self, query: str, expected: str) -> bool:
+        """Whether it gives this answer now. It need not be serving."""
+        command = ["psql", "-XqAtc", query]
+        done = subprocess.run(command, env=self.environment(), capture_output=True, text=True)
+        return done.stdout.strip() == expected
+
+    def pid(self) -> int:
+        """Of the Baton node with this address."""
+        return int(self.run("pgrep", "-f", f" node .*--sql[ =]{self.host}:{self.port} "))
+
+    def http_port(self) -> int:
+        words = Path(f"/proc/{self.pid()}/cmdline").read_text().split("\0")
+        return int(words[words.index("--http") + 1].rpartition(":")[2])
+
     def memory(self, figure: str) -> int:
-        """A figure of /proc/PID/status, in KiB, for the Baton node with this address."""
-        pattern = f" node .*--sql[ =]{self.host}:{self.port} "
-        status = Path("/proc", self.run("pgrep", "-f", pattern).strip(), "status").read_text()
+        """A figure of /proc/PID/status, in KiB."""
+        status = Path(f"/proc/{self.pid()}/status").read_text()
         return int(status.split(f"{figure}:")[1].split()[0])
 
     def erase(self) -> None:
@@ -94,7 +110,7 @@ def free_ports() -> int:
 def baton(log: Path, *arguments: str) -> Iterator[subprocess.Popen[bytes]]:
     """Runs the program under test for a while. It must not panic."""
     command = [os.environ["BATON"], *arguments]
-    environment = os.environ | {"BATON_PASSWORD": PASSWORD, "BATON_SECRET": "a secret for tests"}
+    environment = os.environ | {"BATON_PASSWORD": PASSWORD, "BATON_SECRET": SECRET}
     with (
         log.open("w") as output,
         subprocess.Popen(command, env=environment, stdout=output, stderr=output) as process,
@@ -104,6 +120,13 @@ def baton(log: Path, *arguments: str) -> Iterator[subprocess.Popen[bytes]]:
         finally:
             process.terminate()
     assert "panicked" not in log.read_text(), log.read_text()
+
+
+def eventually(is_so: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 60
+    while not is_so():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
 
 
 def wait_for(log: Path, text: str) -> None:

@@ -1,13 +1,10 @@
 """Runs the tests that are written in Java and JavaScript."""
 
-import os
 from pathlib import Path
 
 import pytest
 
-from cluster import HERE, Node
-
-JAR = os.environ.get("JDBC_JAR", "/usr/share/java/postgresql.jar")
+from cluster import HERE, JAR, Node
 
 
 @pytest.fixture(scope="module")

@@ -82,7 +82,7 @@ impl Cache {
         match effect {
             Effect::Wake(ticket) => return shard.wakers.remove(&ticket),
             Effect::Send(to, envelope) => {
-                self.0.counters.blocks_sent.add(envelope.carries_block().into());
+                envelope.carried_block().inspect(|&block| self.0.counters.count_sent(block, to));
                 self.0.life.send(to, Channel::Locks, &envelope);
             }
             Effect::Load(block) => self.spawn(async move |cache| {

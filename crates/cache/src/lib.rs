@@ -12,6 +12,7 @@ mod block;
 mod buckets;
 mod checkpoint;
 mod eviction;
+mod heat;
 mod recovery;
 mod statistics;
 mod write_back;
@@ -27,6 +28,7 @@ use baton_model::{BLOCK_HEADER, Evicted, LifeId, Lsn, View};
 pub use block::{Block, BlockMut, Linger};
 use buckets::Buckets;
 use eviction::Occupancy;
+pub use heat::Heat;
 use recovery::Recovery;
 use statistics::Counters;
 pub use statistics::{RecoveryReport, Statistics};
@@ -145,7 +147,7 @@ impl Cache {
 
     fn receive(&self, from: LifeId, bytes: &[u8]) {
         let envelope: Envelope = baton_wire::decode(bytes).expect("a member sends valid messages");
-        self.0.counters.blocks_received.add(envelope.carries_block().into());
+        self.0.counters.blocks_received.add(envelope.carried_block().is_some().into());
         self.latch(envelope.bucket, |shard| shard.bucket.receive(from, envelope));
     }
 

@@ -1,16 +1,20 @@
 //! What a node can tell an operator about its cache and its recoveries.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use baton_locks::Census;
-use baton_model::ViewNumber;
+use baton_model::{BlockId, LifeId, Member, NodeId, ViewNumber};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::Cache;
+use crate::{Cache, Heat};
 
 /// This node's figures, for `baton_nodes`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Statistics {
+    /// Of the whole process.
+    pub resident_bytes: Option<u64>,
     pub locks_mastered: u64,
     pub locks_held: u64,
     /// The memory of the lock tables, as master and as holder. Cached blocks have theirs in the cache.
@@ -19,6 +23,8 @@ pub struct Statistics {
     pub dirty_blocks: u64,
     pub past_images: u64,
     pub blocks_sent: u64,
+    /// How many of those went to each of the present members.
+    pub blocks_sent_to: Vec<(NodeId, u64)>,
     pub blocks_received: u64,
     pub blocks_read: u64,
     pub blocks_written: u64,
@@ -49,10 +55,18 @@ pub struct RecoveryReport {
 
 #[derive(Default)]
 pub(crate) struct Counters {
-    pub blocks_sent: Counter,
+    sent_to: Mutex<BTreeMap<LifeId, u64>>,
+    transfers: Heat<BlockId, 1>,
     pub blocks_received: Counter,
     pub blocks_read: Counter,
     pub blocks_written: Counter,
+}
+
+impl Counters {
+    pub(crate) fn count_sent(&self, block: BlockId, to: LifeId) {
+        *self.sent_to.lock().entry(to).or_default() += 1;
+        self.transfers.count(block, || block, [1.0]);
+    }
 }
 
 #[derive(Default)]
@@ -67,20 +81,30 @@ impl Counter {
 }
 
 impl Cache {
+    /// The blocks that this node sends to others most, each with its transfers a second.
+    pub fn hot_blocks(&self) -> Vec<(BlockId, [f32; 1])> {
+        self.0.counters.transfers.hottest()
+    }
+
     /// Visits every cached block, so it takes about a millisecond for each gigabyte.
     pub fn statistics(&self) -> Statistics {
         let (mut census, counters) = (Census::default(), &self.0.counters);
         for id in self.0.buckets.ids() {
             self.latch(id, |shard| shard.bucket.count(&mut census));
         }
+        let resident_bytes = baton_host::resident_bytes();
+        let (view, sent_to) = (self.0.life.view(), counters.sent_to.lock());
+        let sent_to_member = |member: &Member| Some((member.node, *sent_to.get(&member.life)?));
         Statistics {
+            resident_bytes,
             locks_mastered: census.locks_mastered as u64,
             locks_held: census.locks_held as u64,
             lock_bytes: census.lock_bytes as u64,
             cached_blocks: self.0.occupancy.frames() as u64,
             dirty_blocks: census.dirty_blocks as u64,
             past_images: census.past_images as u64,
-            blocks_sent: counters.blocks_sent.0.load(Relaxed),
+            blocks_sent: sent_to.values().sum(),
+            blocks_sent_to: view.members.iter().filter_map(sent_to_member).collect(),
             blocks_received: counters.blocks_received.0.load(Relaxed),
             blocks_read: counters.blocks_read.0.load(Relaxed),
             blocks_written: counters.blocks_written.0.load(Relaxed),

@@ -20,7 +20,7 @@ use crate::{
 
 /// The table lock that stands for the directory. Readers hold it in the weakest mode, which no
 /// change of the directory conflicts with.
-pub(crate) const DIRECTORY_LOCK: Oid = 0;
+pub const DIRECTORY_LOCK: Oid = 0;
 
 /// What decides the meaning of a name, and what may be done with it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -288,10 +288,14 @@ impl Access {
     pub async fn peek(&self, schema: Option<&str>, name: &str) -> Result<Option<Relation>> {
         for schema in self.schemas_for(schema)? {
             if let Some(oid) = self.store().get(&store::name_key(schema, name)).await? {
-                return self.store().get(&store::relation_key(oid)).await;
+                return self.peek_at(oid).await;
             }
         }
         Ok(None)
+    }
+
+    pub async fn peek_at(&self, oid: Oid) -> Result<Option<Relation>> {
+        self.store().get(&store::relation_key(oid)).await
     }
 
     /// Locks a table that another definition refers to.
@@ -316,6 +320,15 @@ impl Access {
         }
         let (kind, Header { name, .. }) = (relation.kind(), &**relation);
         Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}"))
+    }
+
+    /// Like [`Access::require`], but one of `wanted` is enough.
+    pub fn require_any(&self, role: Oid, wanted: Privileges, relation: &Relation) -> Result<()> {
+        let directory = &self.directory.borrow().1;
+        match wanted.iter().any(|one| directory.allows_on(role, one, relation)) {
+            true => Ok(()),
+            false => self.require(role, wanted, relation),
+        }
     }
 
     pub fn require_on_schema(&self, schema: &Schema, wanted: Privileges) -> Result<()> {

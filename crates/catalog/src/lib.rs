@@ -13,7 +13,7 @@ mod schema;
 mod store;
 mod table;
 
-pub use access::{Access, Dependencies, Named, Viewpoint};
+pub use access::{Access, DIRECTORY_LOCK, Dependencies, Named, Viewpoint};
 pub use cache::Catalog;
 pub use error::{OrSqlError, to_sql_error};
 pub use schema::*;

@@ -35,6 +35,9 @@ pub trait Platform {
     fn bind_udp(&self, address: SocketAddr) -> io::Result<Box<dyn Datagrams>>;
 
     fn disk(&self) -> Arc<dyn Disk>;
+    fn resident_bytes(&self) -> Option<u64> {
+        None
+    }
 
     fn reach(&self, _mark: &'static str) {}
     fn observe(&self, _name: &'static str, _numbers: &[u64]) {}

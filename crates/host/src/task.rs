@@ -105,3 +105,8 @@ pub async fn yield_now() {
     })
     .await;
 }
+
+/// The memory that this process takes, for an operator to see. A simulated one has none.
+pub fn resident_bytes() -> Option<u64> {
+    with(|platform| platform.resident_bytes())
+}

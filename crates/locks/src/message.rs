@@ -35,16 +35,17 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    pub fn carries_block(&self) -> bool {
-        matches!(
-            self.message,
+    pub fn carried_block(&self) -> Option<BlockId> {
+        match self.message {
             Message::Holder(
-                _,
+                block,
                 ToHolder::Grant(Grant { cargo: Some(_), .. })
-                    | ToHolder::Handoff(Grant { cargo: Some(_), .. })
-                    | ToHolder::Lend(_)
-            ) | Message::Master(_, ToMaster::Image { page: Some(_), .. })
-        )
+                | ToHolder::Handoff(Grant { cargo: Some(_), .. })
+                | ToHolder::Lend(_),
+            )
+            | Message::Master(block, ToMaster::Image { page: Some(_), .. }) => Some(block),
+            _ => None,
+        }
     }
 }
 

@@ -1,85 +1,162 @@
 //! The `--http` port: `/health`, `/metrics` and the cluster page. A connection carries one request.
 //!
-//! The page's figures need the page key. It is derived from the cluster's secret and opens nothing
-//! else, so the secret itself never travels over plain HTTP.
+//! The page's figures need the page key, which is derived from the cluster's secret and opens
+//! nothing else. A node that has a certificate speaks both HTTP and HTTPS here. It gives the page
+//! over HTTPS alone, so that the key never travels in the clear.
 
-use std::io;
+use std::io::{self, Cursor};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_host::{TcpListener, TcpStream, timeout};
-use baton_model::Member;
-use baton_wire::{Lobby, Secret};
-use serde_json::{Value, json};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use baton_host::{Instant, TcpListener, TcpStream, timeout};
+use baton_pgwire::Tls;
+use baton_wire::{Lobby, Secret, Stranger};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Mutex;
 
-use crate::node::State;
-use crate::operator::{self, Report};
+use crate::cluster::{self, Report};
 use crate::metrics;
+use crate::node::State;
 
-const PAGE: &str = include_str!("page.html");
 const PAGE_KEY: &str = "cluster page";
+const FILES: [(&str, &str, &str); 5] = [
+    ("/", "text/html", include_str!("../page/index.html")),
+    ("/page.css", "text/css", include_str!("../page/page.css")),
+    ("/page.js", "text/javascript", include_str!("../page/page.js")),
+    ("/draw.js", "text/javascript", include_str!("../page/draw.js")),
+    ("/recoveries.js", "text/javascript", include_str!("../page/recoveries.js")),
+];
 
 const LONGEST_REQUEST: usize = 8 << 10;
 const REQUEST_TIME: Duration = Duration::from_secs(3);
-/// A member that takes longer to report is shown as silent.
-const REPORT_TIME: Duration = Duration::from_millis(400);
+/// The first byte of a TLS handshake, with which no HTTP method begins.
+const TLS_HELLO: u8 = 22;
+/// Anyone may ask for metrics, which take a count of the cache. After each count, the next waits
+/// this many times as long as it took.
+const METRICS_REST: u32 = 9;
 
 /// The key that opens the cluster page.
 pub fn page_key(secret: &Secret) -> String {
     secret.token(PAGE_KEY)
 }
 
+struct Server {
+    state: Arc<State>,
+    tls: Option<Tls>,
+    next_metrics: Mutex<Instant>,
+}
+
 struct Request {
     is_get: bool,
     path: String,
+    host: String,
     bearer: String,
 }
 
 struct Response {
     status: &'static str,
     content_type: &'static str,
+    location: Option<String>,
     body: String,
 }
 
 impl Response {
     fn text(status: &'static str, line: &str) -> Self {
-        Self { status, content_type: "text/plain", body: format!("{line}\n") }
+        Self { status, ..Self::ok("text/plain", format!("{line}\n")) }
     }
 
     fn ok(content_type: &'static str, body: String) -> Self {
-        Self { status: "200 OK", content_type, body }
+        Self { status: "200 OK", content_type, location: None, body }
+    }
+
+    fn encode(self) -> String {
+        let Self { status, content_type, location, body } = self;
+        let location = location.map(|to| format!("Location: {to}\r\n")).unwrap_or_default();
+        let length = body.len();
+        format!(
+            "HTTP/1.1 {status}\r\nContent-Type: {content_type}; charset=utf-8\r\n{location}\
+             Content-Length: {length}\r\nCache-Control: no-store\r\nConnection: close\r\n\
+             X-Content-Type-Options: nosniff\r\nContent-Security-Policy: default-src 'self'; \
+             img-src data:; frame-ancestors 'none'\r\n\r\n{body}"
+        )
     }
 }
 
-pub(crate) async fn serve(listener: TcpListener, state: Arc<State>) {
+pub(crate) async fn serve(listener: TcpListener, state: Arc<State>, tls: Option<Tls>) {
+    let tls = tls.map(|tls| tls.for_protocol(b"http/1.1"));
+    let server = Arc::new(Server { state, tls, next_metrics: Mutex::default() });
     let lobby = Lobby::new("http");
     loop {
-        let ((stream, place), state) = (lobby.admit(&listener).await, state.clone());
+        let ((stream, stranger), server) = (lobby.admit(&listener).await, server.clone());
         baton_host::spawn(async move {
             // A caller that fails or dawdles is simply dropped.
-            let _ = timeout(REQUEST_TIME, exchange(stream, &state)).await;
-            drop(place);
+            let _ = timeout(REQUEST_TIME, server.greet(stream, &stranger)).await;
         });
     }
 }
 
-async fn exchange(mut stream: TcpStream, state: &State) -> io::Result<()> {
-    let Response { status, content_type, body } = match read_request(&mut stream).await? {
-        Some(request) => respond(&request, state).await,
-        None => Response::text("400 Bad Request", "the request is malformed or too long"),
-    };
-    let length = body.len();
-    let response = format!(
-        "HTTP/1.1 {status}\r\nContent-Type: {content_type}; charset=utf-8\r\n\
-         Content-Length: {length}\r\nCache-Control: no-store\r\nConnection: close\r\n\
-         Content-Security-Policy: default-src 'none'; connect-src 'self'; img-src data:; \
-         script-src 'unsafe-inline'; style-src 'unsafe-inline'; frame-ancestors 'none'\r\n\r\n{body}"
-    );
-    stream.write_all(response.as_bytes()).await
+impl Server {
+    async fn greet(&self, mut stream: TcpStream, caller: &Stranger) -> io::Result<()> {
+        let first = stream.read_u8().await?;
+        let stream = tokio::io::join(Cursor::new([first]).chain(stream.clone()), stream);
+        match &self.tls {
+            Some(tls) if first == TLS_HELLO => {
+                self.exchange(tls.accept(stream).await?, caller, true).await
+            }
+            tls => self.exchange(stream, caller, tls.is_none()).await,
+        }
+    }
+
+    async fn exchange(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        caller: &Stranger,
+        is_private: bool,
+    ) -> io::Result<()> {
+        let response = match read_request(&mut stream).await? {
+            Some(request) => self.respond(&request, caller, is_private).await,
+            None => Response::text("400 Bad Request", "the request is malformed or too long"),
+        };
+        stream.write_all(response.encode().as_bytes()).await?;
+        stream.shutdown().await
+    }
+
+    async fn respond(&self, request: &Request, caller: &Stranger, is_private: bool) -> Response {
+        let state = &self.state;
+        match request.path.as_str() {
+            _ if !request.is_get => Response::text("405 Method Not Allowed", "only GET is served"),
+            "/health" if state.can_commit() => Response::text("200 OK", "ok"),
+            "/health" => Response::text("503 Service Unavailable", "this node cannot commit now"),
+            "/metrics" => Response::ok("text/plain; version=0.0.4", self.metrics().await),
+            _ if !is_private => Response {
+                location: Some(format!("https://{}/", request.host)),
+                ..Response::text("307 Temporary Redirect", "the cluster page needs HTTPS")
+            },
+            "/cluster.json" if state.secret.is_token(PAGE_KEY, &request.bearer) => {
+                Response::ok("application/json", cluster::describe(state).await.to_string())
+            }
+            "/cluster.json" => {
+                caller.log_refusal("it lacks the page key");
+                Response::text("403 Forbidden", "`baton page-key` prints the key")
+            }
+            path => match FILES.iter().find(|file| file.0 == path) {
+                Some(&(_, content_type, text)) => Response::ok(content_type, text.into()),
+                None => Response::text("404 Not Found", "try /, /health or /metrics"),
+            },
+        }
+    }
+
+    async fn metrics(&self) -> String {
+        let mut next = self.next_metrics.lock().await;
+        baton_host::sleep_until(*next).await;
+        let started = baton_host::now();
+        let text = metrics::render(&Report::of(&self.state));
+        *next = baton_host::now() + (started.elapsed() * METRICS_REST).min(REQUEST_TIME / 3);
+        text
+    }
 }
 
-async fn read_request(stream: &mut TcpStream) -> io::Result<Option<Request>> {
+async fn read_request(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Request>> {
     let (mut buffer, mut length) = (vec![0; LONGEST_REQUEST], 0);
     loop {
         let count = stream.read(&mut buffer[length..]).await?;
@@ -91,47 +168,16 @@ async fn read_request(stream: &mut TcpStream) -> io::Result<Option<Request>> {
             Ok(httparse::Status::Partial) if count > 0 && length < buffer.len() => continue,
             _ => return Ok(None),
         }
-        let mut headers = request.headers.iter();
-        let credentials = headers.find(|header| header.name.eq_ignore_ascii_case("authorization"));
-        let bearer = credentials.and_then(|header| header.value.strip_prefix(b"Bearer "));
+        let header = |name: &str| {
+            let found = request.headers.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+            String::from_utf8_lossy(found.map_or(&[], |header| header.value))
+        };
         let target = request.path.unwrap_or_default();
         return Ok(Some(Request {
             is_get: request.method == Some("GET"),
             path: target.split_once('?').map_or(target, |(path, _)| path).into(),
-            bearer: String::from_utf8_lossy(bearer.unwrap_or_default()).into(),
+            host: header("host").into(),
+            bearer: header("authorization").strip_prefix("Bearer ").unwrap_or_default().into(),
         }));
     }
-}
-
-async fn respond(request: &Request, state: &State) -> Response {
-    match request.path.as_str() {
-        _ if !request.is_get => Response::text("405 Method Not Allowed", "only GET is served"),
-        "/health" if state.can_commit() => Response::text("200 OK", "ok"),
-        "/health" => Response::text("503 Service Unavailable", "this node cannot commit now"),
-        "/metrics" => {
-            Response::ok("text/plain; version=0.0.4", metrics::render(&Report::of(state)))
-        }
-        "/" => Response::ok("text/html", PAGE.into()),
-        "/cluster.json" if state.secret.is_token(PAGE_KEY, &request.bearer) => {
-            Response::ok("application/json", cluster(state).await.to_string())
-        }
-        "/cluster.json" => Response::text("403 Forbidden", "`baton page-key` prints the key"),
-        _ => Response::text("404 Not Found", "try /, /health or /metrics"),
-    }
-}
-
-/// The view, with the report of each member that answers.
-async fn cluster(state: &State) -> Value {
-    let view = state.membership.get().map(|membership| membership.view()).unwrap_or_default();
-    let describe = async |member: &Member| {
-        let report = timeout(REPORT_TIME, operator::report(&member.peer, &state.secret)).await;
-        let buckets = view.buckets.iter().filter(|bucket| bucket.master == member.life).count();
-        let report = report.ok().and_then(Result::ok);
-        json!({
-            "id": member.node, "life": member.life, "sql": member.sql, "buckets": buckets,
-            "report": report,
-        })
-    };
-    let nodes = futures::future::join_all(view.members.iter().map(describe)).await;
-    json!({ "view": view.number, "unretired": view.unretired, "nodes": nodes })
 }

@@ -1,9 +1,10 @@
 //! A database node: the layers from the cache to SQL, put together for each life, and the ports
-//! that clients, operators and monitors call. See `docs/operations.md`.
+//! that clients, operators and monitors call. See `docs/monitoring.md`.
 //!
 //! The SQL engine and the ports last as long as the process. Everything below them belongs to one
 //! life, and is built anew after an eviction while clients stay connected (rule 5).
 
+mod cluster;
 mod http;
 mod metrics;
 mod node;

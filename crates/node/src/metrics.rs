@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use crate::operator::Report;
+use crate::cluster::Report;
 
 pub(crate) fn render(report: &Report) -> String {
     let Report { sql, cache, transactions, .. } = report;
@@ -11,6 +11,7 @@ pub(crate) fn render(report: &Report) -> String {
         ("view", "The number of the newest view", report.view.0.into()),
         ("members", "The nodes in the newest view", report.members as u64),
         ("life", "This node's life, or 0", report.life.unwrap_or_default().0.into()),
+        ("resident_bytes", "The memory of this process", cache.resident_bytes.unwrap_or(0)),
         ("sessions", "Connected clients", sql.sessions),
         ("commits_total", "Transactions committed", sql.commits),
         ("rollbacks_total", "Transactions rolled back", sql.rollbacks),
@@ -37,6 +38,12 @@ pub(crate) fn render(report: &Report) -> String {
         text.sample(name, "", value as f64);
     }
 
+    let name = "blocks_sent_to_total";
+    text.family(name, "counter", "Blocks sent to each of the present members");
+    for (node, blocks) in &cache.blocks_sent_to {
+        text.sample(name, &format!("{{node=\"{node}\"}}"), *blocks as f64);
+    }
+
     let name = "transaction_seconds";
     text.family(name, "histogram", "The time from a transaction's start to its commit");
     let mut count = 0;
@@ -47,6 +54,7 @@ pub(crate) fn render(report: &Report) -> String {
         let end = if is_last { "+Inf".into() } else { ((2u64 << bucket) as f64 / 1e6).to_string() };
         text.sample(name, &format!("_bucket{{le=\"{end}\"}}"), count as f64);
     }
+    text.sample(name, "_sum", sql.busy.as_secs_f64());
     text.sample(name, "_count", count as f64);
 
     if let Some(last) = report.recoveries.last() {

@@ -6,11 +6,13 @@ use std::time::Duration;
 use baton_cache::Cache;
 use baton_host::{Task, timeout};
 use baton_membership::{Life, Membership};
+use baton_model::View;
 use baton_sql::Engine;
 use baton_transactions::Database;
 use baton_wire::Secret;
 use parking_lot::Mutex;
 
+use crate::cluster::Changes;
 use crate::{http, operator, ports};
 
 /// How long a leaving node waits for open transactions, and then for its dirty blocks to be stored.
@@ -59,6 +61,7 @@ pub(crate) struct State {
     pub secret: Secret,
     /// Set once storage has answered.
     pub membership: OnceLock<Membership>,
+    pub changes: Mutex<Changes>,
     parts: Mutex<Option<Parts>>,
 }
 
@@ -67,8 +70,17 @@ impl State {
         self.parts.lock().clone()
     }
 
-    pub fn can_commit(&self) -> bool {
+    /// The newest view that this process has seen, member or not.
+    pub fn view(&self) -> Arc<View> {
+        self.membership.get().map(Membership::view).unwrap_or_default()
+    }
+
+    pub fn is_serving(&self) -> bool {
         self.engine.is_serving() && self.membership.get().is_some_and(Membership::is_healthy)
+    }
+
+    pub fn can_commit(&self) -> bool {
+        self.is_serving() && self.current().is_some_and(|it| !it.life.storage().is_disk_full())
     }
 }
 
@@ -86,15 +98,16 @@ impl Node {
         let engine = Engine::new(baton_sql::Config { node, first_password });
         let secret = config.membership.secret.clone();
         config.clients.decoy_key = secret.token("unknown users");
-        let (membership, parts) = Default::default();
-        let state = Arc::new(State { engine: engine.clone(), secret, membership, parts });
+        let (membership, changes, parts) = Default::default();
+        let state = Arc::new(State { engine: engine.clone(), secret, membership, changes, parts });
 
         let listener = ports::listen("--sql", &mut config.membership.sql).await?;
+        let tls = config.clients.tls.clone();
         let mut tasks =
             vec![baton_host::spawn_task(baton_pgwire::serve(listener, engine, config.clients))];
         if let Some(address) = &mut config.http {
             let listener = ports::listen("--http", address).await?;
-            tasks.push(baton_host::spawn_task(http::serve(listener, state.clone())));
+            tasks.push(baton_host::spawn_task(http::serve(listener, state.clone(), tls)));
         }
 
         let membership = Membership::start(config.membership).await?;
@@ -139,6 +152,8 @@ async fn live(
         let cache = Cache::start(&life, cache.clone());
         let database = Database::start(&life, &cache, transactions.clone());
         let attachment = state.engine.attach(&life, &cache, &database);
+        let (watcher, id) = (state.clone(), life.id());
+        life.on_view(move |view| watcher.changes.lock().adopt(id, view));
         life.start();
         *state.parts.lock() = Some(Parts { life: life.clone(), cache, database: database.clone() });
         let open = async {

@@ -3,13 +3,12 @@
 
 use std::sync::Arc;
 
-use baton_cache::RecoveryReport;
 use baton_membership::connect_operator;
-use baton_model::{LifeId, ViewNumber};
 use baton_wire::{HANDSHAKE_TIME, Receiver, Secret, Sender, WireError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::Report;
 use crate::node::State;
 
 /// An answer lists at most this many problems.
@@ -37,39 +36,6 @@ pub struct Findings {
     pub entries: u64,
     /// Empty if all is sound.
     pub problems: Vec<String>,
-}
-
-/// A node's figures. The counts of its cache start from zero with each life.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Report {
-    pub can_commit: bool,
-    pub life: Option<LifeId>,
-    pub view: ViewNumber,
-    pub members: usize,
-    pub sql: baton_sql::Statistics,
-    pub cache: baton_cache::Statistics,
-    pub transactions: baton_transactions::Statistics,
-    pub recoveries: Vec<RecoveryReport>,
-}
-
-impl Report {
-    pub fn of(state: &State) -> Self {
-        let parts = state.current();
-        let view = state.membership.get().map(|membership| membership.view()).unwrap_or_default();
-        Self {
-            can_commit: state.can_commit(),
-            life: parts.as_ref().map(|parts| parts.life.id()),
-            view: view.number,
-            members: view.members.len(),
-            sql: state.engine.statistics(),
-            cache: parts.as_ref().map(|parts| parts.cache.statistics()).unwrap_or_default(),
-            transactions: parts
-                .as_ref()
-                .map(|parts| parts.database.statistics())
-                .unwrap_or_default(),
-            recoveries: parts.map(|parts| parts.cache.recoveries()).unwrap_or_default(),
-        }
-    }
 }
 
 /// Has the node whose peer port is `peer` check the whole database.
@@ -109,7 +75,7 @@ async fn answer(state: Arc<State>, sender: Sender, mut receiver: Receiver) {
 }
 
 async fn check_here(state: &State) -> Result<Findings, String> {
-    let parts = state.current().filter(|_| state.can_commit()).ok_or("it is not serving")?;
+    let parts = state.current().filter(|_| state.is_serving()).ok_or("it is not serving")?;
     let trees = parts.database.forest().check().await.map_err(|error| error.to_string())?;
     let mut problems: Vec<_> = trees.problems.iter().map(ToString::to_string).collect();
     problems

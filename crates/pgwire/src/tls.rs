@@ -6,8 +6,8 @@
 use std::io;
 use std::sync::Arc;
 
-use baton_host::TcpStream;
 use ring::digest;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::NoServerSessionStorage;
@@ -71,7 +71,17 @@ impl Tls {
         Ok(Self { config: Arc::new(config), end_point })
     }
 
-    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    /// The same certificate, for a port that speaks something else.
+    #[must_use]
+    pub fn for_protocol(mut self, name: &[u8]) -> Self {
+        Arc::make_mut(&mut self.config).alpn_protocols = vec![name.into()];
+        self
+    }
+
+    pub async fn accept<S>(&self, socket: S) -> io::Result<TlsStream<S>>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
         tokio_rustls::TlsAcceptor::from(self.config.clone()).accept(socket).await
     }
 

@@ -23,7 +23,12 @@ pub trait Environment: Context {
     ) -> LocalBoxFuture<'_, Result<Value>>;
 
     /// A column's default from its sequence: `nextval`, without the check of privileges.
-    fn next_value(&self, sequence: Oid) -> LocalBoxFuture<'_, Result<i64>>;
+    /// Only an identity column draws without a privilege on its sequence.
+    fn next_value(
+        &self,
+        sequence: Oid,
+        identity: Option<baton_catalog::Identity>,
+    ) -> LocalBoxFuture<'_, Result<i64>>;
 
     /// Every row of a virtual table, or the one row of a sequence.
     fn rows<'a>(&'a self, relation: &'a Relation) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>>;

@@ -13,6 +13,7 @@ use crate::commit::horizon::Horizon;
 use crate::commit::pipeline::Pipeline;
 use crate::commit::writers::Writers;
 use crate::locks::gate::Gates;
+use crate::observe::RowHeat;
 use crate::peers::Asked;
 use crate::row::history::History;
 use crate::scratch::Scratch;
@@ -101,6 +102,7 @@ pub struct Node {
     pub history: History,
     pub horizon: Horizon,
     pub pipeline: Pipeline,
+    pub row_heat: RowHeat,
     pub scratch: Scratch,
     pub sequences: Sequences,
     pub sessions: Sessions,
@@ -176,6 +178,7 @@ impl Database {
             history: History::default(),
             horizon: Horizon::default(),
             pipeline: Pipeline::default(),
+            row_heat: RowHeat::default(),
             scratch: Scratch::new(life.member().slot, config.spare_blocks),
             sequences: Sequences::default(),
             sessions: Sessions::default(),

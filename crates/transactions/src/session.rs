@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 
 use crate::locks::deadlock::Edge;
 use crate::locks::tables::TableUse;
+use crate::observe::Wanted;
 use crate::watched::Watched;
 
 /// Unique in the cluster.
@@ -27,6 +28,7 @@ pub struct Session {
     /// that other workers use.
     pub tables: Watched<SmallVec<[TableUse; 4]>>,
     pub waiting: Mutex<Option<Edge>>,
+    pub wanted: Mutex<Wanted>,
 }
 
 #[derive(Default)]
@@ -34,8 +36,9 @@ pub struct Sessions(Mutex<HashMap<SessionId, Arc<Session>>>);
 
 impl Sessions {
     pub fn open(&self, id: SessionId) -> Arc<Session> {
-        let (user, canceled, interrupted, tables, waiting) = Default::default();
-        let session = Arc::new(Session { id, user, canceled, interrupted, tables, waiting });
+        let (user, canceled, interrupted, tables, waiting, wanted) = Default::default();
+        let session =
+            Arc::new(Session { id, user, canceled, interrupted, tables, waiting, wanted });
         self.0.lock().insert(id, session.clone());
         session
     }

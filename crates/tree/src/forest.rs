@@ -76,6 +76,12 @@ impl Forest {
         &self.0.cache
     }
 
+    /// The tree that a block was lately a node of, and its level there, where leaves have 0.
+    pub async fn place_of(&self, block: BlockId) -> Result<Option<(TreeId, u8)>> {
+        let node = Node(self.0.cache.read_hint(block).await?);
+        Ok(Kind::Node.is(node.block()).then(|| (node.tree(), node.level())))
+    }
+
     pub fn limits(&self) -> Limits {
         self.0.limits
     }

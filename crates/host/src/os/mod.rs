@@ -35,6 +35,12 @@ impl Platform for Os {
         SystemTime::now()
     }
 
+    fn resident_bytes(&self) -> Option<u64> {
+        let status = std::fs::read_to_string("/proc/self/status").ok()?;
+        let kib = status.split_once("VmRSS:")?.1.split_whitespace().next()?;
+        Some(kib.parse::<u64>().ok()? << 10)
+    }
+
     fn sleep_until(&self, deadline: Instant) -> Sleep {
         const FAR: Duration = Duration::from_secs(30 * 365 * 86_400);
         let deadline = *STARTED + (deadline - FIRST_READING).min(FAR);

@@ -41,7 +41,7 @@ fn a_session_is_for_the_user_whose_password_was_proved() {
             let mut client = Raw::connect(address).await;
             let parameters = format!("user\0app\0database\0baton\0{name}\0{value}\0\0");
             client.send(&opening(3 << 16, parameters.as_bytes())).await;
-            assert_eq!(client.prove("own", None).await, format!("{expected} closed"), "{name}");
+            assert_eq!(client.prove("own", None).await, expected, "{name}");
         }
     });
 }

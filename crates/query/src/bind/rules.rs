@@ -94,8 +94,8 @@ impl Binder<'_, '_> {
         let value = match &column.default {
             _ if column.dropped => return Ok(Expr::null(column.ty)),
             None | Some(ColumnDefault::Generated(_)) => return Ok(Expr::null(column.ty)),
-            Some(ColumnDefault::Sequence { sequence, .. }) => {
-                Expr::apply(Op::NextValue(*sequence), Vec::new(), Type::Int8)
+            Some(ColumnDefault::Sequence { sequence, identity }) => {
+                Expr::apply(Op::NextValue(*sequence, *identity), Vec::new(), Type::Int8)
             }
             Some(ColumnDefault::Expression(sql)) => {
                 self.schema_expr(None, &parse::expression(sql)?, Purpose::Default)?

@@ -57,7 +57,9 @@ impl<'a> Cx<'a> {
             let env = self.run.env;
             let value = match &part.kind {
                 Kind::Apply(Op::Session(function), _) => env.call(function, args).await?,
-                Kind::Apply(Op::NextValue(sequence), _) => env.next_value(*sequence).await?.into(),
+                Kind::Apply(Op::NextValue(sequence, identity), _) => {
+                    env.next_value(*sequence, *identity).await?.into()
+                }
                 Kind::Subquery(used) => Box::pin(self.subquery(used)).await?,
                 other => unreachable!("{other:?} doesn't wait"),
             };

@@ -123,7 +123,7 @@ impl<'a> Names<'a> {
             }
             Op::Call(function) => call(function.name),
             Op::Session(function) => call(function.name),
-            Op::NextValue(sequence) => format!("nextval({sequence})"),
+            Op::NextValue(sequence, _) => format!("nextval({sequence})"),
             Op::Compare(comparison) => infix(match comparison {
                 Comparison::Eq => "=",
                 Comparison::Ne => "<>",

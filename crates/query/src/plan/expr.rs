@@ -50,7 +50,7 @@ pub enum Op {
     /// A function that the session computes. It may wait.
     Session(&'static SessionFunction),
     /// A column's default from this sequence.
-    NextValue(Oid),
+    NextValue(Oid, Option<baton_catalog::Identity>),
     And,
     Or,
     Not,
@@ -240,7 +240,7 @@ impl Expr {
             Kind::Apply(Op::Call(function), _) => function.volatility,
             Kind::Apply(Op::Session(function), _) => function.volatility,
             Kind::Apply(Op::Cast(cast), _) => cast.volatility(),
-            Kind::Apply(Op::NextValue(_), _) => Volatility::Volatile,
+            Kind::Apply(Op::NextValue(..), _) => Volatility::Volatile,
             Kind::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
             Kind::Subquery(_) => Volatility::Stable,
             _ => Volatility::Immutable,
@@ -257,7 +257,7 @@ impl Expr {
         self.any(&mut |part| {
             matches!(
                 part.kind,
-                Kind::Subquery(_) | Kind::Apply(Op::Session(_) | Op::NextValue(_), _)
+                Kind::Subquery(_) | Kind::Apply(Op::Session(_) | Op::NextValue(..), _)
             )
         })
     }

@@ -163,7 +163,9 @@ impl Draft<'_> {
         self.check_generated_columns().await?;
         let column = self.table.columns[at].clone();
         let fill = match (self.bind_default(at).await?, &column.default) {
-            (_, Some(ColumnDefault::Sequence { sequence, .. })) => Some(Fill::Sequence(*sequence)),
+            (_, Some(ColumnDefault::Sequence { sequence, identity })) => {
+                Some(Fill::Sequence(*sequence, *identity))
+            }
             (Some(default), _)
                 if column.is_generated() || default.volatility() == Volatility::Volatile =>
             {

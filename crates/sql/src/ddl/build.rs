@@ -19,7 +19,7 @@ use super::Draft;
 pub(super) enum Fill {
     /// Over the old row.
     Expression(Expression),
-    Sequence(Oid),
+    Sequence(Oid, Option<baton_catalog::Identity>),
 }
 
 fn scan(
@@ -70,7 +70,9 @@ impl Draft<'_> {
                 Some((at, Fill::Expression(expression))) => {
                     row[*at] = expression.eval(env, &row).await?
                 }
-                Some((at, Fill::Sequence(oid))) => row[*at] = env.next_value(*oid).await?.into(),
+                Some((at, Fill::Sequence(oid, identity))) => {
+                    row[*at] = env.next_value(*oid, *identity).await?.into()
+                }
                 None => {}
             }
             self.check_not_null(&row)?;

@@ -162,14 +162,8 @@ impl Draft<'_> {
                     .relation(name.qualifier(), &name.name, TableLock::AccessShare)
                     .await?
                 {
-                    // Inserts draw from it without a check of their own.
-                    relation @ Relation::Sequence(_) => {
-                        env.access.require(
-                            env.access.role(),
-                            baton_catalog::Privileges::USAGE,
-                            &relation,
-                        )?;
-                        ColumnDefault::Sequence { sequence: relation.oid, identity: None }
+                    Relation::Sequence(it) => {
+                        ColumnDefault::Sequence { sequence: it.oid, identity: None }
                     }
                     _ => return Err(super::wrong_kind(&name, crate::syntax::Kind::Sequence)),
                 }

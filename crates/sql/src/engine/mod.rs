@@ -4,8 +4,8 @@ mod peers;
 mod registry;
 mod statistics;
 
-use std::pin::pin;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -102,7 +102,7 @@ impl Engine {
             cache: cache.clone(),
             database: database.clone(),
             catalog: Catalog::new(system::definitions()),
-            peers: Peers::start(life, cache, &self.sessions),
+            peers: Peers::start(life, cache, database, &self.sessions),
         };
         Attached { engine: self.clone(), service: Arc::new(service) }
     }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use baton_cache::Cache;
 use baton_membership::{Channel, Life};
-use baton_model::{Evicted, HashMap, LifeId, Member};
+use baton_model::{BlockId, Evicted, HashMap, LifeId, Member};
+use baton_transactions::{Database, HotRow, Xid};
 use futures::future::{Either, join_all, select};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ pub(crate) enum Question {
     Statistics,
     Recoveries,
     Activity(Which),
+    OpenTransactions,
+    HotBlocks,
+    HotRows,
     Checkpoint,
     /// The asker has checked that it may.
     Interrupt {
@@ -33,6 +37,9 @@ pub(crate) enum Answer {
     Statistics(baton_cache::Statistics),
     Recoveries(Vec<baton_cache::RecoveryReport>),
     Activity(Vec<Activity>),
+    OpenTransactions(Vec<(Xid, u64)>),
+    HotBlocks(Vec<(BlockId, [f32; 1])>),
+    HotRows(Vec<HotRow>),
     Done,
     Failed(String),
 }
@@ -47,6 +54,7 @@ enum Message {
 pub(crate) struct Peers {
     life: Arc<Life>,
     cache: Cache,
+    database: Database,
     sessions: Arc<Registry>,
     asked: Mutex<Asked>,
 }
@@ -58,9 +66,20 @@ struct Asked {
 }
 
 impl Peers {
-    pub fn start(life: &Arc<Life>, cache: &Cache, sessions: &Arc<Registry>) -> Arc<Self> {
+    pub fn start(
+        life: &Arc<Life>,
+        cache: &Cache,
+        database: &Database,
+        sessions: &Arc<Registry>,
+    ) -> Arc<Self> {
         let (cache, sessions, asked) = (cache.clone(), sessions.clone(), Mutex::default());
-        let peers = Arc::new(Self { life: life.clone(), cache, sessions, asked });
+        let peers = Arc::new(Self {
+            life: life.clone(),
+            cache,
+            database: database.clone(),
+            sessions,
+            asked,
+        });
         let handler = peers.clone();
         life.on_message(Channel::Sql, move |from, bytes| match baton_wire::decode(bytes) {
             Ok(message) => handler.receive(from, message),
@@ -137,6 +156,11 @@ impl Peers {
             Question::Activity(which) => Answer::Activity(
                 self.sessions.all().iter().filter_map(|it| it.report(which)).collect(),
             ),
+            Question::OpenTransactions => {
+                Answer::OpenTransactions(self.database.open_transactions())
+            }
+            Question::HotBlocks => Answer::HotBlocks(self.cache.hot_blocks()),
+            Question::HotRows => Answer::HotRows(self.database.hot_rows()),
             Question::Checkpoint => match self.cache.checkpoint().await {
                 Ok(()) => Answer::Done,
                 Err(error) => Answer::Failed(error.to_string()),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use baton_model::NodeId;
-use baton_transactions::{Canceller, LockWait};
+use baton_transactions::{Canceller, Lock, LockWait};
 use baton_values::Oid;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -73,7 +73,21 @@ pub(crate) struct Activity {
     pub query_started: Option<i64>,
     pub phase_started: i64,
     /// Known only in what [`Handle::report`] returns.
-    pub lock_wait: Option<LockWait>,
+    pub locks: Option<Locks>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Locks {
+    /// The number under which the session holds them.
+    pub connection: u64,
+    pub weak: Vec<Lock>,
+    pub wait: Option<LockWait>,
+}
+
+impl Activity {
+    pub fn lock_wait(&self) -> Option<&LockWait> {
+        self.locks.as_ref()?.wait.as_ref()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,8 +175,12 @@ impl Handle {
         };
         let mut activity = is_wanted.then(|| self.activity.lock().clone())?;
         activity.query =
-            activity.query.map(|text| shown(&text).into());
-        activity.lock_wait = canceller.and_then(|canceller| canceller.lock_wait());
+            activity.query.map(|it| it[..it.floor_char_boundary(SHOWN_QUERY_BYTES)].into());
+        activity.locks = canceller.map(|it| Locks {
+            connection: it.connection(),
+            weak: it.weak_locks(),
+            wait: it.lock_wait(),
+        });
         Some(activity)
     }
 
@@ -188,17 +206,5 @@ impl Handle {
         if key == self.key {
             self.cancel();
         }
-    }
-}
-
-/// The start of a statement, ending before any password in it. That goes by words and not by
-/// grammar, because a statement that doesn't parse is shown too.
-fn shown(text: &str) -> String {
-    let text = &text[..text.floor_char_boundary(SHOWN_QUERY_BYTES)];
-    let lower = text.to_ascii_lowercase();
-    let verb = ["create", "alter"].iter().filter_map(|word| lower.find(word)).min();
-    match verb.and_then(|from| Some(from + lower[from..].find("password")?)) {
-        Some(at) => format!("{} <hidden>", &text[..at + "password".len()]),
-        None => text.into(),
     }
 }

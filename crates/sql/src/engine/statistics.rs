@@ -12,11 +12,14 @@ pub struct Statistics {
     /// Commits by how long their transactions took: element `n` counts those from 2^n
     /// microseconds up to twice that, and the last one all that are longer too.
     pub latency: [u64; 24],
+    /// The sum of those times.
+    pub busy: Duration,
 }
 
 impl Statistics {
     pub(crate) fn count_commit(&mut self, took: Duration) {
         self.commits += 1;
+        self.busy += took;
         let class = took.as_micros().max(1).ilog2() as usize;
         self.latency[class.min(self.latency.len() - 1)] += 1;
     }
@@ -26,6 +29,7 @@ impl Statistics {
             sessions: self.sessions + other.sessions,
             commits: self.commits + other.commits,
             rollbacks: self.rollbacks + other.rollbacks,
+            busy: self.busy + other.busy,
             latency: std::array::from_fn(|class| self.latency[class] + other.latency[class]),
         }
     }

@@ -181,9 +181,9 @@ impl Environment {
 
     /// The session that one waits for, which may itself be only ahead in a queue.
     async fn blocking_pids(&self, pid: i32) -> Result<Value> {
-        let wait = self.sessions(Which::Pid(pid)).await?.pop().and_then(|waiter| waiter.lock_wait);
+        let waiter = self.sessions(Which::Pid(pid)).await?.pop();
         let mut blockers = Vec::new();
-        if let Some(wait) = wait
+        if let Some(wait) = waiter.as_ref().and_then(Activity::lock_wait)
             && let Some(blocker) = self.connection.blocker(wait).await.or_sql()?
         {
             blockers = self.sessions(Which::Connection(blocker)).await?;

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use baton_catalog::{Access, OrSqlError, Relation};
+use baton_catalog::{Access, Identity, OrSqlError, Relation};
 use baton_model::HashMap;
 use baton_query::{DeferredChecks, MemoryPool, SessionFunction};
 use baton_transactions::{Connection, Isolation, Sight, Statement, Transaction};
@@ -321,8 +321,12 @@ impl baton_query::Environment for Environment {
         }
     }
 
-    fn next_value(&self, sequence: Oid) -> LocalBoxFuture<'_, Result<i64>> {
-        async move { self.draw(&*self.sequence(sequence).await?).await }.boxed_local()
+    fn next_value(
+        &self,
+        sequence: Oid,
+        identity: Option<Identity>,
+    ) -> LocalBoxFuture<'_, Result<i64>> {
+        self.draw_default(sequence, identity).boxed_local()
     }
 
     fn rows<'a>(&'a self, relation: &'a Relation) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>> {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{OrSqlError, Privileges, Relation, Sequence, to_sql_error};
+use baton_catalog::{Identity, OrSqlError, Privileges, Relation, Sequence, to_sql_error};
 use baton_transactions::{Error, SequenceState, TableLock, Wait};
 use baton_values::{Oid, Result, Value, sql_error};
 
@@ -24,6 +24,9 @@ declare_functions! {
     lastval() -> Int8, Volatile;
 }
 
+/// Either will do.
+const TO_DRAW: Privileges = Privileges::USAGE.union(Privileges::UPDATE);
+
 impl Environment {
     pub(super) async fn call_sequence_function(&self, name: &str, args: &[Value]) -> Result<Value> {
         let sequence = match args.first() {
@@ -39,14 +42,16 @@ impl Environment {
                 self.sequence(last.ok_or_else(|| not_yet_defined("lastval"))?).await?
             }
         };
-        let (first, second) = match name {
-            "nextval" => (Privileges::USAGE, Privileges::UPDATE),
-            "setval" => (Privileges::UPDATE, Privileges::UPDATE),
-            _ => (Privileges::USAGE, Privileges::SELECT),
+        let any_of = match name {
+            "nextval" => TO_DRAW,
+            "setval" => Privileges::UPDATE,
+            _ => Privileges::USAGE | Privileges::SELECT,
         };
-        let (role, relation) = (self.access.role(), Relation::Sequence(sequence.clone()));
-        let require = |privilege| self.access.require(role, privilege, &relation);
-        require(first).or_else(|_| require(second))?;
+        self.access.require_any(
+            self.access.role(),
+            any_of,
+            &Relation::Sequence(sequence.clone()),
+        )?;
         Ok(Value::Int(match name {
             "nextval" => {
                 self.require_writable("nextval()")?;
@@ -64,12 +69,21 @@ impl Environment {
         }))
     }
 
-    pub(super) async fn sequence(&self, oid: Oid) -> Result<Arc<Sequence>> {
+    pub(super) async fn draw_default(&self, oid: Oid, identity: Option<Identity>) -> Result<i64> {
+        let sequence = self.sequence(oid).await?;
+        if identity.is_none() {
+            let relation = Relation::Sequence(sequence.clone());
+            self.access.require_any(self.access.role(), TO_DRAW, &relation)?;
+        }
+        self.draw(&sequence).await
+    }
+
+    async fn sequence(&self, oid: Oid) -> Result<Arc<Sequence>> {
         let found = self.access.by_oid(oid, TableLock::RowExclusive, Wait::Block).await?;
         as_sequence(found.ok_or_else(|| sql_error!(UNDEFINED_TABLE, "no relation has OID {oid}"))?)
     }
 
-    pub(super) async fn draw(&self, sequence: &Sequence) -> Result<i64> {
+    async fn draw(&self, sequence: &Sequence) -> Result<i64> {
         let value = self.connection.next_value(&sequence.counter()).await.map_err(|error| {
             let (end, limit) = match sequence.increment > 0 {
                 true => ("maximum", sequence.max),

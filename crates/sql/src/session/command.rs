@@ -269,6 +269,14 @@ async fn lock(env: &Environment, name: &Name, mode: TableLock, wait: Wait) -> Re
         }
         _ => error,
     };
+    let mut any_of = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
+    any_of.set(Privileges::INSERT, mode == TableLock::RowExclusive);
+    any_of.set(Privileges::SELECT, mode == TableLock::AccessShare);
+    let require = |role, relation: &Relation| env.access.require_any(role, any_of, relation);
+    // Even waiting for a lock holds up the table's users, so the right to it comes first.
+    if let Some(relation) = env.access.peek(name.qualifier(), &name.name).await? {
+        require(env.access.role(), &relation)?;
+    }
     let relation = match env
         .access
         .find(name.qualifier(), &name.name, mode, wait)
@@ -279,15 +287,14 @@ async fn lock(env: &Environment, name: &Name, mode: TableLock, wait: Wait) -> Re
         Some(_) => return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot lock relation \"{name}\"")),
         None => return Err(ddl::no_relation(name)),
     };
-    let mut any_of = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
-    any_of.set(Privileges::INSERT, mode == TableLock::RowExclusive);
-    any_of.set(Privileges::SELECT, mode == TableLock::AccessShare);
-    let checks = any_of.iter().map(|one| env.access.require(env.access.role(), one, &relation));
-    checks.reduce(Result::or).expect("some privilege would do")?;
+    require(env.access.role(), &relation)?;
     let mut pending = vec![relation];
     while let Some(relation) = pending.pop() {
         if let Relation::View(view) = relation {
             for &source in &view.sources {
+                if let Some(relation) = env.access.peek_at(source).await? {
+                    require(view.owner, &relation)?;
+                }
                 pending.extend(env.access.by_oid(source, mode, wait).await.map_err(explain)?);
             }
         }

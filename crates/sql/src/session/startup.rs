@@ -35,9 +35,8 @@ impl Session {
             return Err(error.with_hint(format!("A cluster has one database, \"{DATABASE}\".")));
         }
         let mut settings = options(given("options").unwrap_or_default())?;
-        let is_setting = |name: &str| {
-            !matches!(name, "database" | "options") && !name.starts_with("_pq_.")
-        };
+        let is_setting =
+            |name: &str| !matches!(name, "database" | "options") && !name.starts_with("_pq_.");
         settings.extend(parameters.iter().filter(|(name, _)| is_setting(name)).cloned());
         let session = Self::for_role(engine, directory, role, &settings)?;
         session.0.handle.activity.lock().client = client;

@@ -32,6 +32,7 @@ pub async fn nodes(env: &Environment, out: &mut Output) -> Result<()> {
             blocks_written = node.blocks_written,
             log_bytes = node.log_bytes,
             log_flushes = node.log_flushes,
+            resident_bytes = node.resident_bytes,
         );
     }
     Ok(())
@@ -76,7 +77,7 @@ pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
     let directory = env.access.directory();
     for session in env.sessions(Which::All).await? {
         row!(out, datid = DATABASE_OID, datname = DATABASE, node_id = i32::from(session.node.0));
-        set!(out, pid = session.pid, application_name = session.application);
+        set!(out, pid = session.pid, application_name = &session.application);
         set!(
             out,
             usesysid = session.role,
@@ -103,8 +104,8 @@ pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
             state_change = Value::Timestamp(session.phase_started),
             state = state,
             query = session.query.as_deref().unwrap_or_default(),
-            wait_event_type = session.lock_wait.map(|_| "Lock"),
-            wait_event = session.lock_wait.map(|wait| wait.event()),
+            wait_event_type = session.lock_wait().map(|_| "Lock"),
+            wait_event = session.lock_wait().map(|wait| super::contention::event(env, wait)),
         );
     }
     Ok(())

@@ -4,6 +4,7 @@
 //! catalog, and the ordinary executor queries them. `tables.txt` declares the tables.
 
 mod cluster;
+mod contention;
 mod definitions;
 mod directory;
 mod functions;
@@ -79,6 +80,11 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
         "pg_database" => directory::database(out),
         "pg_am" => directory::access_methods(out),
         "pg_tablespace" => directory::tablespace(out),
+
+        "pg_locks" => source.locks(out).await?,
+        "baton_lock_waits" => source.lock_waits(out).await?,
+        "baton_hot_blocks" => source.hot_blocks(out).await?,
+        "baton_hot_rows" => source.hot_rows(out).await?,
 
         "schemata" => source.standard_schemata(out),
         "tables" => source.standard_tables(out),

@@ -12,7 +12,7 @@ thread_local! {
 }
 
 /// Runs a test with three nodes, and a session on each of the first two.
-fn with_two(
+pub fn with_two(
     seed: u64,
     test: impl AsyncFnOnce(&[Node], &mut Connection, &mut Connection) + 'static,
 ) {

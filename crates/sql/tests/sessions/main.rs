@@ -5,6 +5,7 @@ mod concurrent_ddl;
 mod copy;
 mod harness;
 mod lives;
+mod observing;
 mod parameters;
 mod plans;
 mod protocol;

@@ -138,6 +138,7 @@ scripts!(
     cursors,
     enums_and_schemas,
     indexes,
+    privileges,
     query_expressions,
     query_foreign_keys,
     query_grouping,

@@ -138,6 +138,11 @@ impl Writers {
         self.shard(xid).active.get(&xid).cloned()
     }
 
+    pub fn all(&self) -> Vec<Arc<Writer>> {
+        let active = |shard: &Mutex<Shard>| Vec::from_iter(shard.lock().active.values().cloned());
+        self.shards.iter().flat_map(active).collect()
+    }
+
     /// The phase of any transaction, as far as this node's memory tells.
     pub fn phase(&self, xid: Xid) -> Option<Phase> {
         let mut shard = self.shard(xid);

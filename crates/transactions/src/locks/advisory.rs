@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::commit::writers::Writer;
 use crate::database::Node;
 use crate::database::system::ADVISORY_LOCKS;
@@ -13,7 +15,7 @@ use crate::spans::Span;
 use crate::{Connection, Error, Found, Result, RowLock, Transaction, Wait};
 
 /// As in PostgreSQL, the two forms never name the same lock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum AdvisoryKey {
     One(i64),
     Two(i32, i32),
@@ -26,6 +28,12 @@ pub enum AdvisoryMode {
 }
 
 impl AdvisoryKey {
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let (&form, rest) = bytes.split_first()?;
+        let key = i64::from_be_bytes(rest.try_into().ok()?);
+        Some(if form == 1 { Self::One(key) } else { Self::Two((key >> 32) as i32, key as i32) })
+    }
+
     fn encode(self) -> Vec<u8> {
         match self {
             Self::One(key) => [&[1][..], &key.to_be_bytes()].concat(),

@@ -19,7 +19,7 @@ use crate::commit::writers::{Phase, Progress};
 use crate::database::Node;
 use crate::locks::tables::User;
 use crate::peers::{Answer, Question};
-use crate::session::{Canceller, Session, SessionId};
+use crate::session::{Session, SessionId};
 use crate::{Connection, Error, Result, Xid};
 
 /// When two sessions find one cycle at once, one of them gives the other this long to break it.
@@ -38,37 +38,11 @@ pub enum Party {
 }
 
 impl Party {
-    fn life(self) -> LifeId {
+    pub fn life(self) -> LifeId {
         match self {
             Party::Transaction(xid, _) => xid.life(),
             Party::Gate(life, _) | Party::TableUser(User { life, .. }) => life,
         }
-    }
-}
-
-/// What a connection was waiting for when an operator looked.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct LockWait(Party);
-
-impl LockWait {
-    /// The nearest of PostgreSQL's names for what is waited for.
-    pub fn event(self) -> &'static str {
-        match self.0 {
-            Party::Transaction(..) => "transactionid",
-            Party::Gate(..) => "tuple",
-            Party::TableUser(_) => "relation",
-        }
-    }
-}
-
-impl Canceller {
-    /// Names the connection within the cluster.
-    pub fn connection(&self) -> u64 {
-        self.0.id.0
-    }
-
-    pub fn lock_wait(&self) -> Option<LockWait> {
-        self.0.waiting.lock().map(|edge| LockWait(edge.on))
     }
 }
 
@@ -77,7 +51,7 @@ impl Canceller {
 pub struct Edge {
     session: SessionId,
     serial: u64,
-    on: Party,
+    pub on: Party,
     /// It is looking for a deadlock right now.
     looking: bool,
     has_looked: bool,
@@ -176,15 +150,6 @@ impl Node {
 }
 
 impl Connection {
-    /// The [`Canceller::connection`] that a wait is for, unless that has let go by now.
-    pub async fn blocker(&self, LockWait(party): LockWait) -> Result<Option<u64>> {
-        let answer = self.node().ask(party.life(), Question::Behind(party));
-        Ok(match self.interruptible(answer).await?? {
-            Some(Answer::Behind(session)) => session.map(|session| session.0),
-            _ => None,
-        })
-    }
-
     /// Runs a wait for a lock that has been wanted since `since`, under the lock timeout and the
     /// search for deadlocks.
     pub(crate) async fn wait_for<T>(

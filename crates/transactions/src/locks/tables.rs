@@ -32,8 +32,8 @@ pub struct SchemaVersion(pub u64);
 /// A weak lock.
 #[derive(Clone, Copy, Debug)]
 pub struct TableUse {
-    table: u64,
-    mode: Mode,
+    pub table: u64,
+    pub mode: Mode,
     /// Numbers among its connection's, of the use and of its transaction.
     serial: u64,
     pub transaction: u64,
@@ -144,6 +144,7 @@ impl Transaction {
                 return Err(Error::LockNotAvailable);
             }
             let since = *since.get_or_insert_with(baton_host::now);
+            connection.announce_wait(TABLE_LOCKS, &table.to_be_bytes(), mode, since);
             Box::pin(connection.await_release(rival, &mut awaited, since)).await?;
         }
     }
@@ -231,6 +232,7 @@ impl Transaction {
                     return Err(Error::LockNotAvailable);
                 }
                 let ended = node.ask(user.life, Question::Outwait(user));
+                connection.announce_wait(TABLE_LOCKS, &table.to_be_bytes(), mode, since);
                 connection.wait_for(Party::TableUser(user), since, ended).await?;
             }
         }

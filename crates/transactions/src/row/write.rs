@@ -153,6 +153,7 @@ impl Transaction {
         mut decide: impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
     ) -> Result<Found<()>, E> {
         let (node, connection) = (self.node(), self.connection());
+        self.sample_lock(request.tree, request.key);
         let mut attempt = Attempt {
             transaction: self,
             node,
@@ -227,6 +228,9 @@ impl<'a> Attempt<'a> {
             && !std::mem::take(&mut self.let_through)
         {
             self.setbacks += 1;
+        }
+        if matches!(next, Next::Queue | Next::Await(_)) {
+            connection.announce_wait(tree, key, self.request.mode, since);
         }
         match next {
             Next::Done(found) => return self.withdraw().await.map(|()| Some(found)),

@@ -1,0 +1,155 @@
+// Draws each recovery as a timeline of its phases.
+
+import { count, find, html, millis, sum, svg } from "./draw.js";
+
+/** @import { Change, RecoveryPart, Report } from "./types.js" */
+/** @typedef {RecoveryPart & { cause: string }} Step All nodes' work for one view. */
+
+const SHOWN = 6;
+const [WIDTH, LEFT, RIGHT, ROW] = [1060, 230, 170, 17];
+
+/** @param {number[]} ids @param {string} verb */
+const tell = (ids, verb) => {
+  const nodes = [...new Set(ids)].toSorted((a, b) => a - b);
+  if (nodes.length > 3) return [`${nodes.length} nodes ${verb}`];
+  return nodes.length ? [`${nodes.length > 1 ? "nodes" : "node"} ${nodes.join(", ")} ${verb}`] : [];
+};
+
+/** @param {Change[]} changes What the nodes saw of one view. A newcomer doesn't know who went. */
+function causeOf(changes) {
+  const [gone, joined] = [changes.flatMap((it) => it.gone), changes.flatMap((it) => it.joined)];
+  return [...tell(gone, "out"), ...tell(joined, "in")].join(", ");
+}
+
+/**
+ * The counts add up, and a phase ends when the last node ends it. All starts are read from the
+ * oldest member's clock, since the nodes' clocks may differ.
+ * @param {Report[]} reports In order of admission.
+ * @returns {Step[]}
+ */
+function stepsOf(reports) {
+  const byView = Map.groupBy(
+    reports.flatMap((it) => it.recoveries),
+    (part) => part.view,
+  );
+  const changes = reports.flatMap((it) => it.changes);
+  const steps = [...byView].map(([view, parts]) => {
+    /** @param {(part: RecoveryPart) => number} pick */
+    const total = (pick) => sum(parts.map(pick));
+    /** @param {(part: RecoveryPart) => number | null} pick */
+    const last = (pick) => {
+      const ends = parts.map(pick).filter((end) => end !== null);
+      return ends.length < parts.length ? null : Math.max(...ends);
+    };
+    return {
+      view,
+      cause: causeOf(changes.filter((change) => change.view === view)),
+      started_us: parts[0].started_us,
+      locks_total: total((it) => it.locks_total),
+      locks_touched: total((it) => it.locks_touched),
+      blocks_replayed: total((it) => it.blocks_replayed),
+      blocks_from_past_image: total((it) => it.blocks_from_past_image),
+      remaster_ms: last((it) => it.remaster_ms),
+      scan_ms: last((it) => it.scan_ms),
+      replay_ms: last((it) => it.replay_ms),
+    };
+  });
+  return steps.toSorted((a, b) => a.view - b.view);
+}
+
+/** @param {Step} step */
+const isDone = (step) => step.remaster_ms !== null && step.replay_ms !== null;
+
+/**
+ * A view that arrives before a recovery is done takes it over, and is drawn with it.
+ * @param {Step[]} steps
+ */
+function chain(steps) {
+  /** @type {Step[][]} */
+  const recoveries = [];
+  for (const [i, step] of steps.entries()) {
+    if (i === 0 || isDone(steps[i - 1])) recoveries.push([]);
+    recoveries[recoveries.length - 1].push(step);
+  }
+  return recoveries;
+}
+
+/**
+ * A step's phases, timed from its view. The scan runs beside the remaster, and replay follows it.
+ * @param {Step} step
+ */
+function phasesOf({ remaster_ms, scan_ms, replay_ms }) {
+  const phases = [{ name: "remaster", from: 0, to: remaster_ms }];
+  // With no dead log, these two are reported as taking no time.
+  if (scan_ms !== 0) phases.push({ name: "scan", from: 0, to: scan_ms });
+  if (scan_ms) phases.push({ name: "replay", from: scan_ms, to: replay_ms });
+  return phases;
+}
+
+/** @param {Step[]} steps */
+function timeline(steps) {
+  const starts = steps.map((step) => Math.max(0, step.started_us - steps[0].started_us) / 1000);
+  const ends = steps.flatMap((step, i) =>
+    phasesOf(step).map((it) => starts[i] + (it.to ?? it.from)),
+  );
+  const span = Math.max(1, ...ends) * (steps.slice(-1).every(isDone) ? 1 : 1.5);
+  /** @param {number} ms */
+  const x = (ms) => LEFT + ((WIDTH - LEFT - RIGHT) * ms) / span;
+
+  const marks = [];
+  let y = 0;
+  for (const [i, step] of steps.entries()) {
+    marks.push(svg("text", { y: y + 12, class: "cause" }, `View ${step.view}: ${step.cause}`));
+    for (const { name, from, to } of phasesOf(step)) {
+      const left = x(starts[i] + from);
+      const right = Math.max(left + 2, x(to === null ? (starts[i + 1] ?? span) : starts[i] + to));
+      const unfinished = i + 1 < steps.length ? "taken over" : "running";
+      const kind = to === null ? `${name} unfinished` : name;
+      marks.push(
+        svg("rect", { x: left, y: y + 3, width: right - left, height: 10, rx: 2, class: kind }),
+        svg(
+          "text",
+          { x: right + 6, y: y + 12 },
+          `${name} ${to === null ? unfinished : millis(to - from)}`,
+        ),
+      );
+      y += ROW;
+    }
+    y += 4;
+  }
+
+  const axis = [];
+  const power = 10 ** Math.floor(Math.log10(span / 2));
+  const interval = power * ([1, 2, 5].find((it) => span / (power * it) <= 7) ?? 10);
+  for (let tick = 0; tick * interval <= span; tick++) {
+    const at = x(tick * interval);
+    const label = `${(tick * interval).toLocaleString("en")} ms`;
+    axis.push(
+      svg("line", { x1: at, x2: at, y2: y }),
+      svg("text", { x: at, y: y + 11, "text-anchor": "middle" }, label),
+    );
+  }
+  return svg("svg", { viewBox: `0 0 ${WIDTH} ${y + 14}` }, ...axis, ...marks);
+}
+
+/** @param {Step[]} steps */
+function article(steps) {
+  const [replayed, fromImages, touched] = [
+    sum(steps.map((it) => it.blocks_replayed)),
+    sum(steps.map((it) => it.blocks_from_past_image)),
+    sum(steps.map((it) => it.locks_touched)),
+  ];
+  const locks = Math.max(...steps.map((it) => it.locks_total));
+  const facts =
+    `${count(touched)} locks touched, of ${count(locks)}. ` +
+    `${count(replayed)} blocks replayed, and ${count(fromImages)} built on past images.`;
+  const began = new Date(steps[0].started_us / 1000).toLocaleString();
+  return html("article", "", html("h3", "", began), html("span", "faint", facts), timeline(steps));
+}
+
+/** @param {Report[]} reports In order of admission. */
+export function showRecoveries(reports) {
+  find("#recoveries").replaceChildren(
+    ...chain(stepsOf(reports)).slice(-SHOWN).toReversed().map(article),
+  );
+}

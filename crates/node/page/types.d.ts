@@ -1,0 +1,59 @@
+// What `/cluster.json` holds, as far as the page uses it. `src/cluster.rs` makes it.
+
+export interface Cluster {
+  view: number;
+  /** The dead lives whose logs are still needed. */
+  unretired: number[];
+  /** In order of admission. */
+  nodes: Member[];
+  storage: StorageServer[];
+}
+
+export interface Member {
+  id: number;
+  life: number;
+  sql: string;
+  buckets: number;
+  /** Null if it did not answer. */
+  report: Report | null;
+}
+
+export interface StorageServer {
+  address: string;
+  state: string;
+}
+
+export interface Report {
+  can_commit: boolean;
+  life: number | null;
+  sql: { sessions: number; commits: number; latency: number[] };
+  cache: {
+    locks_mastered: number;
+    dirty_blocks: number;
+    past_images: number;
+    blocks_sent: number;
+    blocks_sent_to: [node: number, blocks: number][];
+    blocks_received: number;
+  };
+  recoveries: RecoveryPart[];
+  changes: Change[];
+}
+
+/** One node's part in the recovery of one view. A phase that has not ended is null. */
+export interface RecoveryPart {
+  view: number;
+  started_us: number;
+  locks_total: number;
+  locks_touched: number;
+  blocks_replayed: number;
+  blocks_from_past_image: number;
+  remaster_ms: number | null;
+  scan_ms: number | null;
+  replay_ms: number | null;
+}
+
+export interface Change {
+  view: number;
+  joined: number[];
+  gone: number[];
+}

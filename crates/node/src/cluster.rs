@@ -1,0 +1,100 @@
+//! What the cluster page shows: the view, each member's report, and who came and went.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_host::timeout;
+use baton_model::{LifeId, Member, NodeId, View, ViewNumber};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::node::State;
+use crate::operator;
+
+/// A member that takes longer to report is shown as silent.
+const REPORT_TIME: Duration = Duration::from_millis(400);
+const CHANGES_KEPT: usize = 32;
+
+/// A node's figures. The counts of its cache start from zero with each life.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub can_commit: bool,
+    pub life: Option<LifeId>,
+    pub view: ViewNumber,
+    pub members: usize,
+    pub sql: baton_sql::Statistics,
+    pub cache: baton_cache::Statistics,
+    pub transactions: baton_transactions::Statistics,
+    pub recoveries: Vec<baton_cache::RecoveryReport>,
+    pub changes: VecDeque<Change>,
+}
+
+/// How a view's members differ from those of the last view that this process adopted.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Change {
+    view: ViewNumber,
+    joined: Vec<NodeId>,
+    gone: Vec<NodeId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Changes {
+    members: Vec<Member>,
+    recent: VecDeque<Change>,
+}
+
+impl Changes {
+    /// `life` is the one that adopts the view. In its first view, it can't tell who has just gone.
+    pub fn adopt(&mut self, life: LifeId, view: &View) {
+        let before = std::mem::replace(&mut self.members, view.members.clone());
+        let was_there = before.iter().any(|member| member.life == life);
+        let gone = before.iter().filter(|member| was_there && !view.has(member.life));
+        let joined = view.members.iter().filter(|member| match was_there {
+            true => !before.contains(member),
+            false => member.admitted == view.number,
+        });
+        let change = Change {
+            view: view.number,
+            joined: joined.map(|member| member.node).collect(),
+            gone: gone.map(|member| member.node).collect(),
+        };
+        if !(change.joined.is_empty() && change.gone.is_empty()) {
+            self.recent.drain(..self.recent.len().saturating_sub(CHANGES_KEPT - 1));
+            self.recent.push_back(change);
+        }
+    }
+}
+
+impl Report {
+    pub fn of(state: &State) -> Self {
+        let (parts, view) = (state.current(), state.view());
+        let parts = parts.as_ref();
+        Self {
+            can_commit: state.can_commit(),
+            life: parts.map(|parts| parts.life.id()),
+            view: view.number,
+            members: view.members.len(),
+            sql: state.engine.statistics(),
+            cache: parts.map(|parts| parts.cache.statistics()).unwrap_or_default(),
+            transactions: parts.map(|parts| parts.database.statistics()).unwrap_or_default(),
+            recoveries: parts.map(|parts| parts.cache.recoveries()).unwrap_or_default(),
+            changes: state.changes.lock().recent.clone(),
+        }
+    }
+}
+
+/// `page/types.d.ts` describes it.
+pub(crate) async fn describe(state: &State) -> Value {
+    let view = state.view();
+    let describe = async |member: &Member| {
+        let report = timeout(REPORT_TIME, operator::report(&member.peer, &state.secret)).await;
+        let buckets = view.buckets.iter().filter(|bucket| bucket.master == member.life).count();
+        let report = report.ok().and_then(Result::ok);
+        json!({
+            "id": member.node, "life": member.life, "sql": member.sql, "buckets": buckets,
+            "report": report,
+        })
+    };
+    let nodes = futures::future::join_all(view.members.iter().map(describe)).await;
+    json!({ "view": view.number, "unretired": view.unretired, "nodes": nodes, "storage": [] })
+}

@@ -1,0 +1,192 @@
+//! What an operator can see of locks: who holds them, who waits, and which rows are hot.
+//!
+//! Nothing here decides anything, and no picture is of one instant. A lock that is granted at once
+//! pays for none of it, except that one in [`SAMPLE`] is counted.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use baton_cache::Heat;
+use baton_host::Instant;
+use baton_model::HashMap;
+use baton_tree::{Direction, Tree, TreeId};
+use serde::{Deserialize, Serialize};
+
+use crate::database::system::{ADVISORY_LOCKS, TABLE_LOCKS};
+use crate::locks::deadlock::Party;
+use crate::locks::mode::Mode;
+use crate::peers::{Answer, Question};
+use crate::row::cell::Cell;
+use crate::{AdvisoryKey, Canceller, Connection, Database, Result, Transaction, Xid};
+
+const SAMPLE: u64 = 16;
+
+/// Each row's locks, which include its writes, and the waits for them.
+pub type RowHeat = Heat<(TreeId, Vec<u8>), 2>;
+
+/// What a lock is on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lockable {
+    Table(u64),
+    Advisory(AdvisoryKey),
+    Row(TreeId, Vec<u8>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock {
+    pub on: Lockable,
+    mode: Mode,
+}
+
+/// The lock that a session last had to wait for.
+#[derive(Default)]
+pub struct Wanted {
+    key: Vec<u8>,
+    lock: Option<(TreeId, Mode, Instant)>,
+}
+
+/// What a connection was waiting for when an operator looked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockWait {
+    pub lock: Lock,
+    pub waited: Duration,
+    party: Party,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotRow {
+    pub tree: TreeId,
+    pub key: Vec<u8>,
+    pub locks_per_second: f32,
+    pub waits_per_second: f32,
+}
+
+impl Lock {
+    fn of(tree: TreeId, key: &[u8], mode: Mode) -> Self {
+        let on = match (key.try_into(), AdvisoryKey::decode(key)) {
+            (Ok(table), _) if tree == TABLE_LOCKS.id => Lockable::Table(u64::from_be_bytes(table)),
+            (_, Some(key)) if tree == ADVISORY_LOCKS.id => Lockable::Advisory(key),
+            _ => Lockable::Row(tree, key.into()),
+        };
+        Self { on, mode }
+    }
+
+    /// As `pg_locks` spells it, where row modes and advisory ones borrow the names of table modes.
+    pub fn mode(&self) -> &'static str {
+        const ROW: [&str; 4] =
+            ["AccessShareLock", "RowShareLock", "ExclusiveLock", "AccessExclusiveLock"];
+        const TABLE: [&str; 8] = [
+            "AccessShareLock",
+            "RowShareLock",
+            "RowExclusiveLock",
+            "ShareUpdateExclusiveLock",
+            "ShareLock",
+            "ShareRowExclusiveLock",
+            "ExclusiveLock",
+            "AccessExclusiveLock",
+        ];
+        let code = usize::from(self.mode.code());
+        match self.on {
+            Lockable::Advisory(_) if self.mode.conflicts_with(self.mode) => "ExclusiveLock",
+            Lockable::Advisory(_) => "ShareLock",
+            _ if code < ROW.len() => ROW[code],
+            _ => TABLE[code - ROW.len()],
+        }
+    }
+}
+
+impl LockWait {
+    /// The transaction that has the row, if the waiter is next in line for one.
+    pub fn row_holder(&self) -> Option<Xid> {
+        match (&self.lock.on, self.party) {
+            (Lockable::Row(..), Party::Transaction(xid, _)) => Some(xid),
+            _ => None,
+        }
+    }
+}
+
+impl Canceller {
+    /// Names the connection within the cluster.
+    pub fn connection(&self) -> u64 {
+        self.0.id.0
+    }
+
+    pub fn lock_wait(&self) -> Option<LockWait> {
+        let party = (*self.0.waiting.lock())?.on;
+        let wanted = self.0.wanted.lock();
+        let (tree, mode, since) = wanted.lock?;
+        Some(LockWait { lock: Lock::of(tree, &wanted.key, mode), waited: since.elapsed(), party })
+    }
+
+    /// Its table locks in the three weakest modes, which no block records.
+    pub fn weak_locks(&self) -> Vec<Lock> {
+        let uses = self.0.tables.lock();
+        uses.iter().map(|used| Lock { on: Lockable::Table(used.table), mode: used.mode }).collect()
+    }
+}
+
+impl Transaction {
+    pub(crate) fn sample_lock(&self, tree: Tree, key: &[u8]) {
+        let lot = (self.connection().0.session.id, self.0.serial, key);
+        if HashMap::<(), ()>::default().hasher().hash_one(lot).is_multiple_of(SAMPLE) {
+            self.connection().heat_row(tree, key, [SAMPLE as f32, 0.0]);
+        }
+    }
+}
+
+impl Connection {
+    /// Call this before each wait for a lock.
+    pub(crate) fn announce_wait(&self, tree: Tree, key: &[u8], mode: Mode, since: Instant) {
+        self.heat_row(tree, key, [0.0, 1.0]);
+        let mut wanted = self.0.session.wanted.lock();
+        key.clone_into(&mut wanted.key);
+        wanted.lock = Some((tree.id, mode, since));
+    }
+
+    fn heat_row(&self, tree: Tree, key: &[u8], events: [f32; 2]) {
+        self.node().row_heat.count((tree.id, key), || (tree.id, key.into()), events);
+    }
+
+    /// The [`Canceller::connection`] that a wait is for, unless that has let go by now.
+    pub async fn blocker(&self, wait: &LockWait) -> Result<Option<u64>> {
+        let answer = self.node().ask(wait.party.life(), Question::Behind(wait.party));
+        Ok(match self.interruptible(answer).await?? {
+            Some(Answer::Behind(session)) => session.map(|session| session.0),
+            _ => None,
+        })
+    }
+
+    /// The strong table locks and the advisory locks of the whole cluster. Those of a transaction
+    /// that has ended are void, and may still be listed.
+    pub async fn stored_locks(&self) -> Result<Vec<(Xid, Lock)>> {
+        let mut locks = Vec::new();
+        for tree in [TABLE_LOCKS, ADVISORY_LOCKS] {
+            let mut leaves = self.node().forest().scan(tree, .., Direction::Forward);
+            while let Some((leaf, entries)) = self.interruptible(leaves.next()).await?? {
+                for (key, cell) in entries.map(|index| leaf.entry(index)) {
+                    let held = Cell::parse(cell)?.lockers.into_iter().filter(|it| !it.waiting);
+                    locks.extend(held.map(|it| (it.xid, Lock::of(tree.id, key, it.mode))));
+                }
+            }
+        }
+        Ok(locks)
+    }
+}
+
+impl Database {
+    /// This life's transactions that have an ID and have not ended, each with its connection.
+    pub fn open_transactions(&self) -> Vec<(Xid, u64)> {
+        self.0.writers.all().iter().map(|writer| (writer.xid, writer.session.0)).collect()
+    }
+
+    /// The rows and index entries that this life's transactions lock most, hottest first.
+    pub fn hot_rows(&self) -> Vec<HotRow> {
+        let row = |((tree, key), [locks_per_second, waits_per_second]): (_, [f32; 2])| HotRow {
+            tree,
+            key,
+            locks_per_second,
+            waits_per_second,
+        };
+        self.0.row_heat.hottest().into_iter().map(row).collect()
+    }
+}

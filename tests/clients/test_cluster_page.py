@@ -1,0 +1,118 @@
+"""The cluster page in a real browser, and /metrics as Prometheus reads it.
+
+Set SCREENSHOTS to a folder to keep pictures of the page.
+"""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+import urllib.request
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import Page, expect, sync_playwright
+from prometheus_client.parser import text_string_to_metric_families
+
+from cluster import SECRET, Node, baton_up, own_processes
+
+pytestmark = own_processes
+expect.set_options(timeout=60_000)
+
+POSITIVE = re.compile(r"^(0\.)?[1-9]")
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    """It must run into no error of its own."""
+    errors: list[str] = []
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = browser.new_page(viewport={"width": 1140, "height": 800}, ignore_https_errors=True)
+        page.on("pageerror", lambda error: errors.append(error.message))
+        page.on("console", lambda line: errors.append(line.text))
+        yield page
+    assert [error for error in errors if "Failed to load resource" not in error] == []
+
+
+def page_key(node: Node) -> str:
+    return node.run("env", f"BATON_SECRET={SECRET}", os.environ["BATON"], "page-key").strip()
+
+
+def photograph(page: Page, name: str) -> None:
+    if folder := os.environ.get("SCREENSHOTS"):
+        page.screenshot(path=Path(folder, f"{name}.png"), full_page=True)
+
+
+@contextmanager
+def load(nodes: list[Node]) -> Iterator[None]:
+    hosts = ",".join(f"{node.host}:{node.port}" for node in nodes)
+    options = f"--url postgresql://baton@{hosts}/baton --accounts 20000 --connections 12"
+    command = [os.environ["BATON"], "bench", *options.split(), "--rate=500", "--duration=600"]
+    with subprocess.Popen(command, env=nodes[0].environment(), stdout=subprocess.DEVNULL) as bench:
+        try:
+            yield
+        finally:
+            bench.terminate()
+
+
+def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
+    requested: list[str] = []
+    page.on("request", lambda request: requested.append(request.url))
+    with baton_up() as nodes, load(nodes):
+        address, key = f"http://127.0.0.1:{nodes[0].http_port()}/", page_key(nodes[0])
+        page.goto(address)
+        expect(page.get_by_role("status")).to_have_text("This page needs a key")
+        for attempt, answer in [("a guess", "not this cluster's key"), (key, "3 of 3 members")]:
+            expect(page.locator("main")).to_be_hidden()
+            page.get_by_label("Page key").fill(attempt)
+            page.get_by_role("button").click()
+            expect(page.get_by_role("status")).to_contain_text(answer)
+
+        for card in ["commits", "latency", "transfers"]:
+            expect(page.locator(f"#{card} output")).to_have_text(POSITIVE)
+        expect(page.locator("#nodes b")).to_have_text(["serving"] * 3)
+        expect(page.locator("#traffic td").filter(has_text=POSITIVE)).to_have_count(6)
+        expect(page.locator("#storage b")).to_have_text(["in sync"])
+
+        victim = nodes[2].pid()
+        os.kill(victim, signal.SIGSTOP)
+        expect(page.get_by_role("status")).to_contain_text("2 of 2 members serving")
+        recovery = page.locator("article", has_text="node 3 out").first
+        for phase in ["remaster", "scan", "replay"]:
+            expect(recovery).to_contain_text(re.compile(rf"{phase} [\d.,]+ ms"))
+        os.kill(victim, signal.SIGKILL)
+        expect(page.get_by_role("status")).to_contain_text("3 of 3 members serving")
+        expect(page.locator("article").first).to_contain_text("node 3 in")
+        photograph(page, "light")
+        page.emulate_media(color_scheme="dark")
+        page.set_viewport_size({"width": 400, "height": 800})
+        assert page.evaluate("document.documentElement.scrollWidth") <= 400
+        photograph(page, "dark-narrow")
+
+        shown = page.content()
+        assert not any(secret in shown for secret in [key, SECRET, nodes[0].password])
+    expect(page.get_by_role("status")).to_contain_text("This node does not answer")
+    assert all(url.startswith(address) for url in requested)
+
+
+def test_with_encryption_on_the_page_needs_https_and_monitors_do_not(
+    page: Page, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("BATON_ENCRYPT_LOOPBACK", "1")
+    with baton_up() as (node, *_):
+        address = f"127.0.0.1:{node.http_port()}"
+        page.goto(f"http://{address}/#{page_key(node)}")
+        expect(page.get_by_role("status")).to_contain_text("3 of 3 members serving")
+        assert page.url == f"https://{address}/"
+
+        node.psql("CREATE TABLE t (k int); INSERT INTO t VALUES (1);")
+        text = urllib.request.urlopen(f"http://{address}/metrics").read().decode()
+    families = {family.name: family for family in text_string_to_metric_families(text)}
+    assert all(it.documentation and it.type != "unknown" for it in families.values())
+    *buckets, seconds, count = (it.value for it in families["baton_transaction_seconds"].samples)
+    assert buckets == sorted(buckets) and seconds > 0
+    assert buckets[-1] == count == families["baton_commits"].samples[0].value == 2

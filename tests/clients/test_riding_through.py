@@ -1,0 +1,183 @@
+"""The examples pay exactly once when their node fails at the worst moments, also via HAProxy."""
+
+import os
+import re
+import select
+import signal
+import socket
+import socketserver
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from cluster import JAR, ROOT, Node, baton_up, eventually, free_ports, own_processes
+
+pytestmark = own_processes
+
+EXAMPLES = ROOT / "examples"
+FAULTS = pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "freeze"])
+
+
+@dataclass
+class Trap:
+    """Fails the node that gets the first commit: before it reads that, or before its answer."""
+
+    fault: signal.Signals
+    outcome: str
+    victim: int | None = None
+
+    def relay(self, client: socket.socket, node: Node) -> None:
+        with socket.create_connection((node.host, node.port)) as server:
+            while True:
+                source = select.select([client, server], [], [])[0][0]
+                if not (data := source.recv(65536)):
+                    return
+                if b"COMMIT\0" in data and self.victim is None:
+                    self.spring(node, server, data)
+                else:
+                    (server if source is client else client).sendall(data)
+
+    def spring(self, node: Node, server: socket.socket, commit: bytes) -> None:
+        self.victim = node.pid()
+        if self.outcome == "committed":
+            server.sendall(commit)
+            assert b"COMMIT" in server.recv(65536)
+            os.kill(self.victim, self.fault)
+        else:
+            os.kill(self.victim, self.fault)
+            status = Path(f"/proc/{self.victim}/status")
+            if self.fault == signal.SIGSTOP:
+                eventually(lambda: "stopped" in status.read_text())
+                # It will find the commit waiting when it wakes.
+                server.sendall(commit)
+
+    def release(self) -> None:
+        assert self.victim is not None
+        if self.fault == signal.SIGSTOP:
+            os.kill(self.victim, signal.SIGCONT)
+
+
+@contextmanager
+def relays(nodes: list[Node], trap: Trap) -> Iterator[list[Node]]:
+    """The same nodes, at addresses where the trap is set."""
+
+    def start(node: Node) -> Node:
+        class Handler(socketserver.BaseRequestHandler):
+            def handle(self) -> None:
+                with suppress(ConnectionError):
+                    trap.relay(self.request, node)
+
+        server = stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler))
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        stack.callback(server.shutdown)
+        return replace(node, port=server.server_address[1])
+
+    with ExitStack() as stack:
+        yield [start(node) for node in nodes]
+
+
+@pytest.fixture(scope="module")
+def bank() -> Iterator[list[Node]]:
+    with baton_up() as nodes:
+        nodes[0].psql((EXAMPLES / "schema.sql").read_text() + "ALTER USER teller PASSWORD 'till'")
+        yield nodes
+
+
+@pytest.fixture(scope="module")
+def programs(bank: list[Node], tmp_path_factory: pytest.TempPathFactory) -> dict[str, list[str]]:
+    classes = tmp_path_factory.mktemp("classes")
+    bank[0].run("javac", "-Xlint:all", "-Werror", "-d", classes, EXAMPLES / "Pay.java")
+    return {
+        "python": [sys.executable, str(EXAMPLES / "pay.py")],
+        "java": ["java", "-cp", f"{JAR}:{classes}", "Pay"],
+        "rust": [str(ROOT / "target/debug/examples/pay")],
+    }
+
+
+def pay(program: list[str], nodes: list[Node]) -> str:
+    hosts = ",".join(f"{node.host}:{node.port}" for node in nodes)
+    teller = replace(nodes[0], user="teller", password="till")
+    return teller.run("env", f"BATON_HOSTS={hosts}", *program, "1", "2", "25")
+
+
+def check_paid_once(bank: list[Node], trap: Trap, payment: Callable[[], str]) -> None:
+    bank[0].psql("DELETE FROM ledger; UPDATE accounts SET balance = 2000 - 1000 * id")
+    try:
+        said = payment()
+    finally:
+        trap.release()
+    assert re.fullmatch(rf"looked up \d+: {trap.outcome}\npaid\n", said)
+    # A frozen node has now woken, and has done whatever it was going to do.
+    eventually(lambda: bank[0].answers("SELECT count(*) FROM baton_nodes", "3"))
+    eventually(lambda: all(node.answers("SELECT 1", "1") for node in bank))
+    books = "TABLE ledger; SELECT balance FROM accounts ORDER BY id"
+    assert [node.psql(books) for node in bank] == ["1|2|25\n975\n25\n"] * len(bank)
+
+
+@FAULTS
+@pytest.mark.parametrize("outcome", ["aborted", "committed"])
+@pytest.mark.parametrize("language", ["python", "java", "rust"])
+def test_an_example_pays_once(
+    bank: list[Node],
+    programs: dict[str, list[str]],
+    language: str,
+    fault: signal.Signals,
+    outcome: str,
+) -> None:
+    trap = Trap(fault, outcome)
+    with relays(bank, trap) as nodes:
+        check_paid_once(bank, trap, lambda: pay(programs[language], nodes))
+
+
+@contextmanager
+def haproxy(bank: list[Node], targets: list[Node], folder: Path) -> Iterator[Node]:
+    """The shipped configuration, with only its ports changed."""
+    front = replace(bank[0], port=free_ports())
+    ports = {5432: front.port}
+    for number, (node, target) in enumerate(zip(bank, targets, strict=True)):
+        ports |= {5433 + number: target.port, 8433 + number: node.http_port()}
+    shipped = (ROOT / "deploy/haproxy.cfg").read_text()
+    config = folder / "haproxy.cfg"
+    config.write_text(re.sub(r"\b[58]43\d\b", lambda port: str(ports[int(port[0])]), shipped))
+    with subprocess.Popen(["/usr/sbin/haproxy", "-db", "-f", config]) as process:
+        try:
+            eventually(lambda: front.answers("SELECT 1", "1"))
+            yield front
+        finally:
+            process.terminate()
+
+
+@FAULTS
+def test_a_payment_through_haproxy_is_made_once(
+    bank: list[Node], programs: dict[str, list[str]], fault: signal.Signals, tmp_path: Path
+) -> None:
+    trap = Trap(fault, "committed")
+    with relays(bank, trap) as nodes, haproxy(bank, nodes, tmp_path) as front:
+        check_paid_once(bank, trap, lambda: pay(programs["python"], [front]))
+
+
+def test_haproxy_cuts_loose_a_frozen_nodes_clients_and_sends_it_no_more(
+    bank: list[Node], tmp_path: Path
+) -> None:
+    def nodes_reached() -> set[int]:
+        return {int(front.psql("SELECT baton_node_id()")) for _ in range(6)}
+
+    with haproxy(bank, bank, tmp_path) as front, psycopg.connect(front.url()) as db:
+        [(frozen,)] = db.execute("SELECT baton_node_id()").fetchall()
+        victim = bank[frozen - 1].pid()
+        os.kill(victim, signal.SIGSTOP)
+        try:
+            with pytest.raises(psycopg.OperationalError):
+                db.execute("SELECT 1")
+            assert nodes_reached() == {1, 2, 3} - {frozen}
+        finally:
+            os.kill(victim, signal.SIGCONT)
+        eventually(lambda: nodes_reached() == {1, 2, 3})
