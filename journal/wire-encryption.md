@@ -11,3 +11,6 @@ certificates to manage. Any worker must be able to send under a mutex, without w
 
 The price is that there is no forward secrecy: the keys follow from the secret and two public
 nonces. An ephemeral key exchange would fit in the greeting, under a new protocol version.
+
+Heartbeats are datagrams, with no connection to count frames on, and every process has the same key. Their
+nonce is a keyed hash of the message, which needs no state and no randomness.

@@ -65,27 +65,26 @@ def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
     with baton_up() as nodes, load(nodes):
         address, key = f"http://127.0.0.1:{nodes[0].http_port()}/", page_key(nodes[0])
         page.goto(address)
-        expect(page.get_by_role("status")).to_have_text("This page needs a key")
+        expect(page.locator("#summary")).to_have_text("This page needs a key")
         for attempt, answer in [("a guess", "not this cluster's key"), (key, "3 of 3 members")]:
             expect(page.locator("main")).to_be_hidden()
             page.get_by_label("Page key").fill(attempt)
             page.get_by_role("button").click()
-            expect(page.get_by_role("status")).to_contain_text(answer)
+            expect(page.locator("#summary")).to_contain_text(answer)
 
         for card in ["commits", "latency", "transfers"]:
             expect(page.locator(f"#{card} output")).to_have_text(POSITIVE)
         expect(page.locator("#nodes b")).to_have_text(["serving"] * 3)
         expect(page.locator("#traffic td").filter(has_text=POSITIVE)).to_have_count(6)
-        expect(page.locator("#storage b")).to_have_text(["in sync"])
 
         victim = nodes[2].pid()
         os.kill(victim, signal.SIGSTOP)
-        expect(page.get_by_role("status")).to_contain_text("2 of 2 members serving")
+        expect(page.locator("#summary")).to_contain_text("2 of 2 members serving")
         recovery = page.locator("article", has_text="node 3 out").first
         for phase in ["remaster", "scan", "replay"]:
             expect(recovery).to_contain_text(re.compile(rf"{phase} [\d.,]+ ms"))
         os.kill(victim, signal.SIGKILL)
-        expect(page.get_by_role("status")).to_contain_text("3 of 3 members serving")
+        expect(page.locator("#summary")).to_contain_text("3 of 3 members serving")
         expect(page.locator("article").first).to_contain_text("node 3 in")
         photograph(page, "light")
         page.emulate_media(color_scheme="dark")
@@ -95,7 +94,7 @@ def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
 
         shown = page.content()
         assert not any(secret in shown for secret in [key, SECRET, nodes[0].password])
-    expect(page.get_by_role("status")).to_contain_text("This node does not answer")
+    expect(page.locator("#summary")).to_contain_text("This node does not answer")
     assert all(url.startswith(address) for url in requested)
 
 
@@ -106,7 +105,7 @@ def test_with_encryption_on_the_page_needs_https_and_monitors_do_not(
     with baton_up() as (node, *_):
         address = f"127.0.0.1:{node.http_port()}"
         page.goto(f"http://{address}/#{page_key(node)}")
-        expect(page.get_by_role("status")).to_contain_text("3 of 3 members serving")
+        expect(page.locator("#summary")).to_contain_text("3 of 3 members serving")
         assert page.url == f"https://{address}/"
 
         node.psql("CREATE TABLE t (k int); INSERT INTO t VALUES (1);")

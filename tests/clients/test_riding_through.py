@@ -45,18 +45,16 @@ class Trap:
                     (server if source is client else client).sendall(data)
 
     def spring(self, node: Node, server: socket.socket, commit: bytes) -> None:
-        self.victim = node.pid()
+        victim = node.pid()
         if self.outcome == "committed":
             server.sendall(commit)
-            assert b"COMMIT" in server.recv(65536)
-            os.kill(self.victim, self.fault)
-        else:
-            os.kill(self.victim, self.fault)
-            status = Path(f"/proc/{self.victim}/status")
-            if self.fault == signal.SIGSTOP:
-                eventually(lambda: "stopped" in status.read_text())
-                # It will find the commit waiting when it wakes.
-                server.sendall(commit)
+            assert any(b"COMMIT" in reply for reply in iter(lambda: server.recv(65536), b""))
+        os.kill(victim, self.fault)
+        self.victim = victim
+        if self.outcome == "aborted" and self.fault == signal.SIGSTOP:
+            eventually(lambda: "stopped" in Path(f"/proc/{victim}/status").read_text())
+            # It will find the commit waiting when it wakes.
+            server.sendall(commit)
 
     def release(self) -> None:
         assert self.victim is not None
