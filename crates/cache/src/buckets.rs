@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use baton_locks::{Bucket, Effect, Replay, Roster, Ticket};
+use baton_locks::{Bucket, Effect, Roster, Ticket};
 use baton_membership::Channel;
 use baton_model::{BlockId, BucketId, HashMap, Page};
 use baton_storage::Error;
@@ -103,32 +103,19 @@ impl Cache {
                 baton_host::sleep(USUAL_STAY * (1 << patience)).await;
                 cache.latch_block(block, |shard| shard.bucket.end_stay(block, stay));
             }),
-            Effect::Replay(replay) => self.spawn(|cache| cache.replay(replay)),
+            Effect::Replay(replay) => self.start_replay(replay),
             Effect::Event(event) => self.0.recovery.note(event),
         }
         None
     }
 
     /// `None` if this life is fenced, which will wake every waiter anyway.
-    async fn read_stored(&self, block: BlockId) -> Option<Result<Page, String>> {
+    pub(crate) async fn read_stored(&self, block: BlockId) -> Option<Result<Page, String>> {
         self.0.counters.blocks_read.add(1);
         match self.0.life.storage().read_block(block).await {
             Err(Error::Fenced) => None,
             result => Some(result.map_err(|error| error.to_string())),
         }
-    }
-
-    async fn replay(self, Replay { block, view, image, history }: Replay) {
-        baton_host::rare!("recovery: a block is replayed");
-        let Some(stored) = self.read_stored(block).await else { return };
-        let result = stored.and_then(|stored| {
-            baton_recovery::replay(stored, image, &history).map_err(|error| error.to_string())
-        });
-        match &result {
-            Ok(replayed) => self.0.recovery.note_replay(replayed),
-            Err(cause) => tracing::error!(%block, cause, "a block cannot be recovered"),
-        }
-        self.latch_block(block, |shard| shard.bucket.replayed(block, view, result));
     }
 
     /// Once the life has ended, lets every waiter see that it has.

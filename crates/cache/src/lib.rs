@@ -55,10 +55,10 @@ pub struct Config {
     pub uncached_locks: usize,
     /// How long a block may stay dirty. A longer time absorbs more changes per write.
     pub horizon: Duration,
-    /// How long the log may grow before blocks are stored early. This bounds pass one.
+    /// How long the log may grow before blocks are stored early. Its reader keeps a copy in memory.
     pub log_bytes: u64,
-    /// The unit in which survivors share the reading of a dead log.
-    pub stripe_bytes: u64,
+    /// How much of another life's log is read at a time.
+    pub read_bytes: u64,
 }
 
 impl Default for Config {
@@ -69,7 +69,7 @@ impl Default for Config {
             uncached_locks: 4 << 20,
             horizon: Duration::from_secs(12),
             log_bytes: 64 << 20,
-            stripe_bytes: 512 << 10,
+            read_bytes: 256 << 10,
         }
     }
 }
@@ -83,7 +83,7 @@ impl Config {
             uncached_locks: blocks,
             horizon: Duration::from_millis(400),
             log_bytes: 32 << 10,
-            stripe_bytes: 1 << 10,
+            read_bytes: 1 << 10,
         }
     }
 }
@@ -124,6 +124,8 @@ impl Cache {
         });
         cache.spawn(Self::checkpoint_continuously);
         cache.spawn(Self::evict_continuously);
+        let follower = cache.clone();
+        life.spawn_on(baton_host::workers() - 1, || follower.follow_logs());
         let ending = cache.clone();
         baton_host::spawn(async move {
             ending.0.life.ended().await;
@@ -142,7 +144,7 @@ impl Cache {
                 }
             });
         }
-        self.spawn(|cache| cache.recover(recovery));
+        self.recover(recovery);
     }
 
     fn receive(&self, from: LifeId, bytes: &[u8]) {

@@ -41,7 +41,7 @@ pub struct RecoveryReport {
     pub started_us: u64,
     pub locks_total: u64,
     pub locks_touched: u64,
-    /// This node's share of the dead logs.
+    /// The length of the dead logs that this node is the reader of.
     pub log_bytes: u64,
     /// The blocks of this node's buckets that the dead logs change.
     pub blocks_logged: u64,

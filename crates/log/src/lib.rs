@@ -3,5 +3,5 @@
 mod record;
 mod writer;
 
-pub use record::{BadRecord, Change, Edits, changes};
+pub use record::{Append, BadRecord, Change, Edits};
 pub use writer::Log;

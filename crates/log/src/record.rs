@@ -1,12 +1,13 @@
 //! The log's format. It is physical, so replay knows nothing of trees or rows.
 //!
-//! An append is a format byte followed by changes. A change is a block ID (8 bytes), the version
-//! that it produces (8), the length of its edits (4) and the edits, all little-endian. Storage
-//! keeps or loses an append whole, so changes that share one are atomic (rule 7).
+//! An append is a format byte, its own position in the log (8 bytes), and changes. A change is a
+//! block ID (8), the version that it produces (8), the length of its edits (4) and the edits, all
+//! little-endian. Storage keeps or loses an append whole, so changes that share one are atomic
+//! (rule 7).
 
-use baton_model::{BlockId, Page, Version};
+use baton_model::{BlockId, Lsn, Page, Version};
 
-pub(crate) const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// Offset, length, then the bytes.
 const PUT: u8 = 1;
@@ -114,9 +115,26 @@ impl<'a> Change<'a> {
     }
 }
 
-/// The encoded changes in one append.
-pub fn changes(append: &[u8]) -> Result<&[u8], BadRecord> {
-    append.strip_prefix(&[FORMAT]).ok_or(BadRecord("its format is not one that this release reads"))
+/// What one write added to a log.
+pub struct Append<'a> {
+    /// It lets a reader see that it has missed nothing.
+    pub at: Lsn,
+    /// Encoded, end to end.
+    pub changes: &'a [u8],
+}
+
+impl<'a> Append<'a> {
+    /// Writes what comes before the changes.
+    pub fn begin(at: Lsn, out: &mut Vec<u8>) {
+        out.push(FORMAT);
+        out.extend_from_slice(&at.0.to_le_bytes());
+    }
+
+    pub fn decode(append: &'a [u8]) -> Result<Self, BadRecord> {
+        let foreign = BadRecord("its format is not one that this release reads");
+        let mut changes = append.strip_prefix(&[FORMAT]).ok_or(foreign)?;
+        Ok(Self { at: Lsn(u64::from_le_bytes(array(&mut changes)?)), changes })
+    }
 }
 
 #[inline]

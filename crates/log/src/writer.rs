@@ -12,7 +12,7 @@ use baton_model::{Evicted, Lsn};
 use baton_storage::{Error, Session};
 use parking_lot::Mutex;
 
-use crate::record::{Change, FORMAT};
+use crate::record::{Append, Change};
 
 /// Further appends wait for one of these to end, and grow meanwhile.
 const IN_FLIGHT: usize = 3;
@@ -70,7 +70,7 @@ impl Log {
         let mut state = self.0.state.lock();
         if state.buffer.is_empty() {
             state.buffer.reserve(4096);
-            state.buffer.push(FORMAT);
+            Append::begin(state.sent, &mut state.buffer);
         }
         changes.into_iter().for_each(|change| change.encode(&mut state.buffer));
         let end = Lsn(state.sent.0 + state.buffer.len() as u64);

@@ -3,15 +3,37 @@
 //! There is one procedure, for a crash, a second crash, a join, a leave and a cold start. Every
 //! member runs it for each view that has unretired logs, and a new view simply runs it again.
 //!
-//! 1. **Scan.** Each member reads a share of those logs ([`stripes`]), sorts the changes by bucket
-//!    ([`Sorter`]) and sends them to the masters, who [`index`] them by block.
-//! 2. **Replay.** A master rebuilds a block ([`replay`]) when someone asks for it and no survivor
-//!    holds it. In the background it has every change stored, and then the logs are retired.
+//! 1. **Scan.** Each log has one [`reader`], which keeps a [`LogIndex`] of it. The reader follows
+//!    the log while its writer lives, so after a death it lacks only the tail. It then tells each
+//!    master which of its blocks the log changes, and the master keeps a [`History`] of each.
+//! 2. **Replay.** A master rebuilds a block ([`Replaying`]) when someone asks for it and no survivor
+//!    holds it, with changes that it gets from the readers. In the background it has every change
+//!    stored, and then the logs are retired.
 //!
 //! Remastering runs beside the scan, and belongs to the lock manager.
 
-mod history;
-mod scan;
+mod index;
+mod readers;
+mod replay;
 
-pub use history::{History, ReplayError, Replayed, index, replay};
-pub use scan::{Lot, Message, Sorter, stripes};
+use baton_model::{BlockId, LifeId, Version};
+use bytes::Bytes;
+pub use index::LogIndex;
+pub use readers::reader;
+pub use replay::{History, ReplayError, Replayed, Replaying};
+use serde::{Deserialize, Serialize};
+
+/// What members tell each other about the recovery of one view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Blocks of the receiver's buckets that this log changes, each with its last version there.
+    Found(LifeId, Vec<(BlockId, Version)>),
+    /// The sender has sent all that it found in one log, or could not read it.
+    Scanned(Result<(), String>),
+    /// To a log's reader: send this block's changes after this version.
+    Wanted { ticket: u64, log: LifeId, block: BlockId, after: Version },
+    /// Some of the changes that were wanted, encoded, in no order.
+    Changes { ticket: u64, changes: Result<Bytes, String>, is_last: bool },
+    /// To the oldest member: storage holds every dead change in the sender's buckets.
+    Settled,
+}

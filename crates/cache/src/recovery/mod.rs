@@ -3,28 +3,34 @@
 //! None of it blocks users. A request for a block waits only for its own bucket's rebuild and, if
 //! the block has no living holder, for the scan. Each view has one run, which the next view ends.
 
+mod logs;
+mod replay;
 mod reports;
 mod scan;
 mod settle;
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
-use baton_host::{planted, rare};
+use baton_host::{planted, rare, until_true};
 use baton_membership::Channel;
-use baton_model::{BucketId, LifeId, View, ViewNumber};
+use baton_model::{BucketId, HashMap, LifeId, View, ViewNumber};
 use baton_recovery::Message;
-use futures::future::{AbortHandle, AbortRegistration, Abortable, join};
+use bytes::Bytes;
+use futures::future::{join, select};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
+use self::logs::{Logs, read_by};
 use self::reports::{Phase, Reports};
 use crate::Cache;
 use crate::buckets::Counted;
 
 #[derive(Default)]
 pub(crate) struct Recovery {
-    current: Mutex<Option<Mailbox>>,
+    current: Mutex<Option<Arc<Run>>>,
+    logs: Logs,
     /// How many of this node's buckets await reports.
     rebuilding: AtomicUsize,
     /// A bucket has been rebuilt, or has settled.
@@ -32,30 +38,38 @@ pub(crate) struct Recovery {
     reports: Mutex<Reports>,
 }
 
-/// The way to the run of the current view.
-struct Mailbox {
-    view: ViewNumber,
-    sender: mpsc::UnboundedSender<(LifeId, Message)>,
-    run: AbortHandle,
-}
-
-pub(crate) struct Run {
+/// What the tasks of one view's recovery share.
+struct Run {
     view: Arc<View>,
-    inbox: Inbox,
-    abort: AbortRegistration,
+    mailbox: mpsc::UnboundedSender<Message>,
+    /// The last ticket, and where the changes for each open one go.
+    tickets: Mutex<(u64, HashMap<u64, Changes>)>,
+    is_over: AtomicBool,
+    ended: Notify,
 }
 
-struct Inbox {
-    messages: mpsc::UnboundedReceiver<(LifeId, Message)>,
+type Changes = mpsc::UnboundedSender<Result<Bytes, String>>;
+
+impl Run {
+    fn expect_changes(&self, changes: Changes) -> u64 {
+        let (last, open) = &mut *self.tickets.lock();
+        *last += 1;
+        open.insert(*last, changes);
+        *last
+    }
+}
+
+pub(crate) struct Inbox {
+    run: Arc<Run>,
+    messages: mpsc::UnboundedReceiver<Message>,
     /// How many members have said [`Message::Settled`], which may come at any time.
     settled: usize,
 }
 
 impl Inbox {
-    async fn next(&mut self) -> (LifeId, Message) {
-        // The mailbox closes only as the run is aborted.
-        let Some(next) = self.messages.recv().await else { return std::future::pending().await };
-        self.settled += usize::from(matches!(next.1, Message::Settled));
+    async fn next(&mut self) -> Message {
+        let next = self.messages.recv().await.expect("the run holds a sender");
+        self.settled += usize::from(matches!(next, Message::Settled));
         next
     }
 }
@@ -69,25 +83,45 @@ impl Recovery {
         }
     }
 
-    async fn until(&self, done: impl Fn() -> bool) {
-        baton_host::until_true(&self.progress, done).await;
+    fn run_of(&self, view: ViewNumber) -> Option<Arc<Run>> {
+        self.current.lock().as_ref().filter(|run| run.view.number == view).cloned()
     }
 }
 
 impl Cache {
     /// Ends the last view's run, opens the mailbox of this one's, and starts to read the logs.
-    pub(crate) fn prepare_recovery(&self, view: &Arc<View>) -> Run {
-        let ((sender, messages), (run, abort)) =
-            (mpsc::unbounded_channel(), AbortHandle::new_pair());
-        let mailbox = Mailbox { view: view.number, sender, run };
-        if let Some(last) = self.0.recovery.current.lock().replace(mailbox) {
-            last.run.abort();
+    pub(crate) fn prepare_recovery(&self, view: &Arc<View>) -> Inbox {
+        let ((mailbox, messages), (tickets, is_over, ended)) =
+            (mpsc::unbounded_channel(), Default::default());
+        let run = Arc::new(Run { view: view.clone(), mailbox, tickets, is_over, ended });
+        if let Some(last) = self.0.recovery.current.lock().replace(run.clone()) {
+            last.is_over.store(true, SeqCst);
+            last.ended.notify_waiters();
         }
         self.0.recovery.reports.lock().begin(view);
-        if !view.unretired.is_empty() {
-            self.start_reading(view);
+        // Reading needs no bucket, so it runs on other workers while this one adopts the view.
+        let logs = read_by(self.0.life.id(), view, view.unretired.iter().copied());
+        for (log, worker) in logs.into_iter().zip((0..baton_host::workers()).rev().cycle()) {
+            let (cache, run) = (self.clone(), run.clone());
+            self.0.life.spawn_on(worker, async move || {
+                cache.spawn_in(&run.clone(), async move |cache: Self| {
+                    cache.announce(&run.view, log).await;
+                });
+            });
         }
-        Run { view: view.clone(), inbox: Inbox { messages, settled: 0 }, abort }
+        Inbox { run, messages, settled: 0 }
+    }
+
+    /// Runs a task on this worker, until the run is over.
+    fn spawn_in<F: Future<Output = ()> + 'static>(
+        &self,
+        run: &Arc<Run>,
+        task: impl FnOnce(Self) -> F,
+    ) {
+        let (run, task) = (run.clone(), task(self.clone()));
+        self.0.life.spawn(async move {
+            select(pin!(until_true(&run.ended, || run.is_over.load(SeqCst))), pin!(task)).await;
+        });
     }
 
     pub(crate) fn receive_recovery(&self, from: LifeId, bytes: &[u8]) {
@@ -96,9 +130,20 @@ impl Cache {
     }
 
     fn deliver(&self, from: LifeId, view: ViewNumber, message: Message) {
-        if let Some(mailbox) = self.0.recovery.current.lock().as_ref().filter(|m| m.view == view) {
-            // A run that has ended needs no more messages.
-            let _ = mailbox.sender.send((from, message));
+        let Some(run) = self.0.recovery.run_of(view) else { return };
+        // A task that has ended needs no more messages.
+        match message {
+            Message::Wanted { ticket, log, block, after } => self.spawn_in(&run, |cache| {
+                cache.send_changes(run.clone(), (from, ticket), log, (block, after))
+            }),
+            Message::Changes { ticket, changes, is_last } => {
+                let (_, open) = &mut *run.tickets.lock();
+                let _ = open[&ticket].send(changes);
+                if is_last {
+                    open.remove(&ticket);
+                }
+            }
+            message => drop(run.mailbox.send(message)),
         }
     }
 
@@ -110,15 +155,17 @@ impl Cache {
         }
     }
 
-    pub(crate) async fn recover(self, Run { view, mut inbox, abort }: Run) {
-        let run = join(self.remaster(&view), self.replay_logs(&view, &mut inbox));
-        // An abort means that the next view's run has taken over.
-        let _ = Abortable::new(run, abort).await;
+    /// Call this once every bucket has adopted the view.
+    pub(crate) fn recover(&self, mut inbox: Inbox) {
+        let run = inbox.run.clone();
+        self.spawn_in(&run.clone(), async move |cache: Self| {
+            join(cache.remaster(&run.view), cache.replay_logs(&run.view, &mut inbox)).await;
+        });
     }
 
     async fn remaster(&self, view: &View) {
         let recovery = &self.0.recovery;
-        recovery.until(|| recovery.rebuilding.load(SeqCst) == 0).await;
+        until_true(&recovery.progress, || recovery.rebuilding.load(SeqCst) == 0).await;
         let mut locks = 0;
         recovery.reports.lock().end(view, Phase::Remaster);
         for id in self.0.buckets.ids() {
@@ -130,7 +177,7 @@ impl Cache {
         recovery.reports.lock().count_locks(view, locks);
     }
 
-    async fn replay_logs(&self, view: &Arc<View>, inbox: &mut Inbox) {
+    async fn replay_logs(&self, view: &View, inbox: &mut Inbox) {
         let (life, reports) = (&self.0.life, &self.0.recovery.reports);
         if view.unretired.is_empty() {
             return;

@@ -67,10 +67,15 @@ impl Reports {
         }
     }
 
-    pub(super) fn count_scan(&mut self, log_bytes: usize, blocks: usize) {
+    pub(super) fn count_log(&mut self, bytes: u64) {
         if let Some(report) = self.running() {
-            report.log_bytes += log_bytes as u64;
-            report.blocks_logged += blocks as u64;
+            report.log_bytes += bytes;
+        }
+    }
+
+    pub(super) fn count_blocks(&mut self, blocks: usize) {
+        if let Some(report) = self.running().filter(|report| report.scan_ms.is_none()) {
+            report.blocks_logged = blocks as u64;
         }
     }
 

@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::Poll;
 
-use baton_locks::{Bucket, CheckpointPolicy, Copy, Effect, Envelope, Mode, Roster, Ticket, Want};
+use baton_locks::{
+    Bucket, CheckpointPolicy, Copy, Effect, Envelope, Mode, Replay, Roster, Ticket, Want,
+};
 use baton_log::{Change, Edits};
 use baton_model::{
-    Assignment, BlockId, BucketId, LifeId, Lsn, Member, NodeId, Page, Slot, Version, View,
-    ViewNumber,
+    Assignment, BlockId, BlockMap, BucketId, LifeId, Lsn, Member, NodeId, Page, Slot, Version,
+    View, ViewNumber,
 };
+use baton_recovery::{History, Replayed, Replaying};
 
 const BLOCK: BlockId = BlockId(0);
 const TICKET: Ticket = Ticket(0);
@@ -234,10 +237,13 @@ impl World {
             Action::Finish(life, at) => self.finish(life, at),
             Action::Scan(life) => {
                 let view = self.nodes[&life].view.clone();
-                let logs = view.unretired.iter().map(|dead| &self.logs[dead]);
-                let versions = logs.flat_map(|log| &log.changes[log.trimmed..]);
-                let changes = versions.flat_map(|&version| self.change(version));
-                let histories = baton_recovery::index(changes.collect()).unwrap();
+                let mut histories = BlockMap::<History>::default();
+                for &dead in &view.unretired {
+                    let log = &self.logs[&dead];
+                    if let Some(&last) = log.changes[log.trimmed..].last() {
+                        histories.entry(BLOCK).or_default().note(dead, last);
+                    }
+                }
                 self.on(life, |node| node.bucket.scanned(view.number, Ok(histories)));
             }
             Action::Settle(life) => self.on(life, |node| {
@@ -296,16 +302,31 @@ impl World {
             self.stored = self.stored.max(page.version);
         }
         let stored = self.page(self.stored);
+        let replayed = match effect {
+            Effect::Replay(job) => self.replay(job),
+            _ => None,
+        };
         self.on(life, |node| match node.pending.remove(at) {
             Effect::Load(_) => node.bucket.loaded(BLOCK, Ok(stored)),
             Effect::Write(page, _) => node.bucket.stored(BLOCK, page.version),
             Effect::AwaitDurable(_, lsn) => node.bucket.durable(BLOCK, lsn),
             Effect::Replay(job) => {
-                let replayed = baton_recovery::replay(stored, job.image, &job.history).unwrap();
-                node.bucket.replayed(BLOCK, job.view, Ok(replayed));
+                replayed.into_iter().for_each(|it| node.bucket.replayed(BLOCK, job.view, Ok(it)));
             }
             other => unreachable!("{other:?}"),
         });
+    }
+
+    /// `None` if a log that it wants has been retired: no answer comes then, but a new view does.
+    fn replay(&self, job: Replay) -> Option<Replayed> {
+        let replaying = Replaying::new(self.page(self.stored), job.image, job.history);
+        let ((logs, after), mut changes) = (replaying.wants(), Vec::new());
+        for dead in logs {
+            let log = self.logs.get(dead)?;
+            let wanted = log.changes[log.trimmed..].iter().filter(|&&version| version > after);
+            changes.extend(wanted.flat_map(|&version| self.change(version)));
+        }
+        Some(replaying.finish(&changes).unwrap())
     }
 
     /// Acts on a node, and carries out the effects that take no time.

@@ -263,9 +263,7 @@ impl Machine {
         let view = roster.view.clone();
         self.roster = roster;
         self.offer_at = None;
-        // Every view starts the recovery of the dead logs again, so that goes first.
-        let may_hand_over = view.unretired.is_empty() && !is_even(&view);
-        self.hand_over_at = may_hand_over.then(|| self.now + self.timing.handover());
+        self.hand_over_at = (!is_even(&view)).then(|| self.now + self.timing.handover());
         self.detector.watch(self.now, &view);
         self.retire.retain(|&log| !view.has_retired(log));
         let seat = view.members.iter().find(|member| member.token == self.me.token);

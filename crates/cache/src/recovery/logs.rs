@@ -1,0 +1,127 @@
+//! This node as the reader of other lives' logs.
+//!
+//! It follows a log while its writer lives, a little behind. That is only a head start: whatever it
+//! lacks when the writer dies, it reads from storage then.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::rare;
+use baton_model::{HashMap, LifeId, Lsn, View};
+use baton_recovery::{LogIndex, reader};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::Cache;
+
+/// How often a live log is looked at.
+const PERIOD: Duration = Duration::from_millis(50);
+/// The rest between two reads of a live log, which leaves the worker to its sessions.
+const REST: Duration = Duration::from_millis(1);
+const READS_IN_FLIGHT: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Logs(Mutex<HashMap<LifeId, Arc<Followed>>>);
+
+#[derive(Default)]
+pub(super) struct Followed {
+    growing: tokio::sync::Mutex<LogIndex>,
+    whole: OnceCell<LogIndex>,
+}
+
+impl Logs {
+    pub(super) fn get(&self, log: LifeId) -> Arc<Followed> {
+        self.0.lock().entry(log).or_default().clone()
+    }
+}
+
+/// Those of `logs` that `me` is the reader of.
+pub(super) fn read_by(me: LifeId, view: &View, logs: impl Iterator<Item = LifeId>) -> Vec<LifeId> {
+    logs.filter(|&log| reader(view, log) == Some(me)).collect()
+}
+
+impl Cache {
+    pub(crate) async fn follow_logs(self) {
+        let (life, logs) = (&self.0.life, &self.0.recovery.logs);
+        loop {
+            baton_host::sleep(PERIOD).await;
+            let view = life.view();
+            let mine = read_by(life.id(), &view, view.lives().chain(view.unretired.clone()));
+            logs.0.lock().retain(|log, _| mine.contains(log));
+            let living = mine.into_iter().filter(|&log| view.has(log));
+            futures::future::join_all(living.map(|log| self.catch_up(log))).await;
+        }
+    }
+
+    /// An error is left for the log's recovery to meet.
+    async fn catch_up(&self, log: LifeId) -> Option<()> {
+        let (storage, config) = (self.0.life.storage(), &self.0.config);
+        let (followed, extent) =
+            (self.0.recovery.logs.get(log), storage.log_extent(log).await.ok()?);
+        // A bulk load's log is trimmed almost as soon as it is written, and is not worth the memory.
+        let is_too_long = extent.end.0 - extent.start.0 > 2 * config.log_bytes;
+        loop {
+            let mut index = followed.growing.lock().await;
+            if is_too_long || !self.0.life.view().has(log) {
+                return is_too_long.then(|| *index = LogIndex::default());
+            }
+            index.trim(extent.start);
+            let next = parts(index.end()..extent.end, config.read_bytes).next()?;
+            index.add(&storage.read_log(log, next.clone()).await.ok()?).ok()?;
+            if !(next.end..extent.end).contains(&index.end()) {
+                return Some(());
+            }
+            drop(index);
+            baton_host::sleep(REST).await;
+        }
+    }
+
+    /// The index of a fenced life's whole log.
+    pub(super) async fn whole_log<'a>(
+        &self,
+        log: LifeId,
+        followed: &'a Followed,
+    ) -> Result<&'a LogIndex, String> {
+        let finish = async || {
+            let (storage, mut index) = (self.0.life.storage(), followed.growing.lock().await);
+            let extent = unless_outdated(storage.log_extent(log).await).await?;
+            if index.end() > extent.end {
+                // Storage showed the reader an append that it never acknowledged.
+                *index = LogIndex::default();
+            }
+            index.trim(extent.start);
+            let (bytes, unread) = (extent.end.0 - extent.start.0, extent.end.0 - index.end().0);
+            tracing::info!(%log, bytes, unread, "reading a dead node's log");
+            self.0.recovery.reports.lock().count_log(bytes);
+            if unread < bytes {
+                rare!("a dead log was followed while it grew");
+            }
+            let reads = stream::iter(parts(index.end()..extent.end, self.0.config.read_bytes));
+            let mut reads = reads.map(|part| storage.read_log(log, part)).buffered(READS_IN_FLIGHT);
+            while let Some(appends) = reads.next().await {
+                index.add(&unless_outdated(appends).await?).map_err(|error| error.to_string())?;
+            }
+            if index.end() != extent.end {
+                return Err(format!("the log of life {log} has a gap at {}", index.end()));
+            }
+            Ok(std::mem::take(&mut *index))
+        };
+        followed.whole.get_or_try_init(finish).await
+    }
+}
+
+fn parts(Range { start, end }: Range<Lsn>, bytes: u64) -> impl Iterator<Item = Range<Lsn>> {
+    (start.0..end.0).step_by(bytes as usize).map(move |at| Lsn(at)..Lsn(at + bytes).min(end))
+}
+
+/// A fence or a retired log means that a newer view is on its way, which will end this run. Only
+/// other errors may be passed on, since they fail the requests that wait for the log.
+async fn unless_outdated<T>(result: Result<T, baton_storage::Error>) -> Result<T, String> {
+    use baton_storage::Error::{Fenced, LogRetired};
+    match result {
+        Err(Fenced | LogRetired(_)) => std::future::pending().await,
+        result => result.map_err(|error| error.to_string()),
+    }
+}

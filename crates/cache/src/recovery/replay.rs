@@ -1,0 +1,77 @@
+//! Pass two for one block: its master gets the changes from the logs' readers, and applies them.
+
+use std::sync::Arc;
+
+use baton_host::rare;
+use baton_locks::Replay;
+use baton_model::{BlockId, LifeId, Version};
+use baton_recovery::{Message, Replayed, Replaying, reader};
+use tokio::sync::mpsc;
+
+use super::Run;
+use crate::Cache;
+
+/// A block's changes are sent in parts of about this size.
+const PART: usize = 256 << 10;
+
+impl Cache {
+    pub(crate) fn start_replay(&self, replay: Replay) {
+        rare!("recovery: a block is replayed");
+        // The bucket is about to adopt a later view otherwise, which starts the replay again.
+        let Some(run) = self.0.recovery.run_of(replay.view) else { return };
+        self.spawn_in(&run.clone(), async move |cache: Self| {
+            let Replay { block, view, image, history } = replay;
+            let Some(stored) = cache.read_stored(block).await else { return };
+            let result = match stored {
+                Ok(stored) => {
+                    cache.replay(&run, block, Replaying::new(stored, image, history)).await
+                }
+                Err(cause) => Err(cause),
+            };
+            match &result {
+                Ok(replayed) => cache.0.recovery.note_replay(replayed),
+                Err(cause) => tracing::error!(%block, cause, "a block cannot be recovered"),
+            }
+            cache.latch_block(block, |shard| shard.bucket.replayed(block, view, result));
+        });
+    }
+
+    async fn replay(&self, run: &Run, block: BlockId, base: Replaying) -> Result<Replayed, String> {
+        let ((logs, after), mut changes) = (base.wants(), Vec::new());
+        // Storage held all of a retired log before the block was read from there.
+        let logs = Vec::from_iter(logs.iter().filter(|log| run.view.unretired.contains(log)));
+        let (sender, mut answers) = mpsc::unbounded_channel();
+        for &log in logs {
+            let reader = reader(&run.view, log).expect("a view has a member");
+            let ticket = run.expect_changes(sender.clone());
+            self.tell(reader, run.view.number, Message::Wanted { ticket, log, block, after });
+        }
+        drop(sender);
+        while let Some(part) = answers.recv().await {
+            changes.extend_from_slice(&part?);
+        }
+        base.finish(&changes).map_err(|error| error.to_string())
+    }
+
+    /// The reader's answer to [`Message::Wanted`].
+    pub(super) async fn send_changes(
+        self,
+        run: Arc<Run>,
+        (master, ticket): (LifeId, u64),
+        log: LifeId,
+        (block, after): (BlockId, Version),
+    ) {
+        let send = |changes, is_last| {
+            self.tell(master, run.view.number, Message::Changes { ticket, changes, is_last });
+        };
+        let (followed, mut part) = (self.0.recovery.logs.get(log), Vec::new());
+        let index = self.whole_log(log, &followed).await;
+        for change in index.iter().flat_map(|index| index.changes(block, after)) {
+            if part.len() >= PART {
+                send(Ok(std::mem::take(&mut part).into()), false);
+            }
+            change.encode(&mut part);
+        }
+        send(index.map(|_| part.into()), true);
+    }
+}

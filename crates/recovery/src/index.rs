@@ -1,0 +1,144 @@
+//! Pass one: a copy of one log, indexed by block as it is read.
+//!
+//! Each change is kept behind the place of the same block's change before it, so adding one costs a
+//! copy and one look-up, and a replay visits only the changes that it needs.
+
+use std::collections::VecDeque;
+
+use baton_log::{Append, BadRecord, Change};
+use baton_model::{BlockId, BlockMap, Lsn, Version};
+
+/// A count of the bytes kept before a change, over the index's whole existence.
+type Place = u64;
+const NOWHERE: Place = Place::MAX;
+
+#[derive(Default)]
+pub struct LogIndex {
+    segments: VecDeque<Segment>,
+    /// Each block's last change.
+    heads: BlockMap<(Place, Version)>,
+    next_place: Place,
+    end: Lsn,
+}
+
+/// What one call of [`LogIndex::add`] added.
+struct Segment {
+    start: Place,
+    log_end: Lsn,
+    records: Vec<u8>,
+}
+
+impl LogIndex {
+    /// Where in the log the next append begins.
+    pub fn end(&self) -> Lsn {
+        self.end
+    }
+
+    /// Adds the appends that continue the log, and ignores any that would leave a gap.
+    pub fn add(&mut self, appends: &[impl AsRef<[u8]>]) -> Result<(), BadRecord> {
+        let bytes: usize = appends.iter().map(|append| append.as_ref().len()).sum();
+        let (start, mut records) = (self.next_place, Vec::with_capacity(bytes + bytes / 6));
+        let result = appends.iter().try_for_each(|append| self.copy(append.as_ref(), &mut records));
+        if !records.is_empty() {
+            self.next_place += records.len() as Place;
+            self.segments.push_back(Segment { start, log_end: self.end, records });
+        }
+        if result.is_err() {
+            *self = Self::default();
+        }
+        result
+    }
+
+    fn copy(&mut self, append: &[u8], records: &mut Vec<u8>) -> Result<(), BadRecord> {
+        let Append { at, changes: mut rest } = Append::decode(append)?;
+        if at != self.end {
+            return Ok(());
+        }
+        while !rest.is_empty() {
+            let (from, place) = (rest, self.next_place + records.len() as Place);
+            let Change { block, version, .. } = Change::decode(&mut rest)?;
+            let before = self.heads.insert(block, (place, version));
+            records.extend(before.map_or(NOWHERE, |(place, _)| place).to_le_bytes());
+            records.extend_from_slice(&from[..from.len() - rest.len()]);
+        }
+        self.end.0 += append.len() as u64;
+        Ok(())
+    }
+
+    /// Forgets most of what lies before `start`, which storage holds already.
+    pub fn trim(&mut self, start: Lsn) {
+        self.end = self.end.max(start);
+        let outdated = self.segments.partition_point(|segment| segment.log_end <= start);
+        if outdated > 0 {
+            self.segments.drain(..outdated);
+            let first = self.segments.front().map_or(self.next_place, |segment| segment.start);
+            self.heads.retain(|_, &mut (place, _)| place >= first);
+        }
+    }
+
+    /// Each block that the log changes, with its last version there.
+    pub fn blocks(&self) -> impl Iterator<Item = (BlockId, Version)> {
+        self.heads.iter().map(|(&block, &(_, version))| (block, version))
+    }
+
+    /// A block's changes that lead past version `after`, newest first.
+    pub fn changes(&self, block: BlockId, after: Version) -> impl Iterator<Item = Change<'_>> {
+        let head = self.heads.get(&block).and_then(|&(place, _)| self.record(place));
+        let chain = std::iter::successors(head, |&(before, _)| self.record(before));
+        chain.map(|(_, change)| change).take_while(move |change| change.version > after)
+    }
+
+    /// The change at `place` and the place of the one before, unless it has been trimmed.
+    fn record(&self, place: Place) -> Option<(Place, Change<'_>)> {
+        let later = self.segments.partition_point(|segment| segment.start <= place);
+        let segment = &self.segments[later.checked_sub(1).filter(|_| place != NOWHERE)?];
+        let record = &segment.records[(place - segment.start) as usize..];
+        let (before, mut change) = record.split_first_chunk().expect("a record has a place");
+        Some((Place::from_le_bytes(*before), Change::decode(&mut change).expect("it was checked")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One append for each pair of a block and a version.
+    fn log(changes: &[(u64, u64)]) -> Vec<Vec<u8>> {
+        let mut at = Lsn(0);
+        let append = |&(block, version): &(u64, u64)| {
+            let mut append = Vec::new();
+            Append::begin(at, &mut append);
+            Change { block: BlockId(block), version: Version(version), edits: &[] }
+                .encode(&mut append);
+            at.0 += append.len() as u64;
+            append
+        };
+        changes.iter().map(append).collect()
+    }
+
+    fn versions(index: &LogIndex, block: u64, after: u64) -> Vec<u64> {
+        index.changes(BlockId(block), Version(after)).map(|change| change.version.0).collect()
+    }
+
+    #[test]
+    fn a_blocks_changes_are_found_across_reads_until_they_are_trimmed() {
+        let (log, mut index) =
+            (log(&[(1, 1), (2, 1), (1, 2), (3, 7), (1, 5)]), LogIndex::default());
+        index.add(&log[..2]).unwrap();
+        let middle = index.end();
+        index.add(&log[2..]).unwrap();
+        assert_eq!([versions(&index, 1, 0), versions(&index, 1, 1)], [vec![5, 2, 1], vec![5, 2]]);
+
+        index.trim(middle);
+        let mut blocks = Vec::from_iter(index.blocks().map(|(block, last)| (block.0, last.0)));
+        blocks.sort_unstable();
+        assert_eq!((blocks, versions(&index, 1, 0)), (vec![(1, 5), (3, 7)], vec![5, 2]));
+    }
+
+    #[test]
+    fn appends_after_a_gap_and_repeated_ones_are_ignored() {
+        let (log, mut index) = (log(&[(1, 1), (1, 2), (1, 3)]), LogIndex::default());
+        index.add(&[&log[0], &log[0], &log[2]]).unwrap();
+        assert_eq!((index.end().0, versions(&index, 1, 0)), (log[0].len() as u64, vec![1]));
+    }
+}
