@@ -108,6 +108,11 @@ impl Cache {
         unreachable!("the attempts never run out")
     }
 
+    /// The lock that this node has on the block just now.
+    pub fn mode(&self, id: BlockId) -> Option<Mode> {
+        self.latch_block(id, |shard| shard.bucket.mode(id))
+    }
+
     /// Starts to fetch a block and its lock, without waiting for them.
     pub fn prefetch(&self, id: BlockId, mode: Mode) {
         let want = if mode == Mode::Shared { Want::Share } else { Want::Write };

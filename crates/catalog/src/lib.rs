@@ -19,5 +19,5 @@ pub use error::{OrSqlError, to_sql_error};
 pub use schema::*;
 pub use table::{
     Conflict, Edit, IndexExpressions, KeyRange, LockedRow, Modified, Refused, RowKey, Rows, Scan,
-    TreeBuilder, Wanted,
+    TreeBuilder, Wanted, key_prefix,
 };

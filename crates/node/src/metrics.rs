@@ -30,6 +30,7 @@ pub(crate) fn render(report: &Report) -> String {
         ("questions_total", "Questions to other nodes about transactions", transactions.questions),
         ("lock_waits_total", "Waits for row, table and advisory locks", transactions.lock_waits),
         ("deadlocks_total", "Deadlocks broken by this node", transactions.deadlocks),
+        ("errands_total", "Transactions sent to the home of a hot leaf", transactions.errands),
         ("refetches_total", "Leaves that a pipeline had to fetch again", transactions.refetches),
     ];
     let mut text = Exposition::default();

@@ -16,7 +16,9 @@ mod prepared;
 
 pub use bind::resolve_type;
 pub use environment::{Environment, SessionFunction};
-pub use exec::{DeferredChecks, Execution, Loader, MemoryPool, check_foreign_key, prefetch};
+pub use exec::{
+    DeferredChecks, Execution, Loader, MemoryPool, check_foreign_key, hottest_leaf, prefetch,
+};
 pub use expression::{Expression, Purpose, TableExpressions};
 pub use prepared::{Column, Command, Prepared, prepare};
 

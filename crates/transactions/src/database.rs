@@ -12,6 +12,7 @@ use baton_tree::{Forest, Tree};
 use crate::commit::horizon::Horizon;
 use crate::commit::pipeline::Pipeline;
 use crate::commit::writers::Writers;
+use crate::errands::Errands;
 use crate::locks::gate::Gates;
 use crate::observe::RowHeat;
 use crate::peers::Asked;
@@ -36,6 +37,8 @@ pub mod system {
     pub const SEQUENCES: Tree = Tree::system(4);
 
     pub const OF_CELLS: [Tree; 4] = [ROOT, TABLE_LOCKS, ADVISORY_LOCKS, OWNED_TREES];
+    /// Each home's tree of receipts, by its life.
+    pub const RECEIPT_TREES: Tree = Tree::system(6);
 }
 
 /// The version of this crate's stored formats, kept in [`system::SEQUENCES`] under the empty key.
@@ -59,6 +62,9 @@ pub struct Config {
     pub max_sequence_range: u64,
     /// How long the vacuum lets the cluster settle before it starts.
     pub vacuum_delay: Duration,
+    /// How often a node fetches a leaf within `heat_period` before it sends errands to it instead.
+    pub misses_before_errands: u8,
+    pub heat_period: Duration,
 }
 
 impl Default for Config {
@@ -72,6 +78,8 @@ impl Default for Config {
             max_values_to_free: 1 << 18,
             max_sequence_range: 1 << 16,
             vacuum_delay: Duration::from_secs(120),
+            misses_before_errands: 3,
+            heat_period: Duration::from_secs(8),
         }
     }
 }
@@ -86,6 +94,8 @@ impl Config {
             max_values_to_free: 32,
             max_sequence_range: 8,
             vacuum_delay: Duration::from_millis(500),
+            misses_before_errands: 1,
+            heat_period: Duration::from_millis(500),
             ..Self::default()
         }
     }
@@ -98,6 +108,7 @@ pub struct Node {
     pub config: Config,
     pub asked: Asked,
     pub counters: Statistics<Counter>,
+    pub errands: Errands,
     pub gates: Gates,
     pub history: History,
     pub horizon: Horizon,
@@ -174,6 +185,7 @@ impl Database {
             cache: cache.clone(),
             asked: Asked::default(),
             counters: Statistics::default(),
+            errands: Errands::default(),
             gates: Gates::default(),
             history: History::default(),
             horizon: Horizon::default(),

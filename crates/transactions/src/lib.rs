@@ -10,10 +10,12 @@
 //! - `row`: a row's versions in its cell, and how they are read, written and pruned.
 //! - `commit`: timestamps, commit records, and how anyone learns a transaction's outcome.
 //! - `locks`: lock modes, queues, waits and deadlocks, for rows, tables and advisory locks.
+//! - `errands`: transactions that run on another node, where their hot leaf is.
 
 mod commit;
 mod connection;
 mod database;
+mod errands;
 mod error;
 mod leaves;
 mod locks;
@@ -38,6 +40,10 @@ pub use baton_tree::{Direction, Tree, TreeId};
 pub use commit::status::Status;
 pub use connection::{Connection, Timeouts};
 pub use database::{Config, Database};
+pub use errands::Delivery;
+pub use errands::heat::HotLeaf;
+pub use errands::home::Errand;
+pub use errands::origin::OutcomeUnknown;
 pub use error::{CommitError, Error, Result};
 pub use locks::advisory::{AdvisoryKey, AdvisoryMode};
 pub use locks::mode::{RowLock, TableLock};

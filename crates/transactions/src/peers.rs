@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::commit::status::{Inquiry, Report};
 use crate::database::Node;
+use crate::errands::{Delivery, Dispatch};
 use crate::locks::deadlock::{Edge, Party};
 use crate::locks::mode::Mode;
 use crate::locks::tables::User;
@@ -29,6 +30,10 @@ pub enum Question {
     /// Answer when this use of a table has ended.
     Outwait(User),
     ForgetSequence(u64),
+    /// Answer when you can commit no more errands of this dead life.
+    FinishErrandsFrom(LifeId),
+    /// Answer when you need none of this dead life's receipts.
+    FinishErrandsTo(LifeId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,12 +42,14 @@ pub enum Answer {
     WaitsFor(Option<Edge>),
     Behind(Option<SessionId>),
     Users(Vec<User>),
+    Errand(Delivery),
     Done,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     Question(u64, Question),
+    Errand(u64, Dispatch),
     Answer(u64, Result<Answer>),
     Horizon { oldest: Timestamp, latest: Timestamp },
 }
@@ -78,15 +85,21 @@ impl Node {
         if to == self.id {
             return self.answer(question).await.map(Some);
         }
+        let number = self.unique_number();
+        self.counters.questions.add_one();
+        self.call(to, number, &Message::Question(number, question)).await
+    }
+
+    /// Sends another life a message that it answers under `number`.
+    pub async fn call(&self, to: LifeId, number: u64, message: &Message) -> Result<Option<Answer>> {
         let (sender, answer) = oneshot::channel();
-        let pending = Pending(&self.asked, self.unique_number());
+        let pending = Pending(&self.asked, number);
         self.asked.0.lock().insert(pending.1, (to, sender));
         // Checked only now, so that a view that comes later finds the question listed.
         if self.life.view().fences(to) {
             return Ok(None);
         }
-        self.counters.questions.add_one();
-        self.tell(to, &Message::Question(pending.1, question));
+        self.tell(to, message);
         match answer.await {
             // It has given itself up, and a view will say so.
             Ok(Err(Error::Evicted)) => {
@@ -111,6 +124,14 @@ impl Node {
                 self.sequences.forget(id);
                 Answer::Done
             }
+            Question::FinishErrandsFrom(origin) => {
+                self.finish_errands_from(origin).await;
+                Answer::Done
+            }
+            Question::FinishErrandsTo(home) => {
+                self.finish_errands_to(home).await;
+                Answer::Done
+            }
         })
     }
 
@@ -122,6 +143,7 @@ impl Node {
                     node.tell(from, &Message::Answer(id, node.answer(question).await));
                 });
             }
+            Ok(Message::Errand(id, dispatch)) => self.receive_errand(from, id, dispatch),
             Ok(Message::Answer(id, answer)) => {
                 if let Some((_, asker)) = self.asked.0.lock().remove(&id) {
                     drop(asker.send(answer));

@@ -16,6 +16,8 @@ pub struct Statistics<Count = u64> {
     pub deadlocks: Count,
     /// Leaves that a pipeline had to fetch again while it gathered them.
     pub refetches: Count,
+    /// Transactions sent to the home of a hot leaf.
+    pub errands: Count,
 }
 
 #[derive(Default)]
@@ -29,10 +31,11 @@ impl Counter {
 
 impl crate::Database {
     pub fn statistics(&self) -> Statistics {
-        let Statistics { ticks, questions, lock_waits, deadlocks, refetches } = &self.0.counters;
-        let [ticks, questions, lock_waits, deadlocks, refetches] =
-            [ticks, questions, lock_waits, deadlocks, refetches]
+        let Statistics { ticks, questions, lock_waits, deadlocks, refetches, errands } =
+            &self.0.counters;
+        let [ticks, questions, lock_waits, deadlocks, refetches, errands] =
+            [ticks, questions, lock_waits, deadlocks, refetches, errands]
                 .map(|counter| counter.0.load(Ordering::Relaxed));
-        Statistics { ticks, questions, lock_waits, deadlocks, refetches }
+        Statistics { ticks, questions, lock_waits, deadlocks, refetches, errands }
     }
 }

@@ -154,6 +154,7 @@ impl Node {
             }
             carry_on(self.drop_unowned(&chores.trees).await)?;
             if chores.audit {
+                carry_on(self.drop_old_receipts().await)?;
                 carry_on(self.audit_trees().await)?;
             }
             for mut spans in chores.rounds.into_iter().map(|(_, spans)| spans).chain([chores.spans])

@@ -15,7 +15,7 @@ use crate::database::Node;
 use crate::database::system::OWNED_TREES;
 use crate::row::cell::{Author, Body, Kind, Step, Version};
 use crate::row::fit::{MAX_VALUE, max_inline};
-use crate::{Database, Error, Isolation, Result, Sight, Transaction, Xid};
+use crate::{Error, Result, Sight, Transaction, Xid};
 
 impl Transaction {
     /// The tree is destroyed unless this transaction commits.
@@ -134,11 +134,10 @@ impl Node {
     }
 
     async fn is_owned(self: &Arc<Self>, tree: Tree) -> Result<bool> {
-        let connection = Database(self.clone()).connect();
-        let statement = connection.begin(Isolation::ReadCommitted).statement();
+        let statement = self.own_statement();
         let row = statement.get(OWNED_TREES, &tree.id.0.to_be_bytes(), Sight::Latest).await?;
         if row.is_none() {
-            connection.confirm().await?;
+            statement.transaction().connection().confirm().await?;
         }
         Ok(row.is_some())
     }

@@ -109,6 +109,14 @@ impl Forest {
         covers.then_some(LeafMut { forest: self, tree, node })
     }
 
+    /// The leaf that covers `key`, if the inner blocks that are at hand are to be believed.
+    pub fn guess_leaf(&self, tree: Tree, key: &[u8]) -> Option<BlockId> {
+        match self.guess(tree, 0, Target::At(key)) {
+            Guess::Try(leaf) => Some(leaf),
+            Guess::Missing(_) | Guess::Stale => None,
+        }
+    }
+
     /// Starts to fetch the leaf that covers `key`, or the first block missing on the way to it.
     pub fn prefetch(&self, tree: Tree, key: &[u8], mode: Mode) {
         match self.guess(tree, 0, Target::At(key)) {

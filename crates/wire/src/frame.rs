@@ -16,6 +16,22 @@ pub fn encode(message: &(impl Serialize + ?Sized), out: &mut Vec<u8>) {
     postcard::to_io(message, out).expect("a message's type must suit postcard");
 }
 
+/// Reads messages that were encoded one after another.
+pub fn decode_each<'a, T: Deserialize<'a>>(
+    mut bytes: &'a [u8],
+) -> impl Iterator<Item = Result<T, WireError>> {
+    std::iter::from_fn(move || {
+        let taken = postcard::take_from_bytes(
+            Some(std::mem::take(&mut bytes)).filter(|it| !it.is_empty())?,
+        );
+        let taken = taken.map_err(|error| WireError::Damaged(error.to_string()));
+        Some(taken.map(|(message, rest)| {
+            bytes = rest;
+            message
+        }))
+    })
+}
+
 /// Reads one whole message. It may borrow from `bytes`.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, WireError> {
     match postcard::take_from_bytes(bytes) {

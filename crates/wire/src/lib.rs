@@ -13,7 +13,7 @@ mod secret;
 mod sender;
 
 pub use error::WireError;
-pub use frame::{MAX_FRAME, decode, encode};
+pub use frame::{MAX_FRAME, decode, decode_each, encode};
 pub use handshake::{HANDSHAKE_TIME, Protocol, accept, connect};
 pub use lobby::{Lobby, Stranger};
 pub use receiver::Receiver;

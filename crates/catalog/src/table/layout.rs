@@ -22,10 +22,7 @@ pub(super) struct Entry {
     pub value: Vec<u8>,
 }
 
-pub(super) fn key_prefix<'v>(
-    index: &Index,
-    values: impl IntoIterator<Item = &'v Value>,
-) -> Vec<u8> {
+pub fn key_prefix<'v>(index: &Index, values: impl IntoIterator<Item = &'v Value>) -> Vec<u8> {
     let mut key = Vec::with_capacity(32);
     for (part, value) in index.parts.iter().zip(values) {
         encode_key(value, part.order, &mut key);

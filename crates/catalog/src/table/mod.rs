@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 
 pub use build::TreeBuilder;
 pub use bulk::Refused;
+pub use layout::key_prefix;
 pub use scan::{KeyRange, Scan};
 pub use write::{Conflict, Edit, Modified};
 

@@ -40,7 +40,7 @@ pub use execution::Execution;
 pub use foreign::{DeferredChecks, check_foreign_key};
 pub use insert::Loader;
 pub use memory::MemoryPool;
-pub use prefetch::prefetch;
+pub use prefetch::{hottest_leaf, prefetch};
 
 use crate::Environment;
 use crate::explain::Measurements;

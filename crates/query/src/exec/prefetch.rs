@@ -1,8 +1,8 @@
 //! Brings a statement's blocks to this node before it runs, so that a pipeline's row locks are
 //! not held while its later statements wait for blocks.
 
-use baton_catalog::{Index, Rows, Table};
-use baton_transactions::Statement;
+use baton_catalog::{Index, Rows, Table, key_prefix};
+use baton_transactions::{Database, HotLeaf, Statement};
 use baton_values::Value;
 use smallvec::SmallVec;
 
@@ -23,15 +23,7 @@ pub async fn prefetch(
     parameters: &[Value],
     statement: &Statement,
 ) {
-    let inputs = Inputs::new(env, &[], parameters, &[]);
-    let value = |expr: &Expr| {
-        let is_known = !expr.reads(|_| true) && !expr.may_wait() && !expr.is_volatile();
-        is_known.then(|| inputs.eval_now(expr).ok()).flatten()
-    };
-    let mut places = SmallVec::<[Place; 2]>::new();
-    if prepared.explain.is_none() && prepared.failure.is_none() {
-        find_places(&prepared.plan.root, &value, &mut places);
-    }
+    let places = places(env, prepared, parameters);
     let is_insert = matches!(prepared.plan.root.operator, Operator::Insert(_));
     let fetch = async |Place(table, index, prefix): &Place| {
         let is_written = is_insert || prepared.writes() && table.indexes[*index].tree == table.tree;
@@ -42,6 +34,38 @@ pub async fn prefetch(
         [only] => fetch(only).await,
         several => drop(Box::pin(futures::future::join_all(several.iter().map(&fetch))).await),
     }
+}
+
+/// Counts a use of each leaf whose rows the statement finds by their key, and returns the most
+/// used of those that are contended.
+pub fn hottest_leaf(
+    env: &dyn Environment,
+    prepared: &Prepared,
+    parameters: &[Value],
+    database: &Database,
+) -> Option<HotLeaf> {
+    let weigh = |Place(table, index, prefix): &Place| {
+        let index = Some(&table.indexes[*index]).filter(|index| index.tree == table.tree)?;
+        database.weigh(index.tree, &key_prefix(index, prefix), prepared.writes())
+    };
+    places(env, prepared, parameters).iter().filter_map(weigh).max()
+}
+
+fn places<'p>(
+    env: &dyn Environment,
+    prepared: &'p Prepared,
+    parameters: &[Value],
+) -> SmallVec<[Place<'p>; 2]> {
+    let inputs = Inputs::new(env, &[], parameters, &[]);
+    let value = |expr: &Expr| {
+        let is_known = !expr.reads(|_| true) && !expr.may_wait() && !expr.is_volatile();
+        is_known.then(|| inputs.eval_now(expr).ok()).flatten()
+    };
+    let mut places = SmallVec::new();
+    if prepared.explain.is_none() && prepared.failure.is_none() {
+        find_places(&prepared.plan.root, &value, &mut places);
+    }
+    places
 }
 
 fn find_places<'p>(

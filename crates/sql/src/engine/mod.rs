@@ -25,7 +25,7 @@ pub(crate) use peers::{Answer, Peers, Question};
 pub(crate) use registry::{Activity, Handle, Phase, Registry, SHOWN_QUERY_BYTES, Signal, Which};
 pub use statistics::Statistics;
 
-use crate::session::PlanCache;
+use crate::session::{PlanCache, receive_errands};
 use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
 
 /// How long sessions are kept while the node has no life (rule 5).
@@ -262,6 +262,10 @@ impl Attached {
         let Self { engine, service } = self;
         service.initialize(engine.config.first_password.as_deref()).await?;
         let life = service.life.clone();
+        for worker in 0..baton_host::workers() {
+            let (engine, service) = (engine.clone(), service.clone());
+            life.spawn_on(worker, || receive_errands(engine, service));
+        }
         engine.service.send_replace(Some(service));
         engine.abandoned.store(false, Ordering::Relaxed);
         baton_host::spawn(engine.outlive(life));

@@ -117,13 +117,7 @@ impl Registry {
         let (node, connected, phase_started) = (self.node, now, now);
         let activity =
             Activity { pid, node, role, connected, phase_started, ..Activity::default() };
-        let handle = Arc::new(Handle {
-            key: CancelKey { pid, secret },
-            waker: AtomicWaker::new(),
-            canceller: Mutex::default(),
-            activity: Mutex::new(activity),
-            signal: AtomicU8::new(0),
-        });
+        let handle = Handle::new(CancelKey { pid, secret }, activity);
         sessions.by_pid.insert(pid, handle.clone());
         handle
     }
@@ -165,6 +159,20 @@ impl Registry {
 }
 
 impl Handle {
+    fn new(key: CancelKey, activity: Activity) -> Arc<Self> {
+        let (waker, canceller, signal) = Default::default();
+        Arc::new(Self { key, waker, canceller, activity: Mutex::new(activity), signal })
+    }
+
+    /// A guest's. No listed session has its process ID.
+    pub fn unlisted() -> Arc<Self> {
+        Self::new(CancelKey { pid: 0, secret: 0 }, Activity::default())
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.key.pid != 0
+    }
+
     /// What the session is doing, if it is among those wanted.
     pub fn report(&self, wanted: Which) -> Option<Activity> {
         let canceller = self.canceller.lock().clone();

@@ -4,12 +4,12 @@ mod functions;
 mod sequences;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use baton_catalog::{Access, Identity, OrSqlError, Relation};
-use baton_model::HashMap;
 use baton_query::{DeferredChecks, MemoryPool, SessionFunction};
 use baton_transactions::{Connection, Isolation, Sight, Statement, Transaction};
 use baton_values::{
@@ -17,7 +17,8 @@ use baton_values::{
     timestamp_from_unix_micros,
 };
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, ready};
+use serde::{Deserialize, Serialize};
 
 use crate::engine::{Engine, Handle, Service};
 use crate::settings::{Modes, Settings, Values};
@@ -37,11 +38,21 @@ pub(crate) struct SessionState {
 }
 
 /// What `currval` and `lastval` answer.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Drawn {
-    by_sequence: HashMap<Oid, i64>,
+    by_sequence: BTreeMap<Oid, i64>,
     last_sequence: Option<Oid>,
 }
+
+impl Drawn {
+    pub fn absorb(&mut self, later: Self) {
+        self.by_sequence.extend(later.by_sequence);
+        self.last_sequence = later.last_sequence.or(self.last_sequence);
+    }
+}
+
+/// The session's functions that give a guest the same answer as the session that sent it.
+const FOR_GUESTS: [&str; 3] = ["nextval", "current_user", "session_user"];
 
 /// A session's connection to one life.
 pub(crate) struct Environment {
@@ -312,7 +323,9 @@ impl baton_query::Environment for Environment {
         // It may wait for something, whose effects the next statement must see.
         self.last_read.take();
         let among = |list: &[SessionFunction]| list.as_ptr_range().contains(&&raw const *function);
-        if among(functions::FUNCTIONS) {
+        if !self.session.handle.is_listed() && !FOR_GUESTS.contains(&function.name) {
+            ready(Err(SqlError::unsupported("this function in an errand"))).boxed_local()
+        } else if among(functions::FUNCTIONS) {
             async move { self.call_session_function(function.name, &args).await }.boxed_local()
         } else if among(sequences::FUNCTIONS) {
             async move { self.call_sequence_function(function.name, &args).await }.boxed_local()
@@ -332,6 +345,9 @@ impl baton_query::Environment for Environment {
     fn rows<'a>(&'a self, relation: &'a Relation) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>> {
         match relation {
             Relation::Sequence(sequence) => self.sequence_rows(sequence).boxed_local(),
+            _ if !self.session.handle.is_listed() => {
+                ready(Err(SqlError::unsupported("a system table in an errand"))).boxed_local()
+            }
             _ => system::rows(self, relation.oid).boxed_local(),
         }
     }

@@ -7,10 +7,13 @@
 
 mod command;
 mod cursor;
+mod errand;
 mod execute;
+mod guest;
 mod output;
 mod plan;
 mod portal;
+mod prefetch;
 mod startup;
 mod transaction;
 
@@ -26,6 +29,7 @@ use baton_values::{SqlError, SqlState, check_utf8, sql_error};
 use futures::FutureExt;
 
 use cursor::Cursor;
+pub(crate) use guest::receive_errands;
 use output::FLUSH_BYTES;
 pub(crate) use output::write_value;
 pub(crate) use plan::{Plan, PlanCache};
@@ -104,7 +108,15 @@ impl Session {
     /// Converses until the client leaves or must be sent away. The caller then closes the
     /// connection.
     pub async fn serve(self, client: &mut dyn Client) {
-        let mut conversation = Conversation {
+        let mut conversation = Conversation::new(self.0, client);
+        let Err(stop) = conversation.converse().await;
+        conversation.end(stop).await;
+    }
+}
+
+impl<'c> Conversation<'c> {
+    fn new(state: Rc<SessionState>, client: &'c mut dyn Client) -> Self {
+        Self {
             client,
             requests: VecDeque::new(),
             prefetched: 0,
@@ -117,20 +129,22 @@ impl Session {
             reported: None,
             scratch: Vec::new(),
             env: None,
-            state: self.0,
-        };
-        let Err(stop) = conversation.converse().await;
-        conversation.end(stop).await;
+            state,
+        }
     }
-}
 
-impl Conversation<'_> {
     async fn converse(&mut self) -> Outcome<std::convert::Infallible> {
         self.client.reply(Reply::BackendKey(self.state.handle.key));
         self.ready().await?;
         loop {
             self.wait_for_request().await?;
             self.state.statement_time.set(wall_clock());
+            if self.prefetched == 0 && !self.skipping {
+                match self.try_errand().await {
+                    Err(Stop::Error(error)) => Box::pin(self.fail(error)).await?,
+                    other => other?,
+                }
+            }
             if self.prefetched == 0 && !self.skipping {
                 self.prefetch().await;
             }

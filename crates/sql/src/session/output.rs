@@ -134,7 +134,11 @@ impl Conversation<'_> {
         self.client.reply(Reply::RowDescription(&fields.collect::<smallvec::SmallVec<[_; 8]>>()));
     }
 
+    /// A guest keeps them, and its errand is declined.
     pub(super) fn send_notices(&mut self) {
+        if !self.state.handle.is_listed() {
+            return;
+        }
         for (severity, notice) in self.state.notices.borrow_mut().drain(..) {
             self.client.reply(Reply::Notice { severity, notice: &notice });
         }

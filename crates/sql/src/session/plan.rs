@@ -5,8 +5,10 @@
 //! against the catalog like any other, which covers the role and the search path too.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_catalog::{Dependencies, Relation};
+use baton_host::Instant;
 use baton_model::HashMap;
 use baton_values::{Result, Type, sql_error};
 use parking_lot::Mutex;
@@ -17,6 +19,7 @@ use crate::syntax::{self, Command, Query, Statement};
 /// A worker forgets all its texts when they add up to more than this.
 const CACHE_BYTES: usize = 256 << 10;
 const LONGEST_CACHED: usize = 16 << 10;
+const GROUNDED_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct Plan {
     pub prepared: Arc<baton_query::Prepared>,
@@ -24,6 +27,8 @@ pub(crate) struct Plan {
     consulted: Consulted,
     /// It reads or spells `regclass` values while it runs.
     pub names_relations: bool,
+    /// A digest of what a client is told of it: its parameters and its columns.
+    pub shape: u64,
 }
 
 impl Plan {
@@ -53,7 +58,8 @@ impl Plan {
                 _ => false,
             });
         let (prepared, consulted) = (Arc::new(prepared), env.consulted.get());
-        Ok(Arc::new(Self { prepared, dependencies, consulted, names_relations }))
+        let shape = shape(&prepared);
+        Ok(Arc::new(Self { prepared, dependencies, consulted, names_relations, shape }))
     }
 
     /// Takes the plan's locks, and says whether it may be run. One that turned a relation's name
@@ -64,6 +70,16 @@ impl Plan {
     }
 }
 
+fn shape(prepared: &baton_query::Prepared) -> u64 {
+    let columns = prepared.columns().map(|columns| {
+        columns.iter().map(|it| (&*it.name, it.ty, it.typmod, it.origin)).collect::<Vec<_>>()
+    });
+    let mut encoded = Vec::new();
+    baton_wire::encode(&(prepared.parameters(), columns), &mut encoded);
+    let digest = ring::digest::digest(&ring::digest::SHA256, &encoded);
+    u64::from_le_bytes(*digest.as_ref().first_chunk().expect("32 bytes"))
+}
+
 /// One statement's text with its declared parameter types, parsed.
 pub(crate) struct Source {
     pub text: Arc<str>,
@@ -72,6 +88,8 @@ pub(crate) struct Source {
     pub statement: Option<Arc<Statement>>,
     /// The last plan that any session may use.
     shared: Mutex<Option<Arc<Plan>>>,
+    /// When a home last said that it could not run this.
+    grounded: Mutex<Option<Instant>>,
 }
 
 impl Source {
@@ -80,7 +98,16 @@ impl Source {
         declared: Vec<Option<Type>>,
         statement: Option<Arc<Statement>>,
     ) -> Self {
-        Self { text, declared, statement, shared: Mutex::default() }
+        Self { text, declared, statement, shared: Mutex::default(), grounded: Mutex::default() }
+    }
+
+    /// Keeps it out of errands for a while.
+    pub fn ground(&self) {
+        *self.grounded.lock() = Some(baton_host::now());
+    }
+
+    pub fn is_grounded(&self) -> bool {
+        self.grounded.lock().is_some_and(|since| since.elapsed() < GROUNDED_FOR)
     }
 
     /// What other sessions may see of a text.

@@ -1,4 +1,4 @@
-//! The extended protocol: prepared statements, portals, and the prefetch of a pipeline.
+//! The extended protocol: prepared statements and portals.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -9,8 +9,6 @@ use baton_query::{Column, Execution};
 use baton_values::{
     FIRST_USER_OID, Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, sql_error,
 };
-use futures::future::join_all;
-use smallvec::SmallVec;
 
 use super::output::{Sink, format_of};
 use super::plan::{Plan, Source};
@@ -18,12 +16,10 @@ use super::transaction::in_failed_block;
 use super::{Conversation, Outcome};
 use crate::environment::Environment;
 use crate::syntax::{Control, Statement};
-use crate::{Bind, Format, Formats, Reply, Request, TransactionStatus};
+use crate::{Bind, Format, Formats, Reply, TransactionStatus};
 
 /// Bounds what a session can keep under names, of each kind.
 pub(super) const MAX_NAMED: usize = 100_000;
-/// The most statements of a pipeline whose blocks are fetched together.
-const MAX_PREFETCHED: usize = 64;
 
 pub(super) struct Prepared {
     pub source: Arc<Source>,
@@ -50,8 +46,19 @@ pub(super) enum Progress {
 
 impl Prepared {
     pub async fn new(env: &Environment, source: Arc<Source>) -> Result<Self> {
-        let plan = source.plan(env).await?;
-        Ok(Self { source, types: plan.prepared.parameters().to_vec(), plan: Some(plan.into()) })
+        Ok(Self::planned(source.plan(env).await?, source))
+    }
+
+    /// With the last plan that any session made, which may no longer hold.
+    pub fn unchecked(source: Arc<Source>) -> Option<Self> {
+        match source.query() {
+            Some(_) => Some(Self::planned(source.unchecked_plan()?, source)),
+            None => Some(Self::unplanned(source)),
+        }
+    }
+
+    fn planned(plan: Arc<Plan>, source: Arc<Source>) -> Self {
+        Self { source, types: plan.prepared.parameters().to_vec(), plan: Some(plan.into()) }
     }
 
     fn unplanned(source: Arc<Source>) -> Self {
@@ -171,7 +178,12 @@ impl Conversation<'_> {
                 true => Box::pin(self.start_statement_with_names(&statement.types)).await?,
                 false => self.enter().await?,
             };
-            params = decode(&env, &statement.types, &bind)?;
+            params = decode(
+                &env,
+                &statement.types,
+                &bind.param_formats,
+                bind.params.iter().map(Option::as_deref),
+            )?;
         }
         let (formats, progress) = (bind.result_formats, Progress::Bound(params));
         let portal = Portal { statement, formats, progress, epoch: self.block.epoch };
@@ -291,81 +303,25 @@ impl Conversation<'_> {
         };
         Ok(self.complete(ran, sink))
     }
-
-    /// Fetches at once the blocks of all the statements that are about to run as one unit, so
-    /// that none of them is waited for while an earlier statement's row is locked. It is only a
-    /// guess: whatever is wrong with a request is reported in its turn.
-    pub(super) async fn prefetch(&mut self) {
-        let mut guesses = SmallVec::<[(Arc<Plan>, usize); 8]>::new();
-        let mut parsed: Option<(&[u8], Arc<Source>)> = None;
-        let (mut in_block, mut commits) = (!self.block.is_idle(), false);
-        for (at, request) in self.requests.iter().enumerate() {
-            self.prefetched = at + 1;
-            match request {
-                Request::Bind(bind) => {
-                    let (source, plan) = match (&parsed, self.statements.get(&bind.statement[..])) {
-                        (Some((name, source)), _) if *name == bind.statement => {
-                            (source, source.unchecked_plan())
-                        }
-                        (_, Some(prepared)) => (&prepared.source, prepared.last_plan()),
-                        _ => continue,
-                    };
-                    guesses.extend(plan.map(|plan| (plan, at)));
-                    if let Some(Statement::Control(control)) = source.statement.as_deref() {
-                        in_block = !matches!(control, Control::Commit { chain: false });
-                    }
-                }
-                Request::Parse { statement, sql, param_types } => {
-                    let plans = self.state.engine.worker().plans.lock();
-                    let source =
-                        str::from_utf8(sql).ok().and_then(|sql| plans.find(sql, param_types));
-                    parsed = source.map(|source| (&statement[..], source));
-                }
-                Request::Sync | Request::Flush | Request::Query(_) => {
-                    commits = !in_block && matches!(request, Request::Sync);
-                    break;
-                }
-                _ => {}
-            }
-            if guesses.len() == MAX_PREFETCHED {
-                break;
-            }
-        }
-        let dashes = commits && guesses.iter().any(|(plan, _)| plan.prepared.writes());
-        if guesses.len() < 2 && !dashes || self.env.is_none() {
-            return;
-        }
-        let Ok(env) = self.enter().await else { return };
-        env.start_clock();
-        if guesses.len() < 2 {
-            return env.connection.gather(async {}).await;
-        }
-        let statement = env.statement();
-        let fetches = guesses.iter().map(async |(plan, at)| {
-            if let Request::Bind(bind) = &self.requests[*at]
-                && bind.params.len() == plan.prepared.parameters().len()
-                && let Ok(params) = decode(&env, plan.prepared.parameters(), bind)
-            {
-                baton_query::prefetch(&*env, &plan.prepared, &params, &statement).await;
-            }
-        });
-        if dashes {
-            env.connection.gather(join_all(fetches)).await;
-        } else {
-            join_all(fetches).await;
-        }
-    }
 }
 
-fn needs_catalog(ty: Type) -> bool {
+pub(super) fn needs_catalog(ty: Type) -> bool {
     ty.oid() >= FIRST_USER_OID || ty.element().unwrap_or(ty).is_oid_alias()
 }
 
-fn decode(env: &Environment, types: &[Type], bind: &Bind) -> Result<Vec<Value>> {
-    check_formats(&bind.param_formats, types.len(), "parameters")?;
+pub(super) fn decode<'p>(
+    env: &Environment,
+    types: &[Type],
+    formats: &[Format],
+    encoded: impl ExactSizeIterator<Item = Option<&'p [u8]>>,
+) -> Result<Vec<Value>> {
+    if encoded.len() != types.len() {
+        return Err(sql_error!(PROTOCOL_VIOLATION, "the statement's parameters have changed"));
+    }
+    check_formats(formats, types.len(), "parameters")?;
     let mut params = Vec::with_capacity(types.len());
-    for (at, (bytes, &ty)) in bind.params.iter().zip(types).enumerate() {
-        let value = match (bytes, format_of(&bind.param_formats, at)) {
+    for (at, (bytes, &ty)) in encoded.zip(types).enumerate() {
+        let value = match (bytes, format_of(formats, at)) {
             (None, _) => Ok(Value::Null),
             (Some(bytes), Format::Text) => check_utf8(bytes).and_then(|it| parse_text(env, ty, it)),
             (Some(bytes), Format::Binary) => parse_binary(env, ty, bytes),

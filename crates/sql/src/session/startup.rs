@@ -9,6 +9,7 @@ use baton_catalog::{Directory, Role, SUPERUSER};
 use baton_values::{Result, sql_error};
 
 use super::Session;
+use crate::engine::Handle;
 use crate::environment::{Environment, SessionState, wall_clock};
 use crate::settings::Settings;
 use crate::{DATABASE, Engine};
@@ -60,8 +61,17 @@ impl Session {
         let application = settings.get("application_name")?.1.to_owned();
         let handle = engine.sessions.add(role.oid, wall_clock());
         handle.activity.lock().application = application;
+        Ok(Self::with(engine, handle, settings))
+    }
+
+    /// One for errands, which is not listed among the node's sessions.
+    pub(super) fn guest(engine: &Arc<Engine>) -> Self {
+        Self::with(engine, Handle::unlisted(), Settings::default())
+    }
+
+    fn with(engine: &Arc<Engine>, handle: Arc<Handle>, settings: Settings) -> Self {
         let (notices, drawn, transaction_time, statement_time) = Default::default();
-        Ok(Self(Rc::new(SessionState {
+        Self(Rc::new(SessionState {
             engine: engine.clone(),
             handle,
             settings: RefCell::new(settings),
@@ -69,7 +79,7 @@ impl Session {
             drawn,
             transaction_time,
             statement_time,
-        })))
+        }))
     }
 }
 

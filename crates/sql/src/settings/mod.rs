@@ -3,8 +3,10 @@
 //! A set of values is never changed while it is shared, so a transaction or a savepoint remembers
 //! its starting point by keeping a pointer, and a statement that sets nothing copies nothing.
 
+mod errands;
 mod known;
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -33,6 +35,8 @@ pub(crate) struct Values {
     pub idle_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     default_modes: Modes,
+    /// As [`Self::for_errands`] gives them.
+    encoded: OnceCell<Rc<[u8]>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -87,6 +91,22 @@ impl Modes {
 }
 
 impl Values {
+    /// The defaults.
+    fn of(session_role: Oid) -> Self {
+        Self {
+            texts: BTreeMap::new(),
+            viewpoint: Arc::default(),
+            session_role,
+            time_zone: TimeZone::default(),
+            timeouts: Timeouts::default(),
+            statement_timeout: None,
+            idle_timeout: None,
+            idle_in_transaction_timeout: None,
+            default_modes: Modes::default(),
+            encoded: OnceCell::new(),
+        }
+    }
+
     /// `name` is spelled as in [`KNOWN`], or is a custom one in lower case.
     pub fn get(&self, name: &str) -> Option<&str> {
         self.texts.get(name).map(|text| &**text).or_else(|| Some(Known::find(name)?.default))
@@ -101,6 +121,7 @@ impl Values {
     }
 
     fn put(&mut self, name: &str, value: &str, directory: &Directory) -> Result<()> {
+        self.encoded.take();
         let limit = || duration(value).filter(|limit| !limit.is_zero());
         let role = || {
             let missing = || sql_error!(INVALID_PARAMETER_VALUE, "role \"{value}\" does not exist");
@@ -149,24 +170,25 @@ impl Values {
     }
 }
 
+impl From<Rc<Values>> for Settings {
+    fn from(current: Rc<Values>) -> Self {
+        let (initial, lasting, modes) = (current.clone(), current.clone(), current.default_modes);
+        Self { initial, lasting, current, modes }
+    }
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Rc::new(Values::of(0)).into()
+    }
+}
+
 impl Settings {
     /// `given` holds the settings of the startup packet.
     pub fn new(user: &Role, directory: &Directory, given: &[(String, String)]) -> Result<Self> {
-        let mut values = Values {
-            texts: BTreeMap::new(),
-            viewpoint: Arc::default(),
-            session_role: user.oid,
-            time_zone: TimeZone::default(),
-            timeouts: Timeouts { lock: None, deadlock: Duration::from_secs(1) },
-            statement_timeout: None,
-            idle_timeout: None,
-            idle_in_transaction_timeout: None,
-            default_modes: Modes::default(),
-        };
+        let mut values = Values::of(user.oid);
         values.put("session_authorization", &user.name, directory)?;
-        let values = Rc::new(values);
-        let (initial, lasting, modes) = (values.clone(), values.clone(), Modes::default());
-        let mut settings = Self { initial, lasting, current: values, modes };
+        let mut settings = Self::from(Rc::new(values));
         for (name, value) in given {
             settings.set(name, Some(value), SettingScope::Session, directory)?;
         }

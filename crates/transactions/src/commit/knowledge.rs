@@ -74,7 +74,7 @@ impl Node {
         match self.writers.phase(xid) {
             None => Standing::Unknown,
             Some(Phase::Certifying(Some(at))) if at < as_of && as_of != LATEST => Standing::Unknown,
-            Some(Phase::Running | Phase::Certifying(_)) => Standing::Open,
+            Some(Phase::Running | Phase::Away | Phase::Certifying(_)) => Standing::Open,
             Some(Phase::Queued(ticket, at)) => Standing::Queued(ticket, at),
             Some(Phase::Logged(at)) => Standing::Committed(at),
             Some(Phase::Ended(verdict)) => Report::Ended(verdict).into(),

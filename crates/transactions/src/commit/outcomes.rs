@@ -98,6 +98,19 @@ impl Node {
             at => Verdict::Committed(Timestamp(at)),
         })
     }
+
+    /// Marks as committed a dead life's ID that stood for an errand. It has no rows of its own, and
+    /// so needs no timestamp.
+    pub async fn record_for_the_dead(&self, xid: Xid) -> Result<()> {
+        if self.read_outcome(xid).await? == Verdict::Aborted {
+            baton_host::rare!("errand: a receipt is honoured");
+            let place = Place::of(xid, self.cache.body_size());
+            let ((byte, mask), id) = (place.bit(), address(xid.life(), place.block));
+            let mut bits = patiently(async || self.cache.write(id).await).await?;
+            bits.put(byte, &[bits[byte] | mask]);
+        }
+        Ok(())
+    }
 }
 
 /// Writes this life's commit records. There is one, and only the commit pipeline uses it.

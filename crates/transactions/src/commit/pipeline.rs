@@ -169,7 +169,7 @@ impl Node {
             let ticket = Ticket(queue.issued.0 + 1);
             let at = writer.progress.update(|progress| {
                 let at = match progress.phase {
-                    Phase::Running => None,
+                    Phase::Running | Phase::Away => None,
                     Phase::Certifying(at) => at,
                     _ => return Err(Error::AbortedByQuestion),
                 };

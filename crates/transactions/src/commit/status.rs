@@ -95,8 +95,13 @@ impl Node {
                 let session = self.sessions.get(writer.session);
                 session.is_none_or(|session| session.user.load(Ordering::Relaxed) == user)
             };
-            if matches!(inquiry, Inquiry::Decide(user) if user.is_none_or(is_by)) {
+            while matches!(inquiry, Inquiry::Decide(user) if user.is_none_or(is_by)) {
                 self.writers.abort(&writer);
+                if !matches!(writer.phase(), Phase::Away | Phase::Running) {
+                    break;
+                }
+                baton_host::rare!("errand: a question waits for it");
+                writer.progress.until(|now| (now.phase != Phase::Away).then_some(())).await;
             }
             return Ok(writer.progress.until(|progress| inquiry.answer(*progress)).await);
         }
@@ -134,7 +139,12 @@ impl Connection {
         let admitted = self.interruptible(baton_host::timeout(VIEW_LAG, admitted)).await?;
         admitted.map_err(|_| Error::FutureXid(xid))??;
         self.note_data();
-        Ok(match self.interruptible(node.inquire(xid, inquiry)).await?? {
+        let mut report = self.interruptible(node.inquire(xid, inquiry)).await??;
+        if report == Report::Ended(Verdict::Aborted) && node.life.view().fences(xid.life()) {
+            self.interruptible(Box::pin(node.honour_receipts(xid.life()))).await??;
+            report = Report::Ended(self.interruptible(node.read_outcome(xid)).await??);
+        }
+        Ok(match report {
             Report::Open { .. } => Status::InProgress,
             Report::Ended(Verdict::Aborted) => Status::Aborted,
             Report::Ended(_) => Status::Committed,

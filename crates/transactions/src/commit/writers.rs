@@ -20,6 +20,8 @@ const SPINS: usize = 100;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
     Running,
+    /// Another node is running it as an errand, and may commit it at any moment.
+    Away,
     /// A serializable transaction is re-checking its reads, at this timestamp once it has one.
     Certifying(Option<Timestamp>),
     /// It has a place in the log, and will commit unless the life ends. Its locks are free for

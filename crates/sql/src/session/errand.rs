@@ -1,0 +1,289 @@
+//! Sends a pipeline that is a whole transaction to the home of its hottest contended leaf.
+//!
+//! The home runs the statements (see `guest`) and returns their rows and tags, and the session
+//! replies as if it had run them itself. Whatever is out of the ordinary there, such as an error, a
+//! long wait or a long result, makes the home roll back and decline. The session then runs the
+//! pipeline in the usual way, so a client only ever sees failures that its own node met.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_query::Command;
+use baton_transactions::{Delivery, HotLeaf};
+use baton_values::Type;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::plan::Plan;
+use super::portal::{Prepared, decode, needs_catalog};
+use super::{Conversation, Outcome, Stop};
+use crate::environment::{Drawn, Environment};
+use crate::syntax::{Control, Statement};
+use crate::{Bind, Formats, Reply, Request, TransactionStatus};
+
+const MAX_STEPS: usize = 16;
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+
+/// What the home is asked to run.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Order<'a> {
+    #[serde(with = "serde_bytes")]
+    pub settings: &'a [u8],
+    /// The origin's clock, for `now()`.
+    pub time: i64,
+    #[serde(borrow)]
+    pub steps: SmallVec<[Step<'a>; 5]>,
+}
+
+/// One statement, but never the closing `COMMIT`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Step<'a> {
+    pub text: &'a str,
+    pub declared: SmallVec<[u32; 8]>,
+    /// The [`Plan::shape`] that the client has been told of, if it is a query.
+    pub shape: Option<u64>,
+    pub param_formats: Formats,
+    #[serde(borrow)]
+    pub params: SmallVec<[Option<Raw<'a>>; 8]>,
+    pub result_formats: Formats,
+}
+
+/// Bytes that are copied as a whole, where a plain slice is written one by one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Raw<'a>(#[serde(with = "serde_bytes")] pub &'a [u8]);
+
+/// The reply is these, one after another.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Output<'a> {
+    Row(#[serde(borrow)] Raw<'a>),
+    /// It ends a step.
+    Tag(&'a str),
+    /// It comes last.
+    Drawn(Drawn),
+}
+
+/// One statement of the pipeline, as the session has it.
+struct Bound {
+    prepared: Rc<Prepared>,
+    plan: Option<Arc<Plan>>,
+    /// Where its `Bind` is among the requests.
+    at: usize,
+}
+
+type Pipeline = SmallVec<[Bound; 5]>;
+
+impl Bound {
+    fn control(&self) -> Option<&Control> {
+        match self.prepared.source.statement.as_deref()? {
+            Statement::Control(control) => Some(control),
+            _ => None,
+        }
+    }
+
+    fn can_travel(&self) -> bool {
+        let is_query =
+            matches!(self.prepared.source.statement.as_deref(), Some(Statement::Query(_)));
+        let is_plain = |plan: &Arc<Plan>| plan.prepared.command() != Command::Explain;
+        is_query
+            && self.plan.as_ref().is_some_and(is_plain)
+            && !self.prepared.types.iter().copied().any(needs_catalog)
+            && !self.prepared.source.is_grounded()
+    }
+}
+
+impl Conversation<'_> {
+    /// Runs the requests up to the next `Sync` on another node, if that is better and works.
+    pub(super) async fn try_errand(&mut self) -> Outcome {
+        let Some(env) = self.env.clone().filter(|env| self.may_send_errand(env)) else {
+            return Ok(());
+        };
+        let Some(pipeline) = self.whole_transaction() else { return Ok(()) };
+        let hottest = pipeline.iter().filter_map(|bound| self.weigh(&env, bound)).max();
+        match hottest.and_then(|leaf| Some((leaf, env.service.database.home_of(leaf)?))) {
+            Some((leaf, home)) => Box::pin(self.send_errand(&env, pipeline, leaf, home)).await,
+            None => Ok(()),
+        }
+    }
+
+    fn may_send_errand(&self, env: &Environment) -> bool {
+        self.block.is_idle()
+            && self.unconfirmed.is_none()
+            && env.connection.may_send_errands()
+            && env.service.life.view().members.len() > 1
+    }
+
+    fn bind_at(&self, at: usize) -> &Bind {
+        let Request::Bind(bind) = &self.requests[at] else { unreachable!("it was a Bind") };
+        bind
+    }
+
+    /// The statements up to the next `Sync`, if each is bound and run once and to its end, and they
+    /// are queries alone or queries between a `BEGIN` and a `COMMIT`.
+    fn whole_transaction(&self) -> Option<Pipeline> {
+        let (mut pipeline, mut unnamed, mut is_bound) = (Pipeline::new(), None, false);
+        for (at, request) in self.requests.iter().enumerate() {
+            match request {
+                Request::Parse { statement, sql, param_types } if statement.is_empty() => {
+                    let plans = self.state.engine.worker().plans.lock();
+                    let source = plans.find(str::from_utf8(sql).ok()?, param_types)?;
+                    let is_followed_by_its_bind = matches!(
+                        self.requests.get(at + 1)?,
+                        Request::Bind(bind) if bind.statement.is_empty()
+                    );
+                    unnamed = Some(Rc::new(Prepared::unchecked(source)?));
+                    is_followed_by_its_bind.then_some(())?;
+                }
+                Request::Bind(bind) if !is_bound && bind.portal.is_empty() => {
+                    let parsed = unnamed.as_ref().filter(|_| bind.statement.is_empty());
+                    let prepared = parsed.or_else(|| self.statements.get(&bind.statement[..]))?;
+                    let (prepared, plan) = (prepared.clone(), prepared.last_plan());
+                    let columns = plan.as_ref().and_then(|plan| plan.prepared.columns());
+                    let formats = bind.result_formats.len();
+                    let fits = bind.params.len() == prepared.types.len()
+                        && (formats <= 1 || Some(formats) == columns.map(<[_]>::len));
+                    (fits && pipeline.len() < MAX_STEPS).then_some(())?;
+                    pipeline.push(Bound { prepared, plan, at });
+                    is_bound = true;
+                }
+                Request::DescribePortal(name) if is_bound && name.is_empty() => {}
+                Request::Execute { portal, max_rows } if is_bound && portal.is_empty() => {
+                    let plan = pipeline.last()?.plan.as_ref();
+                    let has_rows = plan.is_some_and(|plan| plan.prepared.columns().is_some());
+                    (*max_rows == 0 || !has_rows).then_some(())?;
+                    is_bound = false;
+                }
+                Request::Sync if !is_bound => {
+                    let queries = match &pipeline[..] {
+                        [first, queries @ .., last]
+                            if matches!(first.control(), Some(Control::Begin { .. }))
+                                && matches!(
+                                    last.control(),
+                                    Some(Control::Commit { chain: false })
+                                ) =>
+                        {
+                            queries
+                        }
+                        queries => queries,
+                    };
+                    return queries.iter().all(Bound::can_travel).then_some(pipeline);
+                }
+                _ => return None,
+            }
+        }
+        None
+    }
+
+    /// The statement's hottest contended leaf.
+    fn weigh(&self, env: &Environment, bound: &Bound) -> Option<HotLeaf> {
+        let plan = bound.plan.as_ref().filter(|plan| plan.prepared.command() != Command::Insert)?;
+        let bind = self.bind_at(bound.at);
+        let params = bind.params.iter().map(Option::as_deref);
+        let params = decode(env, &bound.prepared.types, &bind.param_formats, params).ok()?;
+        baton_query::hottest_leaf(env, &plan.prepared, &params, &env.service.database)
+    }
+
+    fn order(&self, pipeline: &Pipeline) -> Option<Bytes> {
+        let settings = self.state.settings.borrow().current.clone();
+        let is_sent = |bound: &&Bound| !matches!(bound.control(), Some(Control::Commit { .. }));
+        let steps = pipeline.iter().filter(is_sent).map(|Bound { prepared, plan, at }| {
+            let (source, bind) = (&prepared.source, self.bind_at(*at));
+            Step {
+                text: &source.text,
+                declared: source.declared.iter().map(|ty| ty.map_or(0, Type::oid)).collect(),
+                shape: plan.as_ref().map(|plan| plan.shape),
+                param_formats: bind.param_formats.clone(),
+                params: bind.params.iter().map(|param| param.as_deref().map(Raw)).collect(),
+                result_formats: bind.result_formats.clone(),
+            }
+        });
+        let time = self.state.statement_time.get();
+        let order = Order { settings: settings.for_errands()?, time, steps: steps.collect() };
+        let params = order.steps.iter().flat_map(|step| step.params.iter().flatten());
+        let texts = order.steps.iter().map(|step| step.text.len());
+        let size = params.map(|param| param.0.len()).chain(texts).sum::<usize>();
+        let size = Some(size + order.settings.len()).filter(|&size| size <= MAX_REQUEST_BYTES)?;
+        let mut encoded = Vec::with_capacity(size + 32 * order.steps.len());
+        baton_wire::encode(&order, &mut encoded);
+        Some(encoded.into())
+    }
+
+    async fn send_errand(
+        &mut self,
+        env: &Environment,
+        pipeline: Pipeline,
+        leaf: HotLeaf,
+        home: baton_model::LifeId,
+    ) -> Outcome {
+        let Some(order) = self.order(&pipeline) else { return Ok(()) };
+        let plans = || pipeline.iter().filter_map(|bound| Some((bound, bound.plan.as_ref()?)));
+        let writes = plans().any(|(_, plan)| plan.prepared.writes());
+        plans().next_back().inspect(|(last, _)| self.show_activity(&last.prepared.source.text));
+        env.start_clock();
+        match env.connection.send_errand(leaf, home, order, writes).await {
+            Ok(Delivery::Committed(reply) | Delivery::Read(reply)) => {
+                self.answer_from(pipeline, &reply);
+                Ok(())
+            }
+            Ok(Delivery::Declined(reason)) => {
+                baton_host::rare!("errand: it is declined");
+                if let &[step] = &reason[..] {
+                    pipeline[usize::from(step)].prepared.source.ground();
+                }
+                // A cancel that came meanwhile would be forgotten as the first statement starts.
+                match env.connection.check() {
+                    Err(error @ baton_transactions::Error::Canceled) => {
+                        if pipeline[0].control().is_some() {
+                            self.block.status = TransactionStatus::InTransaction;
+                        }
+                        Err(baton_catalog::to_sql_error(error).into())
+                    }
+                    _ => Ok(()),
+                }
+            }
+            // A client would read any error as an abort.
+            Err(baton_transactions::OutcomeUnknown) => {
+                baton_host::rare!("errand: outcome unknown");
+                Err(Stop::Close)
+            }
+        }
+    }
+
+    /// Replies to the pipeline's requests, but for its `Sync`. Nothing here may fail or wait.
+    fn answer_from(&mut self, pipeline: Pipeline, reply: &[u8]) {
+        let mut outputs = baton_wire::decode_each(reply).map(|it| it.expect("a member's reply"));
+        let mut steps = pipeline.iter().peekable();
+        let mut formats = Formats::new();
+        while let Some(request) = self.requests.pop_front_if(|it| !matches!(it, Request::Sync)) {
+            let step = *steps.peek().expect("each request belongs to a statement");
+            match request {
+                Request::Parse { .. } => {
+                    self.statements.insert([].into(), step.prepared.clone());
+                    self.client.reply(Reply::ParseComplete);
+                }
+                Request::Bind(bind) => {
+                    formats = bind.result_formats;
+                    self.client.reply(Reply::BindComplete);
+                }
+                Request::DescribePortal(_) => {
+                    let columns = step.plan.as_ref().and_then(|plan| plan.prepared.columns());
+                    self.describe_columns(columns, &formats);
+                }
+                _ => {
+                    steps.next();
+                    let tag = loop {
+                        match outputs.next().expect("a reply ends with what was drawn") {
+                            Output::Row(row) => self.client.reply(Reply::DataRow(row.0)),
+                            Output::Tag(tag) => break tag,
+                            Output::Drawn(_) => unreachable!("each statement has its tag"),
+                        }
+                    };
+                    self.client.reply(Reply::CommandComplete(tag));
+                }
+            }
+        }
+        if let Some(Output::Drawn(drawn)) = outputs.next() {
+            self.state.drawn.borrow_mut().absorb(drawn);
+        }
+    }
+}

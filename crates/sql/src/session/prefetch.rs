@@ -1,0 +1,101 @@
+//! Fetches at once the blocks of all the statements that are about to run as one unit, so that none
+//! of them is waited for while an earlier statement's row is locked. It is only a guess: whatever
+//! is wrong with a request is reported in its turn.
+
+use std::sync::Arc;
+
+use baton_values::Value;
+use futures::future::join_all;
+use smallvec::SmallVec;
+
+use super::Conversation;
+use super::plan::{Plan, Source};
+use super::portal::decode;
+use crate::Request;
+use crate::environment::Environment;
+use crate::syntax::{Control, Statement};
+
+/// The most statements of a pipeline whose blocks are fetched together.
+const MAX_PREFETCHED: usize = 64;
+
+impl Conversation<'_> {
+    pub(super) async fn prefetch(&mut self) {
+        let mut guesses = SmallVec::<[(Arc<Plan>, usize); 8]>::new();
+        let mut parsed: Option<(&[u8], Arc<Source>)> = None;
+        let (mut in_block, mut commits) = (!self.block.is_idle(), false);
+        for (at, request) in self.requests.iter().enumerate() {
+            self.prefetched = at + 1;
+            match request {
+                Request::Bind(bind) => {
+                    let (source, plan) = match (&parsed, self.statements.get(&bind.statement[..])) {
+                        (Some((name, source)), _) if *name == bind.statement => {
+                            (source, source.unchecked_plan())
+                        }
+                        (_, Some(prepared)) => (&prepared.source, prepared.last_plan()),
+                        _ => continue,
+                    };
+                    guesses.extend(plan.map(|plan| (plan, at)));
+                    if let Some(Statement::Control(control)) = source.statement.as_deref() {
+                        in_block = !matches!(control, Control::Commit { chain: false });
+                    }
+                }
+                Request::Parse { statement, sql, param_types } => {
+                    let plans = self.state.engine.worker().plans.lock();
+                    let source =
+                        str::from_utf8(sql).ok().and_then(|sql| plans.find(sql, param_types));
+                    parsed = source.map(|source| (&statement[..], source));
+                }
+                Request::Sync | Request::Flush | Request::Query(_) => {
+                    commits = !in_block && matches!(request, Request::Sync);
+                    break;
+                }
+                _ => {}
+            }
+            if guesses.len() == MAX_PREFETCHED {
+                break;
+            }
+        }
+        let dashes = commits && guesses.iter().any(|(plan, _)| plan.prepared.writes());
+        if guesses.len() < 2 && !dashes || self.env.is_none() {
+            return;
+        }
+        let Ok(env) = self.enter().await else { return };
+        let is_alone = guesses.len() < 2;
+        let with_params = |(plan, at): (Arc<Plan>, usize)| {
+            let (Request::Bind(bind), types) = (&self.requests[at], plan.prepared.parameters())
+            else {
+                return None;
+            };
+            let params = bind.params.iter().map(Option::as_deref);
+            let params = match is_alone {
+                true => Vec::new(),
+                false => decode(&env, types, &bind.param_formats, params).ok()?,
+            };
+            Some((plan, params))
+        };
+        let guesses: SmallVec<[_; 4]> = guesses.into_iter().filter_map(with_params).collect();
+        env.fetch_together(&guesses, commits).await;
+    }
+}
+
+impl Environment {
+    /// `commits` says that the open transaction will commit right after these statements.
+    pub(super) async fn fetch_together(
+        &self,
+        statements: &[(Arc<Plan>, impl AsRef<[Value]>)],
+        commits: bool,
+    ) {
+        self.start_clock();
+        // One statement fetches its own blocks just as soon.
+        let fetched = if statements.len() < 2 { &[] } else { statements };
+        let statement = self.statement();
+        let fetches = join_all(fetched.iter().map(|(plan, params)| {
+            baton_query::prefetch(self, &plan.prepared, params.as_ref(), &statement)
+        }));
+        if commits && statements.iter().any(|(plan, _)| plan.prepared.writes()) {
+            self.connection.gather(fetches).await;
+        } else {
+            fetches.await;
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! A session's settings on their way to the guest that runs its errand.
+//!
+//! Nothing can cancel a guest, or see from outside what it waits for. So a guest gives up soon, and
+//! leaves a long wait to the session itself.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_catalog::{Directory, Viewpoint};
+use baton_values::Oid;
+use serde::{Deserialize, Serialize};
+
+use super::{Settings, Values};
+
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
+/// A guest may use up this part of the session's own timeouts, which then start again.
+const SHARE_OF_TIMEOUTS: u32 = 8;
+/// A session with a shorter timeout would have most of its errands declined.
+const SHORTEST_TIMEOUT: Duration = Duration::from_millis(200);
+/// These need the directory, so the roles go by their OIDs instead.
+const ROLES: [&str; 2] = ["role", "session_authorization"];
+
+#[derive(Serialize, Deserialize)]
+struct Borrowed<'a> {
+    session_role: Oid,
+    role: Oid,
+    #[serde(borrow)]
+    texts: Vec<(&'a str, &'a str)>,
+}
+
+impl Values {
+    /// `None` if the session should send no errands.
+    pub fn for_errands(&self) -> Option<&[u8]> {
+        let encode = || {
+            let texts = self.texts.iter().map(|(name, value)| (&**name, &**value));
+            let texts = texts.filter(|(name, _)| !ROLES.contains(name)).collect();
+            let (session_role, role, mut encoded) =
+                (self.session_role, self.viewpoint.role, vec![]);
+            baton_wire::encode(&Borrowed { session_role, role, texts }, &mut encoded);
+            encoded.into()
+        };
+        let timeouts = [self.statement_timeout, self.timeouts.lock].into_iter().flatten();
+        timeouts
+            .min()
+            .is_none_or(|it| it >= SHORTEST_TIMEOUT)
+            .then(|| &**self.encoded.get_or_init(encode))
+    }
+}
+
+impl Settings {
+    /// `None` if this node does not take one of the settings.
+    pub fn of_guest(encoded: &[u8]) -> Option<Self> {
+        let Borrowed { session_role, role, texts } = baton_wire::decode(encoded).ok()?;
+        let mut values = Values::of(session_role);
+        values.viewpoint = Arc::new(Viewpoint { role, ..Viewpoint::default() });
+        for (name, value) in texts {
+            values.put(name, value, &Directory::default()).ok()?;
+        }
+        let shorten = |own: Option<Duration>, limit: Duration| {
+            Some(own.map_or(limit, |own| limit.min(own / SHARE_OF_TIMEOUTS)))
+        };
+        values.statement_timeout = shorten(values.statement_timeout, STATEMENT_TIMEOUT);
+        values.timeouts.lock = shorten(values.timeouts.lock, LOCK_TIMEOUT);
+        Some(Self::from(Rc::new(values)))
+    }
+}

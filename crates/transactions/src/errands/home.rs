@@ -1,0 +1,121 @@
+//! Receiving an errand, and answering it.
+//!
+//! No errand begins its commit once its origin is known to be dead. So when those that had begun
+//! have ended, the receipts here tell all that this life will ever commit for that origin.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use baton_model::{HashMap, LifeId};
+use bytes::Bytes;
+
+use super::{Delivery, Dispatch, Stub};
+use crate::database::Node;
+use crate::peers::{Answer, Message};
+use crate::watched::Watched;
+use crate::{Database, Error, Result, Transaction};
+
+pub struct Home {
+    /// One for each worker, from when the worker first asks for an errand. An origin has one
+    /// errand at most for each of its connections, which bounds them.
+    inboxes: Box<[Watched<Option<VecDeque<Arrival>>>]>,
+    /// How many errands of each origin are committing.
+    committing: Watched<HashMap<LifeId, usize>>,
+}
+
+impl Default for Home {
+    fn default() -> Self {
+        let inboxes = (0..baton_host::workers()).map(|_| Watched::default()).collect();
+        Self { inboxes, committing: Watched::default() }
+    }
+}
+
+type Arrival = (LifeId, u64, Dispatch);
+
+/// An errand at its home. One that is dropped unanswered must be followed by the end of the life.
+pub struct Errand {
+    node: Arc<Node>,
+    origin: LifeId,
+    number: u64,
+    stub: Option<Stub>,
+    is_committing: bool,
+    pub request: Bytes,
+}
+
+impl Node {
+    pub(crate) fn receive_errand(&self, origin: LifeId, number: u64, dispatch: Dispatch) {
+        self.note_contended(dispatch.leaf);
+        // One worker takes all of a leaf's errands, which then never wait for each other's pins.
+        let inboxes = &self.errands.home.inboxes;
+        let inbox = &inboxes[(dispatch.leaf.0 % inboxes.len() as u64) as usize];
+        let arrival = (origin, number, dispatch);
+        if inbox.update(|inbox| inbox.as_mut().map(|inbox| inbox.push_back(arrival))).is_none() {
+            self.deliver_back(origin, number, Delivery::Declined(Bytes::new()));
+        }
+    }
+
+    fn deliver_back(&self, origin: LifeId, number: u64, delivery: Delivery) {
+        self.tell(origin, &Message::Answer(number, Ok(Answer::Errand(delivery))));
+    }
+
+    /// Waits until no errand of a dead origin can still commit here.
+    pub(crate) async fn finish_errands_from(&self, origin: LifeId) {
+        let is_idle = |counts: &mut HashMap<_, _>| (!counts.contains_key(&origin)).then_some(());
+        self.errands.home.committing.until(is_idle).await;
+    }
+}
+
+impl Database {
+    /// The next errand for this worker.
+    pub async fn next_errand(&self) -> Errand {
+        let inbox = &self.0.errands.home.inboxes[baton_host::worker()];
+        let (origin, number, Dispatch { stub, request, .. }) =
+            inbox.until(|inbox| inbox.get_or_insert_default().pop_front()).await;
+        Errand { node: self.0.clone(), origin, number, stub, is_committing: false, request }
+    }
+}
+
+impl Errand {
+    /// Call this just before the commit, with what [`Self::answer`] will be given after it.
+    pub async fn sign(&mut self, transaction: &Transaction, reply: &Bytes) -> Result<()> {
+        if transaction.xid_if_assigned().is_none() {
+            return Ok(());
+        }
+        let stub = self.stub.ok_or(Error::Ended)?;
+        self.node.write_receipt(transaction, self.origin, stub, self.number, reply).await?;
+        let mut committing = self.node.errands.home.committing.lock();
+        if self.node.life.view().fences(self.origin)
+            && !baton_host::planted!("errand-commits-for-a-dead-origin")
+        {
+            baton_host::rare!("errand: its origin dies before the commit");
+            return Err(Error::Evicted);
+        }
+        *committing.entry(self.origin).or_default() += 1;
+        self.is_committing = true;
+        Ok(())
+    }
+
+    /// The transaction has committed, or has been confirmed if it only read.
+    pub fn answer(self, reply: Bytes) {
+        let delivery = if self.is_committing { Delivery::Committed } else { Delivery::Read };
+        self.end(delivery(reply));
+    }
+
+    /// The transaction has been rolled back.
+    pub fn decline(self, reason: Bytes) {
+        self.end(Delivery::Declined(reason));
+    }
+
+    fn end(self, delivery: Delivery) {
+        if self.is_committing {
+            self.node.errands.home.committing.update(|counts| {
+                let count = counts.get_mut(&self.origin).expect("it was counted");
+                *count -= 1;
+                if *count == 0 {
+                    counts.remove(&self.origin);
+                }
+            });
+        }
+        self.node.deliver_back(self.origin, self.number, delivery);
+    }
+}

@@ -1,0 +1,60 @@
+//! Errands: whole transactions that one node sends to another, the *home* of a hot leaf.
+//!
+//! A leaf that every node wants costs a flush for each node that it visits, and a transaction that
+//! needs two such leaves holds one while the other goes round. So such a leaf stays at home, and
+//! the work comes to it. The home runs an errand as a transaction of its own, under its own ID and
+//! in its own log, and so rule 19 holds as it stands. This crate carries requests and replies
+//! without reading them.
+//!
+//! - `heat`: which leaves are contended, and where their homes are.
+//! - `origin`: sending an errand, and learning what became of it.
+//! - `home`: receiving one, and answering.
+//! - `receipts`: the rows that tell of an errand's commit once either party is dead.
+
+pub mod heat;
+pub mod home;
+pub mod origin;
+pub mod receipts;
+
+use baton_model::BlockId;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Xid;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Dispatch {
+    /// The leaf that it was sent for.
+    leaf: BlockId,
+    /// `None` if it only reads.
+    stub: Option<Stub>,
+    request: Bytes,
+}
+
+/// Where an errand's receipt goes, and what it stands for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Stub {
+    /// An origin uses a place again only when it has no more need of the receipt there.
+    place: u32,
+    /// The ID that the origin had promised its client for this transaction.
+    promised: Option<Xid>,
+}
+
+/// How an errand ended, with what its home had to say.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Delivery {
+    /// It wrote or locked something, and that is durable.
+    Committed(Bytes),
+    /// It ran to its end, and had nothing to commit.
+    Read(Bytes),
+    /// It has had no effect, and never will.
+    Declined(Bytes),
+}
+
+#[derive(Default)]
+pub struct Errands {
+    heat: heat::Table,
+    places: origin::Places,
+    pub(crate) home: home::Home,
+    receipts: receipts::Receipts,
+}

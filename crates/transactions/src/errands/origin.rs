@@ -1,0 +1,144 @@
+//! Sending an errand, and learning what became of it.
+//!
+//! If the client was promised an ID, that transaction is *away* until the errand's end is known,
+//! and nothing can abort it. It then gets a commit record of its own, which the client need not
+//! wait for: until that is durable, the errand's receipt stands in for it.
+
+use std::sync::Arc;
+
+use baton_model::{HashMap, LifeId};
+use bytes::Bytes;
+
+use super::heat::HotLeaf;
+use super::{Delivery, Dispatch, Stub};
+use crate::commit::writers::{Phase, Writer};
+use crate::database::Node;
+use crate::peers::{Answer, Message};
+use crate::spans::Writes;
+use crate::watched::Watched;
+use crate::{Connection, Result};
+
+/// The places for receipts that this life has at each home.
+#[derive(Default)]
+pub struct Places(Watched<HashMap<LifeId, AtHome>>);
+
+#[derive(Default)]
+struct AtHome {
+    free: Vec<u32>,
+    count: u32,
+}
+
+/// An errand that writes was sent, and this life ended before it learned the outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutcomeUnknown;
+
+impl Node {
+    /// `None` if the home is dead, so that none is taken after [`Self::finish_errands_to`].
+    fn take_place(&self, home: LifeId) -> Option<u32> {
+        let mut places = self.errands.places.0.lock();
+        if self.life.view().fences(home) {
+            return None;
+        }
+        let places = places.entry(home).or_default();
+        Some(places.free.pop().unwrap_or_else(|| {
+            places.count += 1;
+            places.count - 1
+        }))
+    }
+
+    fn free_place(&self, home: LifeId, place: u32) {
+        self.errands.places.0.update(|places| {
+            places.get_mut(&home).expect("it has a place there").free.push(place);
+        });
+    }
+
+    /// Waits until this life needs none of a dead home's receipts.
+    pub(crate) async fn finish_errands_to(&self, home: LifeId) {
+        let is_idle = |places: &AtHome| places.free.len() == places.count as usize;
+        let forget = |places: &mut HashMap<LifeId, AtHome>| {
+            places.get(&home).is_none_or(is_idle).then(|| drop(places.remove(&home)))
+        };
+        self.errands.places.0.until(forget).await;
+    }
+
+    async fn deliver(self: &Arc<Self>, home: LifeId, dispatch: Dispatch) -> Result<Delivery> {
+        let (number, stub) = (self.unique_number(), dispatch.stub);
+        self.counters.errands.add_one();
+        match self.call(home, number, &Message::Errand(number, dispatch)).await? {
+            Some(Answer::Errand(delivery)) => return Ok(delivery),
+            Some(other) => unreachable!("sent an errand, and got {other:?}"),
+            None => baton_host::rare!("errand: its home dies"),
+        }
+        let reply = match stub.filter(|_| !baton_host::planted!("errand-receipt-not-read")) {
+            Some(stub) => Box::pin(self.read_receipt(home, stub.place, number)).await?,
+            None => None,
+        };
+        Ok(reply.map_or(Delivery::Declined(Bytes::new()), Delivery::Committed))
+    }
+
+    fn record_promise(self: &Arc<Self>, writer: Arc<Writer>, home: LifeId, place: u32) {
+        let node = self.clone();
+        self.life.spawn(async move {
+            if node.commit(writer, Writes::default()).await.is_ok() {
+                node.free_place(home, place);
+            }
+        });
+    }
+}
+
+impl Connection {
+    /// Whether its transactions mean the same on another node, where its own locks would be a
+    /// stranger's.
+    pub fn may_send_errands(&self) -> bool {
+        self.0.advisory.borrow().is_empty()
+    }
+
+    /// Has the leaf's home run a transaction for this connection, which has none open. Nothing
+    /// interrupts the wait, and the future must be run to its end.
+    pub async fn send_errand(
+        &self,
+        leaf: HotLeaf,
+        home: LifeId,
+        request: Bytes,
+        writes: bool,
+    ) -> Result<Delivery, OutcomeUnknown> {
+        let (node, declined) = (self.node(), Delivery::Declined(Bytes::new()));
+        let deliver = async |stub| {
+            let delivering = node.deliver(home, Dispatch { leaf: leaf.id, stub, request });
+            node.life.until_ended(delivering).await?
+        };
+        if !writes {
+            return Ok(deliver(None).await.unwrap_or(declined));
+        }
+        let Some(place) = node.take_place(home).filter(|_| !node.life.is_ended()) else {
+            return Ok(declined);
+        };
+        let promised = self.0.reserved.borrow().clone();
+        let leaves = |writer: &Arc<Writer>| {
+            baton_host::planted!("errand-promise-can-be-aborted")
+                || writer.enter_if(|phase| phase == Phase::Running, Phase::Away)
+        };
+        if !promised.as_ref().is_none_or(leaves) {
+            node.free_place(home, place);
+            return Ok(declined);
+        }
+        let stub = Stub { place, promised: promised.as_ref().map(|writer| writer.xid) };
+        let delivery = deliver(Some(stub)).await.map_err(|error| {
+            // Only a later life of some node can now say what became of a promised ID.
+            node.life.end(format_args!("it could not read a receipt: {error}"));
+            OutcomeUnknown
+        })?;
+        match (promised, &delivery) {
+            (Some(writer), Delivery::Committed(_)) => {
+                self.0.reserved.take();
+                node.record_promise(writer, home, place);
+            }
+            (promised, _) => {
+                promised
+                    .map(|writer| writer.enter_if(|phase| phase == Phase::Away, Phase::Running));
+                node.free_place(home, place);
+            }
+        }
+        Ok(delivery)
+    }
+}

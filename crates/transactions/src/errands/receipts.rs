@@ -1,0 +1,178 @@
+//! Receipts: rows that an errand writes last, and that so exist exactly if it has committed.
+//!
+//! Each home keeps them in a tree of its own, whose leaves stay with it. A receipt's key is the
+//! origin (4 bytes) and its place (4), big-endian. Its value is the errand's number (8) and the
+//! promised ID or zero (8), little-endian, and then the reply.
+//!
+//! - If the home dies, the origin reads the receipt, and answers its client as if nothing had
+//!   happened.
+//! - If the origin dies, whoever asks about one of its IDs first *honours* its receipts, by setting
+//!   their IDs' bits in the origin's outcome blocks.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use baton_model::{HashSet, LifeId};
+use baton_tree::Tree;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tokio::sync::{Mutex, OnceCell};
+
+use super::Stub;
+use crate::database::Node;
+use crate::database::system::RECEIPT_TREES;
+use crate::peers::Question;
+use crate::{
+    CommitError, Database, Direction, Error, Isolation, Result, Sight, Statement, Transaction, Xid,
+};
+
+#[derive(Default)]
+pub struct Receipts {
+    own: OnceCell<Tree>,
+    /// The dead origins whose receipts are known to have been honoured.
+    honoured: Mutex<HashSet<LifeId>>,
+}
+
+fn key(origin: LifeId, place: u32) -> [u8; 8] {
+    (u64::from(origin.0) << 32 | u64::from(place)).to_be_bytes()
+}
+
+/// The number, the promised ID and the reply.
+fn parse(receipt: &[u8]) -> Result<(u64, Option<Xid>, &[u8])> {
+    let word = |bytes| <[u8]>::split_first_chunk(bytes).ok_or(Error::malformed("receipt"));
+    let (number, rest) = word(receipt)?;
+    let (promised, reply) = word(rest)?;
+    let promised = Some(u64::from_le_bytes(*promised)).filter(|&id| id != 0).map(Xid);
+    Ok((u64::from_le_bytes(*number), promised, reply))
+}
+
+fn parse_tree(row: &[u8]) -> Result<Tree> {
+    baton_wire::decode(row).map_err(|_| Error::malformed("tree of receipts"))
+}
+
+async fn commit(statement: &Statement) -> Result<()> {
+    statement.transaction().commit().await.map_err(|error| match error {
+        CommitError::Aborted(error) => error,
+        CommitError::Unknown(_) => Error::Evicted,
+    })
+}
+
+impl Node {
+    /// One in a transaction of the node's own.
+    pub(crate) fn own_statement(self: &Arc<Self>) -> Statement {
+        Database(self.clone()).connect().begin(Isolation::ReadCommitted).statement()
+    }
+
+    async fn plant_receipts(self: &Arc<Self>) -> Result<Tree> {
+        let (statement, mut row) = (self.own_statement(), Vec::new());
+        let tree = statement.transaction().create_tree().await?;
+        baton_wire::encode(&tree, &mut row);
+        statement.put(RECEIPT_TREES, &self.id.0.to_be_bytes(), &row).await?;
+        commit(&statement).await.map(|()| tree)
+    }
+
+    pub(super) async fn write_receipt(
+        self: &Arc<Self>,
+        transaction: &Transaction,
+        origin: LifeId,
+        stub: Stub,
+        number: u64,
+        reply: &[u8],
+    ) -> Result<()> {
+        let tree = self.errands.receipts.own.get_or_try_init(|| Box::pin(self.plant_receipts()));
+        let promised = stub.promised.map_or(0, |xid| xid.0).to_le_bytes();
+        let receipt = [&number.to_le_bytes(), &promised, reply].concat();
+        transaction.put(*tree.await?, &key(origin, stub.place), &receipt).await
+    }
+
+    /// The reply to one of this life's errands, if a home that is now dead committed it.
+    pub(super) async fn read_receipt(
+        self: &Arc<Self>,
+        home: LifeId,
+        place: u32,
+        number: u64,
+    ) -> Result<Option<Bytes>> {
+        let statement = self.own_statement();
+        let get = async |tree, key: &[u8]| statement.get(tree, key, Sight::Latest).await;
+        let Some(tree) = get(RECEIPT_TREES, &home.0.to_be_bytes()).await? else { return Ok(None) };
+        let receipt = get(parse_tree(&tree.value)?, &key(self.id, place)).await;
+        // A tree can be dropped under a life that has been evicted, and then its "no" is not true.
+        self.pipeline.snapshot().await?;
+        let Some(receipt) = receipt? else { return Ok(None) };
+        let (signed, _, reply) = parse(&receipt.value)?;
+        if signed == number {
+            baton_host::rare!("errand: its reply is read from the receipt");
+        }
+        Ok((signed == number).then(|| Bytes::copy_from_slice(reply)))
+    }
+
+    async fn ask_all(&self, question: Question) -> Result<()> {
+        try_join_all(self.life.view().lives().map(|life| self.ask(life, question))).await.map(drop)
+    }
+
+    async fn receipt_trees(self: &Arc<Self>) -> Result<Vec<(LifeId, Tree)>> {
+        let (all, mut trees) = (|| Bound::Unbounded, Vec::new());
+        let mut rows = self.own_statement().scan(
+            RECEIPT_TREES,
+            all(),
+            all(),
+            Direction::Forward,
+            Sight::Latest,
+        );
+        while let Some(row) = rows.next().await? {
+            let home = row.key.try_into().map_err(|_| Error::malformed("home of receipts"))?;
+            trees.push((LifeId(u32::from_be_bytes(home)), parse_tree(row.value)?));
+        }
+        Ok(trees)
+    }
+
+    /// Honours the receipts of the dead origins within a range.
+    async fn honour(self: &Arc<Self>, tree: Tree, first: LifeId, last: LifeId) -> Result<()> {
+        let from = Bound::Included(key(first, 0).into());
+        let to = Bound::Included(key(last, u32::MAX).into());
+        let mut rows = self.own_statement().scan(tree, from, to, Direction::Forward, Sight::Latest);
+        let mut promised = Vec::new();
+        loop {
+            match rows.next().await {
+                Ok(Some(row)) => promised.extend(parse(row.value)?.1),
+                // Whoever dropped it had honoured them all.
+                Ok(None) | Err(Error::TreeDropped) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        let view = self.life.view();
+        for xid in promised.into_iter().filter(|xid| view.fences(xid.life())) {
+            self.record_for_the_dead(xid).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes a dead life's outcome blocks tell of the errands that others committed for it.
+    pub(crate) async fn honour_receipts(self: &Arc<Self>, origin: LifeId) -> Result<()> {
+        let mut honoured = self.errands.receipts.honoured.lock().await;
+        if !honoured.contains(&origin) && !baton_host::planted!("errand-receipts-not-honoured") {
+            self.ask_all(Question::FinishErrandsFrom(origin)).await?;
+            let trees = self.receipt_trees().await?.into_iter().filter(|&(home, _)| home != origin);
+            try_join_all(trees.map(|(_, tree)| self.honour(tree, origin, origin))).await?;
+            honoured.insert(origin);
+        }
+        Ok(())
+    }
+
+    /// Drops the trees of dead homes, once no origin needs them.
+    pub(crate) async fn drop_old_receipts(self: &Arc<Self>) -> Result<()> {
+        for (home, tree) in self.receipt_trees().await? {
+            if self.life.view().fences(home) {
+                self.ask_all(Question::FinishErrandsTo(home)).await?;
+                self.honour(tree, LifeId(0), self.life.view().last_life).await?;
+                let statement = self.own_statement();
+                if statement.delete(RECEIPT_TREES, &home.0.to_be_bytes()).await? {
+                    baton_host::rare!("errand: a dead home's receipts are dropped");
+                    statement.transaction().drop_tree(tree).await?;
+                }
+                commit(&statement).await?;
+            }
+        }
+        Ok(())
+    }
+}
