@@ -19,7 +19,7 @@ use crate::watched::Watched;
 use crate::{Connection, Error, Result};
 
 const FIRST_RANGE: u64 = 32;
-/// A range that is drawn sooner than this after the last is twice as long, so that the stock in
+/// A range that is drawn sooner than this after the last is twice as long or more, so that the stock in
 /// hand outlasts a recovery.
 const BRISK: Duration = Duration::from_secs(2);
 /// A node takes no more than this fraction of what is left, so that a short sequence is shared.
@@ -126,6 +126,7 @@ impl Stock {
         let wanted = match self.last_draw {
             _ if self.drawing || self.failure.is_some() => return None,
             Some((last, _)) if in_hand > last / 2 || self.ranges.len() > 1 => return None,
+            Some((last, at)) if at.elapsed() < BRISK / 4 => 16 * last,
             Some((last, at)) if at.elapsed() < BRISK => 2 * last,
             Some((last, _)) => (last / 2).max(FIRST_RANGE),
             None => FIRST_RANGE,

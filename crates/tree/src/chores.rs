@@ -6,8 +6,10 @@
 use std::collections::VecDeque;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_cache::CacheError;
+use baton_host::Instant;
 use baton_model::{BlockId, HashSet, View};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -21,10 +23,18 @@ use crate::{Forest, Result, Tree, TreeError};
 const MAX_WAITING: usize = 16_384;
 /// Several repairs run at once, so that a parent held by a dead node delays few others.
 const REPAIRERS: usize = 4;
+/// How long a missing link is left to the node that made it. Every node that passes would otherwise
+/// join the queue for the parent.
+const SPLITTERS_TURN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Chores {
-    repairs: Queue<Link>,
+    /// The links of this node's own splits.
+    posts: Queue<Link>,
+    /// Links that this node's copy of the parent lacks.
+    refreshes: Queue<Link>,
+    /// Those that the current parent lacked too, and when to look again.
+    repairs: Queue<(Link, Instant)>,
     merges: Queue<(Tree, Vec<u8>)>,
     fellings: Queue<Tree>,
     /// The newest view whose leftovers have yet to be looked for.
@@ -73,14 +83,17 @@ impl<T> Queue<T> {
         waiting.chores.len() + waiting.running
     }
 
-    async fn serve(&self, run: impl AsyncFn(T) -> Result<()>) -> Result<()> {
+    /// What a chore returns is kept until the next has ended, or none is left.
+    async fn serve<K>(&self, run: impl AsyncFn(T) -> Result<K>) -> Result<()> {
         loop {
+            let mut _kept = None;
             while let Some(chore) = self.pop() {
                 let outcome = run(chore).await;
                 self.waiting.lock().running -= 1;
-                carry_on(outcome)?;
+                carry_on(outcome.map(|kept| _kept = Some(kept)))?;
                 baton_host::yield_now().await;
             }
+            drop(_kept);
             self.added.notified().await;
         }
     }
@@ -100,10 +113,14 @@ impl Forest {
     /// Does the background work, until the life is evicted or the future is dropped.
     pub async fn maintain(self) {
         let chores = &self.0.chores;
-        let repairer = |_| chores.repairs.serve(async |link| self.repair(&link).await);
+        let poster = |_| chores.posts.serve(async |link| self.post(&link).await);
+        let refresher = |_| chores.refreshes.serve(async |link| self.refresh(link).await);
+        let repairer = |_| chores.repairs.serve(async |(link, due)| self.repair(&link, due).await);
         let _evicted = futures::try_join!(
             self.keep_stocked(),
             self.sweep_after_views(),
+            try_join_all((0..REPAIRERS).map(poster)),
+            try_join_all((0..REPAIRERS).map(refresher)),
             try_join_all((0..REPAIRERS).map(repairer)),
             chores.merges.serve(async |(tree, key)| self.merge(tree, 0, &key).await.map(drop)),
             chores.fellings.serve(async |tree| self.fell(tree).await),
@@ -122,11 +139,35 @@ impl Forest {
     /// How many repairs, merges and drops are waiting or under way.
     pub fn unfinished_chores(&self) -> usize {
         let chores = &self.0.chores;
-        chores.repairs.unfinished() + chores.merges.unfinished() + chores.fellings.unfinished()
+        let links = chores.posts.unfinished() + chores.refreshes.unfinished();
+        links
+            + chores.repairs.unfinished()
+            + chores.merges.unfinished()
+            + chores.fellings.unfinished()
     }
 
     pub(crate) fn repair_later(&self, link: Link) {
-        self.0.chores.repairs.push(link.child, link);
+        self.0.chores.refreshes.push(link.child, link);
+    }
+
+    pub(crate) fn post_later(&self, link: Link) {
+        self.0.chores.posts.push(link.child, link);
+    }
+
+    async fn refresh(&self, link: Link) -> Result<()> {
+        if !self.is_posted(&link).await? {
+            self.0.chores.repairs.push(link.child, (link, baton_host::now() + SPLITTERS_TURN));
+        }
+        Ok(())
+    }
+
+    async fn repair(&self, link: &Link, due: Instant) -> Result<()> {
+        baton_host::sleep_until(due).await;
+        if !self.is_posted(link).await? {
+            baton_host::rare!("tree-link-posted-by-another");
+            self.post(link).await?;
+        }
+        Ok(())
     }
 
     pub(crate) fn merge_later(

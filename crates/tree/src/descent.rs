@@ -1,12 +1,14 @@
 //! Finding the node of a level that covers a key.
 //!
 //! The quick way reads whatever copies of inner blocks the cache has, with no lock and no wait,
-//! and checks only the block that it arrives at. It steps right once, or for as long as the blocks
-//! are at hand, and leaves the stale parent to a background chore.
-//! If that is not enough, the careful way reads the current path from the
-//! root, which refreshes the copies, and tells parents of any children that they lack.
+//! and checks only the block that it arrives at, from which it may step to the right. If that is
+//! not enough, the careful way reads the current path from the root, which refreshes the copies.
+//!
+//! Every node that splits a child wants its parent, so a wait for a parent is a long one. Neither
+//! way changes a parent, and the quick way reads none: it leaves both to background chores.
 
 use std::ops::Deref;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use baton_cache::{BlockMut, CacheError};
 use baton_model::BlockId;
@@ -15,9 +17,43 @@ use crate::node::{Node, Place, Target};
 use crate::split::Link;
 use crate::{Forest, Result, Tree, TreeError};
 
-/// How far the quick way goes to the right. A node that fills leaves faster than their parent comes
-/// round to it must not make every insert wait for that parent.
+/// How far the quick way goes to the right, and how many of those blocks it may have to fetch.
 const MOST_STEPS: usize = 64;
+const MOST_FETCHES: usize = 8;
+
+/// Where the last descent ended that began at a block and went on to the right. It takes a node
+/// that fills leaves straight to its newest, however far behind their parent is.
+pub struct Shortcuts(Box<[AtomicU64]>);
+
+impl Default for Shortcuts {
+    fn default() -> Self {
+        Self((0..1 << Self::PLACE_BITS).map(|_| AtomicU64::new(0)).collect())
+    }
+}
+
+impl Shortcuts {
+    const PLACE_BITS: u32 = 10;
+    /// An entry is the end's address, and above that some more of the start's.
+    const ADDRESS_BITS: u32 = 40;
+
+    fn place(&self, start: BlockId) -> (&AtomicU64, u64) {
+        let tag = (start.0 >> Self::PLACE_BITS) << Self::ADDRESS_BITS;
+        (&self.0[start.0 as usize % self.0.len()], tag)
+    }
+
+    fn get(&self, start: BlockId) -> Option<BlockId> {
+        let (place, tag) = self.place(start);
+        let end = place.load(Ordering::Relaxed) ^ tag;
+        (1..1 << Self::ADDRESS_BITS).contains(&end).then_some(BlockId(end))
+    }
+
+    fn set(&self, start: BlockId, end: BlockId) {
+        if start != end {
+            let (place, tag) = self.place(start);
+            place.store(tag | end.0, Ordering::Relaxed);
+        }
+    }
+}
 
 /// What the cached copies say about where a node is.
 pub enum Guess {
@@ -36,23 +72,63 @@ impl Forest {
         target: Target<'_>,
         get: impl AsyncFn(BlockId) -> Result<B, CacheError>,
     ) -> Result<Node<B>> {
-        if let Guess::Try(mut id) = self.guess(tree, level, target) {
-            for step in 0..MOST_STEPS {
-                if step >= 2 && self.cache().try_read(id).is_none() {
-                    break;
-                }
-                let node = Node(get(id).await?);
-                match node.place(tree.id, level, target) {
-                    Place::Here => return Ok(node),
-                    Place::Right(right) => {
-                        self.repair_later(Link::after(tree, &node));
-                        id = right;
-                    }
-                    Place::Elsewhere => break,
-                }
+        if let Guess::Try(start) = self.guess(tree, level, target) {
+            let leads_there = |&end: &BlockId| {
+                let node = self.cache().try_read(end).map(Node);
+                node.is_some_and(|node| node.place(tree.id, level, target) != Place::Elsewhere)
+            };
+            let first = self.0.shortcuts.get(start).filter(leads_there).unwrap_or(start);
+            let node = Node(get(first).await?);
+            let right = match node.place(tree.id, level, target) {
+                Place::Here => return Ok(node),
+                Place::Right(_) => Some(Link::after(tree, &node)),
+                Place::Elsewhere => None,
+            };
+            drop(node);
+            if let Some(link) = right
+                && let Some(node) = Box::pin(self.go_right(start, link, target, &get)).await?
+            {
+                return Ok(node);
             }
         }
         Box::pin(self.find_carefully(tree, level, target, get)).await
+    }
+
+    /// Follows a link that the parent may lack, and those after it. Past the first block it only
+    /// looks, so as not to take away the leaves that other nodes are filling.
+    async fn go_right<B: Deref<Target = [u8]>>(
+        &self,
+        start: BlockId,
+        mut link: Link,
+        target: Target<'_>,
+        get: &impl AsyncFn(BlockId) -> Result<B, CacheError>,
+    ) -> Result<Option<Node<B>>> {
+        let (tree, level, mut fetches) = (link.tree, link.level, 0);
+        for step in 0..MOST_STEPS {
+            let id = link.child;
+            self.repair_later(link);
+            if step > 0 {
+                fetches += usize::from(self.cache().try_read(id).is_none());
+                if fetches > MOST_FETCHES {
+                    break;
+                }
+                let node = Node(self.cache().read(id).await?);
+                if let Place::Right(_) = node.place(tree.id, level, target) {
+                    link = Link::after(tree, &node);
+                    continue;
+                }
+            }
+            let node = Node(get(id).await?);
+            match node.place(tree.id, level, target) {
+                Place::Here => {
+                    self.0.shortcuts.set(start, id);
+                    return Ok(Some(node));
+                }
+                Place::Right(_) => link = Link::after(tree, &node),
+                Place::Elsewhere => break,
+            }
+        }
+        Ok(None)
     }
 
     pub(crate) async fn pin(&self, tree: Tree, level: u8, key: &[u8]) -> Result<Node<BlockMut>> {
@@ -100,6 +176,7 @@ impl Forest {
             // The pointer just followed, as the block that held it and that block's version.
             let mut source = (tree.root, root.0.version());
             drop(root);
+            let mut start = None;
             loop {
                 let sibling = if at > level {
                     let node = Node(self.cache().read_shared(id).await?);
@@ -113,19 +190,20 @@ impl Forest {
                         Place::Elsewhere => break,
                     }
                 } else {
+                    let start = *start.get_or_insert(id);
                     let node = Node(get(id).await?);
                     match node.place(tree.id, at, target) {
-                        Place::Here => return Ok(node),
+                        Place::Here => {
+                            self.0.shortcuts.set(start, id);
+                            return Ok(node);
+                        }
                         Place::Right(_) => Link::after(tree, &node),
                         Place::Elsewhere => break,
                     }
                 };
                 baton_host::rare!("tree-parent-lacks-a-child");
-                match Box::pin(self.repair(&sibling)).await {
-                    // The way to the right is open all the same.
-                    Ok(()) | Err(TreeError::Cache(CacheError::DiskFull)) => id = sibling.child,
-                    Err(error) => return Err(error),
-                }
+                id = sibling.child;
+                self.repair_later(sibling);
             }
             baton_host::rare!("tree-descent-overtaken");
             // A merge that overtakes a descent changes the parent. To fail in the same way again

@@ -11,7 +11,8 @@ use smallvec::{SmallVec, smallvec};
 use crate::TreeId;
 use crate::layout::{Kind, get_u16, link_bytes, u16_bytes};
 use crate::node::{
-    CELL_HEADER, COUNTS, FENCES, HIGH_SLOT, LEVEL, Node, PRUNED, RIGHT, SLOTS, TREE, slot_at,
+    CELL_HEADER, COUNTS, FENCES, HIGH_SLOT, LEVEL, Node, PRUNED, RESHAPED, RIGHT, SLOTS, TREE,
+    slot_at,
 };
 
 /// A shorter run of bytes is cheaper to write again than to move.
@@ -57,7 +58,8 @@ impl Frame<'_> {
         header[COUNTS..TREE].copy_from_slice(&counts(slots, heap, 0));
         header[TREE..RIGHT].copy_from_slice(&self.tree.0.to_le_bytes());
         header[RIGHT..PRUNED].copy_from_slice(&link_bytes(self.right.map(|(right, _)| right)));
-        header[PRUNED..].copy_from_slice(&self.pruned.0.to_le_bytes());
+        let mark = if self.level == 0 { self.pruned.0 } else { block.version().next().0 };
+        header[PRUNED..].copy_from_slice(&mark.to_le_bytes());
         block.put(0, &header);
         put_cells(block, 0, heap, cells);
     }
@@ -120,6 +122,10 @@ impl Node<BlockMut> {
         self.cut_slots(HIGH_SLOT..HIGH_SLOT + 1);
         self.add_slots(HIGH_SLOT, [(right.map_or(&[][..], |(_, high)| high), &[][..])]);
         self.0.put(RIGHT, &link_bytes(right.map(|(right, _)| right)));
+    }
+
+    pub(crate) fn note_reshaped(&mut self) {
+        self.0.put(RESHAPED, &self.0.version().next().0.to_le_bytes());
     }
 
     pub(crate) fn raise_mark(&mut self, pruned: Timestamp) {

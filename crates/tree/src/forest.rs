@@ -8,7 +8,7 @@ use baton_model::{BLOCK_HEADER, BlockId, HashMap, LifeId, Slot};
 use parking_lot::Mutex;
 
 use crate::chores::Chores;
-use crate::descent::Guess;
+use crate::descent::{Guess, Shortcuts};
 use crate::edit::Frame;
 use crate::layout::{FORMAT, Kind, Limits, POOL};
 use crate::node::{Node, Place, Target};
@@ -24,6 +24,7 @@ pub struct Shared {
     pub life: LifeId,
     pub space: Space,
     pub chores: Chores,
+    pub shortcuts: Shortcuts,
     /// The side trees that have been looked up, by their own IDs.
     pub side_trees: Mutex<HashMap<TreeId, Tree>>,
     limits: Limits,
@@ -38,6 +39,7 @@ impl Forest {
             life,
             space: Space::new(cache.clone(), slot),
             chores: Chores::default(),
+            shortcuts: Shortcuts::default(),
             side_trees: Mutex::default(),
             limits: Limits::of(cache.body_size()),
             serial: AtomicU64::new(0),

@@ -94,10 +94,13 @@ impl Forest {
         }
         left.set_right(right.right().zip(right.high()));
         left.add_all(left.len(), (0..right.len()).map(|at| (right.full_key(at), right.value(at))));
-        if !baton_host::planted!("rule-21-merge-forgets-pruned-mark") {
+        if level > 0 {
+            left.note_reshaped();
+        } else if !baton_host::planted!("rule-21-merge-forgets-pruned-mark") {
             left.raise_mark(right.pruned());
         }
         parent.cut(index..index + 1);
+        parent.note_reshaped();
         reserve.free(&mut right.0);
         BlockMut::finish_together([parent.0, left.0, right.0, reserve.0]);
         Ok(Attempt::Merged)

@@ -7,7 +7,7 @@
 use std::cmp::Ordering;
 use std::ops::{Deref, Range};
 
-use baton_model::{BlockId, Timestamp};
+use baton_model::{BlockId, Timestamp, Version};
 
 use crate::TreeId;
 use crate::layout::{Kind, Limits, get_link, get_u16, get_u64};
@@ -19,6 +19,8 @@ pub const COUNTS: usize = 2;
 pub const TREE: usize = 8;
 pub const RIGHT: usize = 16;
 pub const PRUNED: usize = 24;
+/// Inner nodes have this in place of the pruned mark.
+pub const RESHAPED: usize = PRUNED;
 pub const SLOTS: usize = 32;
 
 pub const LOW_SLOT: usize = 0;
@@ -121,6 +123,12 @@ impl<B: Deref<Target = [u8]>> Node<B> {
 
     pub fn covers(&self, key: &[u8]) -> bool {
         self.low() <= key && self.high().is_none_or(|high| key < high)
+    }
+
+    /// An inner node's version when it was made, or last took part in a merge. Since then it has
+    /// lost no child, other than to a new sibling.
+    pub(crate) fn reshaped(&self) -> Version {
+        Version(get_u64(&self.0, RESHAPED))
     }
 
     /// The highest timestamp pruned from any key between the fences (rule 21).

@@ -2,16 +2,16 @@
 //!
 //! A split is one record over the old node, a block from this node's reserve, and the reserve. The
 //! parent is told by a later record. Until then, or for good if the splitter dies, the new node is
-//! reached from its left sibling, and whoever comes that way tells the parent.
+//! reached from its left sibling, and whoever comes that way tells the parent if the splitter
+//! has not after a while.
 
 use std::ops::Deref;
 
-use baton_cache::BlockMut;
+use baton_cache::{BlockMut, Linger};
 use baton_model::{BlockId, Timestamp};
 use futures::FutureExt;
 
 use crate::edit::{Frame, common};
-use crate::forest::pin_all;
 use crate::node::{FENCES, Node, Place, Target};
 use crate::{Forest, Result, Tree};
 
@@ -47,12 +47,7 @@ impl Forest {
         value_len: usize,
     ) -> Result<()> {
         loop {
-            // The caller may be keeping the block here, and must not queue behind its own linger.
-            let pin = async |id| match self.cache().try_write(id) {
-                Some(block) => Ok(block),
-                None => self.cache().write(id).await,
-            };
-            let node = self.find(tree, level, Target::At(key), pin).await?;
+            let node = self.pin_again(tree, level, key).await?;
             if node.has_room(key, value_len) {
                 return Ok(());
             }
@@ -78,49 +73,60 @@ impl Forest {
             let link = Link::after(tree, &old);
             fresh.finish([old.0]);
             // The writer doesn't wait for a parent that is on another node (rule 23).
-            if !matches!(Box::pin(self.post(&link)).now_or_never(), Some(Ok(()))) {
-                self.repair_later(link);
+            if !matches!(Box::pin(self.post(&link)).now_or_never(), Some(Ok(_))) {
+                self.post_later(link);
             }
         }
     }
 
-    /// Reads the current parent, which refreshes this node's copy, and adds the link if need be.
-    pub(crate) async fn repair(&self, link: &Link) -> Result<()> {
-        let read = async |id| self.cache().read_shared(id).await;
-        if link.is_in(&self.find(link.tree, link.level + 1, Target::At(&link.low), read).await?) {
-            return Ok(());
-        }
-        self.post(link).await
+    /// Pins a node that the caller may be keeping here, and so must not queue for.
+    async fn pin_again(&self, tree: Tree, level: u8, key: &[u8]) -> Result<Node<BlockMut>> {
+        let pin = async |id| match self.cache().try_write(id) {
+            Some(block) => Ok(block),
+            None => self.cache().write(id).await,
+        };
+        self.find(tree, level, Target::At(key), pin).await
     }
 
-    async fn post(&self, link: &Link) -> Result<()> {
+    /// Reads the current parent, which refreshes this node's copy, and says whether it has the link.
+    pub(crate) async fn is_posted(&self, link: &Link) -> Result<bool> {
+        let read = async |id| self.cache().read_shared(id).await;
+        Ok(link.is_in(&self.find(link.tree, link.level + 1, Target::At(&link.low), read).await?))
+    }
+
+    /// Adds the link to the parent. The result keeps the parent here for further links.
+    ///
+    /// Since the link was made, another node may have posted it, and then merged the child away. So
+    /// the child is looked at after some copy of the parent, which must have seen no merge since.
+    /// Pinning both would keep a busy leaf from everyone for as long as the parent took to come.
+    pub(crate) async fn post(&self, link: &Link) -> Result<Option<Linger>> {
         let &Link { tree, level, ref low, child } = link;
         let value = child.0.to_le_bytes();
         loop {
-            let parent = self.pin(tree, level + 1, low).await?.0.id();
-            if parent == child {
-                return Ok(());
-            }
-            // The child is pinned too: since the link was made, another may have posted it, and
-            // then merged the child away.
-            let [mut parent, child] = pin_all(self.cache(), [parent, child]).await?.map(Node);
-            if !child.begins(tree.id, level, low) {
+            let hint = async |id| self.cache().read_hint(id).await;
+            let before = self.find(tree, level + 1, Target::At(low), hint).await?;
+            let (id, version) = (before.0.id(), before.0.version());
+            drop(before);
+            if !Node(self.cache().read(child).await?).begins(tree.id, level, low) {
                 baton_host::rare!("tree-link-outlived-its-child");
-                return Ok(());
+                return Ok(None);
             }
-            drop(child);
-            if parent.place(tree.id, level + 1, Target::At(low)) != Place::Here {
-                continue;
-            }
+            let mut parent = self.pin_again(tree, level + 1, low).await?;
+            let stay = parent.0.linger();
             if link.is_in(&parent) {
-                return Ok(());
-            }
-            if parent.takes_new(low.len() + value.len()) {
+                return Ok(Some(stay));
+            } else if parent.0.id() != id || parent.reshaped() > version {
+                baton_host::rare!("tree-parent-reshaped-before-a-post");
+                drop(parent);
+                // The copy that was used must not be used again.
+                self.cache().read_shared(id).await?;
+            } else if parent.takes_new(low.len() + value.len()) {
                 parent.add_all(parent.position(low), [(&low[..], &value[..])]);
-                return Ok(());
+                return Ok(Some(stay));
+            } else {
+                drop(parent);
+                self.split_for(tree, level + 1, low, value.len()).await?;
             }
-            drop(parent);
-            self.split_for(tree, level + 1, low, value.len()).await?;
         }
     }
 }

@@ -284,7 +284,8 @@ impl<'a> Attempt<'a> {
             Next::Gather => {
                 baton_host::rare!("gathered-again-after-a-wait");
                 self.withdraw().await?;
-                connection.gather_again().await?;
+                // It is only a hint, and may be for an index that has been dropped.
+                drop(connection.gather_again().await);
             }
             Next::ReadyHistory => connection.interruptible(node.ready_history()).await??,
         }
