@@ -35,10 +35,10 @@ pub mod system {
     pub const OWNED_TREES: Tree = Tree::system(3);
     /// Its values are not cells, since sequences lie outside transactions.
     pub const SEQUENCES: Tree = Tree::system(4);
-
-    pub const OF_CELLS: [Tree; 4] = [ROOT, TABLE_LOCKS, ADVISORY_LOCKS, OWNED_TREES];
     /// Each home's tree of receipts, by its life.
-    pub const RECEIPT_TREES: Tree = Tree::system(6);
+    pub const RECEIPT_TREES: Tree = Tree::system(5);
+
+    pub const OF_CELLS: [Tree; 5] = [ROOT, TABLE_LOCKS, ADVISORY_LOCKS, OWNED_TREES, RECEIPT_TREES];
 }
 
 /// The version of this crate's stored formats, kept in [`system::SEQUENCES`] under the empty key.
