@@ -81,7 +81,7 @@ def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
         os.kill(victim, signal.SIGSTOP)
         expect(page.locator("#summary")).to_contain_text("2 of 2 members serving")
         recovery = page.locator("article", has_text="node 3 out").first
-        for phase in ["remaster", "scan", "replay"]:
+        for phase in ["fence, at most", "remaster", "scan", "replay"]:
             expect(recovery).to_contain_text(re.compile(rf"{phase} [\d.,]+ ms"))
         os.kill(victim, signal.SIGKILL)
         expect(page.locator("#summary")).to_contain_text("3 of 3 members serving")

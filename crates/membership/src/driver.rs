@@ -50,6 +50,9 @@ pub(crate) async fn run(
         let waiting = std::iter::from_fn(|| driver.datagrams.try_recv()).map(Event::Heartbeat);
         let waiting = waiting.take(baton_model::MAX_MEMBERS * 4);
         for event in waiting.chain([event.unwrap_or(Event::Timer)]) {
+            if let Event::Heartbeat(heartbeat) = &event {
+                driver.shared.hear(heartbeat.opinion.token);
+            }
             machine.handle(started.elapsed(), event, &mut effects);
         }
         driver.shared.healthy.store(machine.is_healthy(), Ordering::Relaxed);

@@ -3,9 +3,10 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
-use baton_host::{TcpListener, UdpSocket};
-use baton_model::{NodeId, View};
+use baton_host::{Instant, TcpListener, UdpSocket};
+use baton_model::{HashMap, Member, NodeId, View};
 use baton_storage::{ConnectError, Storage};
 use baton_wire::{Receiver, Secret, Sender};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
@@ -15,6 +16,8 @@ use crate::{Life, Timing, driver, port};
 
 /// Operators' connections that may wait to be served. More are closed.
 const WAITING_OPERATORS: usize = 16;
+/// How long after its last heartbeat a process is forgotten.
+const REMEMBERED: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -60,10 +63,19 @@ pub(crate) struct Shared {
     pub life: watch::Sender<Option<Arc<Life>>>,
     pub healthy: AtomicBool,
     pub cut_off: watch::Sender<bool>,
+    /// When each process was last heard, by its token. Only operators read it.
+    heard: parking_lot::Mutex<HashMap<u64, Instant>>,
     pub operators: mpsc::Sender<(Sender, Receiver)>,
 }
 
 impl Shared {
+    pub fn hear(&self, token: u64) {
+        let mut heard = self.heard.lock();
+        if heard.insert(token, baton_host::now()).is_none() {
+            heard.retain(|_, last| last.elapsed() < REMEMBERED);
+        }
+    }
+
     pub fn tell(&self, event: Event) {
         // The heartbeat thread ends only with the process.
         let _ = self.events.send(event);
@@ -83,8 +95,9 @@ impl Membership {
         let (listener, socket) = bind(&mut config.peer).await?;
         let (events, inbox) = mpsc::unbounded_channel();
         let (operators, waiting) = mpsc::channel(WAITING_OPERATORS);
-        let (view, life, healthy, cut_off) = Default::default();
-        let shared = Arc::new(Shared { config, events, view, life, healthy, cut_off, operators });
+        let (view, life, healthy, cut_off, heard) = Default::default();
+        let shared =
+            Arc::new(Shared { config, events, view, life, healthy, cut_off, heard, operators });
 
         let (report, connected) = oneshot::channel();
         let for_thread = shared.clone();
@@ -124,6 +137,11 @@ impl Membership {
     /// Whether this process is a member that reaches storage and half of the nodes.
     pub fn is_healthy(&self) -> bool {
         self.shared.healthy.load(Ordering::Relaxed)
+    }
+
+    /// The time since a member's last heartbeat, if one ever came.
+    pub fn silence_of(&self, member: &Member) -> Option<Duration> {
+        Some(self.shared.heard.lock().get(&member.token)?.elapsed())
     }
 
     pub fn storage(&self) -> &Storage {

@@ -52,8 +52,9 @@ function ratesOf({ life, report }, now) {
  */
 function chart(selector, series, format, now) {
   const top = Math.max(0, ...samples.map((sample) => sample[series[0]] ?? 0));
+  const seconds = Math.max(1, Math.ceil((now - (samples[0]?.at ?? now)) / 15_000)) * 15;
   /** @param {Sample} sample */
-  const x = (sample) => 320 * (1 - (now - sample.at) / HISTORY_MS);
+  const x = (sample) => 320 * (1 - (now - sample.at) / 1000 / seconds);
   /** @param {number | null} value */
   const y = (value) => 94 - (78 * (value ?? 0)) / (top || 1);
   const changes = samples.filter((sample, i) => i > 0 && sample.view !== samples[i - 1].view);
@@ -62,7 +63,7 @@ function chart(selector, series, format, now) {
     { viewBox: "0 0 320 110" },
     ...[16, 94].map((at) => svg("line", { x2: 320, y1: at, y2: at })),
     svg("text", { y: 11 }, format(top)),
-    svg("text", { y: 108 }, "2 minutes ago"),
+    svg("text", { y: 108 }, `${seconds} s ago`),
     svg("text", { x: 320, y: 108, "text-anchor": "end" }, "now; dashes mark new views"),
     ...changes.map((it) => svg("line", { x1: x(it), x2: x(it), y1: 16, y2: 94, class: "change" })),
     ...series.map((key, i) => {

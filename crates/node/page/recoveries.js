@@ -3,10 +3,10 @@
 import { count, find, html, millis, sum, svg } from "./draw.js";
 
 /** @import { Change, RecoveryPart, Report } from "./types.js" */
-/** @typedef {RecoveryPart & { cause: string }} Step All nodes' work for one view. */
+/** @typedef {RecoveryPart & { cause: string, detect_ms: number }} Step All nodes' work for one view. */
 
 const SHOWN = 6;
-const [WIDTH, LEFT, RIGHT, ROW] = [1060, 230, 170, 17];
+const [WIDTH, LEFT, RIGHT, ROW] = [1060, 210, 200, 17];
 
 /** @param {number[]} ids @param {string} verb */
 const tell = (ids, verb) => {
@@ -41,9 +41,11 @@ function stepsOf(reports) {
       const ends = parts.map(pick).filter((end) => end !== null);
       return ends.length < parts.length ? null : Math.max(...ends);
     };
+    const seen = changes.filter((change) => change.view === view);
     return {
       view,
-      cause: causeOf(changes.filter((change) => change.view === view)),
+      cause: causeOf(seen),
+      detect_ms: Math.max(0, ...seen.map((change) => change.silence_ms ?? 0)),
       started_us: parts[0].started_us,
       locks_total: total((it) => it.locks_total),
       locks_touched: total((it) => it.locks_touched),
@@ -78,8 +80,9 @@ function chain(steps) {
  * A step's phases, timed from its view. The scan runs beside the remaster, and replay follows it.
  * @param {Step} step
  */
-function phasesOf({ remaster_ms, scan_ms, replay_ms }) {
+function phasesOf({ detect_ms, remaster_ms, scan_ms, replay_ms }) {
   const phases = [{ name: "remaster", from: 0, to: remaster_ms }];
+  if (detect_ms) phases.unshift({ name: "detect", from: -detect_ms, to: 0 });
   // With no dead log, these two are reported as taking no time.
   if (scan_ms !== 0) phases.push({ name: "scan", from: 0, to: scan_ms });
   if (scan_ms) phases.push({ name: "replay", from: scan_ms, to: replay_ms });
@@ -88,7 +91,8 @@ function phasesOf({ remaster_ms, scan_ms, replay_ms }) {
 
 /** @param {Step[]} steps */
 function timeline(steps) {
-  const starts = steps.map((step) => Math.max(0, step.started_us - steps[0].started_us) / 1000);
+  const origin = Math.min(...steps.map((step) => step.started_us / 1000 - step.detect_ms));
+  const starts = steps.map((step) => step.started_us / 1000 - origin);
   const ends = steps.flatMap((step, i) =>
     phasesOf(step).map((it) => starts[i] + (it.to ?? it.from)),
   );
@@ -105,12 +109,13 @@ function timeline(steps) {
       const right = Math.max(left + 2, x(to === null ? (starts[i + 1] ?? span) : starts[i] + to));
       const unfinished = i + 1 < steps.length ? "taken over" : "running";
       const kind = to === null ? `${name} unfinished` : name;
+      const label = name === "detect" ? "detect and fence, at most" : name;
       marks.push(
         svg("rect", { x: left, y: y + 3, width: right - left, height: 10, rx: 2, class: kind }),
         svg(
           "text",
           { x: right + 6, y: y + 12 },
-          `${name} ${to === null ? unfinished : millis(to - from)}`,
+          `${label} ${to === null ? unfinished : millis(to - from)}`,
         ),
       );
       y += ROW;
@@ -141,8 +146,10 @@ function article(steps) {
   ];
   const locks = Math.max(...steps.map((it) => it.locks_total));
   const facts =
-    `${count(touched)} locks touched, of ${count(locks)}. ` +
-    `${count(replayed)} blocks replayed, and ${count(fromImages)} built on past images.`;
+    `Locks touched: ${count(touched)} of ${count(locks)}.` +
+    (replayed + fromImages
+      ? ` Blocks replayed: ${count(replayed)}. From past images: ${count(fromImages)}.`
+      : "");
   const began = new Date(steps[0].started_us / 1000).toLocaleString();
   return html("article", "", html("h3", "", began), html("span", "faint", facts), timeline(steps));
 }

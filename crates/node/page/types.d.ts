@@ -56,4 +56,5 @@ export interface Change {
   view: number;
   joined: number[];
   gone: number[];
+  silence_ms: number | null;
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_host::timeout;
+use baton_membership::Membership;
 use baton_model::{LifeId, Member, NodeId, View, ViewNumber};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -35,6 +36,8 @@ pub(crate) struct Change {
     view: ViewNumber,
     joined: Vec<NodeId>,
     gone: Vec<NodeId>,
+    /// How long ago the first of those was last heard.
+    silence_ms: Option<f64>,
 }
 
 #[derive(Default)]
@@ -45,7 +48,7 @@ pub(crate) struct Changes {
 
 impl Changes {
     /// `life` is the one that adopts the view. In its first view, it can't tell who has just gone.
-    pub fn adopt(&mut self, life: LifeId, view: &View) {
+    pub fn adopt(&mut self, life: LifeId, view: &View, membership: &Membership) {
         let before = std::mem::replace(&mut self.members, view.members.clone());
         let was_there = before.iter().any(|member| member.life == life);
         let gone = before.iter().filter(|member| was_there && !view.has(member.life));
@@ -53,7 +56,9 @@ impl Changes {
             true => !before.contains(member),
             false => member.admitted == view.number,
         });
+        let silence = gone.clone().filter_map(|member| membership.silence_of(member)).max();
         let change = Change {
+            silence_ms: silence.map(|time| time.as_secs_f64() * 1e3),
             view: view.number,
             joined: joined.map(|member| member.node).collect(),
             gone: gone.map(|member| member.node).collect(),

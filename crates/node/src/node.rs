@@ -75,6 +75,11 @@ impl State {
         self.membership.get().map(Membership::view).unwrap_or_default()
     }
 
+    /// For those who run only once storage has answered.
+    pub fn membership(&self) -> &Membership {
+        self.membership.get().expect("storage has answered")
+    }
+
     pub fn is_serving(&self) -> bool {
         self.engine.is_serving() && self.membership.get().is_some_and(Membership::is_healthy)
     }
@@ -146,14 +151,14 @@ async fn live(
     cache: baton_cache::Config,
     transactions: baton_transactions::Config,
 ) {
-    let membership = state.membership.get().expect("storage has answered");
+    let membership = state.membership();
     loop {
         let life = membership.join().await;
         let cache = Cache::start(&life, cache.clone());
         let database = Database::start(&life, &cache, transactions.clone());
         let attachment = state.engine.attach(&life, &cache, &database);
         let (watcher, id) = (state.clone(), life.id());
-        life.on_view(move |view| watcher.changes.lock().adopt(id, view));
+        life.on_view(move |view| watcher.changes.lock().adopt(id, view, watcher.membership()));
         life.start();
         *state.parts.lock() = Some(Parts { life: life.clone(), cache, database: database.clone() });
         let open = async {

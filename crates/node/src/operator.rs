@@ -58,7 +58,7 @@ async fn ask<T: DeserializeOwned>(
 }
 
 pub(crate) async fn serve(state: Arc<State>) {
-    let membership = state.membership.get().expect("storage has answered");
+    let membership = state.membership();
     loop {
         let (sender, receiver) = membership.next_operator().await;
         baton_host::spawn(answer(state.clone(), sender, receiver));
