@@ -14,7 +14,7 @@ use baton_wire::Secret;
 pub const BUCKETS: usize = 24;
 const PORT: u16 = 7000;
 
-fn secret() -> Secret {
+pub fn secret() -> Secret {
     Secret::new("the testbed's secret")
 }
 

@@ -1,0 +1,79 @@
+//! What whole nodes tell a caller who has proved nothing, on a simulated cluster.
+
+use std::future::pending;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use baton_model::NodeId;
+use baton_node::{Config, Node};
+use baton_simhost::Machine;
+use baton_testbed::Cluster;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+const SQL: u16 = 5433;
+const HTTP: u16 = 8433;
+
+async fn start_node(cluster: &Cluster, id: u16) -> Machine {
+    let machine = Machine::new(&format!("node {id}"));
+    let (storage, peer) = (cluster.storage_address(), machine.address(7433).to_string());
+    let mut config = Config::new(baton_membership::Config {
+        sql: machine.address(SQL).to_string(),
+        buckets: baton_testbed::BUCKETS,
+        ..baton_membership::Config::new(NodeId(id), &storage, &peer, baton_testbed::secret())
+    });
+    config.http = Some(machine.address(HTTP).to_string());
+    machine.start(2, async move {
+        let _node = Node::start(config).await.unwrap();
+        pending().await
+    });
+    baton_host::sleep(Duration::from_secs(2)).await;
+    machine
+}
+
+/// Sends some bytes, and returns all that comes back within a second.
+async fn exchange(address: SocketAddr, request: &[u8]) -> String {
+    let (mut stream, mut response) = (baton_host::connect(address).await.unwrap(), Vec::new());
+    stream.write_all(request).await.unwrap();
+    let _ = baton_host::timeout(Duration::from_secs(1), stream.read_to_end(&mut response)).await;
+    String::from_utf8_lossy(&response).into()
+}
+
+#[test]
+fn health_is_good_only_while_the_node_can_commit() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new(8192, Default::default());
+        let node = start_node(&cluster, 1).await;
+        let health_after = async |seconds| {
+            baton_host::sleep(Duration::from_secs(seconds)).await;
+            exchange(node.address(HTTP), b"GET /health HTTP/1.1\r\n\r\n").await[9..12].to_owned()
+        };
+        assert_eq!(health_after(0).await, "200");
+
+        cluster.storage.disk().set_full(true);
+        // Storage learns of it at its next write, which a checkpoint brings.
+        assert_eq!(health_after(20).await, "503");
+        cluster.storage.disk().set_full(false);
+        assert_eq!(health_after(3).await, "200");
+
+        cluster.storage.pause();
+        assert_eq!(health_after(2).await, "503");
+        cluster.storage.resume();
+        assert_eq!(health_after(3).await, "200");
+    });
+}
+
+#[test]
+fn all_nodes_give_an_unknown_user_the_same_salt() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new(8192, Default::default());
+        let nodes = [start_node(&cluster, 1).await, start_node(&cluster, 2).await];
+        let salt = async |node: Machine, user: u8| {
+            let startup = [b"\0\0\0\x10\0\x03\0\0user\0", &[user][..], b"\0\0"].concat();
+            let first = b"p\0\0\0\x1fSCRAM-SHA-256\0\0\0\0\x09n,,n=,r=x";
+            let challenge = exchange(node.address(SQL), &[&startup, &first[..]].concat()).await;
+            challenge.split_once(",s=").expect("a salt").1.to_owned()
+        };
+        assert_eq!(salt(nodes[0], b'x').await, salt(nodes[1], b'x').await);
+        assert_ne!(salt(nodes[0], b'x').await, salt(nodes[0], b'y').await);
+    });
+}
