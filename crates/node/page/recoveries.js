@@ -6,7 +6,11 @@ import { count, find, html, millis, sum, svg } from "./draw.js";
 /** @typedef {RecoveryPart & { cause: string, detect_ms: number }} Step All nodes' work for one view. */
 
 const SHOWN = 6;
-const [WIDTH, LEFT, RIGHT, ROW] = [1060, 210, 200, 17];
+const LABELS = new Map([
+  ["detect", "detect and fence, at most"],
+  ["replay", "background replay"],
+]);
+const [WIDTH, LEFT, RIGHT, ROW] = [1060, 20, 200, 17];
 
 /** @param {number[]} ids @param {string} verb */
 const tell = (ids, verb) => {
@@ -89,6 +93,16 @@ function phasesOf({ detect_ms, remaster_ms, scan_ms, replay_ms }) {
   return phases;
 }
 
+/** @param {Step} step */
+function caption(step) {
+  const facts = [`${count(step.locks_touched)} of ${count(step.locks_total)} locks touched`];
+  if (step.scan_ms !== 0) {
+    facts.push(`${count(step.blocks_replayed)} blocks replayed`);
+    facts.push(`${count(step.blocks_from_past_image)} built on past images`);
+  }
+  return [svg("tspan", {}, `View ${step.view}: ${step.cause}. `), facts.join(", ")];
+}
+
 /** @param {Step[]} steps */
 function timeline(steps) {
   const origin = Math.min(...steps.map((step) => step.started_us / 1000 - step.detect_ms));
@@ -103,13 +117,14 @@ function timeline(steps) {
   const marks = [];
   let y = 0;
   for (const [i, step] of steps.entries()) {
-    marks.push(svg("text", { y: y + 12, class: "cause" }, `View ${step.view}: ${step.cause}`));
+    marks.push(svg("text", { y: y + 12, class: "caption" }, ...caption(step)));
+    y += ROW;
     for (const { name, from, to } of phasesOf(step)) {
       const left = x(starts[i] + from);
       const right = Math.max(left + 2, x(to === null ? (starts[i + 1] ?? span) : starts[i] + to));
       const unfinished = i + 1 < steps.length ? "taken over" : "running";
       const kind = to === null ? `${name} unfinished` : name;
-      const label = name === "detect" ? "detect and fence, at most" : name;
+      const label = LABELS.get(name) ?? name;
       marks.push(
         svg("rect", { x: left, y: y + 3, width: right - left, height: 10, rx: 2, class: kind }),
         svg(
@@ -139,19 +154,8 @@ function timeline(steps) {
 
 /** @param {Step[]} steps */
 function article(steps) {
-  const [replayed, fromImages, touched] = [
-    sum(steps.map((it) => it.blocks_replayed)),
-    sum(steps.map((it) => it.blocks_from_past_image)),
-    sum(steps.map((it) => it.locks_touched)),
-  ];
-  const locks = Math.max(...steps.map((it) => it.locks_total));
-  const facts =
-    `Locks touched: ${count(touched)} of ${count(locks)}.` +
-    (replayed + fromImages
-      ? ` Blocks replayed: ${count(replayed)}. From past images: ${count(fromImages)}.`
-      : "");
   const began = new Date(steps[0].started_us / 1000).toLocaleString();
-  return html("article", "", html("h3", "", began), html("span", "faint", facts), timeline(steps));
+  return html("article", "", html("h3", "", began), timeline(steps));
 }
 
 /** @param {Report[]} reports In order of admission. */

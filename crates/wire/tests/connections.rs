@@ -1,6 +1,8 @@
-//! Connections over real sockets on loopback.
+//! Connections over real sockets on loopback, and between simulated machines.
 
+use baton_simhost::Machine;
 use baton_wire::{Protocol, Receiver, Secret, Sender, WireError, accept, connect};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const TEST: Protocol = Protocol { name: "test", version: 1 };
 
@@ -81,5 +83,44 @@ fn a_silent_stranger_is_dropped() {
         let _stranger = baton_host::connect(socket.local_addr()).await.unwrap();
         let result = accept(socket.accept().await.unwrap().0, &secret(), TEST).await;
         assert!(matches!(result, Err(WireError::Timeout)));
+    });
+}
+
+#[test]
+fn a_connection_to_another_machine_is_encrypted_without_being_asked() {
+    baton_simhost::run(1, async {
+        let [near, between, far] = ["near", "between", "far"].map(Machine::new);
+        far.start(1, async move {
+            let socket = baton_host::listen(far.address(1)).unwrap();
+            let end = accept(socket.accept().await.unwrap().0, &secret(), TEST).await.unwrap();
+            end.0.send(&"a private matter");
+            std::future::pending().await
+        });
+        between.start(1, std::future::pending());
+        let overheard = between.call(async move {
+            let socket = baton_host::listen(between.address(1)).unwrap();
+            let mut dialer = socket.accept().await.unwrap().0;
+            let mut listener = baton_host::connect(far.address(1)).await.unwrap();
+            let (mut from, mut to) = (dialer.clone(), listener.clone());
+            baton_host::spawn(async move {
+                drop(tokio::io::copy(&mut from, &mut to).await);
+                to.close();
+            });
+            let (mut heard, mut buffer) = (Vec::new(), [0; 256]);
+            while let Ok(count @ 1..) = listener.read(&mut buffer).await {
+                heard.extend(&buffer[..count]);
+                dialer.write_all(&buffer[..count]).await.unwrap();
+            }
+            String::from_utf8_lossy(&heard).into_owned()
+        });
+        near.start(1, std::future::pending());
+        let received = near.call(async move {
+            baton_host::sleep(std::time::Duration::from_millis(100)).await;
+            let mut end = connect(&between.address(1).to_string(), &secret(), TEST).await.unwrap();
+            end.1.recv::<String>().await.unwrap()
+        });
+        let (overheard, received) = futures::join!(overheard, received);
+        assert_eq!(received.unwrap(), "a private matter");
+        assert!(overheard.is_some_and(|it| it.starts_with("batontest") && !it.contains("private")));
     });
 }
