@@ -11,4 +11,5 @@ mod plans;
 mod protocol;
 mod query_limits;
 mod rechecks;
+mod roles;
 mod scripts;

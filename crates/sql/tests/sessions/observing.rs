@@ -7,10 +7,10 @@ use futures::future::join;
 use crate::across_nodes::with_two;
 use crate::harness::*;
 
-const ACCOUNTS: &str = "CREATE TABLE accounts (bank text, id int, v int, PRIMARY KEY (bank, id)); \
+pub const ACCOUNTS: &str = "CREATE TABLE accounts (bank text, id int, v int, PRIMARY KEY (bank, id)); \
     INSERT INTO accounts SELECT 'north', n, 0 FROM generate_series(1, 3000) n; CREATE USER guest";
 
-async fn guest(node: &Node) -> Connection {
+pub async fn guest(node: &Node) -> Connection {
     node.connect_with(&[("user", "guest"), ("database", "baton")]).await.unwrap()
 }
 
@@ -110,102 +110,5 @@ fn the_hottest_row_and_block_are_named_and_a_key_is_shown_only_to_a_reader() {
         let left = "SELECT count(*) FROM baton_hot_rows UNION ALL \
             SELECT count(table_name) FROM baton_hot_blocks";
         assert_eq!(operator.ask(left).await, "0, 0, SELECT 2");
-    });
-}
-
-#[test]
-fn a_role_sees_neither_the_statements_nor_the_keys_of_another() {
-    with_two(1, async |nodes, a, b| {
-        a.run(ACCOUNTS).await;
-        a.run("BEGIN; DELETE FROM accounts WHERE id = 7").await;
-        b.start_waiting("DELETE FROM accounts WHERE id = 7").await;
-        let mut guest = guest(&nodes[2]).await;
-        let others =
-            "SELECT DISTINCT state, wait_event, query FROM pg_stat_activity WHERE node_id < 3";
-        assert_eq!(guest.ask(others).await, "NULL|NULL|<insufficient privilege>, SELECT 1");
-        let waits = "SELECT table_name, key FROM baton_lock_waits";
-        assert_eq!(guest.ask(waits).await, "accounts|NULL, SELECT 1");
-        for function in ["pg_cancel_backend", "pg_terminate_backend"] {
-            let interrupt = format!("SELECT {function}(pid) FROM baton_lock_waits");
-            assert_eq!(guest.ask(&interrupt).await, "ERROR:  42501");
-        }
-        assert_eq!(guest.ask("SELECT baton_hold_spare_locks(1)").await, "ERROR:  42501");
-        a.run("ROLLBACK").await;
-        assert_eq!(b.answer().await, "DELETE 1");
-    });
-}
-
-#[test]
-fn a_password_is_never_shown_as_a_statement() {
-    with_two(1, async |_, a, b| {
-        let shown = "SELECT query FROM pg_stat_activity WHERE node_id = 1";
-        for start in
-            ["CREATE USER app WITH PASSWORD", "alter role app password", "ALTER ROEL PASSWORD"]
-        {
-            a.ask(&format!("{start} 'hunter2'")).await;
-            let seen = b.ask(shown).await;
-            assert!(seen.ends_with("SELECT 1") && !seen.contains("hunter2"), "{seen}");
-        }
-    });
-}
-
-#[test]
-fn a_revocation_on_one_node_stops_a_prepared_statement_on_another() {
-    with_two(1, async |nodes, admin, _| {
-        admin.run(ACCOUNTS).await;
-        admin.run("CREATE ROLE readers; GRANT SELECT ON accounts TO readers").await;
-        let mut guest = guest(&nodes[1]).await;
-        let read = || [bind("", "read", &[]), execute("", 0), baton_sql::Request::Sync];
-        admin.run("GRANT readers TO guest").await;
-        let sql = "SELECT v FROM accounts WHERE bank = 'north' AND id = 1";
-        guest.exchange([parse("read", sql), baton_sql::Request::Sync]).await;
-        for (revoke, grant) in [
-            ("REVOKE readers FROM guest", "GRANT readers TO guest"),
-            ("REVOKE SELECT ON accounts FROM readers", "GRANT SELECT ON accounts TO readers"),
-            ("ALTER ROLE guest NOINHERIT", "ALTER ROLE guest SUPERUSER"),
-            ("ALTER ROLE guest NOSUPERUSER", "ALTER ROLE guest INHERIT"),
-        ] {
-            guest.send(read());
-            assert_eq!(guest.answer().await, "0, SELECT 1", "before {revoke}");
-            admin.run(revoke).await;
-            guest.send(read());
-            assert_eq!(guest.answer().await, "ERROR:  42501", "{revoke}");
-            admin.run(grant).await;
-        }
-    });
-}
-
-#[test]
-fn a_role_without_rights_cannot_queue_for_a_table_and_so_hold_up_its_users() {
-    with_two(1, async |nodes, admin, _| {
-        admin.run(ACCOUNTS).await;
-        admin.run("CREATE SEQUENCE s; CREATE INDEX by_v ON accounts (v)").await;
-        admin.run("CREATE SCHEMA guest AUTHORIZATION guest; CREATE VIEW w AS TABLE accounts").await;
-        let mut guest = guest(&nodes[1]).await;
-        admin.run("GRANT SELECT ON accounts TO guest").await;
-        guest.run("CREATE VIEW mine AS TABLE accounts").await;
-        admin.run("BEGIN; UPDATE accounts SET v = nextval('s') WHERE id = 1; TABLE w").await;
-        guest.run("SET lock_timeout = 100").await;
-        for attempt in [
-            "BEGIN; LOCK accounts",
-            "BEGIN; LOCK mine",
-            "TRUNCATE accounts",
-            "DROP TABLE accounts",
-            "DROP INDEX by_v",
-            "DROP VIEW w",
-            "ALTER TABLE accounts ADD x int",
-            "ALTER TABLE accounts RENAME TO x",
-            "ALTER INDEX by_v RENAME TO x",
-            "ALTER SEQUENCE s RESTART",
-            "CREATE INDEX ON accounts (v)",
-            "CREATE INDEX CONCURRENTLY ON accounts (v)",
-            "CREATE OR REPLACE VIEW public.w AS TABLE accounts",
-            "CREATE TABLE x (a text, b int, FOREIGN KEY (a, b) REFERENCES accounts)",
-            "DROP SCHEMA public CASCADE",
-        ] {
-            let answer = guest.ask(attempt).await;
-            assert!(answer.ends_with("ERROR:  42501"), "{attempt}: {answer}");
-            guest.ask("ROLLBACK").await;
-        }
     });
 }
