@@ -59,13 +59,19 @@ pub fn threads(text: &str) -> Result<usize> {
 }
 
 pub fn address(text: &str) -> Result<String> {
-    if text.contains(',') {
-        bail!("storage mirrors are not supported yet, so give one address");
-    }
     match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        Some((host, port))
+            if !host.is_empty() && !host.contains(',') && port.parse::<u16>().is_ok() =>
+        {
+            Ok(text.into())
+        }
         _ => bail!("write it as HOST:PORT"),
     }
+}
+
+/// One address, or several with commas between them.
+pub fn addresses(text: &str) -> Result<String> {
+    Ok(text.split(',').map(address).collect::<Result<Vec<_>>>()?.join(","))
 }
 
 #[derive(clap::Args)]
@@ -84,8 +90,8 @@ impl SecretSource {
 /// The cluster that an operator's command is about.
 #[derive(clap::Args)]
 pub struct Target {
-    /// The storage server
-    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    /// The storage server, or any of its mirrors
+    #[arg(long, value_name = "HOST:PORT,...", value_parser = addresses)]
     storage: Option<String>,
     #[command(flatten)]
     pub source: SecretSource,

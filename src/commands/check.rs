@@ -27,6 +27,9 @@ pub fn run(target: &Target) -> Result<()> {
 async fn check(storage: &Storage, secret: &Secret) -> Result<()> {
     let stored = storage.verify().await?;
     say(format_args!("checksums: {} stored blocks, and the logs", stored.blocks))?;
+    for address in &stored.unreachable {
+        say(format_args!("the mirror at {address} is unreachable, and was not checked"))?;
+    }
     stored.problems.iter().try_for_each(say)?;
 
     let Findings { tree_blocks, free_blocks, entries, problems } = ask(storage, secret).await?;

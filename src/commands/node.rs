@@ -17,8 +17,8 @@ pub struct Options {
     /// This node's number, which no other node may have
     #[arg(long, value_name = "N")]
     id: u16,
-    /// The storage server
-    #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
+    /// The storage server, or its mirrors
+    #[arg(long, value_name = "HOST:PORT,...", value_parser = options::addresses)]
     storage: String,
     /// Where clients connect
     #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]

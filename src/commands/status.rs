@@ -1,12 +1,17 @@
 //! `baton status`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use baton_model::{Member, View};
-use baton_storage::Roster;
+use baton_storage::{Mirror, Roster};
 use serde_json::json;
 
 use super::say;
 use crate::options::Target;
+
+/// How long to wait for a majority of the mirrors to confirm the view.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -18,18 +23,29 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    let roster = baton_host::run(1, async { options.target.connect().await.map(|s| s.roster()) })?;
+    let (roster, mirrors, is_confirmed) = baton_host::run(1, async {
+        let storage = options.target.connect().await?;
+        let confirmed = baton_host::timeout(PATIENCE, storage.view());
+        let (confirmed, mirrors) = futures::join!(confirmed, storage.mirrors());
+        anyhow::Ok((storage.roster(), mirrors, confirmed.is_ok()))
+    })?;
     let mut members: Vec<_> = roster.view.members.iter().collect();
     members.sort_by_key(|member| member.node);
     let describe = if options.json { as_json } else { as_table };
-    say(describe(&options.target.address()?, &roster, &members))
+    say(describe(&Storage { mirrors, is_serving: is_confirmed }, &roster, &members))
+}
+
+struct Storage {
+    mirrors: Vec<Mirror>,
+    /// Whether a majority of them answers.
+    is_serving: bool,
 }
 
 fn buckets(view: &View, member: &Member) -> usize {
     view.buckets.iter().filter(|bucket| bucket.master == member.life).count()
 }
 
-fn as_json(storage: &str, Roster { view, joiners }: &Roster, members: &[&Member]) -> String {
+fn as_json(storage: &Storage, Roster { view, joiners }: &Roster, members: &[&Member]) -> String {
     let nodes = members.iter().map(|member| {
         json!({
             "id": member.node, "sql": member.sql, "peer": member.peer, "life": member.life,
@@ -37,21 +53,27 @@ fn as_json(storage: &str, Roster { view, joiners }: &Roster, members: &[&Member]
         })
     });
     let joining = joiners.iter().map(|joiner| json!({ "id": joiner.node, "peer": joiner.peer }));
+    let mirrors = storage.mirrors.iter().map(|Mirror { address, state, disk_use }| {
+        json!({
+            "addr": address, "state": state.to_string(), "percent": state.percent(),
+            "block_bytes": disk_use.map(|used| used.block_bytes),
+            "log_bytes": disk_use.map(|used| used.log_bytes),
+        })
+    });
     let status = json!({
         "view": view.number,
         "nodes": nodes.collect::<Vec<_>>(),
         "joining": joining.collect::<Vec<_>>(),
         "unretired": view.unretired,
-        "storage": [{ "addr": storage, "state": "in sync" }],
+        "storage": mirrors.collect::<Vec<_>>(),
+        "storage_serves": storage.is_serving,
     });
     status.to_string()
 }
 
-fn as_table(storage: &str, Roster { view, joiners }: &Roster, members: &[&Member]) -> String {
-    let mut lines = vec![
-        format!("view {}, storage at {storage}", view.number),
-        format!("node  life  buckets  {:21}  peer", "sql"),
-    ];
+fn as_table(storage: &Storage, Roster { view, joiners }: &Roster, members: &[&Member]) -> String {
+    let mut lines =
+        vec![format!("view {}", view.number), format!("node  life  buckets  {:21}  peer", "sql")];
     lines.extend(members.iter().map(|member| {
         let Member { node, life, sql, peer, .. } = member;
         format!("{node:>4}  {life:>4}  {:>7}  {sql:21}  {peer}", buckets(view, member))
@@ -60,5 +82,12 @@ fn as_table(storage: &str, Roster { view, joiners }: &Roster, members: &[&Member
         joiners.iter().map(|j| format!("node {} at {} is waiting to join", j.node, j.peer)),
     );
     lines.extend(view.unretired.iter().map(|life| format!("life {life} is being recovered")));
+    lines.extend(storage.mirrors.iter().map(|Mirror { address, state, .. }| {
+        let progress = state.percent().map(|percent| format!(", {percent}%")).unwrap_or_default();
+        format!("storage at {address}: {state}{progress}")
+    }));
+    if !storage.is_serving {
+        lines.push("too few mirrors answer, so nothing commits and this view may be old".into());
+    }
     lines.join("\n")
 }

@@ -2,21 +2,21 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use baton_storage::{Server, ServerConfig};
 
 use crate::{machine, memory, options};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Where the data is kept. An empty folder becomes a new database
+    /// Where the data is kept. An empty folder becomes a new database, or a copy of its mirrors
     #[arg(long)]
     dir: PathBuf,
     /// Where nodes reach this server
     #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
     listen: String,
-    /// All servers of the mirror set. Only a set of one is supported so far
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    /// The three servers of the mirror set, this one included
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = options::address)]
     mirrors: Vec<String>,
     /// Memory for recent blocks and log appends [default: an eighth of the memory, up to 6GiB]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<8>)]
@@ -27,9 +27,9 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    ensure!(options.mirrors.len() <= 1, "mirrors are not supported yet; leave out --mirrors");
     let bytes = options.cache.unwrap_or_else(|| (memory::available() / 8).min(6 << 30)) as usize;
     let config = ServerConfig {
+        mirrors: options.mirrors,
         cache_bytes: bytes / 3 * 2,
         log_memory: bytes / 3,
         ..ServerConfig::new(options.dir, options.listen, options::secret()?)

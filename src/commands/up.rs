@@ -38,9 +38,9 @@ pub struct Options {
     /// The first node's SQL port. The other nodes take the next ones
     #[arg(long, default_value_t = 5433, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
-    /// How many storage servers to run. Only 1 is supported so far
-    #[arg(long, value_name = "N", default_value_t = 1)]
-    storage_servers: u16,
+    /// How many storage servers to run: 1, or 3 mirrors [default: as many as before, or 1]
+    #[arg(long, value_name = "N")]
+    storage_servers: Option<u16>,
     /// Each node's memory for blocks [default: an even share of a quarter of the memory]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<1>)]
     cache: Option<u64>,
@@ -59,14 +59,13 @@ struct Plan {
     folder: Folder,
     secret: String,
     password: String,
-    storage: SocketAddr,
+    storage: Vec<String>,
     nodes: Vec<NodePorts>,
     cache: u64,
     threads: usize,
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    ensure!(options.storage_servers == 1, "mirrors are not supported yet; use --storage-servers 1");
     let folder = Folder::at(&options.dir);
     let _lock = folder.take()?;
     let plan = Plan::new(options, folder)?;
@@ -75,9 +74,9 @@ pub fn run(options: &Options) -> Result<()> {
         let mut processes = plan.start()?;
         let result = unless(stop, supervise(&plan, &mut processes)).await;
         // Storage goes last, so that the nodes can store their blocks.
-        let (storage, nodes) = processes.split_first_mut().expect("storage is first");
+        let (storage, nodes) = processes.split_at_mut(plan.storage.len());
         join_all(nodes.iter_mut().map(Process::stop)).await;
-        storage.stop().await;
+        join_all(storage.iter_mut().map(Process::stop)).await;
         result.unwrap_or(Ok(()))
     })
 }
@@ -107,12 +106,18 @@ impl Plan {
             held.push(listener);
             anyhow::Ok(address)
         };
-        let storage = spare(options.port, STORAGE_OFFSET)?;
+        let before = folder.storage_address().map_or(1, |list| list.split(',').count() as u16);
+        let servers = options.storage_servers.unwrap_or(before);
+        ensure!(matches!(servers, 1 | 3), "--storage-servers must be 1 or 3");
+        ensure!(servers >= before, "this database has three mirrors; leave out --storage-servers");
+        let storage = (0..servers).map(|index| spare(options.port, STORAGE_OFFSET + index));
+        let storage =
+            storage.map(|address| Ok(address?.to_string())).collect::<Result<Vec<_>>>()?;
         let nodes = (options.port..=last).map(|port| {
             let sql = (Ipv4Addr::LOCALHOST, port).into();
             Ok(NodePorts { sql, peer: spare(port, PEER_OFFSET)?, http: spare(port, HTTP_OFFSET)? })
         });
-        folder.keep_storage_address(&storage.to_string())?;
+        folder.keep_storage_address(&storage.join(","))?;
         let count = usize::from(options.nodes);
         Ok(Self {
             secret: folder.credential(SECRET, "secret", 32)?,
@@ -127,7 +132,7 @@ impl Plan {
 
     /// Storage first, and then the nodes.
     fn start(&self) -> Result<Vec<Process>> {
-        let Self { storage, cache, threads, .. } = self;
+        let (Self { cache, threads, .. }, storage) = (self, self.storage.join(","));
         let environment = [(SECRET, self.secret.as_str()), (PASSWORD, &self.password)];
         let start = |name: String, words: String, last: Option<PathBuf>| {
             let words = words.split(' ').map(OsString::from);
@@ -135,9 +140,18 @@ impl Plan {
             let log = self.folder.path(&format!("{}.log", name.replace(' ', "")));
             Process::start(name, log, &arguments, &environment)
         };
-        let (words, data) =
-            (format!("storage --listen {storage} --dir"), self.folder.path("storage"));
-        let mut processes = vec![start("storage".into(), words, Some(data))?];
+        let mut processes = Vec::new();
+        for (number, address) in (1..).zip(&self.storage) {
+            // The first keeps its name, so that a database with one server can grow.
+            let name = if number == 1 { "storage".into() } else { format!("storage {number}") };
+            let mirrors = match self.storage.len() {
+                1 => String::new(),
+                _ => format!(" --mirrors {storage}"),
+            };
+            let words = format!("storage --listen {address}{mirrors} --dir");
+            let data = self.folder.path(&name.replace(' ', ""));
+            processes.push(start(name, words, Some(data))?);
+        }
         for (id, NodePorts { sql, peer, http }) in (1..).zip(&self.nodes) {
             let words = format!(
                 "node --id {id} --storage {storage} --sql {sql} --peer {peer} --http {http} \
@@ -165,7 +179,7 @@ impl Plan {
 
     /// An earlier run may have had more nodes, whose consent would now never come.
     async fn evict_former_nodes(&self) {
-        if let Ok(storage) = Storage::connect(&self.storage.to_string(), &self.secret()).await {
+        if let Ok(storage) = Storage::connect(&self.storage.join(","), &self.secret()).await {
             let view = storage.roster().view;
             let nodes = view.members.iter().map(|member| member.node);
             let former: Vec<_> = nodes.filter(|id| usize::from(id.0) > self.nodes.len()).collect();
@@ -182,7 +196,7 @@ impl Plan {
         let key = baton_node::page_key(&self.secret());
         say(format_args!(
             "storage: {}\npage: http://{}/#{key}\nready: postgresql://baton:{password}@{}/baton",
-            self.storage,
+            self.storage.join(","),
             self.nodes[0].http,
             hosts.join(",")
         ))

@@ -20,6 +20,9 @@ pub enum Error {
     LogRetired(LifeId),
     #[error("the storage server could not read its disk: {0}")]
     ReadFailed(String),
+    /// One mirror cannot answer yet. The client asks it again, and no caller sees this.
+    #[error("the mirror is catching up")]
+    Behind,
     /// The request breaks the protocol's rules, which is a bug in its sender.
     #[error("storage refused the request: {0}")]
     Invalid(String),

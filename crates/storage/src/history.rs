@@ -1,10 +1,12 @@
-//! How a client notices that storage has come back with an empty, foreign or older folder.
+//! How clients and the other mirrors notice that a server has come back with an empty, foreign or older folder.
 //!
 //! Every reply says how far the folder has got. A client remembers the furthest point that it has
 //! seen, and in which run of the server. The folder remembers where each run began, so the server
 //! can tell whether that point is part of its past, even after it has moved on by itself.
 
 use serde::{Deserialize, Serialize};
+
+use crate::seats::Incarnation;
 
 /// Counts the durable writes to each part of the folder. No count ever goes back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,12 +35,25 @@ pub struct Run {
     pub began_at: Progress,
 }
 
-/// What one client has seen of the database.
+/// What one client has seen of one mirror.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
-    pub database: u64,
+    pub incarnation: Incarnation,
+    pub folder: u64,
     pub run: Run,
     pub progress: Progress,
+}
+
+impl Witness {
+    /// Keeps the later of the two. A greeting from an earlier run can arrive late.
+    pub fn update(&mut self, other: &Self) {
+        let age = |witness: &Self| (witness.incarnation, witness.run.began_at.control);
+        if age(other) > age(self) {
+            *self = *other;
+        } else if other.run == self.run {
+            self.progress = self.progress.furthest(other.progress);
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -53,18 +68,22 @@ pub enum WrongFolder {
     Older,
 }
 
-/// A database's identity, and its latest runs.
+/// A folder's identity, and its latest runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct History {
-    database: u64,
+    folder: u64,
     runs: Vec<Run>,
 }
 
 impl History {
     const RUNS_KEPT: usize = 256;
 
-    pub fn new(database: u64) -> Self {
-        Self { database, runs: Vec::new() }
+    pub fn new(folder: u64) -> Self {
+        Self { folder, runs: Vec::new() }
+    }
+
+    pub fn folder(&self) -> u64 {
+        self.folder
     }
 
     pub fn begin(&mut self, run: Run) {
@@ -75,27 +94,20 @@ impl History {
     }
 
     /// What a client sees that connects now.
-    pub fn witness(&self, progress: Progress) -> Witness {
+    pub fn witness(&self, incarnation: Incarnation, progress: Progress) -> Witness {
         let run = *self.runs.last().expect("a run has begun");
-        Witness { database: self.database, run, progress }
+        Witness { incarnation, folder: self.folder, run, progress }
     }
 
     /// Whether all that `witness` saw is part of this folder, which has reached `now`.
-    pub fn check(&self, witness: &Witness, now: Progress) -> Result<(), WrongFolder> {
-        if witness.database != self.database {
-            return Err(WrongFolder::OtherDatabase);
-        }
+    pub fn contains(&self, witness: &Witness, now: Progress) -> bool {
         let forgotten = witness.run.began_at.control < self.runs[0].began_at.control;
         let ended_at = match self.runs.iter().position(|run| *run == witness.run) {
             Some(index) => self.runs.get(index + 1).map_or(now, |next| next.began_at),
             None if forgotten => self.runs[0].began_at,
-            None => return Err(WrongFolder::Older),
+            None => return false,
         };
-        if ended_at.furthest(witness.progress) == ended_at {
-            Ok(())
-        } else {
-            Err(WrongFolder::Older)
-        }
+        witness.folder == self.folder && ended_at.furthest(witness.progress) == ended_at
     }
 }
 
@@ -112,23 +124,23 @@ mod tests {
         let mut original = History::new(1);
         original.begin(Run { id: 1, began_at: at(0) });
         let mut copy = original.clone();
-        let witness = original.witness(at(9));
+        let witness = original.witness(Incarnation(1), at(9));
 
         original.begin(Run { id: 2, began_at: at(9) });
         copy.begin(Run { id: 3, began_at: at(5) });
-        assert_eq!(original.check(&witness, at(10)), Ok(()));
-        assert_eq!(copy.check(&witness, at(99)), Err(WrongFolder::Older));
-        assert_eq!(copy.check(&original.witness(at(10)), at(99)), Err(WrongFolder::Older));
+        assert!(original.contains(&witness, at(10)));
+        assert!(!copy.contains(&witness, at(99)));
+        assert!(!copy.contains(&original.witness(Incarnation(1), at(10)), at(99)));
     }
 
     #[test]
     fn a_client_from_a_forgotten_run_is_accepted() {
         let mut history = History::new(1);
         history.begin(Run { id: 0, began_at: at(0) });
-        let witness = history.witness(at(1));
+        let witness = history.witness(Incarnation(1), at(1));
         for id in 1..1000 {
             history.begin(Run { id, began_at: at(id.into()) });
         }
-        assert_eq!(history.check(&witness, at(1000)), Ok(()));
+        assert!(history.contains(&witness, at(1000)));
     }
 }

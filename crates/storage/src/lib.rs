@@ -6,17 +6,26 @@
 //! 2. A block is never replaced by a lower version.
 //! 3. Whatever storage reports is durable.
 //!
+//! It is a set of one or three *mirrors*, with no leader. A client asks them all, and goes on when a
+//! majority has answered. Only a change of view needs [`agreement`] among them.
+//!
 //! `docs/storage.md` describes the files, the limits and what is assumed of the disk.
 
+pub mod agreement;
 mod client;
 mod error;
 mod history;
 mod protocol;
 mod roster;
+pub mod seats;
 mod server;
+mod status;
+pub mod ticks;
 
 pub use client::{ConnectError, Session, Storage};
 pub use error::Error;
 pub use protocol::{MAX_APPEND, MAX_TICKS, Verification};
 pub use roster::{Contact, Joiner, Roster, Swap};
 pub use server::{Server, ServerConfig, ServerError};
+pub use status::{DiskUse, Mirror, MirrorState};
+pub use ticks::Ticks;

@@ -1,4 +1,4 @@
-//! The messages between a client and the server.
+//! The messages between a client and a mirror. The mirrors are also each other's clients.
 //!
 //! Every request may be repeated, because a client resends whatever was unanswered when its
 //! connection dropped.
@@ -7,26 +7,28 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{BlockId, LifeId, Lsn, Page, Timestamp, Version, View};
+use baton_model::{BlockId, LifeId, Lsn, Page, Version, View};
 use baton_wire::Protocol;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::agreement::{Acceptor, Ballot, Decree, Extents, Objection, Promise};
 use crate::history::{Progress, Witness, WrongFolder};
-use crate::{Contact, Error, Joiner, Roster};
+use crate::seats::{MAX_MIRRORS, Seats};
+use crate::{Contact, DiskUse, Error, Joiner, MirrorState};
 
-pub const PROTOCOL: Protocol = Protocol { name: "storage", version: 1 };
+pub const PROTOCOL: Protocol = Protocol { name: "storage", version: 2 };
 
 /// The most bytes that one append may hold.
 pub const MAX_APPEND: usize = 16 << 20;
 /// The most timestamps that one tick may take.
 pub const MAX_TICKS: u32 = 1 << 20;
-/// The most blocks that one request may write.
+/// The most blocks that one request may write or fetch.
 pub const MAX_WRITE: usize = 64;
 /// The most blocks whose versions one request may ask for.
 pub const MAX_VERSIONS: usize = 1024;
 /// The longest range of a log that one request may read.
-pub const MAX_LOG_READ: u64 = 64 << 10;
+pub const MAX_LOG_READ: u64 = 1 << 20;
 
 /// How often the server sends [`ToClient::Beat`] on each connection.
 pub const BEAT: Duration = Duration::from_millis(500);
@@ -43,33 +45,62 @@ pub enum Purpose {
     Commits(LifeId),
     /// Blocks, or reads of logs.
     Bulk(LifeId),
+    /// A mirror's proposals, and its claim to a seat.
+    Agreement,
+    /// A mirror's copying of what it lacks.
+    Copying,
 }
 
 impl Purpose {
     pub fn life(self) -> Option<LifeId> {
         match self {
-            Self::Membership => None,
+            Self::Membership | Self::Agreement | Self::Copying => None,
             Self::Commits(life) | Self::Bulk(life) => Some(life),
         }
+    }
+
+    pub fn is_between_mirrors(self) -> bool {
+        matches!(self, Self::Agreement | Self::Copying)
     }
 }
 
 /// A client's first message.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Hello {
-    pub purpose: Purpose,
-    pub witness: Option<Witness>,
+pub enum Hello {
+    /// Answered by a [`Report`], and nothing more.
+    Survey,
+    /// Answered by a [`Greeting`].
+    Open { purpose: Purpose, database: u64, seat: usize, witness: Option<Witness> },
 }
 
-/// The server's first message.
-pub type Greeting = Result<Welcome, WrongFolder>;
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Welcome {
-    pub witness: Witness,
+/// What a server says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// None while the folder is empty.
+    pub database: Option<u64>,
     pub block_size: usize,
-    /// Present for [`Purpose::Membership`].
-    pub roster: Option<Roster>,
+    pub seat: Option<usize>,
+    pub seats: Seats,
+    pub decree: Arc<Decree>,
+    pub witness: Witness,
+    /// What it has seen of each of the others.
+    pub witnesses: [Option<Witness>; MAX_MIRRORS],
+    /// Whether, for all it knows, it holds everything that its seat has confirmed.
+    pub is_whole: bool,
+    pub votes: bool,
+    pub state: MirrorState,
+    pub disk_use: DiskUse,
+}
+
+/// The server's first message on a connection that stays open.
+pub type Greeting = Result<Witness, Refusal>;
+
+#[derive(Clone, Copy, Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum Refusal {
+    #[error(transparent)]
+    WrongFolder(#[from] WrongFolder),
+    #[error("the server has not taken that seat of the mirror set")]
+    NotSeated,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,33 +115,105 @@ pub enum ToServer<R = Request> {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     Tick(u32),
+    /// Makes every later reading of the clock at least this.
+    RaiseClock(u64),
     Append(Lsn, Bytes),
     Trim(Lsn),
     LogExtent(LifeId),
+    /// The mirror must hold the log up to the end of the range.
     ReadLog(LifeId, Range<Lsn>),
     ReadBlock(BlockId),
     WriteBlocks(Vec<Page>),
     StoredVersions(Vec<BlockId>),
+
     Contacts,
-    SwapView(View, Vec<Joiner>),
-    /// Checks some of the stored blocks, from this one on.
-    VerifyBlocks(BlockId),
+    /// Answered after any view that may be decided already has been pushed.
+    SettleView,
+    SwapView(Arc<View>, Vec<Joiner>),
+    /// Reads some of the stored blocks from disk, from this one on.
+    ScanBlocks(BlockId),
     VerifyLogs,
+
+    /// The last decree, and the view that the proposer wishes for.
+    Prepare(Ballot, Arc<Decree>, Arc<View>),
+    Accept(Ballot, Arc<Decree>),
+    Learn(Arc<Decree>),
+    /// Announces the sender's new incarnation, which is among these.
+    Claim(Seats),
+    /// The sender has the decree of this number.
+    Summarize(u64),
+    /// Which blocks have been written since this point.
+    Changes(Option<Witness>),
+    FetchBlocks(Vec<BlockId>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
     Done,
-    Tick(Timestamp),
+    Reading(u64),
     Extent(Range<Lsn>),
-    Appends(Vec<Bytes>),
+    /// Where the first begins. Any before it in the range have been trimmed.
+    Appends(Lsn, Vec<Bytes>),
     Block(Page),
     Versions(Vec<Version>),
+
     Contacts(Vec<Contact>),
     /// Whether the view was installed. The roster that shows why has been pushed already.
     Swapped(bool),
-    /// What was found, and the block to go on from.
-    Verified(Verification, Option<BlockId>),
+    /// None past the last block.
+    Scanned(Option<Scan>),
+    LogDamage(Option<String>),
+
+    Promised(Promise),
+    Objected(Objection),
+    Claimed(Box<Inheritance>),
+    Summary(Box<Summary>),
+    Changes(Box<Changes>),
+    Fetched(Vec<Result<Page, Error>>),
+}
+
+impl Answer {
+    #[track_caller]
+    pub fn mismatched(&self) -> ! {
+        panic!("storage gave the answer to another kind of request: {self:?}")
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Scan {
+    /// The blocks that have been written.
+    pub found: Vec<(BlockId, Result<Version, Error>)>,
+    pub next: BlockId,
+    /// How far through the files the scan has got.
+    pub percent: u8,
+}
+
+/// What a new incarnation takes over from each of the others, besides logs and blocks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Inheritance {
+    pub seats: Seats,
+    pub acceptor: Acceptor,
+    pub clock: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub seats: Seats,
+    /// Left out unless it is newer than the asker's.
+    pub decree: Option<Arc<Decree>>,
+    pub logs: Extents,
+    /// How far it has copied each of the others' blocks.
+    pub cursors: [Option<Witness>; MAX_MIRRORS],
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Changes {
+    /// None if the mirror no longer knows, so that all blocks must be compared.
+    pub written: Option<Vec<(BlockId, Version)>>,
+    /// The point that they lead up to.
+    pub through: Witness,
+    /// Whether that point is short of the present.
+    pub has_more: bool,
 }
 
 /// Every message after the greeting is a pair of the folder's progress and one of these.
@@ -120,19 +223,23 @@ pub enum ToClient {
     Beat {
         disk_full: bool,
     },
-    /// The view is left out unless it has changed.
-    Roster(Option<Arc<View>>, Vec<Joiner>),
+    /// Sent first, and ahead of any answer that follows a change.
+    Seats(Seats),
+    /// The decree is left out unless it has changed.
+    Roster(Option<Arc<Decree>>, Vec<Joiner>),
     /// The answer to every request that this connection has made or will make.
     Fenced,
 }
 
 pub type Envelope = (Progress, ToClient);
 
-/// What a check of the server's disk found.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What a check of the mirrors' disks found.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Verification {
-    /// How many stored blocks were read.
+    /// How many stored blocks were read, on the mirror that has most.
     pub blocks: u64,
     /// A line for each piece of damage.
     pub problems: Vec<String>,
+    /// The addresses of the mirrors that could not be checked.
+    pub unreachable: Vec<String>,
 }

@@ -2,16 +2,19 @@
 //!
 //! | Observation | Numbers | Meaning |
 //! | --- | --- | --- |
-//! | `view-member`, `view-unretired` | life | Part of the `view` that follows. |
-//! | `view` | last life | Storage shows a view. |
-//! | `life-served` | life | Storage has let a life tick, read or write. |
-//! | `log-durable`, `log-trimmed` | life, position | Storage has synced or trimmed a log. |
-//! | `block-stored` | block, version | Storage has replaced a block. |
+//! | `mirrors` | count | The mirror set has this many seats. |
+//! | `view-member` | life | Part of the `view` that follows. |
+//! | `view-unretired` | life, log end | The same. |
+//! | `view` | decree, last life | A mirror shows a view. |
+//! | `life-served` | life, folder | A mirror has let a life tick, read or write. |
+//! | `log-durable` | life, position, folder | A mirror has synced a log. |
+//! | `log-confirmed`, `log-trimmed` | life, position | A life was told so, or a mirror has trimmed. |
+//! | `block-stored` | block, version, folder, run | A mirror has replaced a block. |
 //! | `lock` | life, block, mode | A node's lock is now none (0), shared (1) or exclusive (2). |
 //! | `change` | life, block, version, log end | A node has logged a change. |
 //! | `block-leaves` | life, block, version | A node has sent a block to another. |
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use baton_model::HashMap;
@@ -29,26 +32,53 @@ struct Change {
     log_end: u64,
 }
 
+/// How far each mirror's folder has got with one block or log.
+#[derive(Default)]
+struct Copies {
+    each: BTreeMap<u64, u64>,
+    /// The furthest that a majority has ever got.
+    on_majority: u64,
+}
+
+impl Copies {
+    fn reach(&mut self, folder: u64, point: u64, quorum: usize) {
+        self.each.insert(folder, point);
+        let mut points: Vec<_> = self.each.values().copied().collect();
+        points.sort_unstable();
+        self.on_majority =
+            self.on_majority.max(points.into_iter().nth_back(quorum - 1).unwrap_or(0));
+    }
+}
+
 #[derive(Default)]
 struct Block {
     /// The change that made each version, from version 1.
     changes: Vec<Change>,
-    stored: u64,
+    stored: Copies,
+    /// The run of the server that last stored it in each folder, and the version.
+    last_write: BTreeMap<u64, (u64, u64)>,
     /// Each holder's life and mode.
     holders: Vec<(u64, u64)>,
 }
 
 #[derive(Default)]
 struct Log {
-    durable: u64,
+    durable: Copies,
+    confirmed: u64,
+    /// Where a view has ended it.
+    end: Option<u64>,
+    /// The folders whose servers have served its life since it was fenced.
+    served_late: BTreeSet<u64>,
     untrimmed: VecDeque<Change>,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 struct View {
+    decree: u64,
     last_life: u64,
     members: Vec<u64>,
-    unretired: Vec<u64>,
+    /// Each with its log's end.
+    unretired: BTreeMap<u64, u64>,
 }
 
 impl View {
@@ -59,6 +89,7 @@ impl View {
 
 #[derive(Default)]
 struct Rules {
+    mirrors: usize,
     view: View,
     next_view: View,
     logs: HashMap<u64, Log>,
@@ -79,15 +110,19 @@ impl Rules {
     fn observe(&mut self, name: &str, numbers: &[u64]) -> Verdict {
         match (name, numbers) {
             ("view-member", &[life]) => self.next_view.members.push(life),
-            ("view-unretired", &[life]) => self.next_view.unretired.push(life),
-            ("view", &[last_life]) => self.install(last_life)?,
-            ("life-served", &[life]) => self.serve(life)?,
-            ("log-durable", &[life, end]) => {
-                self.serve(life)?;
-                self.logs.entry(life).or_default().durable = end;
+            ("view-unretired", &[life, end]) => drop(self.next_view.unretired.insert(life, end)),
+            ("view", &[decree, last_life]) => self.install(decree, last_life)?,
+            ("mirrors", &[count]) => self.mirrors = self.mirrors.max(count as usize),
+            ("life-served", &[life, folder]) => self.serve(life, folder)?,
+            ("log-durable", &[life, end, folder]) => {
+                let quorum = self.quorum();
+                self.logs.entry(life).or_default().durable.reach(folder, end, quorum);
             }
+            ("log-confirmed", &[life, end]) => self.confirm(life, end)?,
             ("log-trimmed", &[life, end]) => self.forget_log(life, end, Checker::Rule(9))?,
-            ("block-stored", &[block, version]) => self.store(block, version)?,
+            ("block-stored", &[block, version, folder, run]) => {
+                self.store(block, version, folder, run)?
+            }
             // What a fenced life does in its own memory harms nobody.
             ("lock" | "change" | "block-leaves", &[life, ..]) if self.view.fences(life) => {}
             ("lock", &[life, block, mode]) => self.lock(life, block, mode)?,
@@ -101,28 +136,57 @@ impl Rules {
     }
 
     fn durable_end(&self, life: u64) -> u64 {
-        self.logs.get(&life).map_or(0, |log| log.durable)
+        self.logs.get(&life).map_or(0, |log| log.end.unwrap_or(log.durable.on_majority))
+    }
+
+    fn quorum(&self) -> usize {
+        self.mirrors / 2 + 1
+    }
+
+    fn confirm(&mut self, life: u64, end: u64) -> Verdict {
+        let durable = self.durable_end(life);
+        require!(Checker::Rule(3), end <= durable, "life {life} was told {end}, past {durable}");
+        let log = self.logs.entry(life).or_default();
+        log.confirmed = log.confirmed.max(end);
+        Ok(())
     }
 
     fn is_durable(&self, change: &Change) -> bool {
         change.log_end <= self.durable_end(change.life)
     }
 
-    fn install(&mut self, last_life: u64) -> Verdict {
-        let view = View { last_life, ..std::mem::take(&mut self.next_view) };
+    fn install(&mut self, decree: u64, last_life: u64) -> Verdict {
+        let view = View { decree, last_life, ..std::mem::take(&mut self.next_view) };
+        if decree <= self.view.decree {
+            let agrees = decree < self.view.decree || view == self.view;
+            require!(Checker::Rule(1), agrees, "mirrors show both {view:?} and {:?}", self.view);
+            return Ok(());
+        }
         let old = std::mem::replace(&mut self.view, view);
         let back = self.view.members.iter().find(|&&life| old.fences(life));
         require!(Checker::Rule(5), back.is_none(), "life {back:?} is back");
-        for life in old.members.into_iter().chain(old.unretired) {
-            if self.view.fences(life) && !self.view.unretired.contains(&life) {
+        for (&life, &end) in &self.view.unretired {
+            let log = self.logs.entry(life).or_default();
+            let is_final = *log.end.get_or_insert(end) == end;
+            let is_sound = is_final && (log.confirmed..=log.durable.on_majority).contains(&end);
+            require!(Checker::Rule(3), is_sound, "life {life}'s log cannot end at {end}");
+        }
+        for life in old.members.into_iter().chain(old.unretired.into_keys()) {
+            if self.view.fences(life) && !self.view.unretired.contains_key(&life) {
                 self.forget_log(life, self.durable_end(life), Checker::Rule(16))?;
             }
         }
         Ok(())
     }
 
-    fn serve(&self, life: u64) -> Verdict {
-        require!(Checker::Fencing, !self.view.fences(life), "storage served fenced life {life}");
+    /// A mirror that has not heard of a fence may still answer, but never a majority.
+    fn serve(&mut self, life: u64, folder: u64) -> Verdict {
+        if self.view.fences(life) {
+            let quorum = self.quorum();
+            let late = &mut self.logs.entry(life).or_default().served_late;
+            late.insert(folder);
+            require!(Checker::Fencing, late.len() < quorum, "storage served fenced life {life}");
+        }
         Ok(())
     }
 
@@ -130,7 +194,7 @@ impl Rules {
     fn forget_log(&mut self, life: u64, end: u64, checker: Checker) -> Verdict {
         let untrimmed = &mut self.logs.entry(life).or_default().untrimmed;
         while let Some(change) = untrimmed.pop_front_if(|change| change.log_end <= end) {
-            let stored = self.blocks[&change.block].stored;
+            let stored = self.blocks[&change.block].stored.on_majority;
             require!(checker, stored >= change.version, "{change:?} is dropped at v{stored}");
         }
         Ok(())
@@ -172,9 +236,14 @@ impl Rules {
         Ok(())
     }
 
-    fn store(&mut self, id: u64, version: u64) -> Verdict {
+    fn store(&mut self, id: u64, version: u64, folder: u64, run: u64) -> Verdict {
         self.has_left(id, version)?;
-        let before = std::mem::replace(&mut self.blocks.entry(id).or_default().stored, version);
+        let (quorum, block) = (self.quorum(), self.blocks.entry(id).or_default());
+        block.stored.reach(folder, version, quorum);
+        // Between two runs, a mirror's folder may have been replaced by an older copy.
+        let last = block.last_write.insert(folder, (run, version));
+        let before =
+            last.filter(|&(by, _)| by == run || quorum == 1).map_or(0, |(_, before)| before);
         require!(
             Checker::Rule(2),
             before <= version,

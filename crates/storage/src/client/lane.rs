@@ -1,91 +1,111 @@
-//! One connection's worth of requests, kept going across reconnections.
+//! One connection's worth of requests to one mirror, kept going across reconnections.
 //!
-//! A request is sent when it is made, and kept until it is answered. A new connection starts by
-//! resending the unanswered ones in their original order.
+//! A request is sent when it is made, and kept until it is answered or its caller gives up. A new
+//! connection starts by resending those in their original order. A mirror that cannot keep up is
+//! not sent what the others have settled meanwhile: it copies that from them.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use baton_host::{until, until_true};
 use baton_wire::{Receiver, Sender};
-use futures::future::select;
+use futures::future::{Either, select};
+use futures::{FutureExt, select_biased};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
-use super::link::{ConnectError, Link};
+use super::link::{ConnectError, Connection, Link};
 use crate::Error;
-use crate::history::Progress;
+use crate::history::Witness;
 use crate::protocol::{Answer, BEAT, Envelope, Purpose, Request, SILENT_BEATS, ToClient, ToServer};
+use crate::seats::Incarnation;
 
 const HEARTBEAT: Duration = Duration::from_millis(50);
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const LONGEST_RETRY: Duration = Duration::from_millis(100);
+/// Requests are held back while this many bytes wait to be sent.
+const MAX_BACKLOG: usize = 4 << 20;
+
+/// An answer, and who gave it.
+pub type Reply = (Incarnation, Result<Answer, Error>);
 
 /// Closes when dropped.
-pub struct Lane(Arc<Mutex<Calls>>);
+pub struct Lane(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    calls: Mutex<Calls>,
+    /// A request has been held back, or the lane has closed.
+    stirred: Notify,
+}
 
 #[derive(Default)]
 struct Calls {
     sender: Option<Sender>,
     last_id: u64,
-    unanswered: BTreeMap<u64, (Request, oneshot::Sender<Result<Answer, Error>>)>,
+    /// The connection has been sent the requests up to this one.
+    sent: u64,
+    unanswered: BTreeMap<u64, (Arc<Request>, oneshot::Sender<Reply>)>,
     closed: bool,
 }
 
+/// A request under way. Dropping it gives the request up.
+pub struct Call {
+    /// Until it is answered.
+    lane: Option<Arc<Shared>>,
+    id: u64,
+    reply: oneshot::Receiver<Reply>,
+}
+
 impl Lane {
-    /// Connects in the background. The answers are read on `worker`.
-    pub fn open(worker: usize, link: &Arc<Link>, purpose: Purpose) -> Self {
-        let driver = Driver { calls: Arc::default(), link: link.clone(), purpose };
-        let lane = Self(driver.calls.clone());
-        baton_host::spawn_on(worker, move || driver.run(None));
+    /// Connects in the background, once the seat exists. The answers are read on `worker`, or else
+    /// on this thread.
+    pub fn open(worker: Option<usize>, link: &Arc<Link>, seat: usize, purpose: Purpose) -> Self {
+        let driver = Driver { lane: Arc::default(), link: link.clone(), seat, purpose };
+        let lane = Self(driver.lane.clone());
+        match worker {
+            Some(worker) => baton_host::spawn_on(worker, move || driver.run()),
+            None => baton_host::spawn(driver.run()),
+        }
         lane
     }
 
-    /// Starts with a connection that is already up. The answers are read on this thread.
-    pub fn over(
-        (sender, receiver): (Sender, Receiver),
-        link: &Arc<Link>,
-        purpose: Purpose,
-    ) -> Self {
-        let driver = Driver { calls: Arc::default(), link: link.clone(), purpose };
-        let lane = Self(driver.calls.clone());
-        driver.resume(&sender);
-        baton_host::spawn(driver.run(Some((sender, receiver))));
-        lane
-    }
-
-    pub fn call(
-        &self,
-        request: Request,
-    ) -> impl Future<Output = Result<Answer, Error>> + Send + use<> {
-        let (answer, answered) = oneshot::channel();
-        let mut calls = self.0.lock();
+    pub fn call(&self, request: Arc<Request>) -> Call {
+        let (answer, reply) = oneshot::channel();
+        let calls = &mut *self.0.calls.lock();
+        let id = calls.last_id + 1;
         if !calls.closed {
-            calls.last_id += 1;
-            let id = calls.last_id;
-            if let Some(sender) = &calls.sender {
-                sender.send(&ToServer::Call(id, &request));
+            match &calls.sender {
+                Some(sender) if calls.sent == calls.last_id && sender.backlog() < MAX_BACKLOG => {
+                    sender.send(&ToServer::Call(id, &*request));
+                    calls.sent = id;
+                }
+                Some(_) => self.0.stirred.notify_waiters(),
+                None => {}
             }
+            calls.last_id = id;
             calls.unanswered.insert(id, (request, answer));
         }
-        async { answered.await.unwrap_or(Err(Error::Fenced)) }
+        Call { lane: Some(self.0.clone()), id, reply }
     }
 
     /// Sends a message that has no answer, if the connection is up.
     pub fn tell(&self, message: &ToServer) {
-        if let Some(sender) = &self.0.lock().sender {
+        if let Some(sender) = &self.0.calls.lock().sender {
             sender.send(message);
         }
     }
 
     pub fn is_connected(&self) -> bool {
-        self.0.lock().sender.is_some()
+        self.0.calls.lock().sender.is_some()
     }
 
     pub fn close(&self) {
-        close(&self.0);
+        self.0.close();
     }
 }
 
@@ -95,97 +115,159 @@ impl Drop for Lane {
     }
 }
 
-fn close(calls: &Mutex<Calls>) {
-    let old = std::mem::replace(&mut *calls.lock(), Calls { closed: true, ..Calls::default() });
-    if let Some(sender) = old.sender {
-        sender.close();
+impl Shared {
+    fn close(&self) {
+        let closed = Calls { closed: true, ..Calls::default() };
+        let old = std::mem::replace(&mut *self.calls.lock(), closed);
+        if let Some(sender) = old.sender {
+            sender.close();
+        }
+        self.stirred.notify_waiters();
+    }
+}
+
+impl Future for Call {
+    type Output = Reply;
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Reply> {
+        let reply = ready!(self.reply.poll_unpin(cx));
+        self.lane = None;
+        Poll::Ready(reply.unwrap_or((Incarnation::default(), Err(Error::Fenced))))
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        let _freed = self.lane.take().map(|lane| lane.calls.lock().unanswered.remove(&self.id));
     }
 }
 
 /// The task that keeps a lane connected, and hands out its answers.
 struct Driver {
-    calls: Arc<Mutex<Calls>>,
+    lane: Arc<Shared>,
     link: Arc<Link>,
+    seat: usize,
     purpose: Purpose,
 }
 
 impl Driver {
-    async fn run(self, mut connection: Option<(Sender, Receiver)>) {
-        let mut retry = FIRST_RETRY;
+    async fn run(self) {
+        let closed = until_true(&self.lane.stirred, || self.lane.calls.lock().closed);
+        select(pin!(closed), pin!(self.stay_connected())).await;
+    }
+
+    async fn stay_connected(&self) {
+        let Self { link, seat, purpose, .. } = self;
+        until_true(&link.seats_changed, || link.mirrors() > *seat).await;
+        let mut failures = 0;
         loop {
-            if let Some((sender, receiver)) = connection.take() {
-                let silence = Cell::new(Duration::ZERO);
-                let reading = pin!(self.read(receiver, &silence));
-                select(reading, pin!(self.until_silent(&sender, &silence))).await;
-                sender.close();
-                self.calls.lock().sender = None;
-                retry = FIRST_RETRY;
-            }
-            if !self.forget_abandoned_calls() {
-                return;
-            }
-            let attempt = self.link.connect(self.purpose).await;
-            let is_refused = attempt.as_ref().is_err_and(ConnectError::is_permanent);
-            if self.purpose == Purpose::Membership || is_refused {
-                self.link.report(attempt.as_ref().err());
-            }
-            match attempt {
-                Ok(opened) if self.resume(&opened.0) => connection = Some(opened),
-                Ok(_) => return,
-                Err(_) => {
-                    baton_host::sleep(retry).await;
-                    retry = LONGEST_RETRY.min(retry * 2);
+            let (addresses, expected) = (link.addresses(*seat), link.incarnation(*seat));
+            let choice = failures % addresses.len().max(1);
+            let attempt = async {
+                let address = addresses.get(choice)?;
+                let attempt = link.connect(*seat, address, *purpose).await;
+                let is_refused = attempt.as_ref().is_err_and(ConnectError::is_permanent);
+                let is_watcher = matches!(purpose, Purpose::Membership | Purpose::Agreement);
+                if (is_watcher || is_refused) && (choice == 0 || attempt.is_ok()) {
+                    link.report(*seat, address, attempt.as_ref().err());
                 }
+                attempt.ok()
+            };
+            let attempt = async {
+                let connection = attempt.await;
+                if connection.is_none() {
+                    baton_host::sleep(LONGEST_RETRY.min(FIRST_RETRY * (1 << failures.min(8))))
+                        .await;
+                }
+                connection
+            };
+            let outcome = match select(pin!(attempt), pin!(self.superseded(expected))).await {
+                Either::Left((connection, _)) => Some(connection),
+                Either::Right(_) => None,
+            };
+            failures = if matches!(outcome, Some(None)) { failures + 1 } else { 0 };
+            if let Some(Some(connection)) = outcome {
+                self.serve(connection, expected).await;
             }
         }
     }
 
-    /// Keeps a long outage from piling up requests that nobody waits for. False once closed.
-    fn forget_abandoned_calls(&self) -> bool {
-        let mut calls = self.calls.lock();
-        // Later appends build on an earlier one, whether or not its caller waits.
-        calls.unanswered.retain(|_, (request, answer)| {
-            matches!(request, Request::Append(..)) || !answer.is_closed()
-        });
-        !calls.closed
+    async fn superseded(&self, incarnation: Incarnation) {
+        until_true(&self.link.seats_changed, || self.link.incarnation(self.seat) > incarnation)
+            .await;
     }
 
-    /// Tells a new connection all that the last one may have lost. False once closed.
-    fn resume(&self, sender: &Sender) -> bool {
-        let mut calls = self.calls.lock();
-        if calls.closed {
-            return false;
+    async fn serve(
+        &self,
+        Connection { sender, receiver, witness }: Connection,
+        expected: Incarnation,
+    ) {
+        self.resume(&sender);
+        let silence = Cell::new(Duration::ZERO);
+        select_biased! {
+            () = self.send_held_back(&sender).fuse() => {}
+            () = self.read(receiver, witness, &silence).fuse() => {}
+            () = self.until_silent(&sender, &silence).fuse() => {}
+            () = self.superseded(expected.max(witness.incarnation)).fuse() => {}
         }
+        sender.close();
+        self.lane.calls.lock().sender = None;
+        if self.purpose == Purpose::Membership {
+            self.link.roster_pushed(self.seat, None, Vec::new());
+        }
+    }
+
+    /// Has a new connection told all that the last one may have lost.
+    fn resume(&self, sender: &Sender) {
+        let mut calls = self.lane.calls.lock();
         if self.purpose == Purpose::Membership {
             let known = self.link.known();
             sender.send(&<ToServer>::Heartbeat(known.life));
             sender.send(&<ToServer>::Join(known.joiner.clone()));
         }
-        for (&id, (request, _)) in &calls.unanswered {
-            sender.send(&ToServer::Call(id, request));
-        }
-        calls.sender = Some(sender.clone());
-        true
+        (calls.sender, calls.sent) = (Some(sender.clone()), 0);
     }
 
-    async fn read(&self, mut receiver: Receiver, silence: &Cell<Duration>) {
-        let mut seen = Progress::default();
+    async fn send_held_back(&self, sender: &Sender) {
+        while !sender.is_closed() {
+            until(&self.lane.stirred, || {
+                let Calls { last_id, sent, unanswered, .. } = &mut *self.lane.calls.lock();
+                for (&id, (request, _)) in unanswered.range(*sent + 1..) {
+                    if sender.backlog() >= MAX_BACKLOG {
+                        return Some(());
+                    }
+                    sender.send(&ToServer::Call(id, &**request));
+                    *sent = id;
+                }
+                *sent = *last_id;
+                None
+            })
+            .await;
+            sender.drained(MAX_BACKLOG / 2).await;
+        }
+    }
+
+    async fn read(&self, mut receiver: Receiver, mut seen: Witness, silence: &Cell<Duration>) {
+        let Self { lane, link, seat, .. } = self;
         while let Ok((progress, message)) = receiver.recv::<Envelope>().await {
             silence.set(Duration::ZERO);
-            if progress != seen {
-                seen = progress;
-                self.link.saw(progress);
+            if progress != seen.progress {
+                seen.progress = progress;
+                link.saw(*seat, &seen);
             }
             match message {
                 ToClient::Answer(id, result) => {
-                    let call = self.calls.lock().unanswered.remove(&id);
+                    let call = lane.calls.lock().unanswered.remove(&id);
                     if let Some((_, answer)) = call {
-                        let _ = answer.send(result);
+                        let _ = answer.send((seen.incarnation, result));
                     }
                 }
-                ToClient::Beat { disk_full } => self.link.known().disk_full = disk_full,
-                ToClient::Roster(view, joiners) => self.link.roster_pushed(view, joiners),
-                ToClient::Fenced => return close(&self.calls),
+                ToClient::Beat { disk_full } => link.set_disk_full(*seat, disk_full),
+                ToClient::Seats(seats) => link.learn_seats(&seats),
+                ToClient::Roster(decree, joiners) => link.roster_pushed(*seat, decree, joiners),
+                ToClient::Fenced => {
+                    lane.close();
+                    std::future::pending().await
+                }
             }
         }
     }
@@ -200,7 +282,7 @@ impl Driver {
             silence.set(silence.get() + interval);
             if sends_heartbeats {
                 sender.send(&<ToServer>::Heartbeat(self.link.known().life));
-            } else if !self.calls.lock().unanswered.is_empty() {
+            } else if !self.lane.calls.lock().unanswered.is_empty() {
                 // A machine that lost power resets a connection only when something arrives on it.
                 sender.send(&<ToServer>::Heartbeat(None));
             }

@@ -1,15 +1,19 @@
-//! What all of one client's connections share: how to reach the server, and what it has said.
+//! What all of one client's connections share: how to reach each mirror, and what they have said.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use baton_model::{LifeId, View};
+use baton_model::LifeId;
 use baton_wire::{Receiver, Secret, Sender, WireError};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use crate::history::{Progress, Witness, WrongFolder};
-use crate::protocol::{Greeting, Hello, PROTOCOL, Purpose};
+use crate::agreement::Decree;
+use crate::history::Witness;
+use crate::protocol::{Greeting, Hello, PROTOCOL, Purpose, Refusal, Report};
+use crate::seats::{Incarnation, MAX_MIRRORS, Seats, quorum};
 use crate::{Joiner, Roster};
 
 /// Short enough that an attempt made during a partition does not outlast it by much.
@@ -22,7 +26,9 @@ pub enum ConnectError {
     #[error("the server did not answer in time")]
     TimedOut,
     #[error(transparent)]
-    WrongFolder(#[from] WrongFolder),
+    Refused(#[from] Refusal),
+    #[error("the server has an empty folder, and is waiting for all of the other mirrors")]
+    Empty,
 }
 
 impl ConnectError {
@@ -30,39 +36,69 @@ impl ConnectError {
     pub fn is_permanent(&self) -> bool {
         match self {
             Self::Wire(error) => error.is_permanent(),
-            Self::TimedOut => false,
-            Self::WrongFolder(_) => true,
+            Self::TimedOut | Self::Empty | Self::Refused(Refusal::NotSeated) => false,
+            Self::Refused(Refusal::WrongFolder(_)) => true,
         }
     }
 }
 
+pub struct Connection {
+    pub sender: Sender,
+    pub receiver: Receiver,
+    /// The server, as it was when it greeted.
+    pub witness: Witness,
+}
+
 pub struct Link {
-    address: String,
+    /// The addresses that the operator gave.
+    pub seeds: Vec<String>,
     secret: Secret,
     known: Mutex<Known>,
+    /// Copies of what every operation needs, so that it takes no lock. Zero is a missing seat.
+    incarnations: [AtomicU64; MAX_MIRRORS],
+    disks_full: [AtomicBool; MAX_MIRRORS],
+    /// The seat that was last the first to answer.
+    fastest: AtomicUsize,
+    pub seats_changed: Notify,
     pub roster_changed: Notify,
 }
 
 #[derive(Default)]
 pub struct Known {
-    witness: Option<Witness>,
+    pub database: u64,
     pub block_size: usize,
+    pub seats: Seats,
+    pub mirrors: [KnownMirror; MAX_MIRRORS],
+    pub decree: Arc<Decree>,
     pub roster: Roster,
     pub joiner: Option<Joiner>,
     /// The life that heartbeats speak for.
     pub life: Option<LifeId>,
-    pub disk_full: bool,
+}
+
+#[derive(Default)]
+pub struct KnownMirror {
+    /// Where it last answered.
+    pub reached_at: Option<String>,
+    pub witness: Option<Witness>,
+    /// Those who ask it to join, and the number of the decree that it had when it said so.
+    pub joiners: Vec<Joiner>,
+    decree: u64,
     pub trouble: Option<String>,
     /// Whether `trouble` is one that an operator must see to.
     is_refused: bool,
 }
 
 impl Link {
-    pub fn new(address: &str, secret: &Secret) -> Self {
+    pub fn new(seeds: Vec<String>, secret: &Secret) -> Self {
         Self {
-            address: address.to_owned(),
+            seeds,
             secret: secret.clone(),
             known: Mutex::default(),
+            incarnations: Default::default(),
+            disks_full: Default::default(),
+            fastest: AtomicUsize::new(0),
+            seats_changed: Notify::new(),
             roster_changed: Notify::new(),
         }
     }
@@ -71,68 +107,155 @@ impl Link {
         self.known.lock()
     }
 
-    pub async fn connect(&self, purpose: Purpose) -> Result<(Sender, Receiver), ConnectError> {
-        let attempt = baton_host::timeout(CONNECT_TIMEOUT, self.greet(purpose)).await;
-        attempt.unwrap_or(Err(ConnectError::TimedOut))
+    pub fn incarnation(&self, seat: usize) -> Incarnation {
+        Incarnation(self.incarnations[seat].load(SeqCst))
     }
 
-    async fn greet(&self, purpose: Purpose) -> Result<(Sender, Receiver), ConnectError> {
-        let (sender, mut receiver) =
-            baton_wire::connect(&self.address, &self.secret, PROTOCOL).await?;
-        sender.send(&Hello { purpose, witness: self.known().witness });
-        let welcome = receiver.recv::<Greeting>().await??;
+    /// How many seats the set has.
+    pub fn mirrors(&self) -> usize {
+        self.incarnations.iter().take_while(|incarnation| incarnation.load(SeqCst) > 0).count()
+    }
 
+    pub fn fastest(&self) -> usize {
+        self.fastest.load(Relaxed)
+    }
+
+    pub fn answered_first(&self, seat: usize) {
+        if self.fastest() != seat {
+            self.fastest.store(seat, Relaxed);
+        }
+    }
+
+    /// Whether too few mirrors have room to make a majority.
+    pub fn is_disk_full(&self) -> bool {
+        let (mirrors, full) = (self.mirrors(), self.disks_full.iter().filter(|f| f.load(Relaxed)));
+        full.count() > mirrors - quorum(mirrors)
+    }
+
+    pub fn set_disk_full(&self, seat: usize, is_full: bool) {
+        self.disks_full[seat].store(is_full, Relaxed);
+    }
+
+    /// The addresses at which a seat's holder may be, the likeliest first.
+    pub fn addresses(&self, seat: usize) -> Vec<String> {
+        let Known { seats, mirrors, .. } = &*self.known();
+        // A server on its own knows only what it listens on, which others may be unable to dial.
+        let announced = seats.get(seat).filter(|_| seats.len() > 1).map(|seat| &seat.address);
+        let is_anothers = |address: &String| {
+            let mut reached = mirrors.iter().map(|mirror| mirror.reached_at.as_ref());
+            reached.position(|at| at == Some(address)).is_some_and(|other| other != seat)
+        };
+        let seeds = self.seeds.iter().filter(|address| !is_anothers(address));
+        let mut addresses = Vec::new();
+        for address in mirrors[seat].reached_at.iter().chain(announced).chain(seeds) {
+            if !addresses.contains(address) {
+                addresses.push(address.clone());
+            }
+        }
+        addresses
+    }
+
+    /// Asks the server at `address` about itself.
+    pub async fn survey(&self, address: &str) -> Result<Report, ConnectError> {
+        in_time(async {
+            let (sender, mut receiver) =
+                baton_wire::connect(address, &self.secret, PROTOCOL).await?;
+            sender.send(&Hello::Survey);
+            Ok(receiver.recv().await?)
+        })
+        .await
+    }
+
+    pub async fn connect(
+        &self,
+        seat: usize,
+        address: &str,
+        purpose: Purpose,
+    ) -> Result<Connection, ConnectError> {
+        in_time(async {
+            let (sender, mut receiver) =
+                baton_wire::connect(address, &self.secret, PROTOCOL).await?;
+            let database = self.known().database;
+            let witness = self.known().mirrors[seat].witness;
+            sender.send(&Hello::Open { purpose, database, seat, witness });
+            let witness = receiver.recv::<Greeting>().await??;
+            self.saw(seat, &witness);
+            if witness.incarnation >= self.incarnation(seat) {
+                self.reached(seat, address);
+            }
+            Ok(Connection { sender, receiver, witness })
+        })
+        .await
+    }
+
+    pub fn reached(&self, seat: usize, address: &str) {
+        self.known().mirrors[seat].reached_at = Some(address.to_owned());
+    }
+
+    pub fn saw(&self, seat: usize, witness: &Witness) {
+        self.known().mirrors[seat].witness.get_or_insert(*witness).update(witness);
+    }
+
+    pub fn learn_seats(&self, seats: &Seats) {
         let mut known = self.known();
-        known.block_size = welcome.block_size;
-        let witness = known.witness.get_or_insert(welcome.witness);
-        // A greeting from an earlier run can arrive late, on another connection.
-        if welcome.witness.run.began_at.control > witness.run.began_at.control {
-            witness.run = welcome.witness.run;
+        let before = known.seats.clone();
+        if !known.seats.merge(seats) {
+            return;
+        }
+        let Known { seats, mirrors, .. } = &mut *known;
+        for (index, seat) in seats.iter().enumerate() {
+            self.incarnations[index].store(seat.incarnation.0, SeqCst);
+            if before.get(index).is_some_and(|old| old.address != seat.address) {
+                mirrors[index].reached_at = None;
+            }
         }
         drop(known);
-        self.saw(welcome.witness.progress);
-        if let Some(roster) = welcome.roster {
-            self.roster_pushed(Some(roster.view), roster.joiners);
-        }
-        Ok((sender, receiver))
+        self.seats_changed.notify_waiters();
     }
 
-    pub fn saw(&self, progress: Progress) {
-        if let Some(witness) = &mut self.known().witness {
-            witness.progress = witness.progress.furthest(progress);
-        }
-    }
-
-    pub fn roster_pushed(&self, view: Option<Arc<View>>, joiners: Vec<Joiner>) {
+    /// The joiners are all whom any mirror with the newest view has heard from (rule 4).
+    pub fn roster_pushed(&self, seat: usize, pushed: Option<Arc<Decree>>, joiners: Vec<Joiner>) {
         let mut known = self.known();
-        known.roster.joiners = joiners;
-        if let Some(view) = view {
-            assert!(view.number >= known.roster.view.number, "the view went back");
-            known.joiner.take_if(|joiner| joiner.is_admitted_by(&view));
-            known.roster.view = view;
+        let Known { mirrors, decree, roster, joiner, .. } = &mut *known;
+        mirrors[seat].joiners = joiners;
+        if let Some(pushed) = pushed {
+            mirrors[seat].decree = pushed.number;
+            if pushed.number > decree.number {
+                assert!(pushed.view.number >= decree.view.number, "the view went back");
+                joiner.take_if(|joiner| joiner.is_admitted_by(&pushed.view));
+                (roster.view, *decree) = (pushed.view.clone(), pushed);
+            }
         }
+        let current = mirrors.iter().filter(|mirror| mirror.decree == decree.number);
+        roster.joiners = current.flat_map(|mirror| mirror.joiners.iter().cloned()).collect();
+        roster.joiners.sort();
+        roster.joiners.dedup();
         drop(known);
         self.roster_changed.notify_waiters();
     }
 
     /// Records how an attempt to reconnect went, and logs each new cause of failure once.
-    pub fn report(&self, failure: Option<&ConnectError>) {
+    pub fn report(&self, seat: usize, address: &str, failure: Option<&ConnectError>) {
         let trouble = failure.map(ToString::to_string);
         let is_refused = failure.is_some_and(ConnectError::is_permanent);
         let mut known = self.known();
+        let mirror = &mut known.mirrors[seat];
         // A server on an older folder exits, and "connection refused" must not hide why.
-        if known.trouble == trouble || (known.is_refused && failure.is_some() && !is_refused) {
+        if mirror.trouble == trouble || (mirror.is_refused && failure.is_some() && !is_refused) {
             return;
         }
-        (known.trouble, known.is_refused) = (trouble, is_refused);
+        (mirror.trouble, mirror.is_refused) = (trouble, is_refused);
         drop(known);
-        let address = &self.address;
         match failure {
-            None => tracing::info!("storage at {address} is back"),
-            Some(error) if error.is_permanent() => {
-                tracing::error!("refusing storage at {address}: {error}");
-            }
-            Some(error) => tracing::warn!("waiting for storage at {address}: {error}"),
+            None => tracing::info!(address, "storage is back"),
+            Some(error) if is_refused => tracing::error!(address, %error, "refusing storage"),
+            Some(error) => tracing::warn!(address, %error, "waiting for storage"),
         }
     }
+}
+
+async fn in_time<T>(
+    attempt: impl Future<Output = Result<T, ConnectError>>,
+) -> Result<T, ConnectError> {
+    baton_host::timeout(CONNECT_TIMEOUT, attempt).await.unwrap_or(Err(ConnectError::TimedOut))
 }

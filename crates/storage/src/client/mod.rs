@@ -1,64 +1,81 @@
 //! The client. It reconnects and resends by itself, so an outage of storage is only a delay.
 
+mod inspect;
 mod lane;
 mod link;
+mod reading;
+mod round;
 mod session;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use baton_model::{BlockId, LifeId, View};
+use baton_host::until;
+use baton_model::{LifeId, View};
 use baton_wire::Secret;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
-use crate::protocol::{Answer, Purpose, Request, ToServer};
-use crate::{Contact, Error, Joiner, Roster, Swap, Verification};
-use lane::Lane;
-use link::Link;
+use crate::protocol::{Answer, Purpose, Report, Request, ToServer};
+use crate::seats::quorum;
+use crate::{Contact, Error, Joiner, Roster, Swap};
 
 pub use link::ConnectError;
+pub(crate) use link::Link;
+pub(crate) use round::{Fan, Round};
 pub use session::Session;
+
+/// How long one mirror may take to get a view decided before another is asked to.
+const SWAP_PATIENCE: Duration = Duration::from_millis(40);
 
 /// The part of storage that no fence stops: the view, and the requests to join.
 ///
-/// Its connection lives on the thread that made it, and sends the server a heartbeat for the life
-/// of the newest [`Session`]. It closes when the last clone is dropped.
+/// Its connections live on the thread that made it, and send each mirror a heartbeat for the life
+/// of the newest [`Session`]. They close when the last clone is dropped.
 #[derive(Clone)]
 pub struct Storage {
     link: Arc<Link>,
-    lane: Arc<Lane>,
+    fan: Fan,
 }
 
 impl Storage {
-    /// Makes one attempt to connect. From then on the client accepts only this database, at this
-    /// point in its history or a later one.
-    pub async fn connect(address: &str, secret: &Secret) -> Result<Self, ConnectError> {
-        let link = Arc::new(Link::new(address, secret));
-        let connection = link.connect(Purpose::Membership).await?;
-        let lane = Arc::new(Lane::over(connection, &link, Purpose::Membership));
-        Ok(Self { link, lane })
+    /// Makes one attempt to reach any of `addresses`, which commas separate, and learns of the other
+    /// mirrors from it. From then on the client accepts only this database, at this point in its
+    /// history or a later one.
+    pub async fn connect(addresses: &str, secret: &Secret) -> Result<Self, ConnectError> {
+        let link = Arc::new(Link::new(addresses.split(',').map(str::to_owned).collect(), secret));
+        let (address, report) = first_report(&link).await?;
+        let (Some(database), Some(seat)) = (report.database, report.seat) else {
+            return Err(ConnectError::Empty);
+        };
+        link.known().database = database;
+        link.known().block_size = report.block_size;
+        link.learn_seats(&report.seats);
+        link.reached(seat, address);
+        link.saw(seat, &report.witness);
+        link.roster_pushed(seat, Some(report.decree), Vec::new());
+        Ok(Self { fan: Fan::open(None, &link, Purpose::Membership), link })
     }
 
     pub fn block_size(&self) -> usize {
         self.link.known().block_size
     }
 
-    /// Whether the connection is up. A silent one counts as up for two seconds.
-    pub fn is_connected(&self) -> bool {
-        self.lane.is_connected()
-    }
-
-    /// Why attempts to reconnect fail, until one succeeds.
+    /// Why attempts to reconnect fail, while too few succeed to make a majority.
     pub fn trouble(&self) -> Option<String> {
-        self.link.known().trouble.clone()
+        let known = self.link.known();
+        let troubles = known.mirrors.iter().filter_map(|mirror| mirror.trouble.clone());
+        troubles.into_iter().nth(known.seats.len() - quorum(known.seats.len()))
     }
 
-    /// The latest roster that the server has pushed.
+    /// The latest roster that the mirrors have pushed.
     pub fn roster(&self) -> Roster {
         self.link.known().roster.clone()
     }
 
     /// Waits until the roster differs from `known`.
     pub async fn watch(&self, known: &Roster) -> Roster {
-        baton_host::until(&self.link.roster_changed, || {
+        until(&self.link.roster_changed, || {
             let roster = &self.link.known().roster;
             let same = roster.view.number == known.view.number && roster.joiners == known.joiners;
             (!same).then(|| roster.clone())
@@ -68,60 +85,80 @@ impl Storage {
 
     /// The current view, by a round trip.
     pub async fn view(&self) -> Arc<View> {
-        // The server pushes a new view ahead of any later answer.
-        self.contacts().await;
+        // A mirror pushes a new view ahead of any later answer.
+        self.fan.on_majority(Request::SettleView).await.expect("the view is never refused");
         self.roster().view
     }
 
     /// Installs `next` if its number follows the current view's, and exactly `joiners` are asking
     /// to join (rule 4).
     pub async fn swap_view(&self, next: View, joiners: &[Joiner]) -> Result<Swap, Error> {
-        match self.lane.call(Request::SwapView(next, joiners.to_vec())).await? {
+        let (next, mut joiners, roster) = (Arc::new(next), joiners.to_vec(), self.roster());
+        joiners.sort();
+        if joiners != roster.joiners || next.number > roster.view.number.next() {
+            return Ok(Swap::Outdated(roster));
+        }
+        // Each mirror checks the part of the list that came from it.
+        let request = |seat: usize| {
+            let mut heard = self.link.known().mirrors[seat].joiners.clone();
+            heard.retain(|joiner| joiners.contains(joiner));
+            Request::SwapView(next.clone(), heard)
+        };
+        match self.fan.on_any(SWAP_PATIENCE, request).await? {
             Answer::Swapped(true) => Ok(Swap::Installed),
             Answer::Swapped(false) => Ok(Swap::Outdated(self.roster())),
-            other => mismatched(&other),
+            other => other.mismatched(),
         }
     }
 
     /// Keeps asking to join, across reconnections, until admitted or called with `None`.
     pub fn ask_to_join(&self, joiner: Option<Joiner>) {
         self.link.known().joiner.clone_from(&joiner);
-        self.lane.tell(&ToServer::Join(joiner));
+        self.tell(&ToServer::Join(joiner));
     }
 
-    /// How well storage hears each member, by one cheap round trip.
+    /// How well storage hears each member, by one cheap round trip to a majority. A member is as
+    /// well heard as by the best of those.
     pub async fn contacts(&self) -> Vec<Contact> {
-        match self.lane.call(Request::Contacts).await.expect("contacts are never refused") {
-            Answer::Contacts(contacts) => contacts,
-            other => mismatched(&other),
-        }
-    }
-
-    /// Has the server read every stored block and log back from its disk, and check it.
-    pub async fn verify(&self) -> Result<Verification, Error> {
-        let mut all = Verification::default();
-        let mut request = Some(Request::VerifyLogs);
-        while let Some(current) = request {
-            let (found, next) = match self.lane.call(current).await? {
-                Answer::Verified(found, next) => (found, next),
-                other => mismatched(&other),
-            };
-            all.blocks += found.blocks;
-            all.problems.extend(found.problems);
-            request = next.map(|from: BlockId| Request::VerifyBlocks(from));
-        }
-        Ok(all)
+        let round = self.fan.on_majority(Request::Contacts).await;
+        let round = round.expect("contacts are never refused");
+        let lists = round.answers().map(|(_, answer)| match answer {
+            Answer::Contacts(contacts) => contacts.iter().copied(),
+            other => other.mismatched(),
+        });
+        let mut contacts: Vec<_> = lists.flatten().collect();
+        contacts.sort_by_key(|contact| (contact.life, contact.closed, contact.silent_for));
+        contacts.dedup_by_key(|contact| contact.life);
+        contacts
     }
 
     /// Opens the connections of an admitted life, on the workers.
     pub fn session(&self, life: LifeId) -> Session {
         self.link.known().life = Some(life);
-        self.lane.tell(&ToServer::Heartbeat(Some(life)));
+        self.tell(&ToServer::Heartbeat(Some(life)));
         Session::open(&self.link, life)
+    }
+
+    fn tell(&self, message: &ToServer) {
+        self.fan.lanes().iter().for_each(|lane| lane.tell(message));
     }
 }
 
-#[track_caller]
-fn mismatched(answer: &Answer) -> ! {
-    panic!("storage gave the answer to another kind of request: {answer:?}")
+/// The first report from a server that has a seat. If none has, the failure that says most.
+async fn first_report(link: &Link) -> Result<(&String, Report), ConnectError> {
+    let survey = async |address| (address, link.survey(String::as_str(address)).await);
+    let mut surveys: FuturesUnordered<_> = link.seeds.iter().map(survey).collect();
+    let mut failures = Vec::new();
+    while let Some((address, result)) = surveys.next().await {
+        match result {
+            Ok(report) if report.seat.is_some() && !report.seats.is_empty() => {
+                return Ok((address, report));
+            }
+            Ok(_) => failures.push(ConnectError::Empty),
+            Err(error) => failures.push(error),
+        }
+    }
+    let weight =
+        |error: &ConnectError| (error.is_permanent(), matches!(error, ConnectError::Empty));
+    Err(failures.into_iter().max_by_key(weight).expect("there is an address"))
 }

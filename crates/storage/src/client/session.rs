@@ -1,59 +1,65 @@
 //! One life's access to blocks, logs and the clock.
 //!
 //! Each worker has its own connections for ticks and for reads, so their answers arrive on the
-//! thread that waits for them. Appends share one connection, which keeps them in order.
+//! thread that waits for them. Appends share one connection to each mirror, which keeps them in order.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use baton_model::{BlockId, LifeId, Lsn, Page, Timestamp, Version};
+use baton_model::{BlockId, LifeId, Lsn, Page, Version};
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
 use super::lane::Lane;
 use super::link::Link;
-use super::mismatched;
-use crate::Error;
-use crate::protocol::{
-    Answer, MAX_APPEND, MAX_LOG_READ, MAX_VERSIONS, MAX_WRITE, Purpose, Request,
-};
+use super::reading;
+use super::round::Fan;
+use crate::agreement::furthest;
+use crate::protocol::{Answer, MAX_APPEND, MAX_VERSIONS, MAX_WRITE, Purpose, Request};
+use crate::{Error, Ticks};
 
 /// How many parts of big reads and writes are under way at a time.
 const WINDOW: usize = 8;
+/// A log is read in parts of this size.
+const LOG_PART: u64 = 64 << 10;
+/// How long one mirror may take over a part of a log before another is asked.
+const LOG_PATIENCE: Duration = Duration::from_millis(40);
 
 /// Closes when the last clone is dropped.
 #[derive(Clone)]
-pub struct Session(Arc<Lanes>);
+pub struct Session(Arc<Fans>);
 
-struct Lanes {
+struct Fans {
     link: Arc<Link>,
     life: LifeId,
     block_size: usize,
-    ticks: Vec<Lane>,
-    reads: Vec<Lane>,
-    appends: Lane,
-    writes: Lane,
+    ticks: Vec<Fan>,
+    reads: Vec<Fan>,
+    appends: Fan,
+    writes: Fan,
     write_window: Semaphore,
-    recovery: Lane,
+    recovery: Fan,
 }
 
 impl Session {
     pub(super) fn open(link: &Arc<Link>, life: LifeId) -> Self {
         let last_worker = baton_host::workers() - 1;
-        let on_each_worker =
-            |purpose| (0..=last_worker).map(|worker| Lane::open(worker, link, purpose)).collect();
+        let on = |worker, purpose| Fan::open(Some(worker), link, purpose);
+        let on_each = |purpose| (0..=last_worker).map(|worker| on(worker, purpose)).collect();
         let block_size = link.known().block_size;
-        Self(Arc::new(Lanes {
+        Self(Arc::new(Fans {
             link: link.clone(),
             life,
             block_size,
-            ticks: on_each_worker(Purpose::Commits(life)),
-            reads: on_each_worker(Purpose::Bulk(life)),
-            appends: Lane::open(0, link, Purpose::Commits(life)),
-            writes: Lane::open(last_worker, link, Purpose::Bulk(life)),
+            ticks: on_each(Purpose::Commits(life)),
+            reads: on_each(Purpose::Bulk(life)),
+            appends: on(0, Purpose::Commits(life)),
+            writes: on(last_worker, Purpose::Bulk(life)),
             write_window: Semaphore::new(WINDOW),
-            recovery: Lane::open(last_worker, link, Purpose::Bulk(life)),
+            recovery: on(last_worker, Purpose::Bulk(life)),
         }))
     }
 
@@ -67,70 +73,68 @@ impl Session {
 
     /// Fails every present and future call with [`Error::Fenced`].
     pub fn close(&self) {
-        let Lanes { ticks, reads, appends, writes, recovery, .. } = &*self.0;
-        ticks.iter().chain(reads).chain([appends, writes, recovery]).for_each(Lane::close);
+        self.0.close();
     }
 
-    /// Whether the server is out of room. New writing transactions should then be refused.
+    /// Whether storage is out of room. New writing transactions should then be refused.
     pub fn is_disk_full(&self) -> bool {
-        self.0.link.known().disk_full
+        self.0.link.is_disk_full()
     }
 
-    /// Returns the first of `count` timestamps, all higher than any issued before this call.
-    /// The request is sent when called.
-    pub fn tick(
-        &self,
-        count: u32,
-    ) -> impl Future<Output = Result<Timestamp, Error>> + Send + use<> {
-        let answer = self.0.ticks[baton_host::worker()].call(Request::Tick(count));
-        async {
-            match answer.await? {
-                Answer::Tick(first) => Ok(first),
-                other => mismatched(&other),
-            }
-        }
+    /// Returns `count` timestamps, all higher than any issued before this call. The request is sent
+    /// when called.
+    pub fn tick(&self, count: u32) -> impl Future<Output = Result<Ticks, Error>> + Send + use<> {
+        reading::tick(&self.0.ticks[baton_host::worker()], count)
     }
 
     /// Adds `bytes` to this life's log, whole or not at all, and resolves once they are durable.
     /// The request is sent when called. A log starts at `Lsn(0)`, and `at` is where the last
-    /// append ended. While the disk is full, an append waits.
+    /// append ended, whose future must not be dropped early. While the disk is full, an append waits.
     pub fn append(
         &self,
         at: Lsn,
         bytes: Bytes,
     ) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         assert!((1..=MAX_APPEND).contains(&bytes.len()), "an append of {} bytes", bytes.len());
-        let answer = self.0.appends.call(Request::Append(at, bytes));
-        async { answer.await.map(drop) }
+        let (life, end) = (self.0.life, at.0 + bytes.len() as u64);
+        let confirmed = self.0.appends.on_majority(Request::Append(at, bytes));
+        async move {
+            confirmed.await?;
+            baton_host::observe!("log-confirmed", life.0.into(), end);
+            Ok(())
+        }
     }
 
     /// Drops the durable appends that end at or before `before`.
     pub async fn trim(&self, before: Lsn) -> Result<(), Error> {
-        self.0.writes.call(Request::Trim(before)).await.map(drop)
+        self.0.writes.on_majority(Request::Trim(before)).await.map(drop)
     }
 
-    /// The durable part of a log. Once its life is fenced, this never changes.
+    /// The durable part of a log. Once its life is fenced, this never changes. Until then it holds
+    /// every confirmed append, and perhaps some that never will be.
     pub async fn log_extent(&self, life: LifeId) -> Result<Range<Lsn>, Error> {
-        match self.0.recovery.call(Request::LogExtent(life)).await? {
-            Answer::Extent(extent) => Ok(extent),
-            other => mismatched(&other),
+        let decree = self.0.link.known().decree.clone();
+        if decree.view.fences(life) {
+            return decree.ended.get(&life).cloned().ok_or(Error::LogRetired(life));
         }
+        let round = self.0.recovery.on_majority(Request::LogExtent(life)).await?;
+        let extents = round.answers().map(|(_, answer)| match answer {
+            Answer::Extent(extent) => extent.clone(),
+            other => other.mismatched(),
+        });
+        Ok(extents.reduce(furthest).expect("a majority has answered"))
     }
 
-    /// The whole appends that begin in `range`, in order.
-    pub async fn read_log(&self, life: LifeId, mut range: Range<Lsn>) -> Result<Vec<Bytes>, Error> {
-        if range.end.0.saturating_sub(range.start.0) > MAX_LOG_READ * WINDOW as u64 {
-            let extent = self.log_extent(life).await?;
-            range = range.start.max(extent.start)..range.end.min(extent.end);
-        }
-        let parts = (range.start.0..range.end.0).step_by(MAX_LOG_READ as usize).map(|start| {
-            let part = Lsn(start)..range.end.min(Lsn(start.saturating_add(MAX_LOG_READ)));
-            let answer = self.0.recovery.call(Request::ReadLog(life, part));
-            async {
-                match answer.await? {
-                    Answer::Appends(appends) => Ok(appends),
-                    other => mismatched(&other),
-                }
+    /// The whole appends that begin in `range`, in order. Any that the life has asked to trim may
+    /// be missing.
+    pub async fn read_log(&self, life: LifeId, range: Range<Lsn>) -> Result<Vec<Bytes>, Error> {
+        let extent = self.log_extent(life).await?;
+        let (start, end) = (range.start.max(extent.start), range.end.min(extent.end));
+        let parts = (start.0..end.0).step_by(LOG_PART as usize).map(async |start| {
+            let part = |_| Request::ReadLog(life, Lsn(start)..end.min(Lsn(start + LOG_PART)));
+            match self.0.recovery.on_any(LOG_PATIENCE, part).await? {
+                Answer::Appends(_, appends) => Ok(appends),
+                other => other.mismatched(),
             }
         });
         stream::iter(parts).buffered(WINDOW).try_concat().await
@@ -138,29 +142,47 @@ impl Session {
 
     /// The stored block, or a blank one at version 0 if it was never written.
     pub async fn read_block(&self, id: BlockId) -> Result<Page, Error> {
-        match self.0.reads[baton_host::worker()].call(Request::ReadBlock(id)).await? {
-            Answer::Block(page) if page.id == id => Ok(page),
-            other => mismatched(&other),
-        }
+        reading::block(&self.0.reads[baton_host::worker()], id, self.0.block_size).await
     }
 
     /// Succeeds once storage durably holds each page's version or a later one.
     pub async fn write_blocks(&self, pages: Vec<Page>) -> Result<(), Error> {
         let parts = pages.chunks(MAX_WRITE).map(async |part| {
             let _turn = self.0.write_window.acquire().await;
-            self.0.writes.call(Request::WriteBlocks(part.to_vec())).await.map(drop)
+            self.0.writes.on_majority(Request::WriteBlocks(part.to_vec())).await.map(drop)
         });
-        futures::future::try_join_all(parts).await.map(drop)
+        try_join_all(parts).await.map(drop)
     }
 
     /// The version that storage durably holds of each block.
     pub async fn stored_versions(&self, ids: Vec<BlockId>) -> Result<Vec<Version>, Error> {
         let parts = ids.chunks(MAX_VERSIONS).map(async |part| {
-            match self.0.writes.call(Request::StoredVersions(part.to_vec())).await? {
-                Answer::Versions(versions) => Ok::<_, Error>(versions),
-                other => mismatched(&other),
-            }
+            let round = self.0.writes.on_majority(Request::StoredVersions(part.to_vec())).await?;
+            let lists = round.answers().map(|(_, answer)| match answer {
+                Answer::Versions(versions) => versions.as_slice(),
+                other => other.mismatched(),
+            });
+            let lists: Vec<_> = lists.collect();
+            let version = async |(index, &id): (usize, &BlockId)| match lists[0][index] {
+                version if lists.iter().all(|list| list[index] == version) => Ok(version),
+                _ => self.read_block(id).await.map(|page| page.version),
+            };
+            try_join_all(part.iter().enumerate().map(version)).await
         });
-        Ok(futures::future::try_join_all(parts).await?.concat())
+        Ok(try_join_all(parts).await?.concat())
+    }
+}
+
+impl Fans {
+    fn close(&self) {
+        let Self { ticks, reads, appends, writes, recovery, .. } = self;
+        let fans = ticks.iter().chain(reads).chain([appends, writes, recovery]);
+        fans.flat_map(Fan::lanes).for_each(Lane::close);
+    }
+}
+
+impl Drop for Fans {
+    fn drop(&mut self) {
+        self.close();
     }
 }

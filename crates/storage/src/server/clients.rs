@@ -1,16 +1,21 @@
-//! Who is connected, who asks to join, and the view that they have been shown.
+//! Who is connected, who asks to join, and the view and the seats that they have been shown.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_host::Instant;
 use baton_host::observe;
-use baton_model::{LifeId, View};
+use baton_model::LifeId;
 use baton_wire::Sender;
+use tokio::sync::oneshot;
 
 use super::health::Health;
-use crate::protocol::{Answer, Purpose, SILENT_BEATS, ToClient};
-use crate::{Contact, Error, Joiner, Roster};
+use super::mirror::Place;
+use crate::agreement::Decree;
+use crate::history::History;
+use crate::protocol::{Answer, Greeting, Purpose, SILENT_BEATS, ToClient};
+use crate::seats::{Incarnation, Seats};
+use crate::{Contact, Error, Joiner};
 
 /// The sending side of one connection.
 pub struct Client {
@@ -24,18 +29,32 @@ impl Client {
     pub fn send(&self, message: &ToClient) {
         self.sender.send(&(self.health.progress(), message));
     }
+
+    fn tell_if_fenced(&self, decree: &Decree) {
+        let is_fenced = self.purpose.life().is_some_and(|life| decree.view.fences(life));
+        if is_fenced && !baton_host::planted!("rule-1-no-fence") {
+            self.send(&ToClient::Fenced);
+        }
+    }
 }
 
 /// The way to answer one request. One that a fence overtakes is dropped unanswered: its sender
 /// gets [`ToClient::Fenced`] once the view that fences it is durable.
-pub struct Replier {
-    pub client: Arc<Client>,
-    pub call: u64,
+pub enum Replier {
+    Client {
+        client: Arc<Client>,
+        call: u64,
+    },
+    /// A task of this server.
+    Own(oneshot::Sender<Result<Answer, Error>>),
 }
 
 impl Replier {
     pub fn reply(self, result: Result<Answer, Error>) {
-        self.client.send(&ToClient::Answer(self.call, result));
+        match self {
+            Self::Client { client, call } => client.send(&ToClient::Answer(call, result)),
+            Self::Own(task) => drop(task.send(result)),
+        }
     }
 }
 
@@ -53,21 +72,59 @@ struct Heard {
 
 #[derive(Default)]
 pub struct Clients {
-    roster: Roster,
+    decree: Arc<Decree>,
+    /// In order.
+    joiners: Vec<Joiner>,
+    seats: Seats,
+    /// Whose answers these connections carry.
+    incarnation: Incarnation,
+    /// Until it is, only the other mirrors are served.
+    is_seated: bool,
     connections: BTreeMap<u64, Connection>,
     heard: BTreeMap<LifeId, Heard>,
 }
 
 impl Clients {
-    pub fn roster(&self) -> &Roster {
-        &self.roster
+    pub fn decree(&self) -> &Arc<Decree> {
+        &self.decree
     }
 
-    pub fn connected(&mut self, client: Arc<Client>) {
-        if client.purpose.life().is_some_and(|life| super::is_fenced(&self.roster.view, life)) {
-            client.send(&ToClient::Fenced);
+    pub fn joiners(&self) -> &[Joiner] {
+        &self.joiners
+    }
+
+    pub fn seats(&self) -> &Seats {
+        &self.seats
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    pub fn is_seated(&self) -> bool {
+        self.is_seated
+    }
+
+    pub fn set_seated(&mut self, is_seated: bool) {
+        self.is_seated = is_seated;
+        self.disconnect(|purpose| !is_seated && !purpose.is_between_mirrors());
+    }
+
+    /// Greets a client and adds it, unless the server has lost its seat meanwhile.
+    pub fn welcome(&mut self, client: &Arc<Client>, history: &History) -> bool {
+        if !self.is_seated && !client.purpose.is_between_mirrors() {
+            return false;
         }
-        self.connections.insert(client.id, Connection { client, joiner: None, silent_beats: 0 });
+        let witness = history.witness(self.incarnation, client.health.progress());
+        client.sender.send(&Greeting::Ok(witness));
+        client.send(&ToClient::Seats(self.seats.clone()));
+        if client.purpose == Purpose::Membership {
+            client.send(&ToClient::Roster(Some(self.decree.clone()), self.joiners.clone()));
+        }
+        client.tell_if_fenced(&self.decree);
+        let connection = Connection { client: client.clone(), joiner: None, silent_beats: 0 };
+        self.connections.insert(client.id, connection);
+        true
     }
 
     pub fn disconnected(&mut self, id: u64) {
@@ -101,37 +158,52 @@ impl Clients {
         self.heard.iter().map(contact).collect()
     }
 
-    /// Shows everyone a view that is durable, and tells the lives that it fences.
-    pub fn show(&mut self, view: Arc<View>) {
+    /// Shows everyone the seats as they have been saved.
+    pub fn show_seats(&mut self, place: &Place) {
+        if self.seats == place.seats {
+            return;
+        }
+        observe!("mirrors", place.seats.len() as u64);
+        self.seats = place.seats.clone();
+        let message = ToClient::Seats(self.seats.clone());
+        self.connections.values().for_each(|connection| connection.client.send(&message));
+        let own = place.seat.map(|seat| self.seats.incarnation(seat));
+        if own == Some(place.claimed) && self.incarnation != place.claimed {
+            self.incarnation = place.claimed;
+            self.disconnect(|_| true);
+        }
+    }
+
+    /// Shows everyone a decree that is decided, and tells the lives that it fences.
+    pub fn show(&mut self, decree: Arc<Decree>) {
+        let view = &decree.view;
         view.lives().for_each(|life| observe!("view-member", life.0.into()));
-        view.unretired.iter().for_each(|life| observe!("view-unretired", life.0.into()));
-        observe!("view", view.last_life.0.into());
+        for (life, extent) in &decree.ended {
+            observe!("view-unretired", life.0.into(), extent.end.0);
+        }
+        observe!("view", decree.number, view.last_life.0.into());
         self.heard.retain(|&life, _| view.has(life));
         for life in view.lives() {
             self.heard.entry(life).or_insert(Heard { at: baton_host::now(), over: None });
         }
-        for Connection { client, .. } in self.connections.values() {
-            if client.purpose.life().is_some_and(|life| super::is_fenced(&view, life)) {
-                client.send(&ToClient::Fenced);
-            }
-        }
-        self.roster.view = view.clone();
-        self.push_roster(Some(view));
+        self.connections.values().for_each(|connection| connection.client.tell_if_fenced(&decree));
+        self.decree = decree.clone();
+        self.push_roster(Some(decree));
     }
 
-    fn push_roster(&mut self, new_view: Option<Arc<View>>) {
+    fn push_roster(&mut self, decree: Option<Arc<Decree>>) {
         for connection in self.connections.values_mut() {
-            connection.joiner.take_if(|joiner| joiner.is_admitted_by(&self.roster.view));
+            connection.joiner.take_if(|joiner| joiner.is_admitted_by(&self.decree.view));
         }
         let mut joiners: Vec<_> =
             self.connections.values().filter_map(|connection| connection.joiner.clone()).collect();
         joiners.sort();
         joiners.dedup();
-        if new_view.is_none() && joiners == self.roster.joiners {
+        if decree.is_none() && joiners == self.joiners {
             return;
         }
-        self.roster.joiners.clone_from(&joiners);
-        let message = ToClient::Roster(new_view, joiners);
+        self.joiners.clone_from(&joiners);
+        let message = ToClient::Roster(decree, joiners);
         for Connection { client, .. } in self.connections.values() {
             if client.purpose == Purpose::Membership {
                 client.send(&message);
@@ -152,7 +224,8 @@ impl Clients {
         }
     }
 
-    pub fn close_all(&self) {
-        self.connections.values().for_each(|connection| connection.client.sender.close());
+    pub fn disconnect(&self, chosen: impl Fn(Purpose) -> bool) {
+        let clients = self.connections.values().map(|connection| &connection.client);
+        clients.filter(|client| chosen(client.purpose)).for_each(|client| client.sender.close());
     }
 }

@@ -1,7 +1,5 @@
-//! The clock. It issues timestamps from memory, below a ceiling that is saved ahead of need.
+//! One mirror's counter. It gives readings from memory, below a ceiling that is saved ahead of need.
 //! After a restart it goes on from the saved ceiling, so it never goes back.
-
-use baton_model::Timestamp;
 
 pub struct Clock {
     next: u64,
@@ -13,30 +11,41 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn new(saved_ceiling: Timestamp, reserve: u64) -> Self {
-        Self { next: saved_ceiling.0, ceiling: saved_ceiling.0, reserve, wanted: 0 }
+    pub fn new(saved_ceiling: u64, reserve: u64) -> Self {
+        Self { next: saved_ceiling, ceiling: saved_ceiling, reserve, wanted: 0 }
     }
 
-    /// The first of `count` timestamps, or none until a higher ceiling has been saved.
-    pub fn tick(&mut self, count: u32) -> Option<Timestamp> {
+    /// The first of `count` readings, or none until a higher ceiling has been saved.
+    pub fn tick(&mut self, count: u32) -> Option<u64> {
         let first = self.next;
         if first + u64::from(count) > self.ceiling {
             self.wanted = self.wanted.max(count.into());
             return None;
         }
         self.next += u64::from(count);
-        Some(Timestamp(first))
+        Some(first)
+    }
+
+    /// Makes every later reading at least `to`, and says whether that would survive a restart.
+    pub fn raise(&mut self, to: u64) -> bool {
+        self.next = self.next.max(to);
+        to <= self.ceiling
+    }
+
+    /// Above every reading so far.
+    pub fn next(&self) -> u64 {
+        self.next
     }
 
     pub fn is_running_low(&self) -> bool {
-        self.ceiling - self.next < self.reserve / 2
+        self.ceiling.saturating_sub(self.next) < self.reserve / 2
     }
 
-    pub fn ceiling_to_save(&mut self) -> Timestamp {
-        Timestamp(self.ceiling.max(self.next + self.reserve + std::mem::take(&mut self.wanted)))
+    pub fn ceiling_to_save(&mut self) -> u64 {
+        self.ceiling.max(self.next + self.reserve + std::mem::take(&mut self.wanted))
     }
 
-    pub fn saved(&mut self, ceiling: Timestamp) {
-        self.ceiling = ceiling.0;
+    pub fn saved(&mut self, ceiling: u64) {
+        self.ceiling = ceiling;
     }
 }

@@ -1,4 +1,4 @@
-//! The control record: the view, the clock's ceiling, and where each log starts.
+//! The control record: the mirror's place and votes, the clock's ceiling, and where each log starts.
 //!
 //! It is kept in two files, written one after the other, and counts as saved only when both are
 //! synced. So a crash can tear at most one, and damage to one never brings back an older record.
@@ -8,19 +8,22 @@ use std::path::Path;
 use std::sync::Arc;
 
 use baton_host::disk::{ALIGNMENT, AlignedBuffer};
-use baton_model::{LifeId, Lsn, Timestamp, View};
+use baton_model::{LifeId, Lsn};
 use serde::{Deserialize, Serialize};
 
 use super::file::{File, sync_folder};
 use super::frame::{self, Flaw, Stamp};
 use super::health::Health;
+use super::mirror::Place;
 use super::{ServerConfig, ServerError};
-use crate::history::{History, Progress};
+use crate::agreement::Acceptor;
+use crate::history::{History, Progress, Witness};
+use crate::seats::MAX_MIRRORS;
 
 /// The format of the whole folder.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// Written ahead of need, so that a full disk cannot stop a change of view.
-const RESERVED: u64 = 64 << 10;
+const RESERVED: u64 = 128 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
@@ -30,9 +33,12 @@ pub struct Record {
     pub block_size: usize,
     pub segment_size: u64,
     pub block_files: usize,
-    pub view: Arc<View>,
-    /// No timestamp from this one up has been issued.
-    pub ceiling: Timestamp,
+    pub place: Place,
+    pub acceptor: Acceptor,
+    /// How far this mirror has copied each of the others' blocks.
+    pub cursors: [Option<Witness>; MAX_MIRRORS],
+    /// No reading of the clock from this one up has been given.
+    pub ceiling: u64,
     pub log_starts: LogStarts,
 }
 
@@ -51,8 +57,10 @@ impl Record {
             block_size: config.block_size,
             segment_size: config.segment_size,
             block_files: 0,
-            view: Arc::default(),
-            ceiling: Timestamp(1),
+            place: Place::default(),
+            acceptor: Acceptor::default(),
+            cursors: [None; MAX_MIRRORS],
+            ceiling: 1,
             log_starts: LogStarts::default(),
         }
     }

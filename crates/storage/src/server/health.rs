@@ -39,6 +39,15 @@ pub enum ServerError {
     Older(SocketAddr),
     #[error("a block size of {0} is not a power of two from 64 to 65536")]
     BlockSize(usize),
+    #[error("a mirror set has three different addresses, one of which must be this server's, {0}")]
+    Mirrors(String),
+    #[error("{} is the folder of a mirror: give --mirrors with the addresses of its set", .0.display())]
+    NeedsMirrors(PathBuf),
+    #[error(
+        "the server at {0} has taken this one's place in the mirror set: to move it back, stop that \
+         one and start this one on an empty folder"
+    )]
+    Replaced(String),
 }
 
 impl ServerError {
@@ -62,6 +71,9 @@ impl ServerError {
 
 #[derive(Default)]
 pub struct Health {
+    /// Random names for the folder, and for this run of the server on it.
+    pub folder: u64,
+    pub run: u32,
     /// The parts of [`Progress`]. Each is raised before what it counts is shown to anyone.
     pub control: AtomicU64,
     pub journal: AtomicU64,
@@ -72,6 +84,11 @@ pub struct Health {
 }
 
 impl Health {
+    pub fn new(folder: u64, control: u64) -> Self {
+        let run = baton_host::random_u64() as u32;
+        Self { folder, run, control: control.into(), ..Self::default() }
+    }
+
     pub fn progress(&self) -> Progress {
         Progress {
             control: self.control.load(SeqCst),

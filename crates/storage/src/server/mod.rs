@@ -10,22 +10,27 @@ mod connection;
 mod control;
 mod file;
 mod frame;
+mod greeting;
 mod health;
 mod logs;
+mod mirror;
 mod service;
+mod views;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_host::disk::ALIGNMENT;
 use baton_host::{Task, TcpListener};
-use baton_model::{LifeId, View};
 use baton_wire::Secret;
 use futures::future::{Either, select};
 
 use crate::protocol::BEAT;
+use crate::seats::MAX_MIRRORS;
 use service::Service;
 
 pub use health::ServerError;
@@ -35,6 +40,8 @@ pub struct ServerConfig {
     pub dir: PathBuf,
     /// `HOST:PORT`. Port 0 picks a free port.
     pub listen: String,
+    /// The addresses of the whole set, this server's among them. Empty for a server on its own.
+    pub mirrors: Vec<String>,
     pub secret: Secret,
     /// For a new database. An existing one keeps its own.
     pub block_size: usize,
@@ -46,6 +53,8 @@ pub struct ServerConfig {
     pub log_memory: usize,
     /// How many timestamps each save of the clock allows.
     pub clock_reserve: u64,
+    /// The pause after each few blocks that a mirror reads back to find damage.
+    pub scrub_pause: Duration,
 }
 
 impl ServerConfig {
@@ -53,12 +62,14 @@ impl ServerConfig {
         Self {
             dir: dir.into(),
             listen: listen.to_string(),
+            mirrors: Vec::new(),
             secret,
             block_size: 8192,
             segment_size: 16 << 20,
             cache_bytes: 4 << 30,
             log_memory: 2 << 30,
             clock_reserve: 1 << 24,
+            scrub_pause: Duration::from_millis(50),
         }
     }
 
@@ -75,7 +86,36 @@ impl ServerConfig {
             cache_bytes: 16 * block_size,
             log_memory: 8 << 10,
             clock_reserve: 512,
+            scrub_pause: Duration::from_millis(5),
             ..Self::new(dir, listen, secret)
+        }
+    }
+
+    fn is_mirrored(&self) -> bool {
+        self.mirrors.len() > 1
+    }
+
+    /// The entry of `mirrors` that leads to the socket `bound`.
+    async fn own_address(&self, bound: SocketAddr) -> Result<String, ServerError> {
+        if !self.is_mirrored() {
+            return Ok(bound.to_string());
+        }
+        let is_own = |address: &SocketAddr| {
+            let is_local = || baton_host::bind_udp(SocketAddr::new(address.ip(), 0)).is_ok();
+            *address == bound
+                || address.port() == bound.port() && bound.ip().is_unspecified() && is_local()
+        };
+        let mut own = Vec::new();
+        for address in &self.mirrors {
+            let resolved = baton_host::resolve(address).await.unwrap_or_default();
+            own.extend(resolved.iter().any(is_own).then_some(address));
+        }
+        let distinct = BTreeSet::from_iter(&self.mirrors).len();
+        match own[..] {
+            [own] if (self.mirrors.len(), distinct) == (MAX_MIRRORS, MAX_MIRRORS) => {
+                Ok(own.clone())
+            }
+            _ => Err(ServerError::Mirrors(self.listen.clone())),
         }
     }
 }
@@ -89,7 +129,7 @@ pub struct Server {
 
 impl Server {
     /// Takes the folder, repairs what a crash tore, and starts to serve. An empty folder becomes a
-    /// new database.
+    /// new database, or a copy of the other mirrors'. A mirror takes its seat in the background.
     pub async fn start(config: ServerConfig) -> Result<Self, ServerError> {
         if !config.block_size.is_power_of_two() || !(64..=65536).contains(&config.block_size) {
             return Err(ServerError::BlockSize(config.block_size));
@@ -99,16 +139,27 @@ impl Server {
         let address = baton_host::resolve(&config.listen).await.map_err(cannot_listen)?[0];
         let listener = baton_host::listen(address).map_err(cannot_listen)?;
 
-        let secret = config.secret.clone();
-        let service = Arc::new(baton_host::blocking(move || Service::open(&config)).await?);
-        if let Either::Right((error, _)) =
-            select(pin!(service.begin_run()), pin!(service.health.failure())).await
+        let address = listener.local_addr();
+        let own_address = config.own_address(address).await?;
+        let opening = config.clone();
+        let service = baton_host::blocking(move || Service::open(&opening, own_address)).await?;
+        let service = Arc::new(service);
+        let begin = async {
+            service.begin_run().await;
+            baton_host::spawn(service.clone().keep_seat());
+            baton_host::spawn(service.clone().finish_abandoned_decrees());
+            if config.is_mirrored() {
+                service.start_mirroring(config.scrub_pause);
+            } else {
+                baton_host::until_true(&service.changed, || service.mirroring.votes()).await;
+            }
+        };
+        if let Either::Right((error, _)) = select(pin!(begin), pin!(service.health.failure())).await
         {
             return Err(error);
         }
-        let address = listener.local_addr();
         baton_host::spawn(beat(service.clone()));
-        let listening = baton_host::spawn_task(listen(listener, service.clone(), secret));
+        let listening = baton_host::spawn_task(listen(listener, service.clone(), config.secret));
         Ok(Self { service, address, listening })
     }
 
@@ -116,11 +167,12 @@ impl Server {
         self.address
     }
 
-    /// Serves until the disk fails or the folder proves to be an older copy, then drops every client. The process should then exit.
+    /// Serves until the disk fails or the folder proves to be the wrong one, then drops every client.
+    /// The process should then exit.
     pub async fn run(self) -> ServerError {
         let error = self.service.health.failure().await;
         drop(self.listening);
-        self.service.clients.lock().close_all();
+        self.service.clients.lock().disconnect(|_| true);
         error
     }
 }
@@ -129,7 +181,7 @@ async fn listen(listener: TcpListener, service: Arc<Service>, secret: Secret) {
     let lobby = baton_wire::Lobby::new("storage");
     for id in 0.. {
         let caller = lobby.admit(&listener).await;
-        baton_host::spawn(connection::accept(service.clone(), secret.clone(), caller, id));
+        baton_host::spawn(greeting::accept(service.clone(), secret.clone(), caller, id));
     }
 }
 
@@ -138,9 +190,4 @@ async fn beat(service: Arc<Service>) {
         baton_host::sleep(BEAT).await;
         service.clients.lock().beat(service.health.is_disk_full());
     }
-}
-
-/// Rule 1: only a member may tick, read or write.
-fn is_fenced(view: &View, life: LifeId) -> bool {
-    !view.has(life) && !baton_host::planted!("rule-1-no-fence")
 }

@@ -1,11 +1,12 @@
 //! The server's parts, and what spans them: starting up, saving the control record, and the fence.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use baton_host::disk::{self, OpenOptions};
-use baton_model::{LifeId, Timestamp, View};
+use baton_model::LifeId;
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
 
 use super::blocks::Blocks;
 use super::clients::Clients;
@@ -13,9 +14,16 @@ use super::clock::Clock;
 use super::control::{ControlFiles, Record};
 use super::health::Health;
 use super::logs::Logs;
-use super::{ServerConfig, ServerError, is_fenced};
-use crate::history::{History, Run};
-use crate::{Error, Joiner};
+use super::mirror::Mirroring;
+use super::views::Proposer;
+use super::{ServerConfig, ServerError};
+use crate::agreement::{Acceptor, Decree};
+use crate::client::{Fan, Link};
+use crate::history::{History, Run, Witness};
+use crate::protocol::Purpose;
+
+/// Says which lives are served. It changes before anyone is shown a view or sent a promise.
+pub type Fence = Arc<RwLock<Acceptor>>;
 
 pub struct Service {
     pub health: Arc<Health>,
@@ -23,24 +31,26 @@ pub struct Service {
     pub logs: Arc<Logs>,
     pub blocks: Arc<Blocks>,
     pub clients: Mutex<Clients>,
-    /// The view that ticks and reads are checked against. It changes before anyone is shown it.
-    fence: RwLock<Arc<View>>,
-    clock: Mutex<Clock>,
+    pub fence: Fence,
+    pub clock: Mutex<Clock>,
+    /// What the next save writes, once the parts above have been copied into it.
+    pub record: Mutex<Record>,
+    /// The whole set, this mirror included.
+    pub link: Arc<Link>,
+    pub agreement: Fan,
+    pub proposer: Proposer,
+    pub mirroring: Mirroring,
+    /// Wakes those who wait on the decree, the votes, a save or this mirror's standing.
+    pub changed: Notify,
     raising_ceiling: AtomicBool,
-    /// Held for the whole of a save, which puts changes of view in one order.
-    control: tokio::sync::Mutex<Control>,
+    saves_begun: AtomicU64,
+    files: tokio::sync::Mutex<ControlFiles>,
     _folder_lock: disk::File,
 }
 
-struct Control {
-    files: ControlFiles,
-    record: Record,
-    run: u32,
-}
-
 impl Service {
-    /// Reads the folder, or makes a new database in it. Blocks.
-    pub fn open(config: &ServerConfig) -> Result<Self, ServerError> {
+    /// Reads the folder. The others reach this server at `address`. Blocks.
+    pub fn open(config: &ServerConfig, address: String) -> Result<Self, ServerError> {
         let folder = &config.dir;
         disk::create_dir_all(folder).map_err(ServerError::io(folder))?;
         let lock = disk::open(&folder.join("lock"), OpenOptions { create: true, ..<_>::default() })
@@ -52,25 +62,42 @@ impl Service {
         let (files, saved) = ControlFiles::open(folder)?;
         let is_new = saved.is_none();
         let mut record = saved.unwrap_or_else(|| Record::new(config));
-        let (health, run) = (Arc::new(Health::default()), baton_host::random_u64() as u32);
-        health.control.store(record.progress.control, SeqCst);
-        let logs = Logs::open(config, &record, run, &health)?;
-        let blocks = Blocks::open(config, &record, run, &health)?;
-        if is_new && (logs.has_files() || blocks.file_count() > 0) {
+        if !config.is_mirrored() && record.place.needs_others() {
+            return Err(ServerError::NeedsMirrors(folder.clone()));
+        }
+        let health = Arc::new(Health::new(record.history.folder(), record.progress.control));
+        let fence = Arc::new(RwLock::new(record.acceptor.clone()));
+        let logs = Logs::open(config, &record, &fence, &health)?;
+        let blocks = Blocks::open(config, &record, &fence, &health)?;
+        if is_new && (logs.disk_use() > 0 || blocks.file_count() > 0) {
             return Err(ServerError::damaged(folder, "it holds data, but no control record"));
         }
-        record.history.begin(Run { id: run, began_at: health.progress() });
+        record.history.begin(Run { id: health.run, began_at: health.progress() });
 
+        let seeds =
+            if config.is_mirrored() { config.mirrors.clone() } else { vec![address.clone()] };
+        let link = Arc::new(Link::new(seeds, &config.secret));
+        link.known().database = record.place.database.unwrap_or_default();
+        for (mirror, cursor) in link.known().mirrors.iter_mut().zip(record.cursors) {
+            mirror.witness = cursor;
+        }
         Ok(Self {
             health,
             history: record.history.clone(),
             logs: Arc::new(logs),
             blocks: Arc::new(blocks),
             clients: Mutex::default(),
-            fence: RwLock::new(record.view.clone()),
+            fence,
             clock: Mutex::new(Clock::new(record.ceiling, config.clock_reserve)),
+            record: Mutex::new(record),
+            agreement: Fan::open(Some(0), &link, Purpose::Agreement),
+            link,
+            proposer: Proposer::default(),
+            mirroring: Mirroring::new(address),
+            changed: Notify::new(),
             raising_ceiling: AtomicBool::new(false),
-            control: tokio::sync::Mutex::new(Control { files, record, run }),
+            saves_begun: AtomicU64::new(0),
+            files: tokio::sync::Mutex::new(files),
             _folder_lock: lock,
         })
     }
@@ -78,24 +105,63 @@ impl Service {
     /// Records this run, and only then starts the writers.
     pub async fn begin_run(&self) {
         self.save().await;
-        let view = self.fence.read().clone();
-        self.clients.lock().show(view);
+        let decree = self.fence.read().decree.clone();
+        self.clients.lock().show(decree);
         self.logs.start();
         self.blocks.start();
     }
 
     pub fn admits(&self, life: LifeId) -> bool {
-        let admitted = !is_fenced(&self.fence.read(), life);
+        let admitted = self.fence.read().serves(life);
         if admitted {
-            baton_host::observe!("life-served", life.0.into());
+            baton_host::observe!("life-served", life.0.into(), self.health.folder);
         }
         admitted
     }
 
-    /// The first of `count` timestamps, unless a save must come first.
-    pub fn try_tick(self: &Arc<Self>, count: u32) -> Option<Timestamp> {
+    /// The newest decree that clients have been shown.
+    pub fn decree(&self) -> Arc<Decree> {
+        self.clients.lock().decree().clone()
+    }
+
+    /// What a client sees that connects now.
+    pub fn witness(&self) -> Witness {
+        self.history.witness(self.clients.lock().incarnation(), self.health.progress())
+    }
+
+    /// Changes the votes, and stops serving whomever they now seal or fence (rule 1). A new decree is
+    /// shown at once, because a majority has saved it already.
+    pub fn vote<T>(self: &Arc<Self>, change: impl FnOnce(&mut Acceptor) -> T) -> T {
+        let mut clients = self.clients.lock();
+        let mut acceptor = self.fence.write();
+        let before = acceptor.clone();
+        let (result, after) = (change(&mut acceptor), acceptor.clone());
+        drop(acceptor);
+        self.logs.drop_fenced();
+        self.blocks.drop_fenced();
+        if after.decree.number > before.decree.number {
+            let is_unsealed = |&life: &LifeId| !before.serves(life) && after.serves(life);
+            for life in before.decree.view.lives().filter(is_unsealed) {
+                baton_host::rare!("storage-unseals-a-life");
+                // It then resends what was dropped.
+                clients.disconnect(|purpose| purpose.life() == Some(life));
+            }
+            clients.show(after.decree.clone());
+            let service = self.clone();
+            baton_host::spawn(async move { service.save().await });
+        }
+        drop(clients);
+        self.changed.notify_waiters();
+        result
+    }
+
+    /// What `use_clock` gives, unless a save must come first.
+    pub fn try_clock<T>(
+        self: &Arc<Self>,
+        use_clock: impl FnOnce(&mut Clock) -> Option<T>,
+    ) -> Option<T> {
         let mut clock = self.clock.lock();
-        let first = clock.tick(count);
+        let result = use_clock(&mut clock);
         if clock.is_running_low() && !self.raising_ceiling.swap(true, SeqCst) {
             let service = self.clone();
             baton_host::spawn(async move {
@@ -103,63 +169,41 @@ impl Service {
                 service.raising_ceiling.store(false, SeqCst);
             });
         }
-        first
+        result
     }
 
-    /// Makes the trims so far durable, and raises the clock's ceiling.
+    /// Makes the record, the votes and the trims so far durable, and raises the clock's ceiling. It
+    /// must not be cancelled.
     pub async fn save(&self) {
-        self.save_locked(&mut *self.control.lock().await).await;
-    }
-
-    async fn save_locked(&self, Control { files, record, run }: &mut Control) {
+        let begun = self.saves_begun.load(SeqCst);
+        let files = self.files.lock().await;
+        if self.saves_begun.load(SeqCst) > begun {
+            return;
+        }
+        self.saves_begun.fetch_add(1, SeqCst);
+        let mut record = self.record.lock().clone();
+        record.acceptor = self.fence.read().clone();
         record.ceiling = self.clock.lock().ceiling_to_save();
-        record.log_starts = self.logs.starts_to_save(&record.view);
+        record.log_starts = self.logs.starts_to_save(&record.acceptor.decree.view);
         record.block_files = self.blocks.file_count();
         record.progress = self.health.progress();
         record.progress.control += 1;
-        files.save(record.seal(*run), &self.health).await;
+        files.save(record.seal(self.health.run), &self.health).await;
         self.health.control.store(record.progress.control, SeqCst);
         self.clock.lock().saved(record.ceiling);
         self.logs.saved(&record.log_starts);
+        self.clients.lock().show_seats(&record.place);
+        self.link.learn_seats(&record.place.seats);
+        self.changed.notify_waiters();
     }
 
-    /// Installs `next` unless the view or the joiners have changed, and says whether it is the view.
-    pub async fn swap_view(&self, next: View, mut joiners: Vec<Joiner>) -> Result<bool, Error> {
-        let mut control = self.control.lock().await;
-        let current = control.record.view.clone();
-        if *current == next {
-            baton_host::rare!("storage-swap-repeated");
-            return Ok(true);
-        }
-        joiners.sort();
-        if next.number != current.number.next() || joiners != self.clients.lock().roster().joiners {
-            return Ok(false);
-        }
-        check_succession(&current, &next).map_err(|rule| Error::Invalid(rule.to_owned()))?;
-
-        // Rule 1. The evicted lives' writes end first, so the record says where their logs end.
-        let next = Arc::new(next);
-        futures::join!(self.logs.fence(&next), self.blocks.fence(&next));
-        control.record.view = next.clone();
-        self.save_locked(&mut control).await;
-        *self.fence.write() = next.clone();
-        self.clients.lock().show(next);
-        Ok(true)
+    /// Like [`Self::save`], for a caller that may be cancelled.
+    pub async fn save_apart(self: &Arc<Self>) {
+        let (service, (done, saved)) = (self.clone(), tokio::sync::oneshot::channel());
+        baton_host::spawn(async move {
+            service.save().await;
+            let _ = done.send(());
+        });
+        saved.await.expect("a save ends only with the process");
     }
-}
-
-/// Refuses a view that would bring back a fenced life or a deleted log.
-fn check_succession(current: &View, next: &View) -> Result<(), &'static str> {
-    let is_new = |life| current.last_life < life && life <= next.last_life;
-    if next.last_life < current.last_life {
-        return Err("a view may not forget lives");
-    }
-    if !next.lives().all(|life| current.has(life) || is_new(life)) {
-        return Err("a view may admit only new lives");
-    }
-    let has_log = |life| current.has(life) || current.unretired.contains(&life);
-    if !next.unretired.iter().all(|&life| has_log(life) && !next.has(life)) {
-        return Err("a view may list as unretired only the logs of fenced lives that still exist");
-    }
-    Ok(())
 }

@@ -90,9 +90,9 @@ impl Life {
 async fn ticks(session: Session, reported: Rc<RefCell<Reported>>) -> Result<(), Error> {
     loop {
         let (before, count) = (reported.borrow().last_tick, 1 + below(100));
-        let first = session.tick(count as u32).await?.0;
-        assert!(first > before, "the clock went back");
-        let last = reported.borrow().last_tick.max(first + count - 1);
+        let ticks: Vec<_> = session.tick(count as u32).await?.map(|tick| tick.0).collect();
+        assert!(ticks[0] > before && ticks.len() == count as usize, "the clock went back");
+        let last = reported.borrow().last_tick.max(ticks[ticks.len() - 1]);
         reported.borrow_mut().last_tick = last;
         moment().await;
     }

@@ -82,8 +82,9 @@ fn bad_requests_are_refused() {
         assert!(matches!(session.append(Lsn(1), "gap".into()).await, Err(Error::Invalid(_))));
         assert!(matches!(session.tick(0).await, Err(Error::Invalid(_))));
         assert!(matches!(session.tick(MAX_TICKS + 1).await, Err(Error::Invalid(_))));
-        let first = session.tick(MAX_TICKS).await.unwrap();
-        assert!(session.tick(1).await.unwrap().0 >= first.0 + u64::from(MAX_TICKS));
+        let most = session.tick(MAX_TICKS).await.unwrap();
+        assert_eq!(most.clone().count(), MAX_TICKS as usize);
+        assert!(session.tick(1).await.unwrap().next() > most.highest());
 
         let stranger = Storage::connect(&rig.address(), &Secret::new("another secret")).await;
         assert!(stranger.is_err_and(|error| error.is_permanent()));

@@ -214,7 +214,7 @@ impl Node {
         let untimed = commits.iter().filter(|commit| commit.at.is_none()).count();
         let count = untimed + certifications.len() + usize::from(!snapshots.is_empty());
         let mut fresh = self.tick(count).await?;
-        let mut next = || Timestamp(fresh.next().expect("a timestamp for each"));
+        let mut next = || fresh.next().expect("a timestamp for each");
 
         let mut timed =
             |commit: &mut Commit| (commit.writer.xid, *commit.at.get_or_insert_with(&mut next));
@@ -259,16 +259,15 @@ impl Node {
         Ok(())
     }
 
-    async fn tick(&self, count: usize) -> Result<std::ops::Range<u64>> {
+    async fn tick(&self, count: usize) -> Result<baton_storage::Ticks> {
         if count == 0 {
-            return Ok(0..0);
+            return Ok(baton_storage::Ticks::default());
         }
         let count = u32::try_from(count).expect("a connection waits for one tick at a time");
         self.counters.ticks.add_one();
-        let first = self.life.storage().tick(count).await.map_err(|_| Error::Evicted)?;
-        let end = first.0 + u64::from(count);
-        self.pipeline.hear_of(Timestamp(end - 1));
-        Ok(first.0..end)
+        let ticks = self.life.storage().tick(count).await.map_err(|_| Error::Evicted)?;
+        self.pipeline.hear_of(ticks.highest().expect("some were asked for"));
+        Ok(ticks)
     }
 
     /// Stamps a logged transaction's leaves that are still here, and leaves the rest to the sweeper.

@@ -42,6 +42,11 @@ impl Occupied {
         place < self.old || bits >> (place % 64) & 1 == 1
     }
 
+    /// No place from this one on holds a block.
+    fn span(&self) -> u64 {
+        self.old.max(self.new.len() as u64 * 64)
+    }
+
     fn add(&mut self, place: u64) {
         let word = place as usize / 64;
         self.new.resize(self.new.len().max(word + 1), 0);
@@ -74,6 +79,14 @@ impl BlockFiles {
 
     pub fn count(&self) -> usize {
         self.existing.lock().len()
+    }
+
+    /// How many places the files cover, below `limit`.
+    pub fn span_below(&self, limit: BlockId) -> u64 {
+        let span = |(number, file): (&u64, &Occupied)| {
+            file.span().min(limit.0.saturating_sub(number * BLOCKS_PER_FILE))
+        };
+        self.existing.lock().iter().map(span).sum()
     }
 
     /// False if the block has never been written. A growing table then costs no reads.

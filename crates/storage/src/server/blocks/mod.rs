@@ -3,22 +3,27 @@
 //! The files bypass the page cache, because a log sync would wait behind its dirty pages. The
 //! server keeps a cache of its own instead.
 
+mod changes;
 mod files;
 mod memory;
 mod writer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use baton_model::{BLOCK_HEADER, BlockId, DamagedBlock, LifeId, Page, Version, View};
+use baton_model::{BLOCK_HEADER, BlockId, DamagedBlock, LifeId, Page, Version};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::clients::Replier;
 use super::control::Record;
 use super::health::Health;
-use super::{ServerConfig, ServerError, is_fenced};
-use crate::{Error, Verification};
+use super::service::Fence;
+use super::{ServerConfig, ServerError};
+use crate::Error;
+use crate::protocol::Scan;
+use changes::{ChangeList, Written};
 use files::BlockFiles;
 use memory::Memory;
 use writer::Staging;
@@ -28,31 +33,49 @@ const MAX_QUEUED_WRITES: usize = 256;
 /// Past this many reads of the disk, waiting or under way, the server stops reading requests.
 const MAX_QUEUED_READS: usize = 1024;
 const READING_THREADS: usize = 16;
-/// How many blocks one step of a verification reads.
-const VERIFY_STEP: u64 = 512;
+/// How many damaged blocks wait for one repair. Any more are found again later.
+const MAX_DAMAGED: usize = 4096;
+/// The list of writes has a place for each this many bytes of a journal segment.
+const SEGMENT_BYTES_PER_CHANGE: u64 = 512;
 
 pub struct Blocks {
     files: Arc<BlockFiles>,
     staging: Staging,
+    /// Kept only if there are other mirrors to read it.
+    changes: Option<ChangeList>,
+    /// The last batch that is in place and listed.
+    placed: AtomicU64,
+    damaged: Mutex<BTreeSet<BlockId>>,
+    damage_found: Notify,
+    fence: Fence,
     health: Arc<Health>,
     memory: Mutex<Memory>,
     disk_reads: Semaphore,
     writes: Mutex<Writes>,
     /// Wakes the writer.
     work: Notify,
-    /// Wakes those who wait for a batch to be staged, or for room in a queue.
+    /// Wakes those who wait for a batch to be staged or placed, or for room in a queue.
     changed: Notify,
 }
 
+#[derive(Default)]
 struct Writes {
-    view: Arc<View>,
     queue: VecDeque<Write>,
     /// The lives with blocks in the batch that is being staged.
     staging: Vec<LifeId>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Author {
+    Life(LifeId),
+    /// This mirror, with another's page.
+    Copy,
+    /// This mirror, with a page that is at least as new as the damaged one was.
+    Repair,
+}
+
 struct Write {
-    life: LifeId,
+    author: Author,
     pages: Vec<Page>,
     replier: Replier,
 }
@@ -62,23 +85,29 @@ impl Blocks {
     pub fn open(
         config: &ServerConfig,
         record: &Record,
-        run: u32,
+        fence: &Fence,
         health: &Arc<Health>,
     ) -> Result<Self, ServerError> {
         let files =
             BlockFiles::open(config.dir.join("blocks"), record.block_size, record.block_files)?;
-        let staging = Staging::open(config.dir.join("staging"), record, run, health)?;
+        let staging = Staging::open(config.dir.join("staging"), record, health)?;
         let mut memory = Memory::new(config.cache_bytes / record.block_size);
         memory.staged(&staging.found.lock());
-        let writes =
-            Writes { view: record.view.clone(), queue: VecDeque::new(), staging: Vec::new() };
+        let places = record.segment_size / SEGMENT_BYTES_PER_CHANGE;
+        let changes =
+            config.is_mirrored().then(|| ChangeList::open(config.dir.join("changes"), places));
         Ok(Self {
             files: Arc::new(files),
             staging,
+            changes: changes.transpose()?,
+            placed: AtomicU64::new(0),
+            damaged: Mutex::default(),
+            damage_found: Notify::new(),
+            fence: fence.clone(),
             health: health.clone(),
             memory: Mutex::new(memory),
             disk_reads: Semaphore::new(READING_THREADS),
-            writes: Mutex::new(writes),
+            writes: Mutex::default(),
             work: Notify::new(),
             changed: Notify::new(),
         })
@@ -90,6 +119,10 @@ impl Blocks {
 
     pub fn file_count(&self) -> usize {
         self.files.count()
+    }
+
+    pub fn disk_use(&self) -> u64 {
+        self.files.span_below(BlockId(u64::MAX)) * self.block_size() as u64
     }
 
     pub fn fits(&self, page: &Page) -> bool {
@@ -144,78 +177,131 @@ impl Blocks {
             }
             _ => Ok(page),
         });
-        checked
-            .inspect(|page| memory.remember(page))
-            .inspect_err(|error| tracing::error!("{error}"))
+        checked.inspect(|page| memory.remember(page)).inspect_err(|error| {
+            if self.note_damage(id) {
+                tracing::error!("{error}");
+            }
+        })
+    }
+
+    /// Lists a block for repair, and says whether that is news.
+    pub fn note_damage(&self, id: BlockId) -> bool {
+        let mut damaged = self.damaged.lock();
+        self.damage_found.notify_waiters();
+        damaged.len() < MAX_DAMAGED && damaged.insert(id)
+    }
+
+    pub async fn until_damaged(&self) {
+        baton_host::until_true(&self.damage_found, || !self.damaged.lock().is_empty()).await;
+    }
+
+    pub fn take_damaged(&self) -> Vec<BlockId> {
+        std::mem::take(&mut *self.damaged.lock()).into_iter().collect()
+    }
+
+    /// The versions, if they can all be had without the disk.
+    pub fn remembered_versions(&self, ids: &[BlockId]) -> Option<Vec<Version>> {
+        ids.iter().map(|&id| self.remembered_version(id)).collect()
+    }
+
+    fn remembered_version(&self, id: BlockId) -> Option<Version> {
+        let mut memory = self.memory.lock();
+        memory.version(id).or_else(|| (!self.files.may_hold(id)).then_some(Version(0)))
     }
 
     pub async fn versions(&self, ids: &[BlockId]) -> Vec<Result<Version, Error>> {
-        let version = async |&id: &BlockId| {
-            let known = {
-                let mut memory = self.memory.lock();
-                memory.version(id).or_else(|| (!self.files.may_hold(id)).then_some(Version(0)))
-            };
-            match known {
-                Some(version) => Ok(version),
-                None => self.read(id).await.map(|page| page.version),
-            }
+        let version = async |&id: &BlockId| match self.remembered_version(id) {
+            Some(version) => Ok(version),
+            None => self.read(id).await.map(|page| page.version),
         };
         futures::future::join_all(ids.iter().map(version)).await
     }
 
     /// Queues a write, and has it answered once it is durable.
-    pub async fn write(&self, life: LifeId, pages: Vec<Page>, replier: Replier) {
+    pub async fn write(&self, author: Author, pages: Vec<Page>, replier: Replier) {
         let mut writes = baton_host::until(&self.changed, || {
             Some(self.writes.lock()).filter(|writes| writes.queue.len() < MAX_QUEUED_WRITES)
         })
         .await;
-        if !is_fenced(&writes.view, life) {
-            writes.queue.push_back(Write { life, pages, replier });
+        if self.allows(author) {
+            writes.queue.push_back(Write { author, pages, replier });
             self.work.notify_one();
         }
     }
 
-    /// Ends for good the writes of the lives that `view` leaves out (rule 1). Their queued writes
-    /// are dropped, and any in the batch that is being staged are waited for.
-    pub async fn fence(&self, view: &Arc<View>) {
-        {
-            let mut writes = self.writes.lock();
-            writes.view = view.clone();
-            writes.queue.retain(|write| !is_fenced(view, write.life));
+    /// Writes pages for this server itself.
+    pub async fn store(&self, author: Author, pages: Vec<Page>) -> Result<(), Error> {
+        let (done, result) = oneshot::channel();
+        self.write(author, pages, Replier::Own(done)).await;
+        result.await.expect("only a life's write is dropped").map(drop)
+    }
+
+    fn allows(&self, author: Author) -> bool {
+        match author {
+            Author::Life(life) => self.fence.read().serves(life),
+            Author::Copy | Author::Repair => true,
         }
+    }
+
+    /// Drops the queued writes of the lives that are sealed or fenced (rule 1).
+    pub fn drop_fenced(&self) {
+        self.writes.lock().queue.retain(|write| self.allows(write.author));
         self.changed.notify_waiters();
-        baton_host::until(&self.changed, || {
-            let waits = self.writes.lock().staging.iter().any(|&life| is_fenced(view, life));
+    }
+
+    /// Waits for any of their writes in the batch that is being staged.
+    pub async fn fenced_writes_ended(&self) {
+        baton_host::until_true(&self.changed, || {
+            let waits =
+                self.writes.lock().staging.iter().any(|&life| !self.allows(Author::Life(life)));
             if waits {
                 baton_host::rare!("storage-fence-waits-for-blocks");
             }
-            (!waits).then_some(())
+            !waits
         })
         .await;
     }
 
-    /// Checks the next few stored blocks from `from` on, and says where to go on from.
-    pub async fn verify(&self, from: BlockId) -> Result<(Verification, Option<BlockId>), Error> {
+    /// Waits until every block that has been reported is in place, and returns the last batch.
+    pub async fn all_placed(&self) -> u64 {
+        let staged = self.health.blocks.load(SeqCst);
+        let placed = || Some(self.placed.load(SeqCst)).filter(|&placed| placed >= staged);
+        baton_host::until(&self.changed, placed).await
+    }
+
+    /// The writes of some batches after `known`, and the last of those, if they are still listed.
+    pub async fn written_after(&self, known: u64, newest: u64) -> Option<(u64, Written)> {
+        if known == newest {
+            return Some((known, Written::new()));
+        }
+        let changes = self.changes.clone()?;
+        baton_host::blocking(move || changes.after(known, newest)).await
+    }
+
+    /// Reads and checks up to `limit` places, from `from` on.
+    pub async fn scan(&self, from: BlockId, limit: u64) -> Result<Option<Scan>, Error> {
         let files = self.files.clone();
         let run = baton_host::blocking(move || {
-            let run = files.next_run(from, VERIFY_STEP);
+            let run = files.next_run(from, limit);
             let run = run.map_err(|error| Error::ReadFailed(error.to_string()))?;
             run.map(|(first, count)| Ok::<_, Error>((first, files.read(first, count)?))).transpose()
         });
-        let mut found = Verification::default();
-        let Some((mut id, blocks)) = run.await? else { return Ok((found, None)) };
+        let Some((mut id, blocks)) = run.await? else { return Ok(None) };
+        let mut found = Vec::new();
         for stored in blocks {
-            found.blocks += u64::from(stored != Ok(None));
-            let version = stored.map(|page| page.map_or(Version(0), |page| page.version));
             let known = self.memory.lock().version(id);
-            // A write under way can look like damage, so a suspect is read again with care.
-            if !version.is_ok_and(|version| known.is_none_or(|known| known == version))
-                && let Err(error) = self.read_place(id).await
-            {
-                found.problems.push(error.to_string());
+            let version = match stored.map(|page| page.map_or(Version(0), |page| page.version)) {
+                Ok(version) if known.is_none_or(|known| known == version) => Ok(version),
+                // A write under way can look like damage, so a suspect is read again with care.
+                _ => self.read_place(id).await.map(|page| page.version),
+            };
+            if version != Ok(Version(0)) {
+                found.push((id, version));
             }
             id = id.next();
         }
-        Ok((found, Some(id)))
+        let all = self.files.span_below(BlockId(u64::MAX)) + 1;
+        let percent = (100 * self.files.span_below(id).min(all - 1) / all) as u8;
+        Ok(Some(Scan { found, next: id, percent }))
     }
 }

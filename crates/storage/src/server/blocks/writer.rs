@@ -14,7 +14,7 @@ use baton_model::{BlockId, Page};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use super::{Blocks, Write};
+use super::{Author, Blocks, Write};
 use crate::Error;
 use crate::protocol::{Answer, MAX_WRITE};
 use crate::server::ServerError;
@@ -30,19 +30,13 @@ const WRITING_THREADS: usize = 4;
 
 pub struct Staging {
     file: File,
-    run: u32,
     /// The batch that was there at the start, until it has been put in place.
     pub found: Mutex<Vec<Page>>,
 }
 
 impl Staging {
     /// Blocks on the disk.
-    pub fn open(
-        path: PathBuf,
-        record: &Record,
-        run: u32,
-        health: &Health,
-    ) -> Result<Self, ServerError> {
+    pub fn open(path: PathBuf, record: &Record, health: &Health) -> Result<Self, ServerError> {
         let file = File::open(path, ALIGNMENT)?;
         // An encoded page is never longer than its block, and the list's length is short.
         file.fill_to(frame::size(MAX_BATCH * record.block_size + 16) as u64)?;
@@ -60,7 +54,7 @@ impl Staging {
             }
             _ => Vec::new(),
         };
-        Ok(Self { file, run, found: Mutex::new(found) })
+        Ok(Self { file, found: Mutex::new(found) })
     }
 }
 
@@ -86,7 +80,9 @@ impl Blocks {
             writes.queue.pop_front_if(|write| pages + write.pages.len() <= MAX_BATCH)
         {
             pages += write.pages.len();
-            writes.staging.push(write.life);
+            if let Author::Life(life) = write.author {
+                writes.staging.push(life);
+            }
             batch.push(write);
         }
         batch
@@ -98,10 +94,12 @@ impl Blocks {
             self.stage(&pages, &mut repliers).await;
         }
         for life in self.writes.lock().staging.drain(..) {
-            baton_host::observe!("life-served", life.0.into());
+            baton_host::observe!("life-served", life.0.into(), self.health.folder);
         }
         self.changed.notify_waiters();
-        self.place(&pages, &mut repliers).await;
+        if !pages.is_empty() {
+            self.place(&pages, &mut repliers).await;
+        }
         // Waiting until now keeps a confirmed block from having the staging file as its only copy.
         for replier in repliers {
             replier.reply(Ok(Answer::Done));
@@ -109,23 +107,26 @@ impl Blocks {
     }
 
     /// Rule 2. Returns the pages to write, in order of ID. A block whose stored version cannot be
-    /// read is not written, since this version might be older, and its request fails.
+    /// read is not written, since this version might be older, and its request fails. Only a repair
+    /// knows better.
     async fn newer_than_stored(&self, batch: Vec<Write>) -> (Vec<Page>, Vec<Replier>) {
         let ids: Vec<_> = batch.iter().flat_map(|write| &write.pages).map(|page| page.id).collect();
         let mut stored = self.versions(&ids).await.into_iter();
         let mut newest = BTreeMap::<BlockId, Page>::new();
         let mut repliers = Vec::new();
-        for Write { pages, replier, .. } in batch {
+        for Write { author, pages, replier } in batch {
             let mut failure = None;
             for (page, stored) in pages.into_iter().zip(&mut stored) {
                 match newest.get(&page.id).map_or(stored, |rival| Ok(rival.version)) {
                     Ok(version)
                         if page.version > version
+                            || page.version == version && author == Author::Repair
                             || baton_host::planted!("rule-2-lower-version") =>
                     {
                         newest.insert(page.id, page);
                     }
                     Ok(_) => baton_host::rare!("storage-old-write-ignored"),
+                    Err(_) if author == Author::Repair => drop(newest.insert(page.id, page)),
                     Err(error) => failure = Some(error),
                 }
             }
@@ -141,7 +142,7 @@ impl Blocks {
         let place = self.health.blocks.load(SeqCst) + 1;
         let payload = Vec::with_capacity(pages.len() * self.block_size() + 16);
         let payload = postcard::to_extend(pages, payload).expect("pages can be encoded");
-        let frame = Arc::new(frame::seal(Stamp { run: self.staging.run, place }, &payload));
+        let frame = Arc::new(frame::seal(Stamp { run: self.health.run, place }, &payload));
         let write = async || {
             let (file, frame) = (self.staging.file.clone(), frame.clone());
             baton_host::blocking(move || file.write(&frame, 0)).await?;
@@ -153,10 +154,19 @@ impl Blocks {
     }
 
     async fn place(&self, pages: &[Page], repliers: &mut Vec<Replier>) {
+        let Health { folder, run, blocks: batch, .. } = &*self.health;
+        let stamp = Stamp { run: *run, place: batch.load(SeqCst) };
         for page in pages {
-            baton_host::observe!("block-stored", page.id.0, page.version.0);
+            baton_host::observe!(
+                "block-stored",
+                page.id.0,
+                page.version.0,
+                *folder,
+                stamp.run.into()
+            );
         }
         let write = async || {
+            let listed = self.list(stamp, pages);
             let extents = Arc::new(self.files.extents(pages)?);
             let share = |thread: usize| {
                 let (files, extents) = (self.files.clone(), extents.clone());
@@ -166,12 +176,32 @@ impl Blocks {
                 })
             };
             let shares = join_all((0..WRITING_THREADS.min(extents.len())).map(share)).await;
+            if let Some(listed) = listed {
+                listed.await?;
+            }
             shares.into_iter().collect::<Result<(), _>>()?;
             let mut by_file = extents.chunk_by(|a, b| a.file.path() == b.file.path());
             by_file.try_for_each(|extents| extents[0].file.sync())
         };
         self.health.persist(write, || self.refuse_all(repliers)).await;
         self.memory.lock().placed();
+        self.placed.store(stamp.place, SeqCst);
+        self.changed.notify_waiters();
+    }
+
+    /// Starts to add a batch to the list of writes, if there is one.
+    fn list(
+        &self,
+        stamp: Stamp,
+        pages: &[Page],
+    ) -> Option<impl Future<Output = Result<(), ServerError>>> {
+        let (changes, pages) = (self.changes.clone().filter(|_| stamp.place > 0)?, pages.to_vec());
+        Some(baton_host::blocking(move || {
+            // At start-up there are no pages if the batch was torn, or is damaged but long in place.
+            let is_listed =
+                pages.is_empty() && changes.after(stamp.place - 1, stamp.place).is_some();
+            if is_listed { Ok(()) } else { changes.record(stamp, &pages) }
+        }))
     }
 
     /// Tells this batch's senders and all who queue behind it that the disk is full.

@@ -7,7 +7,6 @@ use baton_model::{LifeId, Lsn};
 use bytes::Bytes;
 
 use super::journal::Append;
-use crate::Error;
 
 struct Entry {
     at: Lsn,
@@ -67,12 +66,15 @@ impl Log {
             }
         });
         let in_memory = (split..end).map(|index| self.recent[index - first_recent].clone());
-        Found { on_disk, in_memory: in_memory.collect() }
+        let at = self.entries.get(first).map_or(self.end, |entry| entry.at);
+        Found { at, on_disk, in_memory: in_memory.collect() }
     }
 }
 
 /// A run of appends. The older ones may have to be read from the journal.
 pub struct Found {
+    /// Where the first begins.
+    pub at: Lsn,
     pub on_disk: Option<OnDisk>,
     pub in_memory: Vec<Bytes>,
 }
@@ -94,8 +96,8 @@ impl Index {
         Self { logs: BTreeMap::new(), memory }
     }
 
-    pub fn log(&self, life: LifeId) -> Result<&Log, Error> {
-        self.logs.get(&life).ok_or(Error::LogRetired(life))
+    pub fn log(&self, life: LifeId) -> Option<&Log> {
+        self.logs.get(&life)
     }
 
     /// Keeps exactly these logs, each from the given position. Returns the deleted ones, which can
@@ -112,7 +114,11 @@ impl Index {
     pub fn add(&mut self, position: u64, appends: Vec<Append>) -> Result<(), Append> {
         for append in appends {
             let Some(log) = self.logs.get_mut(&append.life) else { continue };
-            if append.at == log.end {
+            if append.bytes.is_empty() {
+                if append.at > log.end {
+                    *log = Log::starting_at(append.at);
+                }
+            } else if append.at == log.end {
                 log.entries.push_back(Entry { at: append.at, group: position });
                 log.end = append.end();
                 log.recent_bytes += append.bytes.len();

@@ -36,6 +36,11 @@ impl Append {
     /// An upper bound on what an append adds to a payload, besides its bytes.
     pub const OVERHEAD: usize = 32;
 
+    /// One with no bytes, which says that the log before `at` is gone.
+    pub fn restart(life: LifeId, at: Lsn) -> Self {
+        Self { life, at, bytes: Bytes::new() }
+    }
+
     pub fn end(&self) -> Lsn {
         Lsn(self.at.0 + self.bytes.len() as u64)
     }
@@ -65,6 +70,10 @@ impl Journal {
             segments.insert(number, file);
         }
         Ok(Self { folder, segment_size, segments: Mutex::new(segments) })
+    }
+
+    pub fn size(&self) -> u64 {
+        self.segments.lock().len() as u64 * self.segment_size
     }
 
     /// Where the last segment ends.

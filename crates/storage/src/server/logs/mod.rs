@@ -4,6 +4,7 @@
 //! and syncs it, and only then shows it to readers and acknowledges it (rule 3).
 
 mod index;
+mod intake;
 mod journal;
 mod writer;
 
@@ -17,21 +18,19 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::clients::Replier;
 use super::control::{LogStarts, Record};
 use super::health::Health;
-use super::{ServerConfig, ServerError, is_fenced};
+use super::service::Fence;
+use super::{ServerConfig, ServerError};
 use crate::Error;
-use crate::protocol::Answer;
-use index::{Index, OnDisk};
+use crate::agreement::Extents;
+use index::{Index, Log, OnDisk};
+use intake::Intake;
 use journal::{Append, Journal};
-
-/// Past this many queued bytes, the server stops reading appends.
-const MAX_QUEUED: usize = 64 << 20;
 
 pub struct Logs {
     journal: Journal,
-    run: u32,
+    fence: Fence,
     health: Arc<Health>,
     state: Mutex<State>,
     /// Wakes the writer.
@@ -44,25 +43,14 @@ pub struct Logs {
 
 struct State {
     index: Index,
-    /// The logs whose lives are not fenced.
-    open: BTreeMap<LifeId, OpenLog>,
+    /// One for each log of the index.
+    intakes: BTreeMap<LifeId, Intake>,
     queue: VecDeque<Append>,
     queued_bytes: usize,
     /// The part of the journal that is durable and still wanted.
     extent: Range<u64>,
-    /// Whether a group is being written at the end of the extent.
-    writing: bool,
     /// The journal must reach this far for the first queued append to fit.
     needed: u64,
-}
-
-#[derive(Default)]
-struct OpenLog {
-    /// Where the last queued append ends.
-    accepted: Lsn,
-    /// Each is answered when the log is durable up to its position.
-    waiters: Vec<(Lsn, Replier)>,
-    trim_to: Lsn,
 }
 
 impl Logs {
@@ -70,7 +58,7 @@ impl Logs {
     pub fn open(
         config: &ServerConfig,
         record: &Record,
-        run: u32,
+        fence: &Fence,
         health: &Arc<Health>,
     ) -> Result<Self, ServerError> {
         let start = record.log_starts.journal;
@@ -94,17 +82,16 @@ impl Logs {
 
         let mut state = State {
             index,
-            open: BTreeMap::new(),
+            intakes: BTreeMap::new(),
             queue: VecDeque::new(),
             queued_bytes: 0,
             extent: start..end,
-            writing: false,
             needed: 0,
         };
-        state.open_only_members(&record.view);
+        state.match_intakes(&record.log_starts);
         Ok(Self {
             journal,
-            run,
+            fence: fence.clone(),
             health: health.clone(),
             state: Mutex::new(state),
             work: Notify::new(),
@@ -113,67 +100,19 @@ impl Logs {
         })
     }
 
-    pub fn has_files(&self) -> bool {
-        self.journal.limit() > 0
+    pub fn disk_use(&self) -> u64 {
+        self.journal.size()
     }
 
-    /// Queues an append, and has it answered once it is durable. A repeated one is only answered.
-    pub async fn append(&self, life: LifeId, at: Lsn, bytes: Bytes, replier: Replier) {
-        let mut state = baton_host::until(&self.committed, || {
-            Some(self.state.lock()).filter(|state| state.queued_bytes < MAX_QUEUED)
-        })
-        .await;
-        let State { index, open, queue, queued_bytes, .. } = &mut *state;
-        let (Some(log), Ok(durable)) = (open.get_mut(&life), index.log(life)) else {
-            return baton_host::rare!("storage-append-meets-fence");
-        };
-        let end = Lsn(at.0.saturating_add(bytes.len() as u64));
-        if at == log.accepted {
-            log.accepted = end;
-            *queued_bytes += bytes.len();
-            queue.push_back(Append { life, at, bytes });
-        } else if end > log.accepted {
-            let cause = format!("it appends at {at} to a log that ends at {}", log.accepted);
-            return replier.reply(Err(Error::Invalid(cause)));
-        } else {
-            baton_host::rare!("storage-append-repeated");
-        }
-        if end <= durable.extent().end || baton_host::planted!("rule-3-acknowledge-before-sync") {
-            replier.reply(Ok(Answer::Done));
-        } else {
-            log.waiters.push((end, replier));
-        }
-        drop(state);
-        self.work.notify_one();
-    }
-
-    /// Notes a trim, which takes effect with the next save. False if the life is fenced.
+    /// Notes a trim, which takes effect with the next save. False if it changes nothing.
     pub fn trim(&self, life: LifeId, before: Lsn) -> bool {
-        let mut state = self.state.lock();
-        let State { index, open, .. } = &mut *state;
-        let (Some(log), Ok(durable)) = (open.get_mut(&life), index.log(life)) else { return false };
-        log.trim_to = log.trim_to.max(before.min(durable.extent().end));
-        baton_host::observe!("log-trimmed", life.0.into(), log.trim_to.0);
-        true
-    }
-
-    /// Ends for good the logs of the lives that `view` leaves out (rule 1). Their queued appends
-    /// are dropped, and any in the group that is being written are waited for.
-    pub async fn fence(&self, view: &View) {
-        let end = {
-            let mut state = self.state.lock();
-            state.open_only_members(view);
-            state.queue.retain(|append| !is_fenced(view, append.life));
-            state.queued_bytes = state.queue.iter().map(|append| append.bytes.len()).sum();
-            state.extent.end
+        let State { index, intakes, .. } = &mut *self.state.lock();
+        let (Some(intake), Some(log)) = (intakes.get_mut(&life), index.log(life)) else {
+            return false;
         };
-        self.committed.notify_waiters();
-        self.work.notify_one();
-        baton_host::until(&self.committed, || {
-            let state = self.state.lock();
-            (!state.writing || state.extent.end > end).then_some(())
-        })
-        .await;
+        let start = log.first_after(intake.trim_to).0;
+        intake.trim_to = intake.trim_to.max(before.min(log.extent().end));
+        log.first_after(intake.trim_to).0 > start
     }
 
     /// Where the logs that `view` needs start, once the trims so far take effect.
@@ -181,9 +120,7 @@ impl Logs {
         let state = self.state.lock();
         let mut starts = LogStarts { journal: state.extent.end, lives: BTreeMap::new() };
         for life in view.lives().chain(view.unretired.iter().copied()) {
-            let trim_to = state.open.get(&life).map_or(Lsn(0), |log| log.trim_to);
-            let log = state.index.log(life);
-            let (start, group) = log.map_or((Lsn(0), None), |log| log.first_after(trim_to));
+            let (start, group) = state.start(life);
             starts.lives.insert(life, start);
             starts.journal = starts.journal.min(group.unwrap_or(u64::MAX));
         }
@@ -194,31 +131,63 @@ impl Logs {
     pub fn saved(&self, starts: &LogStarts) {
         let mut state = self.state.lock();
         let retired = state.index.keep(&starts.lives);
+        state.match_intakes(starts);
         state.extent.start = starts.journal;
         drop(state);
+        self.committed.notify_waiters();
         if !retired.is_empty() {
             drop(baton_host::blocking(move || drop(retired)));
         }
         self.room_wanted.notify_one();
     }
 
+    /// The durable part of a log.
     pub fn extent(&self, life: LifeId) -> Result<Range<Lsn>, Error> {
-        Ok(self.state.lock().index.log(life)?.extent())
+        let extent = self.state.lock().index.log(life).map(Log::extent);
+        extent.ok_or_else(|| self.missing(life))
     }
 
-    /// The durable appends that begin in `range`.
+    /// The durable part of each log, once the trims so far take effect.
+    pub fn extents(&self) -> Extents {
+        let state = self.state.lock();
+        let extent = |&life| Some((life, state.start(life).0..state.index.log(life)?.extent().end));
+        state.intakes.keys().filter_map(extent).collect()
+    }
+
+    /// Whether a log is durable up to `end`, or is no longer needed.
+    pub fn holds(&self, life: LifeId, end: Lsn) -> bool {
+        match self.extent(life) {
+            Ok(extent) => extent.end >= end,
+            Err(error) => error != Error::Behind || end == Lsn(0),
+        }
+    }
+
+    pub async fn until_held(&self, life: LifeId, end: Lsn) {
+        baton_host::until_true(&self.committed, || self.holds(life, end)).await;
+    }
+
+    fn missing(&self, life: LifeId) -> Error {
+        let is_retired = self.fence.read().decree.view.has_retired(life);
+        if is_retired { Error::LogRetired(life) } else { Error::Behind }
+    }
+
+    /// The appends that begin in `range`, and where the first begins. All of it must be durable.
     pub async fn read(
         self: &Arc<Self>,
         life: LifeId,
         range: Range<Lsn>,
-    ) -> Result<Vec<Bytes>, Error> {
+    ) -> Result<(Lsn, Vec<Bytes>), Error> {
         loop {
-            let found = self.state.lock().index.log(life)?.find(&range);
-            let Some(on_disk) = found.on_disk else { return Ok(found.in_memory) };
+            let found = {
+                let state = self.state.lock();
+                let log = state.index.log(life).filter(|log| log.extent().end >= range.end);
+                log.ok_or_else(|| self.missing(life))?.find(&range)
+            };
+            let Some(on_disk) = found.on_disk else { return Ok((found.at, found.in_memory)) };
             baton_host::rare!("storage-log-read-from-disk");
-            let (logs, at) = (self.clone(), on_disk.starts.start);
+            let (logs, at) = (self.clone(), found.at);
             match baton_host::blocking(move || logs.read_journal(life, &on_disk)).await {
-                Ok(older) => return Ok([older, found.in_memory].concat()),
+                Ok(older) => return Ok((at, [older, found.in_memory].concat())),
                 // A trim meanwhile lets the segments be reused under the reader.
                 Err(_) if self.extent(life)?.start > at => {}
                 Err(error) => {
@@ -232,7 +201,9 @@ impl Logs {
     fn read_journal(&self, life: LifeId, wanted: &OnDisk) -> Result<Vec<Bytes>, ServerError> {
         let mut found = Vec::new();
         let stopped = self.journal.scan(wanted.groups.clone(), |_, appends| {
-            let is_wanted = |one: &Append| one.life == life && wanted.starts.contains(&one.at);
+            let is_wanted = |one: &Append| {
+                one.life == life && wanted.starts.contains(&one.at) && !one.bytes.is_empty()
+            };
             found.extend(appends.into_iter().filter(is_wanted).map(|append| append.bytes));
             Ok(())
         })?;
@@ -272,11 +243,17 @@ impl Logs {
 }
 
 impl State {
-    fn open_only_members(&mut self, view: &View) {
-        self.open.retain(|&life, _| !is_fenced(view, life));
-        for life in view.lives() {
-            let accepted = self.index.log(life).map_or(Lsn(0), |log| log.extent().end);
-            self.open.entry(life).or_insert(OpenLog { accepted, ..OpenLog::default() });
+    fn match_intakes(&mut self, starts: &LogStarts) {
+        self.intakes.retain(|life, _| starts.lives.contains_key(life));
+        for &life in starts.lives.keys() {
+            let end = self.index.log(life).expect("the index keeps the same logs").extent().end;
+            self.intakes.entry(life).or_insert_with(|| Intake::starting_at(end));
         }
+    }
+
+    /// Where a log starts once it is trimmed, and the group that holds that append.
+    fn start(&self, life: LifeId) -> (Lsn, Option<u64>) {
+        let trim_to = self.intakes.get(&life).map_or(Lsn(0), |intake| intake.trim_to);
+        self.index.log(life).map_or((Lsn(0), None), |log| log.first_after(trim_to))
     }
 }

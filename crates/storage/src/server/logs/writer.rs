@@ -19,8 +19,8 @@ const SEGMENTS_AHEAD: u64 = 2;
 
 impl Logs {
     pub fn start(self: &Arc<Self>) {
-        for (life, log) in &self.state.lock().open {
-            observe!("log-durable", life.0.into(), log.accepted.0);
+        for (life, intake) in &self.state.lock().intakes {
+            observe!("log-durable", life.0.into(), intake.accepted.0, self.health.folder);
         }
         let (writer, preparer) = (self.clone(), self.clone());
         baton_host::spawn_thread("journal", move || async move { writer.commit_groups().await });
@@ -37,7 +37,7 @@ impl Logs {
             };
             payload.clear();
             payload = postcard::to_extend(&appends, payload).expect("appends can be encoded");
-            let group = frame::seal(Stamp { run: self.run, place: position }, &payload);
+            let group = frame::seal(Stamp { run: self.health.run, place: position }, &payload);
             let commit = async || {
                 self.journal.write(position, &group)?;
                 // Lets the simulator put a crash or a fence between the two.
@@ -70,27 +70,26 @@ impl Logs {
             state.queued_bytes -= len;
             appends.extend(state.queue.pop_front());
         }
-        state.writing = !appends.is_empty();
         if self.lacks_room(&state, limit) {
             self.room_wanted.notify_one();
         }
-        state.writing.then_some((position, appends))
+        (!appends.is_empty()).then_some((position, appends))
     }
 
     /// Shows a durable group to readers, and returns those who wait to hear of it.
     fn publish(&self, position: u64, len: usize, appends: Vec<Append>) -> Vec<Replier> {
         let mut state = self.state.lock();
-        let State { index, open, extent, writing, .. } = &mut *state;
-        (extent.end, *writing) = (position + len as u64, false);
+        let State { index, intakes, extent, .. } = &mut *state;
+        extent.end = position + len as u64;
         self.health.journal.store(extent.end, SeqCst);
         for Append { life, at, bytes } in &appends {
-            observe!("log-durable", life.0.into(), at.0 + bytes.len() as u64);
+            observe!("log-durable", life.0.into(), at.0 + bytes.len() as u64, self.health.folder);
         }
         assert!(index.add(position, appends).is_ok(), "a gap in a log");
         let mut done = Vec::new();
-        for (&life, log) in open {
-            if let Ok(durable) = index.log(life).map(|log| log.extent().end) {
-                let waiters = log.waiters.extract_if(.., |(end, _)| *end <= durable);
+        for (&life, intake) in intakes {
+            if let Some(durable) = index.log(life).map(|log| log.extent().end) {
+                let waiters = intake.waiters.extract_if(.., |(end, _)| *end <= durable);
                 done.extend(waiters.map(|(_, replier)| replier));
             }
         }

@@ -1,0 +1,93 @@
+//! What an operator asks of each mirror by itself: its state, and a check of its disk.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use baton_model::BlockId;
+use futures::future::{Either, join_all, select};
+
+use super::Storage;
+use crate::protocol::{Answer, Request};
+use crate::{Error, Mirror, MirrorState, Verification};
+
+/// A mirror that says nothing for this long counts as unreachable.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+impl Storage {
+    /// Each mirror's own account of itself.
+    pub async fn mirrors(&self) -> Vec<Mirror> {
+        let mirror = async |seat| {
+            let address = self.address(seat);
+            let report = baton_host::timeout(PATIENCE, self.link.survey(&address)).await;
+            let ours = Some(self.link.known().database);
+            let report = report.ok().and_then(Result::ok);
+            let report =
+                report.filter(|report| report.database.is_none() || report.database == ours);
+            Mirror {
+                address,
+                state: report.as_ref().map_or(MirrorState::Unreachable, |report| report.state),
+                disk_use: report.map(|report| report.disk_use),
+            }
+        };
+        join_all((0..self.link.mirrors()).map(mirror)).await
+    }
+
+    /// Has each mirror read every stored block and log back from its disk, and check it.
+    pub async fn verify(&self) -> Result<Verification, Error> {
+        let is_alone = self.link.mirrors() == 1;
+        let verify =
+            async |seat| match select(pin!(self.verify_mirror(seat)), pin!(self.until_lost(seat)))
+                .await
+            {
+                Either::Left((found, _)) => Some(found),
+                Either::Right((_, verifying)) if is_alone => Some(verifying.await),
+                Either::Right(_) => None,
+            };
+        let mut all = Verification::default();
+        let results = join_all((0..self.link.mirrors()).map(verify)).await;
+        for (seat, result) in results.into_iter().enumerate() {
+            let address = self.address(seat);
+            let Some(found) = result.transpose()? else {
+                all.unreachable.push(address);
+                continue;
+            };
+            let place = if is_alone { String::new() } else { format!("mirror {address}: ") };
+            all.blocks = all.blocks.max(found.blocks);
+            all.problems.extend(found.problems.iter().map(|problem| format!("{place}{problem}")));
+        }
+        Ok(all)
+    }
+
+    fn address(&self, seat: usize) -> String {
+        self.link.addresses(seat).into_iter().next().unwrap_or_default()
+    }
+
+    async fn verify_mirror(&self, seat: usize) -> Result<Verification, Error> {
+        let (mut found, mut request) = (Verification::default(), Request::VerifyLogs);
+        loop {
+            request = match self.fan.ask(seat, request).await? {
+                Answer::LogDamage(damage) => {
+                    found.problems.extend(damage);
+                    Request::ScanBlocks(BlockId(0))
+                }
+                Answer::Scanned(Some(scan)) => {
+                    found.blocks += scan.found.len() as u64;
+                    let damage = scan.found.into_iter().filter_map(|(_, version)| version.err());
+                    found.problems.extend(damage.map(|error| error.to_string()));
+                    Request::ScanBlocks(scan.next)
+                }
+                Answer::Scanned(None) => return Ok(found),
+                other => other.mismatched(),
+            };
+        }
+    }
+
+    async fn until_lost(&self, seat: usize) {
+        loop {
+            baton_host::sleep(PATIENCE).await;
+            if !self.fan.lanes()[seat].is_connected() {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The two reads that may have to write: a tick, and a read of a block.
+//!
+//! Each takes the lowest value that a majority has not passed, and returns it only once a majority
+//! has reached it. So no later read goes back, and a block that is read is durable (rule 3).
+
+use std::time::Duration;
+
+use baton_host::{planted, rare};
+use baton_model::{BlockId, Page, Version};
+
+use super::round::{Fan, Round};
+use crate::protocol::{Answer, Request};
+use crate::seats::MAX_MIRRORS;
+use crate::ticks::Reading;
+use crate::{Error, Ticks};
+
+/// How long the mirror that was asked for a page may lag the others before they are asked for it.
+const PATIENCE: Duration = Duration::from_millis(2);
+
+/// The requests are sent when called.
+pub fn tick(fan: &Fan, count: u32) -> impl Future<Output = Result<Ticks, Error>> + Send + use<> {
+    let mut round = fan.ask_all(Request::Tick(count));
+    async move { round.until(|round| settle_tick(round, count)).await }
+}
+
+fn settle_tick(round: &mut Round, count: u32) -> Option<Ticks> {
+    let (mut readings, mut counted_to) = ([None; MAX_MIRRORS], [0; MAX_MIRRORS]);
+    for (seat, request, answer) in round.exchanges() {
+        counted_to[seat] = counted_to[seat].max(match (request, answer) {
+            (Request::RaiseClock(to), Answer::Done) => *to,
+            (_, &Answer::Reading(value)) => {
+                readings[seat] = Some(Reading { value, seat });
+                value + u64::from(count)
+            }
+            (_, other) => other.mismatched(),
+        });
+    }
+    let chosen = Reading::choose(readings.into_iter().flatten(), round.quorum())?;
+    let end = chosen.value + u64::from(count);
+    if counted_to.iter().filter(|&&to| to >= end).count() >= round.quorum()
+        || planted!("mirrors-tick-without-raising")
+    {
+        return Some(chosen.ticks(count));
+    }
+    for Reading { seat, .. } in readings.into_iter().flatten() {
+        let raises = |(asked, request): (usize, &Request)| {
+            asked == seat && matches!(request, &Request::RaiseClock(to) if to >= end)
+        };
+        if counted_to[seat] < end && !round.requests().any(raises) {
+            round.ask(seat, Request::RaiseClock(end));
+        }
+    }
+    None
+}
+
+/// Asks the fastest mirror for the page, and the others only for their versions.
+pub async fn block(fan: &Fan, id: BlockId, block_size: usize) -> Result<Page, Error> {
+    let mut round = fan.round();
+    round.ask(fan.by_speed()[0], Request::ReadBlock(id));
+    round.ask_the_rest(Request::StoredVersions(vec![id]));
+    round.until(|round| settle_block(round, id, block_size)).await
+}
+
+fn settle_block(round: &mut Round, id: BlockId, block_size: usize) -> Option<Page> {
+    let (mut found, mut held) = ([None; MAX_MIRRORS], [None; MAX_MIRRORS]);
+    for (seat, request, answer) in round.exchanges() {
+        let version = match (request, answer) {
+            (Request::WriteBlocks(pages), Answer::Done) => pages[0].version,
+            (_, Answer::Block(page)) if page.id == id => page.version,
+            (_, Answer::Versions(versions)) => versions[0],
+            (_, other) => other.mismatched(),
+        };
+        held[seat] = held[seat].max(Some(version));
+        if !matches!(answer, Answer::Done) {
+            found[seat].get_or_insert(Reading { value: version.0, seat });
+        }
+    }
+    let least = Version(Reading::choose(found.into_iter().flatten(), round.quorum())?.value);
+    let pages = round.answers().filter_map(|(_, answer)| match answer {
+        Answer::Block(page) if page.version >= least => Some(page),
+        _ => None,
+    });
+    let page = match pages.min_by_key(|page| page.version) {
+        Some(page) => page.clone(),
+        None if least == Version(0) => return Some(Page::blank(id, block_size)),
+        None => {
+            fetch(round, id, held.map(|version| version >= Some(least)));
+            return None;
+        }
+    };
+    if held.iter().filter(|&&version| version >= Some(page.version)).count() >= round.quorum()
+        || planted!("mirrors-read-from-a-minority")
+    {
+        return Some(page);
+    }
+    for seat in (0..MAX_MIRRORS).filter(|&seat| held[seat].is_some_and(|has| has < page.version)) {
+        let writes = |(asked, request): (usize, &Request)| {
+            asked == seat
+                && matches!(request, Request::WriteBlocks(sent) if sent[0].version >= page.version)
+        };
+        if !round.requests().any(writes) {
+            rare!("storage-read-writes-back");
+            round.ask(seat, Request::WriteBlocks(vec![page.clone()]));
+        }
+    }
+    None
+}
+
+/// Asks for the page where it is known to be, giving each mirror that was asked before some time.
+fn fetch(round: &mut Round, id: BlockId, holds: [bool; MAX_MIRRORS]) {
+    for seat in (0..MAX_MIRRORS).filter(|&seat| holds[seat]) {
+        let is_read = |request: &Request| matches!(request, Request::ReadBlock(_));
+        let asked = round.requests().filter(|(_, request)| is_read(request)).count();
+        let answered = round.exchanges().filter(|(_, request, _)| is_read(request)).count();
+        if !round.requests().any(|(of, request)| of == seat && is_read(request)) {
+            round.ask_after(PATIENCE * (asked - answered) as u32, seat, Request::ReadBlock(id));
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Opens a connection: checks that it is meant for this folder, and picks its worker.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::{TcpStream, until_true};
+use baton_wire::{Secret, Stranger, WireError};
+
+use super::ServerError;
+use super::clients::Client;
+use super::connection::Connection;
+use super::service::Service;
+use crate::history::{Witness, WrongFolder};
+use crate::protocol::{BEAT, Greeting, Hello, PROTOCOL, Purpose, Refusal, ToServer};
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Greets a client, and serves it on a worker that suits its purpose.
+pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, Stranger), id: u64) {
+    let (stream, stranger) = caller;
+    let peer = stream.peer_addr();
+    let handshake = async {
+        let (sender, mut receiver) = baton_wire::accept(stream, &secret, PROTOCOL).await?;
+        let hello = receiver.recv::<Hello>().await?;
+        Ok::<_, WireError>((sender, receiver, hello))
+    };
+    let (sender, mut receiver, hello) = match baton_host::timeout(HELLO_TIMEOUT, handshake).await {
+        Ok(Ok(opened)) => opened,
+        Ok(Err(error)) if error.is_permanent() => return stranger.log_refusal(error),
+        Ok(Err(_)) | Err(_) => return,
+    };
+    drop(stranger);
+    let verdict = match hello {
+        Hello::Survey => {
+            sender.send(&service.report());
+            Err(None)
+        }
+        Hello::Open { purpose, database, seat, witness } => {
+            check(&service, purpose, (database, seat), witness)
+                .await
+                .map(|()| purpose)
+                .map_err(Some)
+        }
+    };
+    let purpose = match verdict {
+        Ok(purpose) => purpose,
+        Err(refusal) => {
+            refusal.inspect(|&refusal| sender.send(&Greeting::Err(refusal)));
+            // The client closes the connection once it has read the message.
+            let _ = baton_host::timeout(BEAT, receiver.recv::<ToServer>()).await;
+            // Nodes that saw less would accept this folder, and could evict the one that knows better.
+            let is_older = matches!(refusal, Some(Refusal::WrongFolder(WrongFolder::Older)));
+            if is_older && service.link.mirrors() == 1 {
+                service.health.fail(ServerError::Older(peer));
+            }
+            return;
+        }
+    };
+
+    let client = Arc::new(Client { id, purpose, sender, health: service.health.clone() });
+    baton_host::spawn_on(worker_for(purpose, id), move || async move {
+        if service.clients.lock().welcome(&client, &service.history) {
+            Connection { service: service.clone(), client }.serve(receiver).await;
+            service.clients.lock().disconnected(id);
+        }
+    });
+}
+
+async fn check(
+    service: &Service,
+    purpose: Purpose,
+    (database, seat): (u64, usize),
+    witness: Option<Witness>,
+) -> Result<(), Refusal> {
+    let place = service.record.lock().place.clone();
+    let is_seated = service.clients.lock().is_seated();
+    if place.database.is_some_and(|ours| ours != database) {
+        baton_host::rare!("storage-wrong-folder");
+        return Err(WrongFolder::OtherDatabase.into());
+    } else if place.seat != Some(seat) || !place.is_whole && !is_seated {
+        return Err(Refusal::NotSeated);
+    } else if witness.is_some_and(|witness| !service.check_witness(&witness)) {
+        return Err(WrongFolder::Older.into());
+    }
+    // A node can hear of its admission before this mirror has made its log.
+    let is_known =
+        |life| service.logs.accepted(life).is_some() || service.decree().view.fences(life);
+    let is_ready = || {
+        let is_seated = service.clients.lock().is_seated();
+        purpose.is_between_mirrors() || is_seated && purpose.life().is_none_or(is_known)
+    };
+    let ready = baton_host::timeout(BEAT, until_true(&service.changed, is_ready));
+    ready.await.map_err(|_| Refusal::NotSeated)
+}
+
+/// Commits get half of the workers to themselves, so they never wait while blocks are copied.
+fn worker_for(purpose: Purpose, id: u64) -> usize {
+    let workers = baton_host::workers();
+    let for_commits = workers / 2;
+    let spread = |count: usize| (id.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) as usize % count;
+    match purpose {
+        Purpose::Membership | Purpose::Agreement => 0,
+        Purpose::Commits(life) => life.0 as usize % for_commits.max(1),
+        Purpose::Bulk(_) | Purpose::Copying => for_commits + spread(workers - for_commits),
+    }
+}

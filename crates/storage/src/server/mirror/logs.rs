@@ -1,0 +1,79 @@
+//! Copying from another mirror the decree, the trims and the appends that this one has missed.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_model::{LifeId, Lsn};
+
+use super::PERIOD;
+use crate::Error;
+use crate::client::Fan;
+use crate::protocol::{Answer, MAX_LOG_READ, Request, Summary};
+use crate::server::service::Service;
+
+/// The period while a node's appends wait behind a gap.
+const URGENT: Duration = Duration::from_millis(5);
+
+impl Service {
+    pub(super) async fn follow_logs(self: Arc<Self>, fan: Fan, seat: usize) {
+        loop {
+            self.until_another_holds(seat).await;
+            let pass = self.mirroring.logs.begin();
+            match self.copy_logs(&fan, seat).await {
+                Ok(()) => self.mirroring.logs.end(seat, pass),
+                Err(_) => baton_host::sleep(PERIOD / 5).await,
+            }
+        }
+    }
+
+    pub(super) async fn summary(&self, fan: &Fan, seat: usize) -> Result<Box<Summary>, Error> {
+        match fan.ask(seat, Request::Summarize(self.decree().number)).await? {
+            Answer::Summary(summary) => Ok(summary),
+            other => other.mismatched(),
+        }
+    }
+
+    async fn copy_logs(self: &Arc<Self>, fan: &Fan, seat: usize) -> Result<(), Error> {
+        let summary = self.summary(fan, seat).await?;
+        self.hear_of(&summary.seats).await;
+        if let Some(decree) = &summary.decree {
+            self.vote(|votes| votes.learn(decree));
+        }
+        let period = if self.logs.has_gap() { URGENT } else { PERIOD };
+        self.mirroring.logs.dawdle(seat, period).await;
+
+        let copy = |(&life, extent)| self.copy_log(fan, seat, life, extent);
+        let trimmed = futures::future::try_join_all(summary.logs.iter().map(copy)).await?;
+        if trimmed.contains(&true) {
+            self.save_apart().await;
+        }
+        Ok(())
+    }
+
+    /// Says whether it has trimmed the log.
+    async fn copy_log(
+        self: &Arc<Self>,
+        fan: &Fan,
+        seat: usize,
+        life: LifeId,
+        extent: &Range<Lsn>,
+    ) -> Result<bool, Error> {
+        if self.logs.accepted(life).is_none() && !self.decree().view.has_retired(life) {
+            // A log is made when the view that admits its life is saved.
+            self.save_apart().await;
+        }
+        while let Some(from) = self.logs.accepted(life).filter(|&from| from < extent.end) {
+            baton_host::rare!("storage-copies-appends");
+            let part = from..extent.end.min(Lsn(from.0 + MAX_LOG_READ));
+            match fan.ask(seat, Request::ReadLog(life, part)).await? {
+                Answer::Appends(at, appends) => self.logs.copy_in(life, at, appends).await,
+                other => other.mismatched(),
+            }
+        }
+        if self.logs.accepted(life).is_some() {
+            self.logs.until_held(life, extent.end).await;
+        }
+        Ok(self.logs.trim(life, extent.start))
+    }
+}

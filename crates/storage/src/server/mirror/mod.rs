@@ -1,0 +1,209 @@
+//! This server as one of a set: taking its seat, copying what it lacks, and repairing its blocks.
+//!
+//! A server on its own takes its seat in the same way, and has nobody to copy from.
+
+mod blocks;
+mod logs;
+mod repair;
+mod seating;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use baton_host::{Instant, now, until_true};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use super::service::Service;
+use crate::client::Fan;
+use crate::protocol::{Answer, Purpose, Report, Summary};
+use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
+use crate::{DiskUse, MirrorState};
+
+/// How often a mirror compares itself with each of the others. It copies only what they had a period
+/// ago, since anything newer is probably on its way from a node.
+const PERIOD: Duration = Duration::from_millis(250);
+/// A mirror is in sync while its last complete comparisons began at most this long ago.
+const FRESH: Duration = Duration::from_secs(3);
+
+/// What a folder remembers of its place in the set.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Place {
+    /// None while the folder is empty.
+    pub database: Option<u64>,
+    pub seat: Option<usize>,
+    pub seats: Seats,
+    /// The last incarnation that it announced, or was about to.
+    pub claimed: Incarnation,
+    /// Whether it holds all that its seat has ever confirmed.
+    pub is_whole: bool,
+    /// What anyone saw of an incarnation before this one has been, or is being, copied back.
+    pub restored_in: Incarnation,
+}
+
+impl Place {
+    pub fn needs_others(&self) -> bool {
+        self.database.is_some() && (self.seats.len() > 1 || self.seat != Some(0))
+    }
+}
+
+pub struct Mirroring {
+    /// Where the others reach this server.
+    address: String,
+    /// Whether it answers ticks, reads and proposals. Before that it only takes writes.
+    votes: AtomicBool,
+    /// Someone has seen more of this seat than the folder holds. It is not saved until the rebuild
+    /// can begin, so that older copies of all folders can still be started on purpose.
+    is_doubted: AtomicBool,
+    claiming: tokio::sync::Mutex<()>,
+    pub logs: Passes,
+    blocks: Passes,
+}
+
+impl Mirroring {
+    pub fn new(address: String) -> Self {
+        let (votes, is_doubted, claiming, logs, blocks) = Default::default();
+        Self { address, votes, is_doubted, claiming, logs, blocks }
+    }
+
+    pub fn votes(&self) -> bool {
+        self.votes.load(SeqCst)
+    }
+}
+
+/// The progress of one kind of copying. A *pass* copies all that one other mirror had when it began.
+#[derive(Default)]
+pub struct Passes {
+    /// Counts the requests for a pass without delay.
+    demand: AtomicU64,
+    from: Mutex<[Pass; MAX_MIRRORS]>,
+    changed: Notify,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Pass {
+    /// The demand and the time at the start of the last complete one.
+    demand: u64,
+    began: Option<Instant>,
+    /// How far the next has got, if it compares all blocks.
+    percent: Option<u8>,
+}
+
+impl Passes {
+    /// Has passes begin now, and returns the demand that they meet.
+    pub fn hurry(&self) -> u64 {
+        let demand = self.demand.fetch_add(1, SeqCst) + 1;
+        self.changed.notify_waiters();
+        demand
+    }
+
+    /// Waits until all that these mirrors hold now has been copied.
+    async fn complete(&self, seats: &[usize]) {
+        let demand = self.hurry();
+        let is_met = |&seat: &usize| self.from.lock()[seat].demand >= demand;
+        until_true(&self.changed, || seats.iter().all(is_met)).await;
+    }
+
+    fn begin(&self) -> Pass {
+        Pass { demand: self.demand.load(SeqCst), began: Some(now()), percent: None }
+    }
+
+    /// Waits for `period`, unless someone is in a hurry.
+    async fn dawdle(&self, seat: usize, period: Duration) {
+        let is_wanted = || self.demand.load(SeqCst) > self.from.lock()[seat].demand;
+        let _ = baton_host::timeout(period, until_true(&self.changed, is_wanted)).await;
+    }
+
+    fn end(&self, seat: usize, pass: Pass) {
+        self.from.lock()[seat] = pass;
+        self.changed.notify_waiters();
+    }
+
+    fn is_fresh(&self, seat: usize) -> bool {
+        self.from.lock()[seat].began.is_some_and(|began| began.elapsed() <= FRESH)
+    }
+}
+
+impl Service {
+    /// Starts the tasks that only a mirror with others needs.
+    pub fn start_mirroring(self: &Arc<Self>, scrub_pause: Duration) {
+        let service = self.clone();
+        baton_host::spawn_on(baton_host::workers() - 1, move || async move {
+            let open = || Fan::open(None, &service.link, Purpose::Copying);
+            let (for_logs, for_blocks) = (open(), open());
+            for seat in 0..MAX_MIRRORS {
+                baton_host::spawn(service.clone().follow_logs(for_logs.clone(), seat));
+                baton_host::spawn(service.clone().follow_blocks(for_blocks.clone(), seat));
+            }
+            baton_host::spawn(service.clone().repair_blocks(for_blocks));
+            service.scrub(scrub_pause).await;
+        });
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.record.lock().place.is_whole && !self.mirroring.is_doubted.load(SeqCst)
+    }
+
+    /// The seats of the other mirrors.
+    fn others(&self) -> Vec<usize> {
+        let own = self.record.lock().place.seat;
+        (0..self.link.mirrors()).filter(|&seat| Some(seat) != own).collect()
+    }
+
+    async fn until_another_holds(&self, seat: usize) {
+        until_true(&self.changed, || self.others().contains(&seat)).await;
+    }
+
+    pub fn report(&self) -> Report {
+        let place = self.record.lock().place.clone();
+        let witnesses = self.link.known().mirrors.each_ref().map(|mirror| mirror.witness);
+        let seats = self.clients.lock().seats().clone();
+        Report {
+            database: place.database,
+            block_size: self.blocks.block_size(),
+            seat: place.seat,
+            seats,
+            decree: self.decree(),
+            witness: self.witness(),
+            witnesses,
+            is_whole: self.is_whole(),
+            votes: self.mirroring.votes(),
+            state: self.state(),
+            disk_use: DiskUse {
+                block_bytes: self.blocks.disk_use(),
+                log_bytes: self.logs.disk_use(),
+            },
+        }
+    }
+
+    pub fn summarize(&self, known_decree: u64) -> Answer {
+        let seats = self.clients.lock().seats().clone();
+        let decree = Some(self.decree()).filter(|decree| decree.number > known_decree);
+        let cursors = self.record.lock().cursors;
+        Answer::Summary(Box::new(Summary { seats, decree, logs: self.logs.extents(), cursors }))
+    }
+
+    fn state(&self) -> MirrorState {
+        let Mirroring { logs, blocks, .. } = &self.mirroring;
+        let mut others = self.others();
+        others.retain(|&seat| self.agreement.lanes()[seat].is_connected());
+        let is_fresh = |&seat: &usize| logs.is_fresh(seat) && blocks.is_fresh(seat);
+        let percent = |&seat: &usize| match blocks.from.lock()[seat] {
+            Pass { percent: Some(percent), .. } => percent,
+            Pass { began, .. } => u8::from(began.is_some()) * 99,
+        };
+        let percent = others.iter().map(percent).min().unwrap_or(0);
+        let is_seated = self.clients.lock().is_seated();
+        if self.mirroring.votes() && others.iter().all(is_fresh) {
+            MirrorState::InSync
+        } else if self.is_whole() && is_seated {
+            MirrorState::CatchingUp { percent }
+        } else if !self.is_whole() && !others.is_empty() {
+            MirrorState::Rebuilding { percent }
+        } else {
+            MirrorState::Waiting
+        }
+    }
+}

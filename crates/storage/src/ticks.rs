@@ -1,0 +1,63 @@
+//! A clock without a leader.
+//!
+//! Each mirror counts by itself, and a tick asks them all. It may use a reading once
+//!
+//! - a majority gave that reading or a lower one, so it is past every tick that ended before, and
+//! - a majority has counted past it, so every later tick will be past it.
+//!
+//! The middle one of three readings is both at once. With only two, the higher is used after the
+//! other mirror has been raised to it. So a dead or slow mirror costs a round trip, and no timeout.
+//! The idea is from Li and others, "Timestamp as a Service, not an Oracle" (VLDB 2024).
+
+use std::ops::Range;
+
+use baton_model::Timestamp;
+
+use crate::seats::MAX_MIRRORS;
+
+/// What one mirror's counter showed. The `count` readings from this one on belong to the caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Reading {
+    pub value: u64,
+    pub seat: usize,
+}
+
+impl Reading {
+    /// The lowest of `readings` that a majority gave or stayed under.
+    pub fn choose(readings: impl IntoIterator<Item = Self>, quorum: usize) -> Option<Self> {
+        let mut sorted = [None; MAX_MIRRORS];
+        sorted.iter_mut().zip(readings).for_each(|(place, reading)| *place = Some(reading));
+        sorted.sort_unstable();
+        sorted.into_iter().flatten().nth(quorum - 1)
+    }
+
+    pub fn ticks(self, count: u32) -> Ticks {
+        Ticks { values: self.value..self.value + u64::from(count), seat: self.seat as u64 }
+    }
+}
+
+/// Rising timestamps. They are not consecutive: each names the mirror that it came from, so that no
+/// two ticks share one.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ticks {
+    values: Range<u64>,
+    seat: u64,
+}
+
+impl Ticks {
+    /// The highest of those that have not been taken.
+    pub fn highest(&self) -> Option<Timestamp> {
+        self.values.clone().next_back().map(|value| self.timestamp(value))
+    }
+
+    fn timestamp(&self, value: u64) -> Timestamp {
+        Timestamp(value * MAX_MIRRORS as u64 + self.seat)
+    }
+}
+
+impl Iterator for Ticks {
+    type Item = Timestamp;
+    fn next(&mut self) -> Option<Timestamp> {
+        self.values.next().map(|value| self.timestamp(value))
+    }
+}
