@@ -4,6 +4,7 @@
 mod disk;
 mod net;
 mod threads;
+mod vigil;
 
 use std::io;
 use std::net::SocketAddr;

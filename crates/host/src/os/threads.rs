@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::LocalSet;
 
+use super::vigil;
 use crate::platform::Job;
 
 struct Process {
@@ -71,7 +72,7 @@ impl Drop for StopOnDrop {
 
 async fn serve(mut inbox: mpsc::UnboundedReceiver<Job>) {
     while let Some(job) = inbox.recv().await {
-        tokio::task::spawn_local(job());
+        tokio::task::spawn_local(vigil::noticed(job()));
     }
 }
 
@@ -80,7 +81,7 @@ fn start_thread(process: &Arc<Process>, name: &str, worker: usize, job: Job) {
     let body = move || {
         let mut stopping = shared.stopping.subscribe();
         run_loop(shared, worker, async move {
-            let task = tokio::task::spawn_local(job());
+            let task = tokio::task::spawn_local(vigil::noticed(job()));
             select(task, pin!(stopping.wait_for(|&stopping| stopping))).await;
         });
     };
@@ -104,7 +105,7 @@ fn run_loop<T>(process: Arc<Process>, worker: usize, main: impl Future<Output = 
     let _entered = runtime.enter();
     let tasks = LocalSet::new();
     let _ending = LoopEnding;
-    tasks.block_on(&runtime, main)
+    runtime.block_on(vigil::keep(tasks.run_until(main)))
 }
 
 /// Dropped before a loop's tasks are, so that their destructors may still call `spawn`.
@@ -118,7 +119,7 @@ impl Drop for LoopEnding {
 
 pub fn spawn(future: LocalBoxFuture<'static, ()>) {
     if !LOOP_ENDING.get() {
-        tokio::task::spawn_local(future);
+        tokio::task::spawn_local(vigil::noticed(future));
     }
 }
 
