@@ -172,6 +172,11 @@ impl Linger {
         self.id
     }
 
+    /// Whether another node is waiting for the block.
+    pub fn is_wanted(&self) -> bool {
+        self.cache.latch_block(self.id, |shard| shard.bucket.is_wanted(self.id))
+    }
+
     /// Pins the block if it is still here, waiting only for another thread's pin.
     pub async fn write(&self) -> Option<BlockMut> {
         self.cache.resume(self.id).await

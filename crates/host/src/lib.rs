@@ -21,7 +21,7 @@ pub use os::{cores, run};
 pub use random::{fill_random, random_u64};
 pub use task::{
     Task, blocking, resident_bytes, spawn, spawn_on, spawn_task, spawn_thread, worker, workers,
-    yield_now,
+    workers_for_clients, yield_now,
 };
 pub use time::{
     Instant, Sleep, TimedOut, now, sleep, sleep_until, timeout, timeout_at, wall_clock,

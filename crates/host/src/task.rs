@@ -52,6 +52,12 @@ pub fn workers() -> usize {
     with(|platform| platform.workers())
 }
 
+/// The workers that run clients' statements. The first has a node's commits and ticks to see to,
+/// which every client waits for, so it is kept free if there are enough others.
+pub fn workers_for_clients() -> std::ops::Range<usize> {
+    usize::from(workers() >= 4)..workers()
+}
+
 /// Which worker this is, below [`workers`]. Threads that are not workers get 0.
 pub fn worker() -> usize {
     with(|platform| platform.worker())

@@ -141,6 +141,11 @@ impl Bucket {
         self.holder.linger(block, patience)
     }
 
+    /// Whether another node is waiting for this node's copy of the block.
+    pub fn is_wanted(&self, block: BlockId) -> bool {
+        self.holder.is_wanted(block)
+    }
+
     pub fn stop_lingering(&mut self, block: BlockId, stay: Stay) {
         self.holder.stop_lingering(&mut self.cx, block, stay, 1);
     }

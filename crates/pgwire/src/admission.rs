@@ -45,7 +45,7 @@ impl Door {
     pub async fn admit(self: &Arc<Self>, listener: &TcpListener) -> (TcpStream, Pass) {
         let (socket, stranger) = self.lobby.admit(listener).await;
         let mut crowd = self.crowd.lock();
-        let workers = 0..crowd.per_worker.len();
+        let workers = baton_host::workers_for_clients();
         let worker = workers.min_by_key(|&worker| crowd.per_worker[worker]).expect("a worker");
         crowd.per_worker[worker] += 1;
         (socket, Pass { door: self.clone(), worker, stranger: Some(stranger) })

@@ -98,6 +98,11 @@ impl Holder {
         frame.stay
     }
 
+    pub(crate) fn is_wanted(&self, block: BlockId) -> bool {
+        let traffic = self.frames.get(&block).and_then(|frame| frame.traffic.as_ref());
+        traffic.is_some_and(|traffic| traffic.order.is_some())
+    }
+
     /// Takes up to `count` lingerers off a stay.
     pub(crate) fn stop_lingering(
         &mut self,

@@ -1,9 +1,12 @@
 //! The commit pipeline, which also hands out snapshots.
 //!
 //! One task takes everything that is waiting, asks storage for that many timestamps in one round
-//! trip, appends the commit records in queue order, and stamps the leaves that are still here so
-//! that the stamps ride the same flush. A second task ends the transactions as the log becomes
-//! durable.
+//! trip, and appends the commit records in queue order. A second task ends the transactions as the
+//! log becomes durable.
+//!
+//! The first task also stamps the leaves that other nodes are waiting for, so that those stamps ride
+//! the same flush. The rest are left to each transaction's own worker, once it is durable, or the
+//! stamps would keep this one thread too busy to serve many workers.
 //!
 //! Since the queue fixes both log order and timestamp order, a transaction's row locks pass to
 //! local waiters as soon as it is queued (rule 18). A hot row thus changes many times per flush.
@@ -12,8 +15,10 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use baton_cache::Linger;
 use baton_host::Instant;
 use baton_model::{Lsn, Timestamp};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -24,6 +29,9 @@ use crate::database::Node;
 use crate::spans::Writes;
 use crate::watched::Watched;
 use crate::{CommitError, Error, Result};
+
+/// A batch of no more commits than this is stamped at once, since no later flush may be near.
+const FEW_COMMITS: usize = 2;
 
 /// A place in this life's order of commits, counted from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,7 +55,8 @@ struct Commit {
     /// Known from the start if the transaction was certified.
     at: Option<Timestamp>,
     writes: Writes,
-    done: oneshot::Sender<()>,
+    /// Gets the timestamp, and whatever is left to stamp.
+    done: oneshot::Sender<(Timestamp, Writes)>,
 }
 
 /// What waits for the next tick.
@@ -181,7 +190,9 @@ impl Node {
             ticket
         };
         pipeline.work.notify_one();
-        if let Ok(Ok(())) = self.life.until_ended(durable).await {
+        if let Ok(Ok((at, writes))) = self.life.until_ended(durable).await {
+            // It has committed, whatever becomes of its stamps.
+            let _ = self.life.until_ended(self.stamp(writes, at)).await;
             return Ok(());
         }
         let mut queue = pipeline.queue.lock();
@@ -251,9 +262,14 @@ impl Node {
         }
 
         if let Some(end) = end {
+            let are_few = commits.len() <= FEW_COMMITS;
             for (commit, &(_, at)) in commits.iter_mut().zip(&records) {
-                self.stamp(std::mem::take(&mut commit.writes), at).await?;
+                if are_few || commit.writes.lingers.iter().any(Linger::is_wanted) {
+                    self.stamp(std::mem::take(&mut commit.writes), at).await?;
+                }
             }
+            // This starts the flush, even while the second task waits for an earlier one.
+            let _ = self.cache.durable(end).now_or_never();
             self.pipeline.flushes.update(|flushes| flushes.push_back(Flush { end, commits }));
         }
         Ok(())
@@ -317,7 +333,7 @@ impl Node {
             let batch = pipeline.queue.lock().unflushed.pop_front().expect("it was listed");
             pipeline.durable.update(|durable| *durable = batch.last);
             for commit in commits {
-                let _gave_up = commit.done.send(());
+                let _gave_up = commit.done.send((commit.at.expect("it was logged"), commit.writes));
             }
         }
     }
