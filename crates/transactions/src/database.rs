@@ -8,6 +8,7 @@ use baton_cache::Cache;
 use baton_membership::{Channel, Life};
 use baton_model::{LifeId, View};
 use baton_tree::{Forest, Tree};
+use parking_lot::Mutex;
 
 use crate::commit::horizon::Horizon;
 use crate::commit::pipeline::Pipeline;
@@ -16,6 +17,7 @@ use crate::errands::Errands;
 use crate::locks::gate::Gates;
 use crate::observe::RowHeat;
 use crate::peers::Asked;
+use crate::portions::{Portions, Range};
 use crate::row::history::History;
 use crate::scratch::Scratch;
 use crate::sequences::Sequences;
@@ -60,6 +62,8 @@ pub struct Config {
     pub max_values_to_free: usize,
     /// The most values that a node draws from a sequence at once.
     pub max_sequence_range: u64,
+    /// How many rising keys a worker takes in a crowd before it takes portions of its own.
+    pub keys_before_portions: u32,
     /// How long the vacuum lets the cluster settle before it starts.
     pub vacuum_delay: Duration,
     /// How often a node fetches a leaf within `heat_period` before it sends errands to it instead.
@@ -77,6 +81,7 @@ impl Default for Config {
             max_spans: 1 << 14,
             max_values_to_free: 1 << 18,
             max_sequence_range: 1 << 16,
+            keys_before_portions: 64,
             vacuum_delay: Duration::from_secs(120),
             misses_before_errands: 3,
             heat_period: Duration::from_secs(8),
@@ -93,6 +98,7 @@ impl Config {
             max_spans: 8,
             max_values_to_free: 32,
             max_sequence_range: 8,
+            keys_before_portions: 2,
             vacuum_delay: Duration::from_millis(500),
             misses_before_errands: 1,
             heat_period: Duration::from_millis(500),
@@ -122,7 +128,7 @@ pub struct Node {
     pub writers: Writers,
     forest: OnceLock<Forest>,
     serial: AtomicU64,
-    row_serial: AtomicU64,
+    row_serials: Mutex<(Range, Portions)>,
 }
 
 impl Node {
@@ -199,7 +205,10 @@ impl Database {
             writers: Writers::new(life.id(), config.cached_verdicts),
             forest: OnceLock::new(),
             serial: AtomicU64::new(0),
-            row_serial: AtomicU64::new(0),
+            row_serials: Mutex::new((
+                Range { next: 0, count: u64::MAX },
+                Portions::new(config.keys_before_portions),
+            )),
             config,
         });
         let (receiver, viewer, waker) = (node.clone(), node.clone(), node.clone());
@@ -246,9 +255,10 @@ impl Database {
     }
 
     /// A key for a row of a table with no primary key. None is ever issued twice, and each life's
-    /// keys are consecutive, so that nodes insert into different leaves.
+    /// keys lie together, so that nodes insert into different leaves.
     pub fn next_row_id(&self) -> u64 {
-        Xid::new(self.0.id, self.0.row_serial.fetch_add(1, Ordering::Relaxed)).0
+        let (all, portions) = &mut *self.0.row_serials.lock();
+        Xid::new(self.0.id, portions.take(Some(all), 1).expect("there is a range") as u64).0
     }
 
     pub fn max_key_len(&self) -> usize {

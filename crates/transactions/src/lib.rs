@@ -21,6 +21,7 @@ mod leaves;
 mod locks;
 mod observe;
 mod peers;
+mod portions;
 mod row;
 mod scratch;
 mod sequences;

@@ -12,9 +12,10 @@ use baton_model::HashMap;
 use futures::future::try_join_all;
 use parking_lot::RwLock;
 
-use crate::database::Node;
 use crate::database::system::SEQUENCES;
+use crate::database::{Config, Node};
 use crate::peers::Question;
+use crate::portions::{Portions, Range};
 use crate::watched::Watched;
 use crate::{Connection, Error, Result};
 
@@ -43,12 +44,6 @@ pub struct Sequence {
 pub struct SequenceState {
     pub last_value: i64,
     pub is_called: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Range {
-    next: i64,
-    count: u64,
 }
 
 impl Sequence {
@@ -85,6 +80,7 @@ pub struct Sequences(RwLock<HashMap<u64, Arc<Watched<Stock>>>>);
 struct Stock {
     sequence: Sequence,
     ranges: VecDeque<Range>,
+    portions: Portions,
     /// The length wanted of the last range, and when that was.
     last_draw: Option<(u64, Instant)>,
     drawing: bool,
@@ -100,24 +96,22 @@ impl Sequences {
         }
     }
 
-    fn stock(&self, sequence: &Sequence) -> Arc<Watched<Stock>> {
+    fn stock(&self, sequence: &Sequence, config: &Config) -> Arc<Watched<Stock>> {
         if let Some(stock) = self.0.read().get(&sequence.id) {
             return stock.clone();
         }
         let (ranges, last_draw, drawing, failure, forgotten) = Default::default();
-        let stock = Stock { sequence: *sequence, ranges, last_draw, drawing, failure, forgotten };
+        let (sequence, portions) = (*sequence, Portions::new(config.keys_before_portions));
+        let stock = Stock { sequence, ranges, portions, last_draw, drawing, failure, forgotten };
         self.0.write().entry(sequence.id).or_insert(Arc::new(Watched::new(stock))).clone()
     }
 }
 
 impl Stock {
     fn take(&mut self) -> Option<i64> {
-        let range = self.ranges.front_mut()?;
-        let value = range.next;
-        *range =
-            Range { next: value.wrapping_add(self.sequence.increment), count: range.count - 1 };
+        let value = self.portions.take(self.ranges.front_mut(), self.sequence.increment);
         self.ranges.pop_front_if(|range| range.count == 0);
-        Some(value)
+        value
     }
 
     /// How many values to draw now, if any.
@@ -187,7 +181,7 @@ impl Connection {
             return Ok(self.interruptible(Box::pin(drawing)).await??.next);
         }
         loop {
-            let shared = node.sequences.stock(sequence);
+            let shared = node.sequences.stock(sequence, &node.config);
             let taking = shared.until(|stock| {
                 if stock.forgotten || stock.sequence != *sequence {
                     return Some(None);

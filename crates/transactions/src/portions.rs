@@ -1,0 +1,71 @@
+//! Keeps a node's workers out of each other's way when they insert under rising keys.
+//!
+//! Keys are handed out one by one and in order, so they all lead to one leaf, which only one thread
+//! can pin at a time. A worker that keeps finding itself in such a crowd takes a long *portion* of
+//! keys instead, and fills leaves of its own.
+
+use std::time::Duration;
+
+use baton_host::Instant;
+
+/// About thirty leaves' worth, so that few leaves are left part full where portions meet.
+const PORTION: u64 = 4096;
+/// A worker is in a crowd if it takes a key this often, and others take some in between.
+const BRISK: Duration = Duration::from_millis(2);
+
+/// `count` keys, from `next` on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Range {
+    pub next: i64,
+    pub count: u64,
+}
+
+impl Range {
+    /// Takes the first `count` keys off, which are `step` apart.
+    pub fn split_off(&mut self, count: u64, step: i64) -> Self {
+        let first = Self { next: self.next, count };
+        self.next = self.next.wrapping_add(step.wrapping_mul(count as i64));
+        self.count -= count;
+        first
+    }
+}
+
+pub struct Portions {
+    /// How many times a worker must be in a crowd before it takes a portion.
+    patience: u32,
+    last_taker: usize,
+    workers: Vec<Worker>,
+}
+
+#[derive(Clone, Default)]
+struct Worker {
+    left: Range,
+    /// It was brisk if it comes for more before this.
+    brisk_until: Instant,
+    crowded: u32,
+}
+
+impl Portions {
+    pub fn new(patience: u32) -> Self {
+        Self { patience, last_taker: 0, workers: vec![Worker::default(); baton_host::workers()] }
+    }
+
+    /// The calling worker's next key, from its portion or else from the front of `common`.
+    pub fn take(&mut self, common: Option<&mut Range>, step: i64) -> Option<i64> {
+        let taker = baton_host::worker();
+        let worker = &mut self.workers[taker];
+        if worker.left.count == 0 {
+            let (common, now) = (common?, baton_host::now());
+            let is_alone = std::mem::replace(&mut self.last_taker, taker) == taker;
+            worker.crowded = match now < worker.brisk_until {
+                true => worker.crowded.saturating_add((!is_alone).into()),
+                false => worker.crowded / 2,
+            };
+            let is_crowded = !is_alone && worker.crowded >= self.patience;
+            let count = if is_crowded { (common.count / 4).clamp(1, PORTION) } else { 1 };
+            worker.brisk_until = now + BRISK * count as u32;
+            worker.left = common.split_off(count, step);
+        }
+        Some(worker.left.split_off(1, step).next)
+    }
+}
