@@ -170,6 +170,7 @@ impl Connection {
         self.0.operations.set(0);
     }
 
+    #[inline]
     pub(crate) fn depend_on(&self, seen: Dependency) {
         self.0.dependency.update(|so_far| Dependency {
             at: so_far.at.max(seen.at),

@@ -122,6 +122,7 @@ impl Transaction {
         self.0.writer.get().expect("a holder has an ID").clone()
     }
 
+    #[inline]
     pub fn connection(&self) -> &Connection {
         &self.0.connection
     }

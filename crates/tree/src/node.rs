@@ -44,8 +44,8 @@ pub enum Target<'k> {
 impl Target<'_> {
     fn reaches(self, fence: &[u8]) -> bool {
         match self {
-            Self::At(key) => key >= fence,
-            Self::Before(key) => key > fence,
+            Self::At(key) => compare(key, fence).is_ge(),
+            Self::Before(key) => compare(key, fence).is_gt(),
             Self::End => true,
         }
     }
@@ -86,6 +86,7 @@ impl<B: Deref<Target = [u8]>> Node<B> {
         self.entry(index).1
     }
 
+    #[inline]
     pub fn entry(&self, index: usize) -> (&[u8], &[u8]) {
         assert!(index < self.len(), "entry {index} of {}", self.len());
         let cell = &self.0[self.cell(FENCES + index)];
@@ -122,7 +123,8 @@ impl<B: Deref<Target = [u8]>> Node<B> {
     }
 
     pub fn covers(&self, key: &[u8]) -> bool {
-        self.low() <= key && self.high().is_none_or(|high| key < high)
+        let key = Target::At(key);
+        key.reaches(self.low()) && self.high().is_none_or(|high| !key.reaches(high))
     }
 
     /// An inner node's version when it was made, or last took part in a merge. Since then it has
@@ -236,6 +238,7 @@ impl<B: Deref<Target = [u8]>> Node<B> {
     }
 
     /// Where a slot's cell lies.
+    #[inline]
     pub(crate) fn cell(&self, slot: usize) -> Range<usize> {
         let at = get_u16(&self.0, slot_at(slot));
         at..at + CELL_HEADER + get_u16(&self.0, at) + get_u16(&self.0, at + 2)

@@ -20,6 +20,17 @@ pub enum Direction {
     Backward,
 }
 
+impl Direction {
+    /// Takes the entry that comes first in this direction.
+    #[inline]
+    pub fn take(self, entries: &mut Range<usize>) -> Option<usize> {
+        match self {
+            Self::Forward => entries.next(),
+            Self::Backward => entries.next_back(),
+        }
+    }
+}
+
 pub struct Scan {
     forest: Forest,
     tree: Tree,

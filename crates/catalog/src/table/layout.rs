@@ -50,6 +50,7 @@ pub(super) fn decode(table: &Table, bytes: &[u8], wanted: Wanted) -> Result<Vec<
 }
 
 /// Sets the wanted columns of `row`, and leaves the others alone.
+#[inline]
 pub(super) fn decode_into(
     table: &Table,
     bytes: &[u8],
@@ -59,9 +60,11 @@ pub(super) fn decode_into(
     if wanted == Wanted::NONE {
         return Ok(());
     }
-    let stored = decode_row(bytes, |at| wanted.has(at) && !table.columns[at].dropped, row)?;
-    for (value, column) in row.iter_mut().zip(&table.columns).skip(stored) {
-        value.clone_from(&column.missing);
+    let reach = wanted.reach(row.len());
+    let (row, columns) = (&mut row[..reach], &table.columns[..reach]);
+    let stored = decode_row(bytes, |at| wanted.has(at) && !columns[at].dropped, row)?;
+    for at in stored..reach {
+        row[at].clone_from(&columns[at].missing);
     }
     Ok(())
 }

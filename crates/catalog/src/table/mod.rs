@@ -48,6 +48,7 @@ impl Wanted {
     pub const ALL: Self = Self(u128::MAX);
 
     /// The last bit stands for all the columns from there on.
+    #[inline]
     fn bit(column: usize) -> u128 {
         1 << column.min(127)
     }
@@ -56,6 +57,13 @@ impl Wanted {
         self.0 |= Self::bit(column);
     }
 
+    /// How many of a row's `width` columns must be passed to reach all that are wanted.
+    #[inline]
+    fn reach(self, width: usize) -> usize {
+        if self.has(usize::MAX) { width } else { width.min(128 - self.0.leading_zeros() as usize) }
+    }
+
+    #[inline]
     pub fn has(self, column: usize) -> bool {
         self.0 & Self::bit(column) != 0
     }

@@ -134,6 +134,18 @@ impl Scan {
         Ok(self.next_into(&mut row).await?.then_some(row))
     }
 
+    /// [`Self::next_into`] at a small part of its cost, if the next row is at hand. Returns its key,
+    /// which [`Self::key`] will not have. After `None`, the scan has not moved.
+    #[inline]
+    pub fn next_at_hand(&mut self, row: &mut [Value]) -> Result<Option<&[u8]>> {
+        if self.lookups.is_some() {
+            return Ok(None);
+        }
+        let Some(entry) = self.entries.next_at_hand() else { return Ok(None) };
+        layout::decode_into(&self.table, entry.value, self.wanted, row)?;
+        Ok(Some(entry.key))
+    }
+
     /// Sets the wanted columns in `row`, which is as wide as the table. False at the end.
     pub async fn next_into(&mut self, row: &mut [Value]) -> Result<bool> {
         let Some(lookups) = &mut self.lookups else {

@@ -1,7 +1,7 @@
 //! Groups rows by hashing their keys. Groups come out in the order of their first rows, and one by
 //! one if the rows are sorted.
 
-use baton_values::{Accumulator, Aggregate, Result, SortOrder, Value};
+use baton_values::{Accumulator, Aggregate, Result, SortOrder, SqlError, Value};
 
 use super::memory::row_size;
 use super::sort::Sorter;
@@ -47,6 +47,14 @@ impl<'a> Cx<'a> {
                     .then(|| Box::new((Seen::default(), Sorter::new(order)))),
             })
         };
+        let find_group = |groups: &mut Seen, states: &mut Vec<_>, memory: &mut _, key: &[Value]| {
+            let (group, is_new) = groups.add(self, memory, key)?;
+            if is_new {
+                self.reserve(memory, STATE_SIZE * calls.len())?;
+                states.extend(start());
+            }
+            Ok::<_, SqlError>(group)
+        };
         let (mut groups, mut states, mut memory) =
             (Seen::default(), Vec::new(), Reservation::default());
         if keys.is_empty() {
@@ -57,7 +65,26 @@ impl<'a> Cx<'a> {
             !call.distinct && call.order.is_empty() && !collects(&call.function)
         };
         let plain: Vec<_> = calls.iter().map(|(_, call)| is_plain(call)).collect();
-        let (mut rows, mut row) = (self.open(input), Vec::new());
+        let mut row = Vec::new();
+        let mut parts = calls.iter().flat_map(|(_, call)| call.filter.iter().chain(&call.args));
+        if let Some(scan) = self.as_sifted_scan(input)
+            && (keys.is_empty() || !sorted)
+            && !plain.contains(&false)
+            && !parts.any(Expr::may_wait)
+            && !keys.iter().any(|(_, key)| key.may_wait())
+        {
+            let take = || {
+                let mut group = 0;
+                if !keys.is_empty() {
+                    self.eval_all_now(keys.iter().map(|(_, key)| key), &mut row)?;
+                    group = find_group(&mut groups, &mut states, &mut memory, &row)?;
+                }
+                self.update_now(calls, &mut states[group * calls.len()..], &mut row).map(|()| false)
+            };
+            self.open_sifted(scan, take).next().await?;
+            return self.emit_groups(keys, calls, &groups, states.into_iter()).await;
+        }
+        let mut rows = self.open(input);
         while rows.next().await? {
             let mut group = 0;
             if !keys.is_empty() {
@@ -70,12 +97,7 @@ impl<'a> Cx<'a> {
                     self.load(keys.iter().map(|(slot, _)| *slot), row.iter().cloned());
                     memory = Reservation::default();
                 }
-                let is_new;
-                (group, is_new) = groups.add(self, &mut memory, &row)?;
-                if is_new {
-                    self.reserve(&mut memory, STATE_SIZE * calls.len())?;
-                    states.extend(start());
-                }
+                group = find_group(&mut groups, &mut states, &mut memory, &row)?;
             }
             for (at, (_, call)) in calls.iter().enumerate() {
                 if call.filter.is_some() && !self.holds(call.filter.as_slice()).await? {
@@ -92,6 +114,40 @@ impl<'a> Cx<'a> {
             }
         }
         self.emit_groups(keys, calls, &groups, states.into_iter()).await
+    }
+
+    /// Gives the current row to calls that keep no rows and never wait. `args` is room to work in.
+    #[inline]
+    fn update_now(
+        self,
+        calls: &[(Slot, AggregateCall)],
+        states: &mut [State],
+        args: &mut Vec<Value>,
+    ) -> Result<()> {
+        for ((_, call), State { accumulator, .. }) in calls.iter().zip(states) {
+            match &call.args[..] {
+                _ if !self.holds_now(call.filter.as_slice())? => {}
+                [] => accumulator.update(self.run.env, &[])?,
+                [only] if let Some(Slot(at)) = only.as_slot() => {
+                    accumulator.update(self.run.env, &self.run.frame.borrow()[at..=at])?;
+                }
+                several => {
+                    self.eval_all_now(several, args)?;
+                    accumulator.update(self.run.env, args)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `row` the values of expressions that are known not to wait.
+    fn eval_all_now<'e>(
+        self,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+        row: &mut Vec<Value>,
+    ) -> Result<()> {
+        row.clear();
+        exprs.into_iter().try_for_each(|expr| self.eval_now(expr).map(|value| row.push(value)))
     }
 
     async fn emit_groups(

@@ -51,7 +51,7 @@ use relay::{Relay, Stream};
 /// Steps of work between two chances for the worker's other tasks, and for a cancel.
 const STEPS_PER_TURN: u32 = 1024;
 /// Costly steps end a turn sooner. The clock is read once in this many steps.
-const STEPS_PER_LOOK: u32 = 16;
+const STEPS_PER_LOOK: u32 = 32;
 const TIME_PER_TURN: Duration = Duration::from_micros(500);
 
 /// One run of a statement.
@@ -135,11 +135,14 @@ impl<'a> Cx<'a> {
         let future = match &node.operator {
             Operator::Current(_) => self.emit().boxed_local(),
             Operator::Scan(scan) if scan.is_by_key() => self.look_up(scan).boxed_local(),
-            Operator::Scan(scan) => self.scan(scan, wanted).boxed_local(),
+            Operator::Scan(scan) => self.scan(scan, wanted, || Ok(true)).boxed_local(),
             Operator::Virtual { relation, slots } => {
                 self.virtual_rows(relation, slots, &[]).boxed_local()
             }
             Operator::Values { slots, rows } => self.values(slots, rows).boxed_local(),
+            Operator::Filter(_) if let Some(scan) = self.as_sifted_scan(node) => {
+                return self.open_sifted(scan, || Ok(true));
+            }
             Operator::Filter(conditions) => match &inputs[0].operator {
                 Operator::Virtual { relation, slots } if self.run.measurements.is_none() => {
                     self.virtual_rows(relation, slots, conditions).boxed_local()

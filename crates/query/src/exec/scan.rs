@@ -1,14 +1,23 @@
 //! Reads a table, whole or by the ranges of an index.
+//!
+//! Handing a row to another operator costs more than reading it. So a filter or an aggregate that
+//! never waits gives the scan a [`Sieve`], and the rows that it uses up go no further.
 
 use std::ops::Bound;
 
 use baton_catalog::{self as catalog, KeyRange, RowKey, Rows, Wanted};
 use baton_transactions::Direction;
 use baton_values::{Result, Value};
+use futures::FutureExt;
 use smallvec::SmallVec;
 
 use super::Cx;
-use crate::plan::{IndexPath, KeyLimit, KeyMatch, Scan};
+use super::relay::Stream;
+use crate::plan::{Expr, IndexPath, KeyLimit, KeyMatch, Node, Operator, Scan};
+
+/// Is called with each row in the scan's slots, and says whether to emit it.
+pub(super) trait Sieve: FnMut() -> Result<bool> {}
+impl<F: FnMut() -> Result<bool>> Sieve for F {}
 
 fn wanted_columns(scan: &Scan) -> impl Iterator<Item = usize> {
     (0..scan.row.table.columns.len()).filter(|column| scan.wanted[*column])
@@ -52,8 +61,39 @@ impl<'a> Cx<'a> {
         }
     }
 
-    pub(super) async fn scan(self, scan: &'a Scan, expected: Option<usize>) -> Result<()> {
-        let Some(path) = &scan.path else { return self.read(scan, None, expected).await };
+    /// The scan and the conditions on its rows, if `node` is no more than that and none of them waits.
+    pub(super) fn as_sifted_scan(self, node: &'a Node) -> Option<(&'a Scan, &'a [Expr])> {
+        let (input, conditions) = match &node.operator {
+            Operator::Filter(conditions) => (&node.inputs[0], &conditions[..]),
+            _ => (node, &[][..]),
+        };
+        let Operator::Scan(scan) = &input.operator else { return None };
+        let is_apart = scan.is_by_key() || self.run.measurements.is_some();
+        (!is_apart && !conditions.iter().any(Expr::may_wait)).then_some((scan, conditions))
+    }
+
+    /// Starts what [`Self::as_sifted_scan`] found, with `sieve` for the rows that meet the conditions.
+    pub(super) fn open_sifted<'s>(
+        self,
+        (scan, conditions): (&'a Scan, &'a [Expr]),
+        mut sieve: impl Sieve + 's,
+    ) -> Stream<'s>
+    where
+        'a: 's,
+    {
+        let sieve = move || Ok(self.holds_now(conditions)? && sieve()?);
+        Stream::new(self.scan(scan, None, sieve).boxed_local(), &self.run.relay)
+    }
+
+    pub(super) async fn scan(
+        self,
+        scan: &'a Scan,
+        expected: Option<usize>,
+        mut sieve: impl Sieve,
+    ) -> Result<()> {
+        let Some(path) = &scan.path else {
+            return self.read(scan, None, expected, &mut sieve).await;
+        };
         let (Some(choices), Some(low), Some(high)) = (
             self.choices(scan, path).await?,
             self.tightest(&path.lower, true).await?,
@@ -72,7 +112,7 @@ impl<'a> Cx<'a> {
                 low: low.as_ref(),
                 high: high.as_ref(),
             };
-            self.read(scan, Some(range), expected).await?;
+            self.read(scan, Some(range), expected, &mut sieve).await?;
             let Some(part) =
                 (0..picked.len()).rfind(|part| picked[*part] + 1 < choices[*part].len())
             else {
@@ -141,6 +181,7 @@ impl<'a> Cx<'a> {
         scan: &Scan,
         range: Option<KeyRange<'_>>,
         expected: Option<usize>,
+        sieve: &mut impl Sieve,
     ) -> Result<()> {
         let is_backward = scan.path.as_ref().is_some_and(|path| path.backward);
         let direction = if is_backward { Direction::Backward } else { Direction::Forward };
@@ -153,10 +194,29 @@ impl<'a> Cx<'a> {
             rows.expect_rows(expected);
         }
         let mut row = vec![Value::Null; table.columns.len()];
-        while rows.next_into(&mut row).await? {
-            self.take_row(scan, columns.iter().copied(), &mut row, rows.key());
-            self.emit().await?;
+        loop {
+            if !self.take_row_at_hand(scan, &mut rows)? {
+                if !rows.next_into(&mut row).await? {
+                    return Ok(());
+                }
+                self.take_row(scan, columns.iter().copied(), &mut row, rows.key());
+            }
+            if sieve()? {
+                self.emit().await?;
+            } else if self.is_turn_over() {
+                self.end_turn().await?;
+            }
         }
-        Ok(())
+    }
+
+    #[inline]
+    fn take_row_at_hand(self, scan: &Scan, rows: &mut catalog::Scan) -> Result<bool> {
+        let (mut frame, width) = (self.run.frame.borrow_mut(), scan.row.table.columns.len());
+        let slots = &mut frame[scan.row.first.0..];
+        let Some(key) = rows.next_at_hand(&mut slots[..width])? else { return Ok(false) };
+        if scan.wanted[width] {
+            slots[width] = key.into();
+        }
+        Ok(true)
     }
 }

@@ -33,6 +33,17 @@ impl<'a> Cx<'a> {
         self.with_inputs(None, |inputs| inputs.eval_now(expr))
     }
 
+    /// For conditions that are known not to wait.
+    #[inline]
+    pub(super) fn holds_now(self, conditions: &[Expr]) -> Result<bool> {
+        for condition in conditions {
+            if !self.eval_now(condition)?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     pub(super) fn eval(self, expr: &'a Expr) -> impl Future<Output = Result<Value>> {
         self.eval_in(expr, None)
     }

@@ -184,6 +184,7 @@ impl Reader {
         Some(settled)
     }
 
+    #[inline]
     fn depend_on(&self, dependency: Dependency) {
         self.transaction.connection().depend_on(dependency);
     }

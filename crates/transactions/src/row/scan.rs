@@ -75,12 +75,21 @@ impl Statement {
 }
 
 impl Scan {
+    /// [`Self::next`] at a small part of its cost, if the next entry is a settled row in the leaf in
+    /// hand. Otherwise `None`, and the scan has not moved.
+    #[inline]
+    pub fn next_at_hand(&mut self) -> Option<Entry<'_>> {
+        let mut rest = self.entries.clone();
+        let index = self.direction.take(&mut rest)?;
+        let (key, stored) = self.leaf.as_ref()?.entry(index);
+        let row = self.reader.as_mut()?.pick_settled(stored).filter(|row| row.kind.is_live())?;
+        self.entries = rest;
+        Some(Entry { key, value: &stored[row.value], committed: Some(row.at) })
+    }
+
     pub async fn next(&mut self) -> Result<Option<Entry<'_>>> {
         let (index, within, committed) = loop {
-            let next = match self.direction {
-                Direction::Forward => self.entries.next(),
-                Direction::Backward => self.entries.next_back(),
-            };
+            let next = self.direction.take(&mut self.entries);
             let (Some(index), Some(leaf), Some(reader)) = (next, &self.leaf, &mut self.reader)
             else {
                 if Box::pin(self.next_leaf()).await? {

@@ -169,6 +169,7 @@ fn read_text(payload: &[u8]) -> Option<Text> {
 }
 
 impl<'a> Fields<'a> {
+    #[inline]
     fn of_row(bytes: &'a [u8]) -> Result<Fields<'a>> {
         match bytes {
             [VERSION, fields @ ..] => Ok(Fields(fields)),
@@ -286,6 +287,7 @@ fn damaged() -> SqlError {
 
 /// Sets `out[i]` for each stored column `i < out.len()` for which `wanted(i)`, leaving the rest.
 /// Returns how many of `out`'s columns the row has: those beyond were added after it was written.
+#[inline]
 pub fn decode_row(
     bytes: &[u8],
     wanted: impl Fn(usize) -> bool,
@@ -297,8 +299,13 @@ pub fn decode_row(
             return Ok(column);
         }
         let (kind, payload) = fields.next().ok_or_else(damaged)?;
-        if wanted(column) {
-            *slot = read_value(kind, payload, MAX_DEPTH).ok_or_else(damaged)?;
+        match slot {
+            _ if !wanted(column) => {}
+            // A scan meets the same kinds row after row, and this spares building a whole value.
+            Value::Int(number) if kind == INT => {
+                *number = read_integer(payload).ok_or_else(damaged)?;
+            }
+            _ => *slot = read_value(kind, payload, MAX_DEPTH).ok_or_else(damaged)?,
         }
     }
     Ok(out.len())

@@ -148,7 +148,12 @@ fn sums(r: &mut Registry) {
             combine(move |a, b| add_floats(a.as_float(), b.as_float(), ty))
         });
     }
-    let numeric_sum = || combine(|a, b| a.as_numeric().add(b.as_numeric()));
+    let numeric_sum = || {
+        fold(|sum, next| match sum {
+            Value::Numeric(sum) => sum.increase(next.as_numeric()),
+            other => unreachable!("a sum of numerics is {other:?}"),
+        })
+    };
     r.add_aggregate("sum", &[Numeric], Numeric, move |_| numeric_sum());
     r.add_aggregate("avg", &[Numeric], Numeric, move |_| Fold {
         finish: |sum, count| Ok(sum.as_numeric().divide(&count.into())?.into()),

@@ -250,6 +250,20 @@ impl Numeric {
         if self.signum() < 0 { self.negate() } else { self.clone() }
     }
 
+    /// [`Self::add`] in place, which is much faster for a running total of money.
+    #[inline]
+    pub fn increase(&mut self, other: &Numeric) -> Result<()> {
+        if let (Repr::Small(total, scale), Repr::Small(more, same)) = (&mut self.0, &other.0)
+            && scale == same
+            && let Some(sum) = total.checked_add(*more)
+        {
+            *total = sum;
+        } else {
+            *self = self.add(other)?;
+        }
+        Ok(())
+    }
+
     pub fn add(&self, other: &Numeric) -> Result<Numeric> {
         let scale = self.scale().max(other.scale());
         if let (Some(a), Some(b)) = (self.small_at(scale), other.small_at(scale))
