@@ -1,8 +1,10 @@
 //! A loop that has just had work keeps looking for more for a moment, before it sleeps.
 //!
 //! A transaction passes through about ten threads, and waking one costs more than the message that
-//! wakes it. A loop that is still looking needs no waking. It offers its core to other threads
-//! between looks, and an idle process soon sleeps.
+//! wakes it. A loop that is still looking needs no waking. An idle process soon sleeps.
+//!
+//! Between looks it offers its core to other threads. One that takes the offer may keep the core for
+//! milliseconds, whereas a sleeper would be woken ahead of it. So on a crowded machine it sleeps.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -13,6 +15,9 @@ use futures::future::LocalBoxFuture;
 
 /// A little more than a round trip to another process.
 const VIGIL: Duration = Duration::from_micros(200);
+/// After losing its core, a loop keeps no vigil for this many times as long as it lost it.
+const CROWDED_FOR: u32 = 100;
+const LONGEST_CROWDED: Duration = Duration::from_secs(1);
 
 thread_local!(static HAS_WORKED: Cell<bool> = const { Cell::new(false) });
 
@@ -27,19 +32,36 @@ pub async fn noticed(mut task: LocalBoxFuture<'static, ()>) {
 
 /// Runs `tasks`, which is the whole of a loop.
 pub async fn keep<T>(tasks: impl Future<Output = T>) -> T {
-    let (mut tasks, mut last_work) = (pin!(tasks), Instant::now());
+    let (mut tasks, now) = (pin!(tasks), Instant::now());
+    let mut vigil = Vigil { ends: now, crowded_until: now };
     poll_fn(|cx| {
         let ended = tasks.as_mut().poll(cx);
-        if HAS_WORKED.take() {
-            last_work = Instant::now();
-        } else if last_work.elapsed() < VIGIL {
-            std::thread::yield_now();
-        } else {
-            return ended;
+        if vigil.goes_on() {
+            // This has tokio look at the sockets without waiting, and then come back here.
+            let _pending = pin!(tokio::task::yield_now()).poll(cx);
         }
-        // This has tokio look at the sockets without waiting, and then come back here.
-        let _pending = pin!(tokio::task::yield_now()).poll(cx);
         ended
     })
     .await
+}
+
+struct Vigil {
+    ends: Instant,
+    crowded_until: Instant,
+}
+
+impl Vigil {
+    fn goes_on(&mut self) -> bool {
+        let now = Instant::now();
+        if HAS_WORKED.take() && now >= self.crowded_until {
+            self.ends = now + VIGIL;
+        } else if now < self.ends {
+            std::thread::yield_now();
+            let lost = now.elapsed();
+            if lost > VIGIL {
+                self.crowded_until = now + (lost * CROWDED_FOR).min(LONGEST_CROWDED);
+            }
+        }
+        now < self.ends
+    }
 }
