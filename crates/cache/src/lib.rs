@@ -92,6 +92,8 @@ impl Config {
 #[derive(Clone)]
 pub struct Cache(Arc<Shared>);
 
+/// Aligned, so that its count of references, which all workers change, has a cache line to itself.
+#[repr(align(128))]
 struct Shared {
     config: Config,
     life: Arc<Life>,

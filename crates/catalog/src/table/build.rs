@@ -25,6 +25,8 @@ pub struct TreeBuilder<'a> {
     index: Option<usize>,
     expressions: &'a dyn IndexExpressions,
     loader: Loader,
+    /// Room for the entry in hand.
+    entry: layout::Entry,
     /// Records, each a key and a value after their lengths.
     buffer: Vec<u8>,
     records: Vec<Record>,
@@ -45,9 +47,15 @@ struct Record {
 }
 
 fn head(key: &[u8]) -> u128 {
-    let mut head = [0; 16];
-    head[..key.len().min(16)].copy_from_slice(&key[..key.len().min(16)]);
-    u128::from_be_bytes(head)
+    // Two reads that may overlap take the place of a copy of unknown length, which is far slower.
+    let key = &key[..key.len().min(16)];
+    match key.first_chunk().zip(key.last_chunk()) {
+        Some((first, last)) => {
+            let [first, last] = [first, last].map(|half| u128::from(u64::from_be_bytes(*half)));
+            first << 64 | last << (8 * (16 - key.len()))
+        }
+        None => key.iter().rev().fold(0, |head, &byte| head >> 8 | u128::from(byte) << 120),
+    }
 }
 
 /// A run's place in the merge. It orders by its current key, which must stay the first field. The
@@ -69,23 +77,33 @@ impl<'a> TreeBuilder<'a> {
     ) -> Result<Self> {
         let tree = index.map_or(rows.table.tree, |at| rows.table.indexes[at].tree);
         let loader = rows.statement.transaction().load(tree).await.or_sql()?;
-        let (buffer, records, loaded_up_to, scratch, runs) = Default::default();
-        Ok(Self { rows, index, expressions, loader, buffer, records, loaded_up_to, scratch, runs })
+        let (entry, buffer, records, loaded_up_to, scratch, runs) = Default::default();
+        Ok(Self {
+            rows,
+            index,
+            expressions,
+            loader,
+            entry,
+            buffer,
+            records,
+            loaded_up_to,
+            scratch,
+            runs,
+        })
     }
 
     /// Adds the row that has `key` in the table. A table's own tree chooses keys itself.
     pub async fn push(&mut self, key: &[u8], row: &[Value]) -> Result<()> {
         let table = self.rows.table;
-        let (key, value) = match self.index {
-            None => (self.rows.new_key(row), layout::encode(table, row)),
-            Some(at) => match layout::entry(table, at, key, row, self.expressions)? {
-                Some(entry) => (entry.key, entry.value),
-                None => return Ok(()),
-            },
-        };
+        let entry = &mut self.entry;
+        match self.index {
+            None => (entry.key, entry.value) = (self.rows.new_key(row), layout::encode(table, row)),
+            Some(at) if layout::make_entry(table, at, key, row, self.expressions, entry)? => {}
+            Some(_) => return Ok(()),
+        }
         let at = self.buffer.len();
-        write_record(&mut self.buffer, &key, &value);
-        self.records.push(Record { head: head(&key), at, end: self.buffer.len() });
+        write_record(&mut self.buffer, &entry.key, &entry.value);
+        self.records.push(Record { head: head(&entry.key), at, end: self.buffer.len() });
         if self.buffer.len() + self.records.len() * size_of::<Record>() >= RUN_BYTES {
             self.end_run(false).await?;
         }
@@ -188,7 +206,6 @@ impl<'a> TreeBuilder<'a> {
     }
 
     async fn load(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
-        self.rows.statement.transaction().connection().pace().await.or_sql()?;
         match self.loader.push(key, value).await.or_sql()? {
             true => Ok(()),
             false => Err(Box::pin(self.repeated(key, value)).await?),
@@ -222,4 +239,16 @@ fn read_record(buffer: &[u8], at: usize) -> (&[u8], &[u8], usize) {
     let (key, value) = (at + 8, at + 8 + length(at));
     let end = value + length(at + 4);
     (&buffer[key..value], &buffer[value..end], end)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_head_is_the_first_sixteen_bytes_padded_with_zeros() {
+        for len in 0..20 {
+            let key: Vec<u8> = (200..200 + len).collect();
+            let padded = std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+            assert_eq!(super::head(&key), u128::from_be_bytes(padded), "{len} bytes");
+        }
+    }
 }

@@ -16,7 +16,7 @@ use crate::{Index, Key, Table};
 
 const ROW_KEY_FOLLOWS: u16 = 1 << 15;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Entry {
     pub key: Vec<u8>,
     pub value: Vec<u8>,
@@ -91,11 +91,25 @@ pub(super) fn possible_entry(
     row: &[Value],
     expressions: &dyn IndexExpressions,
 ) -> Result<Option<Entry>> {
+    let mut entry = Entry { key: Vec::with_capacity(48), value: Vec::with_capacity(32) };
+    Ok(make_entry(table, at, row_key, row, expressions, &mut entry)?.then_some(entry))
+}
+
+/// [`possible_entry`] in the room of an earlier one. False if there is none.
+pub(super) fn make_entry(
+    table: &Table,
+    at: usize,
+    row_key: &[u8],
+    row: &[Value],
+    expressions: &dyn IndexExpressions,
+    Entry { key, value }: &mut Entry,
+) -> Result<bool> {
     let index = &table.indexes[at];
     if index.predicate.is_some() && !expressions.predicate(at, row)? {
-        return Ok(None);
+        return Ok(false);
     }
-    let mut key = Vec::with_capacity(48);
+    key.clear();
+    value.clear();
     let mut may_repeat = !index.is_unique();
     for (number, part) in index.parts.iter().enumerate() {
         let computed;
@@ -107,11 +121,10 @@ pub(super) fn possible_entry(
             }
         };
         may_repeat |= value.is_null() && index.nulls_distinct;
-        encode_key(value, part.order, &mut key);
+        encode_key(value, part.order, key);
     }
     let length = u16::try_from(row_key.len()).ok().filter(|length| *length < ROW_KEY_FOLLOWS);
     let length = length.ok_or_else(|| sql_error!(PROGRAM_LIMIT_EXCEEDED, "key is too long"))?;
-    let mut value = Vec::with_capacity(32);
     if may_repeat {
         key.extend_from_slice(row_key);
         value.extend(length.to_le_bytes());
@@ -120,9 +133,9 @@ pub(super) fn possible_entry(
         value.extend_from_slice(row_key);
     }
     if !index.include.is_empty() {
-        encode_row(covered_columns(table, index).map(|column| &row[column]), &mut value);
+        encode_row(covered_columns(table, index).map(|column| &row[column]), value);
     }
-    Ok(Some(Entry { key, value }))
+    Ok(true)
 }
 
 /// The columns that the entries of an index with `INCLUDE` hold, in their order there.

@@ -105,6 +105,9 @@ impl Draft<'_> {
             (scan(table, &statement, None, wanted), vec![Value::Null; table.columns.len()]);
         while rows.next_into(&mut row).await? {
             builder.push(rows.key(), &row).await?;
+            while let Some(key) = rows.next_at_hand(&mut row)? {
+                builder.push(key, &row).await?;
+            }
         }
         builder.finish().await
     }
