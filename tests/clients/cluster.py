@@ -137,12 +137,12 @@ def wait_for(log: Path, text: str) -> None:
 
 
 @contextmanager
-def baton_up() -> Iterator[list[Node]]:
+def baton_up(*more: str) -> Iterator[list[Node]]:
     """A new cluster with small caches."""
     with tempfile.TemporaryDirectory() as folder:
         log, port = Path(folder) / "up.log", free_ports()
         options = f"--nodes {NODES} --port {port} --threads 2 --cache 64MiB".split()
-        with baton(log, "up", "--dir", f"{folder}/data", *options):
+        with baton(log, "up", "--dir", f"{folder}/data", *options, *more):
             wait_for(log, "ready:")
             words = log.read_text().split()
             yield nodes_of(next(word for word in words if word.startswith("postgresql://")))

@@ -62,7 +62,7 @@ def load(nodes: list[Node]) -> Iterator[None]:
 def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
     requested: list[str] = []
     page.on("request", lambda request: requested.append(request.url))
-    with baton_up() as nodes, load(nodes):
+    with baton_up("--storage-servers=3") as nodes, load(nodes):
         address, key = f"http://127.0.0.1:{nodes[0].http_port()}/", page_key(nodes[0])
         page.goto(address)
         expect(page.locator("#summary")).to_have_text("This page needs a key")
@@ -92,6 +92,14 @@ def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
         assert page.evaluate("document.documentElement.scrollWidth") <= 400
         photograph(page, "dark-narrow")
 
+        mirror = page.locator("#storage td").first.inner_text()
+        victim = int(nodes[0].run("pgrep", "-f", f" storage .*--listen {mirror} "))
+        os.kill(victim, signal.SIGSTOP)
+        expect(page.locator("#storage b")).to_have_text(["unreachable", "in sync", "in sync"])
+        expect(page.locator("#summary")).to_contain_text("1 of 3 storage servers not in sync")
+        os.kill(victim, signal.SIGCONT)
+        expect(page.locator("#storage b")).to_have_text(["in sync"] * 3)
+
         shown = page.content()
         assert not any(secret in shown for secret in [key, SECRET, nodes[0].password])
     expect(page.locator("#summary")).to_contain_text("This node does not answer")
@@ -113,5 +121,6 @@ def test_with_encryption_on_the_page_needs_https_and_monitors_do_not(
     families = {family.name: family for family in text_string_to_metric_families(text)}
     assert all(it.documentation and it.type != "unknown" for it in families.values())
     *buckets, seconds, count = (it.value for it in families["baton_transaction_seconds"].samples)
+    assert [it.value for it in families["baton_storage_in_sync"].samples] == [1]
     assert buckets == sorted(buckets) and seconds > 0
     assert buckets[-1] == count == families["baton_commits"].samples[0].value == 2

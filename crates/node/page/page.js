@@ -3,7 +3,7 @@
 import { count, fillTable, find, html, millis, sum, svg } from "./draw.js";
 import { showRecoveries } from "./recoveries.js";
 
-/** @import { Cluster, Member, Report } from "./types.js" */
+/** @import { Cluster, Member, Report, StorageServer } from "./types.js" */
 /** @typedef {ReturnType<typeof ratesOf>} Rates */
 /** @typedef {Member & { rates: Rates }} Rated */
 /** @typedef {{ at: number, view: number, commits: number, sent: number, p99: number | null, median: number | null }} Sample */
@@ -113,6 +113,20 @@ function showTraffic(nodes) {
   fillTable("#traffic", ["", ...nodes.map((node) => `to ${node.id}`)], rows);
 }
 
+/** @param {StorageServer[]} servers */
+function showStorage(servers) {
+  const rows = servers.map(({ address, state, percent, disk_use }) => [
+    address,
+    html(
+      "b",
+      state === "in sync" ? "good" : "bad",
+      percent === null ? state : `${state}, ${percent}%`,
+    ),
+    ...[disk_use?.block_bytes, disk_use?.log_bytes].map((bytes) => count(bytes && bytes / 2 ** 20)),
+  ]);
+  fillTable("#storage", ["Address", "State", "Blocks, MiB", "Logs, MiB"], rows);
+}
+
 /** @param {Cluster} cluster */
 function show({ view, unretired, nodes: members, storage }) {
   const now = performance.now();
@@ -129,19 +143,17 @@ function show({ view, unretired, nodes: members, storage }) {
   samples = samples.filter((sample) => now - sample.at <= HISTORY_MS);
 
   const serving = nodes.filter((node) => node.report?.can_commit).length;
-  const recovering = unretired.length ? ", recovering" : "";
-  const isWell = serving > 0 && serving === nodes.length;
-  say(`View ${view}: ${serving} of ${nodes.length} members serving${recovering}`, isWell);
+  const behind = storage.filter((server) => server.state !== "in sync").length;
+  const news = [`View ${view}: ${serving} of ${nodes.length} members serving`];
+  if (unretired.length) news.push("recovering");
+  if (behind) news.push(`${behind} of ${storage.length} storage servers not in sync`);
+  say(news.join(", "), serving > 0 && serving === nodes.length && !behind);
   chart("#commits", ["commits"], count, now);
   chart("#latency", ["p99", "median"], millis, now);
   chart("#transfers", ["sent"], count, now);
   showNodes(nodes);
   showTraffic(nodes);
-  const servers = storage.map(({ address, state }) => [
-    address,
-    html("b", state === "in sync" ? "good" : "bad", state),
-  ]);
-  fillTable("#storage", ["Address", "State"], servers);
+  showStorage(storage);
   showRecoveries(members.map((member) => member.report).filter((report) => report !== null));
 }
 

@@ -21,6 +21,9 @@ export interface Member {
 export interface StorageServer {
   address: string;
   state: string;
+  /** How much it has copied, while it is copying. */
+  percent: number | null;
+  disk_use: { block_bytes: number; log_bytes: number } | null;
 }
 
 export interface Report {

@@ -6,6 +6,8 @@ use std::time::Duration;
 use baton_host::timeout;
 use baton_membership::Membership;
 use baton_model::{LifeId, Member, NodeId, View, ViewNumber};
+use baton_storage::Mirror;
+use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -100,6 +102,13 @@ pub(crate) async fn describe(state: &State) -> Value {
             "report": report,
         })
     };
-    let nodes = futures::future::join_all(view.members.iter().map(describe)).await;
-    json!({ "view": view.number, "unretired": view.unretired, "nodes": nodes, "storage": [] })
+    let (nodes, mirrors) = join(join_all(view.members.iter().map(describe)), state.mirrors()).await;
+    let storage = mirrors.iter().map(|Mirror { address, state, disk_use }| {
+        json!({
+            "address": address, "state": state.to_string(), "percent": state.percent(),
+            "disk_use": disk_use,
+        })
+    });
+    let storage: Vec<_> = storage.collect();
+    json!({ "view": view.number, "unretired": view.unretired, "nodes": nodes, "storage": storage })
 }

@@ -5,6 +5,7 @@
 //! over HTTPS alone, so that the key never travels in the clear.
 
 use std::io::{self, Cursor};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,9 +32,9 @@ const LONGEST_REQUEST: usize = 8 << 10;
 const REQUEST_TIME: Duration = Duration::from_secs(3);
 /// The first byte of a TLS handshake, with which no HTTP method begins.
 const TLS_HELLO: u8 = 22;
-/// Anyone may ask for metrics, which take a count of the cache. After each count, the next waits
-/// this many times as long as it took.
-const METRICS_REST: u32 = 9;
+/// Anyone may ask for metrics, which take a count of the cache and a call to each mirror. So the next
+/// caller waits nine times as long as the count took, within these bounds.
+const METRICS_REST: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(1);
 
 /// The key that opens the cluster page.
 pub fn page_key(secret: &Secret) -> String {
@@ -149,9 +150,11 @@ impl Server {
     async fn metrics(&self) -> String {
         let mut next = self.next_metrics.lock().await;
         baton_host::sleep_until(*next).await;
+        let mirrors = self.state.mirrors().await;
         let started = baton_host::now();
-        let text = metrics::render(&Report::of(&self.state));
-        *next = baton_host::now() + (started.elapsed() * METRICS_REST).min(REQUEST_TIME / 3);
+        let text = metrics::render(&Report::of(&self.state), &mirrors);
+        let rest = (9 * started.elapsed()).clamp(*METRICS_REST.start(), *METRICS_REST.end());
+        *next = baton_host::now() + rest;
         text
     }
 }

@@ -2,9 +2,11 @@
 
 use std::fmt::Write;
 
+use baton_storage::{Mirror, MirrorState};
+
 use crate::cluster::Report;
 
-pub(crate) fn render(report: &Report) -> String {
+pub(crate) fn render(report: &Report, mirrors: &[Mirror]) -> String {
     let Report { sql, cache, transactions, .. } = report;
     let figures = [
         ("can_commit", "1 while this node can commit", report.can_commit.into()),
@@ -43,6 +45,18 @@ pub(crate) fn render(report: &Report) -> String {
     text.family(name, "counter", "Blocks sent to each of the present members");
     for (node, blocks) in &cache.blocks_sent_to {
         text.sample(name, &format!("{{node=\"{node}\"}}"), *blocks as f64);
+    }
+
+    let label = |mirror: &Mirror| format!("{{address={:?}}}", mirror.address);
+    let name = "storage_in_sync";
+    text.family(name, "gauge", "1 while this node reaches the storage server, and that is in sync");
+    for mirror in mirrors {
+        text.sample(name, &label(mirror), (mirror.state == MirrorState::InSync).into());
+    }
+    let name = "storage_bytes";
+    text.family(name, "gauge", "The size of a storage server's blocks and logs");
+    for (mirror, used) in mirrors.iter().filter_map(|it| Some((it, it.disk_use?))) {
+        text.sample(name, &label(mirror), (used.block_bytes + used.log_bytes) as f64);
     }
 
     let name = "transaction_seconds";

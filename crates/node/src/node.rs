@@ -8,6 +8,7 @@ use baton_host::{Task, timeout};
 use baton_membership::{Life, Membership};
 use baton_model::View;
 use baton_sql::Engine;
+use baton_storage::Mirror;
 use baton_transactions::Database;
 use baton_wire::Secret;
 use parking_lot::Mutex;
@@ -78,6 +79,14 @@ impl State {
     /// For those who run only once storage has answered.
     pub fn membership(&self) -> &Membership {
         self.membership.get().expect("storage has answered")
+    }
+
+    /// Empty until storage has first answered.
+    pub async fn mirrors(&self) -> Vec<Mirror> {
+        match self.membership.get() {
+            Some(membership) => membership.storage().mirrors().await,
+            None => Vec::new(),
+        }
     }
 
     pub fn is_serving(&self) -> bool {

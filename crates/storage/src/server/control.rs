@@ -82,7 +82,7 @@ impl ControlFiles {
             file.fill_to(RESERVED)?;
             let copy = frame::unseal(&file.read_all()?);
             if copy == Err(Flaw::Damaged) {
-                tracing::warn!("{} is damaged", file.path().display());
+                tracing::warn!(path = %file.path().display(), "a control file is damaged");
             }
             Ok::<_, ServerError>((file, copy))
         };

@@ -120,7 +120,7 @@ impl Health {
                 Err(error) if error.is_disk_full() => {
                     baton_host::rare!("storage-disk-full");
                     if !waited && self.writers_without_room.fetch_add(1, SeqCst) == 0 {
-                        tracing::error!("refusing writes until the disk has room: {error}");
+                        tracing::error!(%error, "refusing writes until the disk has room");
                     }
                     waited = true;
                     on_full();

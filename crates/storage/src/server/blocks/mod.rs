@@ -179,7 +179,7 @@ impl Blocks {
         });
         checked.inspect(|page| memory.remember(page)).inspect_err(|error| {
             if self.note_damage(id) {
-                tracing::error!("{error}");
+                tracing::error!(block = %id, %error, "a block is damaged");
             }
         })
     }

@@ -191,7 +191,7 @@ impl Logs {
                 // A trim meanwhile lets the segments be reused under the reader.
                 Err(_) if self.extent(life)?.start > at => {}
                 Err(error) => {
-                    tracing::error!("{error}");
+                    tracing::error!(%life, %error, "a log is damaged");
                     return Err(Error::DamagedLog { life, at });
                 }
             }
