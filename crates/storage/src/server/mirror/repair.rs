@@ -55,7 +55,8 @@ impl Service {
     }
 
     async fn repair(self: &Arc<Self>, fan: &Fan, damaged: &[BlockId]) -> Result<(), Obstacle> {
-        let (seat, others) = (self.record.lock().place.seat.expect("it is seated"), self.others());
+        let seat = self.record.lock().place.seat.expect("it is seated");
+        let others = self.others();
         // A claim that must fail would only cost the clients their connections.
         try_join_all(others.iter().map(|&other| self.summary(fan, other))).await?;
         self.claim(seat, &others).await?;
