@@ -11,13 +11,14 @@
 
 use std::ops::Range;
 
+use baton_host::planted;
 use baton_model::Timestamp;
 
 use crate::seats::MAX_MIRRORS;
 
 /// What one mirror's counter showed. The `count` readings from this one on belong to the caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Reading {
+pub(crate) struct Reading {
     pub value: u64,
     pub seat: usize,
 }
@@ -30,9 +31,53 @@ impl Reading {
         sorted.sort_unstable();
         sorted.into_iter().flatten().nth(quorum - 1)
     }
+}
 
-    pub fn ticks(self, count: u32) -> Ticks {
-        Ticks { values: self.value..self.value + u64::from(count), seat: self.seat as u64 }
+/// What the mirrors have answered to one tick.
+#[derive(Clone, Copy, Debug)]
+pub struct Tally {
+    count: u32,
+    readings: [Option<Reading>; MAX_MIRRORS],
+    counted_to: [u64; MAX_MIRRORS],
+}
+
+pub enum Step {
+    Wait,
+    /// The mirrors that are marked must count at least this far.
+    Raise(u64, [bool; MAX_MIRRORS]),
+    Use(Ticks),
+}
+
+impl Tally {
+    pub fn new(count: u32) -> Self {
+        Self { count, readings: [None; MAX_MIRRORS], counted_to: [0; MAX_MIRRORS] }
+    }
+
+    pub fn read(&mut self, seat: usize, value: u64) {
+        self.readings[seat] = Some(Reading { value, seat });
+        self.raised(seat, value + u64::from(self.count));
+    }
+
+    pub fn raised(&mut self, seat: usize, to: u64) {
+        self.counted_to[seat] = self.counted_to[seat].max(to);
+    }
+
+    pub fn step(&self, quorum: usize) -> Step {
+        let Some(chosen) = Reading::choose(self.readings.into_iter().flatten(), quorum) else {
+            return Step::Wait;
+        };
+        let end = chosen.value + u64::from(self.count);
+        let is_past = self.counted_to.map(|to| to >= end);
+        if is_past.iter().filter(|&&is| is).count() >= quorum
+            || planted!("mirrors-tick-without-raising")
+        {
+            Step::Use(Ticks { values: chosen.value..end, seat: chosen.seat as u64 })
+        } else {
+            Step::Raise(
+                end,
+                std::array::from_fn(|seat| self.readings[seat].is_some() && !is_past[seat]),
+            )
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use baton_model::{BlockId, Page, Version};
 use super::round::{Fan, Round};
 use crate::protocol::{Answer, Request};
 use crate::seats::MAX_MIRRORS;
-use crate::ticks::Reading;
+use crate::ticks::{Reading, Step, Tally};
 use crate::{Error, Ticks};
 
 /// How long the mirror that was asked for a page may lag the others before they are asked for it.
@@ -24,29 +24,24 @@ pub fn tick(fan: &Fan, count: u32) -> impl Future<Output = Result<Ticks, Error>>
 }
 
 fn settle_tick(round: &mut Round, count: u32) -> Option<Ticks> {
-    let (mut readings, mut counted_to) = ([None; MAX_MIRRORS], [0; MAX_MIRRORS]);
+    let mut tally = Tally::new(count);
     for (seat, request, answer) in round.exchanges() {
-        counted_to[seat] = counted_to[seat].max(match (request, answer) {
-            (Request::RaiseClock(to), Answer::Done) => *to,
-            (_, &Answer::Reading(value)) => {
-                readings[seat] = Some(Reading { value, seat });
-                value + u64::from(count)
-            }
+        match (request, answer) {
+            (&Request::RaiseClock(to), Answer::Done) => tally.raised(seat, to),
+            (_, &Answer::Reading(value)) => tally.read(seat, value),
             (_, other) => other.mismatched(),
-        });
+        }
     }
-    let chosen = Reading::choose(readings.into_iter().flatten(), round.quorum())?;
-    let end = chosen.value + u64::from(count);
-    if counted_to.iter().filter(|&&to| to >= end).count() >= round.quorum()
-        || planted!("mirrors-tick-without-raising")
-    {
-        return Some(chosen.ticks(count));
-    }
-    for Reading { seat, .. } in readings.into_iter().flatten() {
+    let (end, is_short) = match tally.step(round.quorum()) {
+        Step::Wait => return None,
+        Step::Use(ticks) => return Some(ticks),
+        Step::Raise(end, is_short) => (end, is_short),
+    };
+    for seat in (0..MAX_MIRRORS).filter(|&seat| is_short[seat]) {
         let raises = |(asked, request): (usize, &Request)| {
             asked == seat && matches!(request, &Request::RaiseClock(to) if to >= end)
         };
-        if counted_to[seat] < end && !round.requests().any(raises) {
+        if !round.requests().any(raises) {
             round.ask(seat, Request::RaiseClock(end));
         }
     }

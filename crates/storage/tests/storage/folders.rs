@@ -17,14 +17,9 @@ fn is_refused(is_empty: bool, write: impl AsyncFn(&Session) + 'static, cause: &'
         let disk = rig.machine.disk();
         let older = if is_empty { DiskImage::default() } else { disk.image() };
         write(&session).await;
-        let restart_on = |image| {
-            rig.machine.kill();
-            disk.restore(image);
-            rig.restart();
-        };
         let current = disk.image();
 
-        restart_on(older);
+        rig.restart_on(older);
         // A client that knows no better moves the wrong folder on.
         let (link, local) = (Machine::current().link_to(rig.machine), rig.clone());
         link.cut();
@@ -39,7 +34,7 @@ fn is_refused(is_empty: bool, write: impl AsyncFn(&Session) + 'static, cause: &'
         assert!(storage.trouble().unwrap().contains(cause), "{:?}", storage.trouble());
         assert_eq!(rig.stopped_by().map(|why| why.contains(cause)), (!is_empty).then_some(true));
 
-        restart_on(current);
+        rig.restart_on(current);
         tick.await.unwrap();
         storage.view().await;
         assert_eq!(storage.trouble(), None);

@@ -3,6 +3,9 @@
 mod crashes;
 mod damage;
 mod folders;
+mod load;
+mod mirror_crashes;
+mod mirrors;
 mod operations;
 mod real_disk;
 mod rig;

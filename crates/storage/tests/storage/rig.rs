@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_model::{BLOCK_HEADER, BlockId, LifeId, Member, NodeId, Page, Slot, Version, View};
-use baton_simhost::Machine;
-use baton_storage::{Server, ServerConfig, Session, Storage, Swap};
+use baton_simhost::{DiskImage, Machine};
+use baton_storage::{MirrorState, Server, ServerConfig, Session, Storage, Swap};
 use baton_wire::Secret;
 
 /// Two sectors, so that a block can tear.
@@ -25,12 +25,18 @@ pub async fn pause(millis: u64) {
 #[derive(Clone)]
 pub struct Rig {
     pub machine: Machine,
+    /// Its `--mirrors`.
+    pub mirrors: Vec<String>,
     stopped_by: Rc<RefCell<Option<String>>>,
 }
 
 impl Rig {
+    pub fn new(name: &str) -> Self {
+        Self { machine: Machine::new(name), mirrors: Vec::new(), stopped_by: Rc::default() }
+    }
+
     pub fn start() -> Self {
-        let rig = Self { machine: Machine::new("storage"), stopped_by: Rc::default() };
+        let rig = Self::new("storage");
         rig.restart();
         rig
     }
@@ -40,7 +46,10 @@ impl Rig {
         if self.machine.is_running() {
             self.machine.kill();
         }
-        let config = ServerConfig::tiny(FOLDER, self.address(), secret(), BLOCK_SIZE);
+        let config = ServerConfig {
+            mirrors: self.mirrors.clone(),
+            ..ServerConfig::tiny(FOLDER, self.address(), secret(), BLOCK_SIZE)
+        };
         let stopped_by = self.stopped_by.clone();
         self.machine.start(2, async move {
             let error = match Server::start(config).await {
@@ -49,6 +58,15 @@ impl Rig {
             };
             stopped_by.replace(Some(error.to_string()));
         });
+    }
+
+    /// Kills the server, and starts it on this disk.
+    pub fn restart_on(&self, image: DiskImage) {
+        if self.machine.is_running() {
+            self.machine.kill();
+        }
+        self.machine.disk().restore(image);
+        self.restart();
     }
 
     pub fn address(&self) -> String {
@@ -93,6 +111,37 @@ impl Rig {
         let (path, offset) = self.files_in(folder).into_iter().find_map(find).expect("a copy");
         disk.flip_bit(&path, offset as u64, 3);
     }
+}
+
+/// Three mirrors.
+#[derive(Clone)]
+pub struct Set(pub [Rig; 3]);
+
+impl Set {
+    /// Lists the three as each other's mirrors, from their next start.
+    pub fn of(mut rigs: [Rig; 3]) -> Self {
+        let addresses = rigs.each_ref().map(Rig::address);
+        rigs.iter_mut().for_each(|rig| rig.mirrors = addresses.to_vec());
+        Self(rigs)
+    }
+
+    pub async fn start() -> (Self, Storage) {
+        let set = Self::of(["a", "b", "c"].map(Rig::new));
+        set.0.iter().for_each(Rig::restart);
+        let storage = set.0[0].connect().await;
+        in_sync(&storage).await;
+        (set, storage)
+    }
+}
+
+pub async fn in_sync(storage: &Storage) {
+    while states(storage).await != [MirrorState::InSync; 3] {
+        pause(20).await;
+    }
+}
+
+pub async fn states(storage: &Storage) -> Vec<MirrorState> {
+    storage.mirrors().await.into_iter().map(|mirror| mirror.state).collect()
 }
 
 /// The view that follows `view`, changed by `change`.

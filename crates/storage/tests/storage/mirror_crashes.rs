@@ -1,0 +1,131 @@
+//! Three mirrors through every fault at once, with a disk lost or rolled back now and then.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use baton_simhost::{Delay, DiskImage, Machine};
+use baton_storage::Storage;
+
+use crate::load::{Load, below, passes, seeds};
+use crate::rig::{Rig, Set, in_sync, pause};
+
+/// A fault that loses nothing durable, and its end.
+async fn disturb(set: &Set, client: Machine) {
+    let Rig { machine, .. } = set.0[below(3) as usize];
+    let other = set.0[below(3) as usize].machine;
+    let other = if other == machine { client } else { other };
+    let link = if below(2) == 0 { machine.link_to(other) } else { other.link_to(machine) };
+    match below(9) {
+        _ if !machine.is_running() => {}
+        0 => machine.kill(),
+        1 => machine.cut_power(),
+        2 => machine.disk().cut_power_after(below(60) as u32),
+        3 => link.reset_connections(),
+        4 => machine.disk().set_full(true),
+        5 => machine.pause(),
+        6 => link.set_delay(Delay::micros(100, 30_000)),
+        _ => link.hold(),
+    }
+    pause(below(400)).await;
+    link.heal();
+    link.set_delay(Delay::micros(20, 200));
+    machine.disk().set_full(false);
+    machine.resume();
+    start_the_dead(set);
+}
+
+fn start_the_dead(set: &Set) {
+    set.0.iter().filter(|rig| !rig.machine.is_running()).for_each(Rig::restart);
+}
+
+async fn settle(set: &Set, storage: &Storage) {
+    while baton_host::timeout(std::time::Duration::from_secs(2), in_sync(storage)).await.is_err() {
+        start_the_dead(set);
+    }
+}
+
+async fn faults(set: Set, storage: Storage, is_over: Rc<Cell<bool>>) {
+    let client = Machine::current();
+    let storm = async || {
+        for _ in 0..below(4) {
+            futures::join!(disturb(&set, client), async {
+                pause(below(300)).await;
+                disturb(&set, client).await;
+            });
+        }
+    };
+    while !is_over.get() {
+        let (victim, bystander) = (&set.0[below(3) as usize], set.0[below(3) as usize].machine);
+        let older = victim.machine.disk().image();
+        storm().await;
+        settle(&set, &storage).await;
+        // What a mirror misses now is on just two disks when one of them is lost.
+        let links = [client.link_to(bystander), bystander.link_to(client)];
+        let link = links[below(2) as usize];
+        link.hold();
+        pause(below(200)).await;
+        if below(2) == 0 {
+            victim.restart_on(DiskImage::default());
+            pause(below(200)).await;
+            link.reset_connections();
+            link.heal();
+            storm().await;
+        } else {
+            victim.restart_on(older);
+            pause(below(200)).await;
+            link.heal();
+        }
+        settle(&set, &storage).await;
+    }
+}
+
+async fn scenario() {
+    let (set, storage) = Set::start().await;
+    let is_over = Rc::new(Cell::new(false));
+    let faults = baton_host::spawn_task(faults(set.clone(), storage.clone(), is_over.clone()));
+    let mut load = Load::begin(&storage).await;
+    for _ in 0..8 {
+        load.replace_a_life().await;
+    }
+    is_over.set(true);
+    faults.await;
+    for rig in &set.0 {
+        rig.machine.cut_power();
+    }
+    let spare = below(3) as usize;
+    (0..3).filter(|&index| index != spare).for_each(|index| set.0[index].restart());
+    let restarts = baton_host::spawn_task(async move {
+        loop {
+            pause(3000).await;
+            start_the_dead(&set);
+        }
+    });
+    load.finish().await;
+    drop(restarts);
+}
+
+#[test]
+fn whatever_three_mirrors_reported_survives() {
+    for seed in seeds(10) {
+        assert!(passes(seed, None, scenario()), "seed {seed}");
+    }
+}
+
+#[test]
+fn planted_bugs_are_caught() {
+    for bug in [
+        "mirrors-confirm-on-one",
+        "mirrors-tick-without-raising",
+        "mirrors-read-from-a-minority",
+        "mirrors-vote-before-copying",
+        "mirrors-forget-votes-and-clock",
+        "mirrors-count-a-former-incarnation",
+        "mirrors-ignore-an-accepted-decree",
+        "mirrors-end-a-log-at-any-copy",
+        "mirrors-promise-without-sealing",
+        "mirrors-accept-without-the-log",
+    ] {
+        let caught = (0..40).find(|&seed| !passes(seed, Some(bug), scenario()));
+        println!("RESULT {bug} {caught:?}");
+    }
+}

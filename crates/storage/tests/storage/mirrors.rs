@@ -1,0 +1,256 @@
+//! What a set of three does when one mirror is lost, slow, damaged, moved or added.
+
+use std::time::Duration;
+
+use baton_model::BlockId;
+use baton_simhost::{Delay, DiskImage, Machine};
+use baton_storage::{Error, MirrorState};
+
+use crate::load::Load;
+use crate::rig::{Rig, Set, admit, in_sync, page, pause, states};
+
+/// Far below every timeout, so that nothing can have waited for the faulty mirror.
+const NO_WAIT: Duration = Duration::from_millis(100);
+
+#[test]
+fn nobody_waits_for_one_mirror_that_is_dead_frozen_cut_off_or_slow() {
+    let faults: [fn(Machine); 4] = [
+        Machine::cut_power,
+        Machine::pause,
+        |mirror| Machine::all().for_each(|other| other.link_to(mirror).cut()),
+        |mirror| mirror.link_to(Machine::current()).set_delay(Delay::micros(300_000, 400_000)),
+    ];
+    for (seed, fault) in (0..).zip(faults) {
+        for victim in 0..3 {
+            baton_simhost::run(seed, async move {
+                let (set, storage) = Set::start().await;
+                let mut load = Load::begin(&storage).await;
+                pause(200).await;
+                load.longest_wait();
+                fault(set.0[victim].machine);
+                let began = baton_host::now();
+                admit(&storage).await;
+                assert!(began.elapsed() < 2 * NO_WAIT, "a new view took {:?}", began.elapsed());
+                pause(2500).await;
+                assert!(load.longest_wait() < NO_WAIT);
+                load.replace_a_life().await;
+                load.finish().await;
+            });
+        }
+    }
+}
+
+#[test]
+fn one_mirror_confirms_nothing_until_another_is_back() {
+    baton_simhost::run(1, async {
+        let (set, storage) = Set::start().await;
+        let load = Load::begin(&storage).await;
+        pause(200).await;
+        set.0[0].machine.cut_power();
+        set.0[1].machine.kill();
+        pause(100).await;
+        let before = load.operations();
+        pause(5000).await;
+        assert_eq!(load.operations(), before);
+        assert!(storage.trouble().is_some());
+        set.0[1].restart();
+        pause(3000).await;
+        assert!(load.operations() > before + 100);
+        assert_eq!(storage.trouble(), None);
+        load.finish().await;
+    });
+}
+
+#[test]
+fn each_disk_is_lost_in_turn() {
+    baton_simhost::run(2, async {
+        let (set, storage) = Set::start().await;
+        let mut load = Load::begin(&storage).await;
+        for rig in &set.0 {
+            load.replace_a_life().await;
+            rig.restart_on(DiskImage::default());
+            in_sync(&storage).await;
+        }
+        load.finish().await;
+    });
+}
+
+#[test]
+fn an_empty_or_older_mirror_has_no_vote_until_it_has_copied_both_others() {
+    for is_empty in [true, false] {
+        baton_simhost::run(3, async move {
+            let (Set([a, b, c]), storage) = Set::start().await;
+            let session = admit(&storage).await;
+            let older = if is_empty { DiskImage::default() } else { a.machine.disk().image() };
+            // Only a and b get the block, and c learns no more than that a has moved on.
+            Machine::current().link_to(c.machine).cut();
+            session.write_blocks(vec![page(1, 7)]).await.unwrap();
+            b.machine.kill();
+            a.restart_on(older);
+            Machine::current().link_to(c.machine).reset_connections();
+            Machine::current().link_to(c.machine).heal();
+
+            let mut read = Box::pin(session.read_block(BlockId(1)));
+            assert!(baton_host::timeout(Duration::from_secs(5), &mut read).await.is_err());
+            assert_ne!(states(&storage).await[0], MirrorState::InSync);
+            b.restart();
+            assert_eq!(read.await, Ok(page(1, 7)));
+            in_sync(&storage).await;
+        });
+    }
+}
+
+#[test]
+fn a_mirror_that_was_away_gets_what_it_missed() {
+    // The second time, the others' lists of writes no longer reach back far enough.
+    for writes in [10, 600] {
+        baton_simhost::run(4, async move {
+            let (Set([a, b, c]), storage) = Set::start().await;
+            let session = admit(&storage).await;
+            c.machine.kill();
+            for id in 0..writes {
+                session.write_blocks(vec![page(id, 3)]).await.unwrap();
+            }
+            c.restart();
+            in_sync(&storage).await;
+            a.machine.kill();
+            b.machine.kill();
+            let checked = storage.verify().await.unwrap();
+            assert_eq!((checked.blocks, checked.unreachable.len()), (writes, 2));
+        });
+    }
+}
+
+#[test]
+fn a_damaged_block_is_read_from_the_others_and_repaired_by_the_scrub() {
+    baton_simhost::run(5, async {
+        let (set, storage) = Set::start().await;
+        let session = admit(&storage).await;
+        session.write_blocks((0..100).map(|id| page(id, 9)).collect()).await.unwrap();
+        pause(1000).await;
+        session.write_blocks(vec![page(100, 9)]).await.unwrap();
+        pause(500).await;
+        for (id, rig) in (0..).zip(&set.0) {
+            rig.flip_bit_in("blocks", page(id, 9).body());
+            rig.flip_bit_in("blocks", page(50 + id, 9).body());
+            rig.restart();
+            in_sync(&storage).await;
+            assert_eq!(session.read_block(BlockId(id)).await, Ok(page(id, 9)));
+        }
+        pause(8000).await;
+        assert_eq!(storage.verify().await.unwrap().problems, [""; 0]);
+    });
+}
+
+#[test]
+fn a_block_that_is_damaged_on_two_mirrors_is_reported() {
+    baton_simhost::run(6, async {
+        let (set, storage) = Set::start().await;
+        let session = admit(&storage).await;
+        session.write_blocks(vec![page(1, 9)]).await.unwrap();
+        pause(1000).await;
+        session.write_blocks(vec![page(2, 9)]).await.unwrap();
+        pause(1000).await;
+        session.trim(baton_model::Lsn(0)).await.unwrap();
+        for rig in &set.0[..2] {
+            rig.flip_bit_in("blocks", page(1, 9).body());
+            rig.restart();
+        }
+        // The third might have missed the last write, so its copy alone proves nothing.
+        assert!(matches!(session.read_block(BlockId(1)).await, Err(Error::DamagedBlock(_))));
+        assert_eq!(storage.verify().await.unwrap().problems.len(), 2);
+    });
+}
+
+#[test]
+fn a_rebuild_gets_past_a_block_that_is_damaged_on_one_of_its_sources() {
+    baton_simhost::run(7, async {
+        let (Set([a, b, _]), storage) = Set::start().await;
+        let session = admit(&storage).await;
+        session.write_blocks(vec![page(1, 9)]).await.unwrap();
+        pause(1000).await;
+        session.write_blocks(vec![page(2, 9)]).await.unwrap();
+        pause(1000).await;
+        a.flip_bit_in("blocks", page(1, 9).body());
+        a.restart();
+        b.restart_on(DiskImage::default());
+        in_sync(&storage).await;
+        pause(3000).await;
+        assert_eq!(storage.verify().await.unwrap().problems, [""; 0]);
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 9)));
+    });
+}
+
+#[test]
+fn a_mirror_moves_with_its_folder_or_without() {
+    for keeps_folder in [true, false] {
+        baton_simhost::run(8, async move {
+            let (Set([a, b, old]), storage) = Set::start().await;
+            let mut load = Load::begin(&storage).await;
+            load.replace_a_life().await;
+            let Set([_, _, new]) = Set::of([a.clone(), b.clone(), Rig::new("new")]);
+            new.restart_on(if keeps_folder {
+                old.machine.disk().image()
+            } else {
+                DiskImage::default()
+            });
+            pause(1000).await;
+            in_sync(&storage).await;
+            assert_eq!(storage.mirrors().await[2].address, new.address());
+            assert!(old.stopped_by().unwrap().contains("has taken this one's place"));
+
+            // The others still have the old address among their options.
+            a.machine.kill();
+            b.restart();
+            old.restart();
+            load.replace_a_life().await;
+            assert!(!old.machine.is_running());
+            load.finish().await;
+        });
+    }
+}
+
+#[test]
+fn one_server_grows_to_three_under_load() {
+    for seed in 0..3 {
+        baton_simhost::run(seed, async move {
+            let mut rigs = ["a", "b", "c"].map(Rig::new);
+            rigs.rotate_left(seed as usize);
+            rigs[0].restart();
+            let storage = rigs[0].connect().await;
+            let mut load = Load::begin(&storage).await;
+            load.replace_a_life().await;
+
+            let set = Set::of(rigs.clone());
+            set.0[1..].iter().for_each(Rig::restart);
+            pause(2000).await;
+            assert_eq!(states(&storage).await, [MirrorState::InSync], "it must be told as well");
+            set.0[0].restart();
+            in_sync(&storage).await;
+            set.0[0].machine.kill();
+            load.replace_a_life().await;
+            load.finish().await;
+
+            rigs[0].restart();
+            pause(100).await;
+            assert!(rigs[0].stopped_by().unwrap().contains("give --mirrors"));
+        });
+    }
+}
+
+#[test]
+fn a_new_database_is_made_only_when_all_three_are_empty() {
+    baton_simhost::run(9, async {
+        let set = Set::of(["a", "b", "c"].map(Rig::new));
+        set.0[..2].iter().for_each(Rig::restart);
+        assert!(baton_host::timeout(Duration::from_secs(5), set.0[0].connect()).await.is_err());
+        set.0[2].restart();
+        let storage = set.0[2].connect().await;
+        let session = admit(&storage).await;
+        in_sync(&storage).await;
+
+        // Two lost disks may have held the only copies of a write, so nothing is served.
+        set.0[..2].iter().for_each(|rig| rig.restart_on(DiskImage::default()));
+        assert!(baton_host::timeout(Duration::from_secs(10), session.tick(1)).await.is_err());
+    });
+}
