@@ -19,8 +19,14 @@ fn in_folder(words: &str, dir: &Path) -> Command {
 
 /// Returns the process and the URL that it prints.
 fn up(dir: &Path, nodes: u16) -> (Process, String) {
-    let words =
-        format!("up --nodes {nodes} --port {} --cache 16MiB --threads 1", free_ports(nodes));
+    up_with("", dir, nodes)
+}
+
+fn up_with(options: &str, dir: &Path, nodes: u16) -> (Process, String) {
+    let words = format!(
+        "up --nodes {nodes} --port {} --cache 16MiB --threads 1{options}",
+        free_ports(nodes)
+    );
     let mut process = Process::start(in_folder(&words, dir).stdout(Stdio::piped()));
     let mut lines = BufReader::new(process.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     let url = lines.find_map(|line| line.strip_prefix("ready: ").map(String::from));
@@ -78,4 +84,27 @@ fn its_processes_die_with_it_and_the_folder_serves_one_at_a_time() {
     let (_smaller, url) = up(dir.path(), 1);
     let mut client = Client::connect(&url, NoTls).unwrap();
     assert_eq!(number(&mut client, "SELECT count(*) FROM baton_nodes"), 1);
+}
+
+#[test]
+fn a_database_grows_to_three_mirrors_and_then_outlives_its_first_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    let (cluster, url) = up(dir.path(), 1);
+    let setup = "CREATE TABLE t (n bigint); INSERT INTO t VALUES (42)";
+    Client::connect(&url, NoTls).unwrap().batch_execute(setup).unwrap();
+    assert!(cluster.stop(Signal::INT).success());
+
+    let in_sync = || {
+        let status = output(&mut in_folder("status", dir.path()));
+        (status.matches("in sync").count() == 3).then_some(())
+    };
+    let (cluster, _) = up_with(" --storage-servers 3", dir.path(), 1);
+    eventually("the new mirrors to be in sync", in_sync);
+    assert!(cluster.stop(Signal::INT).success());
+
+    std::fs::remove_dir_all(dir.path().join("storage")).unwrap();
+    let (_cluster, url) = up(dir.path(), 1);
+    assert_eq!(number(&mut Client::connect(&url, NoTls).unwrap(), "SELECT n FROM t"), 42);
+    eventually("the rebuild", in_sync);
+    assert!(output(&mut in_folder("check", dir.path())).ends_with("sound\n"));
 }

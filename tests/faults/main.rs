@@ -8,6 +8,7 @@ mod bank;
 mod benchmark;
 mod checks;
 mod history;
+mod mirrors;
 mod relay;
 mod scenarios;
 mod stage;

@@ -11,9 +11,9 @@ use crate::relay::Relay;
 use crate::stage::{Stage, play};
 
 /// Few enough that every block is hot on every node.
-const GROUPS: i64 = 16;
+pub const GROUPS: i64 = 16;
 
-fn seconds(count: f64) -> Duration {
+pub fn seconds(count: f64) -> Duration {
     Duration::from_secs_f64(count)
 }
 
@@ -87,7 +87,7 @@ fn a_minority_refuses_writes() {
     });
 }
 
-fn confirmed_nothing(stage: &Stage, node: usize, since: Duration) {
+pub fn confirmed_nothing(stage: &Stage, node: usize, since: Duration) {
     let writes = stage.acknowledged(node, since);
     let reads = stage.history().reads.into_iter();
     let reads = Vec::from_iter(reads.filter(|read| read.node == node && read.began > since));
@@ -98,13 +98,13 @@ fn confirmed_nothing(stage: &Stage, node: usize, since: Duration) {
 fn storage_is_killed_and_frozen() {
     play(3, GROUPS, async |stage| {
         for _ in 0..2 {
-            stage.kill([Storage]).await;
+            stage.kill([Storage(0)]).await;
             stage.heal().await;
         }
         stage.bunch_commits().await;
-        stage.cluster.freeze(Storage);
+        stage.cluster.freeze(Storage(0));
         sleep(seconds(3.0)).await;
-        stage.cluster.wake(Storage);
+        stage.cluster.wake(Storage(0));
     });
 }
 
@@ -136,9 +136,9 @@ fn a_node_that_is_asked_to_leave_leaves_no_commit_in_doubt() {
 #[test]
 fn nodes_refuse_storage_on_an_empty_folder_and_resume_on_the_right_one() {
     play(3, GROUPS, async |stage| {
-        let folder = stage.cluster.log_path(Storage).with_file_name("storage");
+        let folder = stage.cluster.data_path(0);
         let aside = folder.with_file_name("aside");
-        stage.kill([Storage]).await;
+        stage.kill([Storage(0)]).await;
         let struck = stage.now();
         std::fs::rename(&folder, &aside).unwrap();
         stage.cluster.start_missing().unwrap();
@@ -151,7 +151,7 @@ fn nodes_refuse_storage_on_an_empty_folder_and_resume_on_the_right_one() {
         sleep(seconds(1.0)).await;
         (0..3).for_each(|node| confirmed_nothing(stage, node, struck));
 
-        stage.kill([Storage]).await;
+        stage.kill([Storage(0)]).await;
         std::fs::remove_dir_all(&folder).unwrap();
         std::fs::rename(&aside, &folder).unwrap();
     });

@@ -42,6 +42,11 @@ pub struct Stage {
 
 /// Runs `scenario` on a new cluster under load, and then checks the history.
 pub fn play(nodes: usize, groups: i64, scenario: impl AsyncFnOnce(&mut Stage)) {
+    play_on(1, nodes, groups, scenario);
+}
+
+/// Like [`play`], with this many storage servers.
+pub fn play_on(servers: usize, nodes: usize, groups: i64, scenario: impl AsyncFnOnce(&mut Stage)) {
     let _turn = ONE_AT_A_TIME.lock();
     baton_bench::allow_many_connections();
     let folder = tempfile::Builder::new().prefix("baton-faults-").tempdir().unwrap().keep();
@@ -51,7 +56,8 @@ pub fn play(nodes: usize, groups: i64, scenario: impl AsyncFnOnce(&mut Stage)) {
     runtime.worker_threads(nodes.div_ceil(3)).enable_all().build().unwrap().block_on(async {
         let arguments = ["--threads", "2", "--cache", "16MiB"].map(str::to_owned).to_vec();
         let program = Path::new(env!("CARGO_BIN_EXE_baton"));
-        let cluster = LocalCluster::start(program, &folder, nodes, arguments).await.unwrap();
+        let cluster =
+            LocalCluster::start(program, &folder, servers, nodes, arguments).await.unwrap();
         let bank = Arc::new(Bank::open(&cluster.url(0..nodes), groups).await);
         let mut stage = Stage { cluster, bank, clients: JoinSet::new() };
         for habits in [LOYAL, LOYAL, SLEEPY, SLEEPY, HASTY, HASTY, HASTY] {
@@ -180,6 +186,15 @@ impl Stage {
         }
     }
 
+    pub async fn in_sync(&mut self) {
+        let deadline = Instant::now() + STUCK;
+        while !self.cluster.is_in_sync().await.unwrap() {
+            self.cluster.check_running().unwrap();
+            assert!(Instant::now() < deadline, "a mirror never came into sync");
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+
     /// Starts what is down, and waits until every node commits.
     pub async fn heal(&mut self) {
         self.cluster.revive().await.unwrap();
@@ -216,7 +231,7 @@ impl Drop for Stage {
             history.writes.iter().for_each(|write| writeln!(text, "{write:?}").unwrap());
             history.reads.iter().for_each(|read| writeln!(text, "{read:?}").unwrap());
             history.losses.iter().for_each(|loss| writeln!(text, "{loss:?}").unwrap());
-            let path = self.cluster.log_path(Process::Storage).with_file_name("history.txt");
+            let path = self.cluster.log_path(Process::Storage(0)).with_file_name("history.txt");
             let _ = std::fs::write(path, text);
         }
     }

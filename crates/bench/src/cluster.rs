@@ -17,15 +17,15 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Process {
-    Storage,
-    /// Counted from 0.
+    /// Both are counted from 0.
+    Storage(usize),
     Node(usize),
 }
 
 impl std::fmt::Display for Process {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
-            Self::Storage => write!(f, "storage"),
+            Self::Storage(index) => write!(f, "storage-{}", index + 1),
             Self::Node(index) => write!(f, "node-{}", index + 1),
         }
     }
@@ -37,13 +37,14 @@ pub struct LocalCluster {
     folder: PathBuf,
     secret: String,
     node_arguments: Vec<String>,
-    /// Storage's port, then each node's ports for SQL and for its peers.
+    storage_ports: Vec<u16>,
+    /// Each node's ports for SQL and for its peers.
     ports: Vec<u16>,
     /// Other addresses for storage, by node.
     routes: BTreeMap<usize, String>,
     /// The processes that have been told to end, and not yet reaped.
     ending: BTreeSet<Process>,
-    /// Storage, then each node.
+    /// Each storage server, then each node.
     children: Vec<Option<Child>>,
 }
 
@@ -52,30 +53,39 @@ impl LocalCluster {
     pub async fn start(
         program: &Path,
         folder: &Path,
+        storage_servers: usize,
         nodes: usize,
         node_arguments: Vec<String>,
     ) -> Result<Self> {
         std::fs::create_dir_all(folder)?;
+        let mut ports = free_ports(2 * nodes + storage_servers)?;
         let mut cluster = Self {
             program: program.to_owned(),
             folder: folder.to_owned(),
             secret: secret_in(folder).context("cannot keep the cluster's secret")?,
             node_arguments,
-            ports: free_ports(1 + 2 * nodes)?,
+            storage_ports: ports.split_off(2 * nodes),
+            ports,
             routes: BTreeMap::new(),
             ending: BTreeSet::new(),
-            children: (0..=nodes).map(|_| None).collect(),
+            children: (0..storage_servers + nodes).map(|_| None).collect(),
         };
         cluster.revive().await?;
         Ok(cluster)
     }
 
     pub fn nodes(&self) -> usize {
-        self.children.len() - 1
+        self.children.len() - self.storage_servers()
+    }
+
+    pub fn storage_servers(&self) -> usize {
+        self.storage_ports.len()
     }
 
     pub fn processes(&self) -> impl Iterator<Item = Process> + use<> {
-        [Process::Storage].into_iter().chain((0..self.nodes()).map(Process::Node))
+        (0..self.storage_servers())
+            .map(Process::Storage)
+            .chain((0..self.nodes()).map(Process::Node))
     }
 
     /// The cluster's secret, which is also the superuser's password.
@@ -83,8 +93,23 @@ impl LocalCluster {
         &self.secret
     }
 
+    /// With commas between the mirrors.
     pub fn storage_address(&self) -> String {
-        self.address(0)
+        Vec::from_iter(self.storage_ports.iter().copied().map(address)).join(",")
+    }
+
+    /// Where a storage server keeps its data.
+    pub fn data_path(&self, server: usize) -> PathBuf {
+        self.folder.join(Process::Storage(server).to_string())
+    }
+
+    /// Whether `baton status` shows every storage server to be in sync.
+    pub async fn is_in_sync(&self) -> Result<bool> {
+        let mut command = self.command();
+        command.args(["status", "--json", "--storage", &self.storage_address()]);
+        let output = tokio::task::spawn_blocking(move || command.output()).await??;
+        let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        Ok((0..self.storage_servers()).all(|index| status["storage"][index]["state"] == "in sync"))
     }
 
     /// From its next start, the node reaches storage at this address.
@@ -94,12 +119,8 @@ impl LocalCluster {
 
     /// A URL that names the given nodes.
     pub fn url(&self, nodes: impl IntoIterator<Item = usize>) -> String {
-        let hosts: Vec<_> = nodes.into_iter().map(|node| self.address(1 + 2 * node)).collect();
+        let hosts: Vec<_> = nodes.into_iter().map(|node| address(self.ports[2 * node])).collect();
         format!("postgresql://baton:{}@{}/baton", self.secret, hosts.join(","))
-    }
-
-    fn address(&self, port: usize) -> String {
-        format!("127.0.0.1:{}", self.ports[port])
     }
 
     /// The program, with the cluster's secrets in its environment.
@@ -115,8 +136,8 @@ impl LocalCluster {
 
     fn child(&mut self, process: Process) -> &mut Option<Child> {
         match process {
-            Process::Storage => &mut self.children[0],
-            Process::Node(index) => &mut self.children[1 + index],
+            Process::Storage(index) => &mut self.children[index],
+            Process::Node(index) => &mut self.children[self.storage_ports.len() + index],
         }
     }
 
@@ -218,14 +239,15 @@ impl LocalCluster {
     fn spawn(&self, process: Process) -> Result<Child> {
         let mut command = self.command();
         match process {
-            Process::Storage => command
-                .args(["storage", "--listen", &self.storage_address(), "--dir"])
-                .arg(self.folder.join("storage")),
+            Process::Storage(index) => command
+                .args(["storage", "--listen", &address(self.storage_ports[index])])
+                .args(["--mirrors", &self.storage_address(), "--dir"])
+                .arg(self.data_path(index)),
             Process::Node(index) => command
                 .args(["node", "--id", &(index + 1).to_string()])
                 .args(["--storage", self.routes.get(&index).unwrap_or(&self.storage_address())])
-                .args(["--sql", &self.address(1 + 2 * index)])
-                .args(["--peer", &self.address(2 + 2 * index)])
+                .args(["--sql", &address(self.ports[2 * index])])
+                .args(["--peer", &address(self.ports[2 * index + 1])])
                 .args(&self.node_arguments),
         };
         let log = File::options().create(true).append(true).open(self.log_path(process))?;
@@ -243,6 +265,10 @@ impl Drop for LocalCluster {
             let _ = child.wait();
         }
     }
+}
+
+fn address(port: u16) -> String {
+    format!("127.0.0.1:{port}")
 }
 
 /// Reads the folder's secret, or makes one that only the owner can read.

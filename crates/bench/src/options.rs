@@ -127,6 +127,9 @@ pub struct Failover {
     /// Each node's cache, such as 1GiB
     #[arg(long, value_name = "SIZE")]
     pub cache: Option<String>,
+    /// How many storage servers to run: 1, or 3 mirrors
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub storage_servers: usize,
     /// Each node's threads [default: an equal share of the cores]
     #[arg(long)]
     pub node_threads: Option<usize>,
@@ -189,13 +192,33 @@ pub enum Fault {
     DoubleKill,
     /// SIGTERM one node
     Leave,
-    /// SIGKILL the storage server, and start it again at once
+    /// SIGKILL every storage server, and start them again at once
     KillStorage,
+    /// SIGKILL one mirror
+    KillMirror,
+    /// SIGSTOP one mirror, and wake it later
+    FreezeMirror,
+    /// SIGKILL one mirror, and delete its folder
+    WipeMirror,
+    /// SIGKILL one node and one mirror together
+    KillWithMirror,
+    /// SIGKILL one node, and SIGSTOP one mirror at the same moment
+    KillWithFrozenMirror,
     /// SIGKILL every process, and start them again at once
     KillAll,
     /// Whatever `baton bench watch` saw befall a node
     #[value(hide = true)]
     Outage,
+}
+
+impl Fault {
+    pub(crate) fn strikes_a_mirror(self) -> bool {
+        use Fault::{FreezeMirror, KillMirror, KillWithFrozenMirror, KillWithMirror, WipeMirror};
+        matches!(
+            self,
+            KillMirror | FreezeMirror | WipeMirror | KillWithMirror | KillWithFrozenMirror
+        )
+    }
 }
 
 impl std::fmt::Display for Fault {

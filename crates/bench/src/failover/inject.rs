@@ -29,6 +29,12 @@ pub async fn run(mut options: Failover) -> Result<()> {
         "a double kill leaves half of the nodes only if there are at least 4"
     );
     ensure!(options.nodes >= 2 || options.repeat == 0, "a failover takes at least 2 nodes");
+    ensure!(matches!(options.storage_servers, 1 | 3), "--storage-servers must be 1 or 3");
+    ensure!(
+        options.storage_servers == 3
+            || !options.faults.iter().any(|fault| fault.strikes_a_mirror()),
+        "a mirror's fault takes --storage-servers 3"
+    );
     let timeout_ms = if has(Fault::Freeze) { SILENT_TIMEOUT_MS } else { DEFAULT_TIMEOUT_MS };
     options.workload.timeout_ms.get_or_insert(timeout_ms);
     // A signal drops the measurement, and with it the cluster's processes and its folder.
@@ -50,8 +56,14 @@ async fn measure(options: &Failover) -> Result<()> {
     arguments.extend(options.cache.iter().map(|size| format!("--cache={size}")));
     arguments.extend_from_slice(&options.node_arg);
     println!("starting {nodes} nodes of {threads} threads in {}", folder.display());
-    let mut cluster =
-        LocalCluster::start(&std::env::current_exe()?, folder, nodes, arguments).await?;
+    let mut cluster = LocalCluster::start(
+        &std::env::current_exe()?,
+        folder,
+        options.storage_servers,
+        nodes,
+        arguments,
+    )
+    .await?;
 
     let result = inject_faults(options, &mut cluster).await;
     // A process that died by itself explains a failure better than its clients can.
@@ -76,7 +88,8 @@ async fn inject_faults(options: &Failover, cluster: &mut LocalCluster) -> Result
     {
         let census = Census::take(servers).await?;
         load.run_for(AFTERMATH + CALM).await?;
-        let mut episode = episode(options, cluster, &measurement, fault, victim).await?;
+        let mirror = episodes.len() % cluster.storage_servers();
+        let mut episode = episode(options, cluster, &measurement, fault, (victim, mirror)).await?;
         episode.recovery.compare_with(&census, &episode.victims);
         episodes.push(episode);
         victim = (victim + 1) % cluster.nodes();
@@ -98,13 +111,19 @@ async fn episode(
     cluster: &mut LocalCluster,
     measurement: &Measurement,
     fault: Fault,
-    victim: usize,
+    (victim, mirror): (usize, usize),
 ) -> Result<Episode> {
     let (nodes, load) = (cluster.nodes(), &measurement.load);
     let targets = match fault {
         Fault::Kill | Fault::Freeze | Fault::Leave => vec![Process::Node(victim)],
         Fault::DoubleKill => vec![Process::Node(victim), Process::Node((victim + 1) % nodes)],
-        Fault::KillStorage => vec![Process::Storage],
+        Fault::KillStorage => (0..cluster.storage_servers()).map(Process::Storage).collect(),
+        Fault::KillMirror | Fault::FreezeMirror | Fault::WipeMirror => {
+            vec![Process::Storage(mirror)]
+        }
+        Fault::KillWithMirror | Fault::KillWithFrozenMirror => {
+            vec![Process::Storage(mirror), Process::Node(victim)]
+        }
         Fault::KillAll => cluster.processes().collect(),
         Fault::Outage => bail!("an outage is watched, and cannot be injected"),
     };
@@ -112,23 +131,30 @@ async fn episode(
     cluster.check_running()?;
     println!("-- {fault}: {}", Vec::from_iter(targets.iter().map(Process::to_string)).join(", "));
 
+    let freezes = |target| match fault {
+        Fault::KillWithFrozenMirror => target == Process::Storage(mirror),
+        _ => matches!(fault, Fault::Freeze | Fault::FreezeMirror),
+    };
     let (struck, looked_up) = (load.start.elapsed(), load.looked_up());
     for (index, &target) in targets.iter().enumerate() {
         if fault == Fault::DoubleKill && index > 0 {
             load.run_for(Duration::from_millis(fastrand::u64(..30))).await?;
         }
         match fault {
-            Fault::Freeze => cluster.freeze(target),
+            _ if freezes(target) => cluster.freeze(target),
             Fault::Leave => cluster.terminate(target),
             _ => cluster.kill(target),
         }
     }
-    let stays_down = !targets.contains(&Process::Storage);
+    let stays_down = !matches!(fault, Fault::KillStorage | Fault::KillAll);
     if stays_down {
         load.run_for(Duration::from_secs_f64(options.down)).await?;
     }
-    for &target in targets.iter().filter(|_| fault != Fault::Freeze) {
+    for &target in targets.iter().filter(|&&target| !freezes(target)) {
         cluster.reap(target).await?;
+    }
+    if fault == Fault::WipeMirror {
+        std::fs::remove_dir_all(cluster.data_path(mirror))?;
     }
     let mut recovery = Recovery::default();
     if stays_down {
@@ -142,6 +168,10 @@ async fn episode(
     while load.clients_away() > 0 {
         ensure!(Instant::now() < deadline, "clients cannot get back to their nodes");
         load.run_for(Duration::from_millis(50)).await?;
+    }
+    while fault.strikes_a_mirror() && !cluster.is_in_sync().await? {
+        cluster.check_running()?;
+        load.run_for(Duration::from_millis(250)).await?;
     }
     load.run_for(SETTLE).await?;
     let settled = load.start.elapsed();

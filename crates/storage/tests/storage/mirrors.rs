@@ -6,7 +6,7 @@ use baton_model::BlockId;
 use baton_simhost::{Delay, DiskImage, Machine};
 use baton_storage::{Error, MirrorState};
 
-use crate::load::Load;
+use crate::load::{Load, passes};
 use crate::rig::{Rig, Set, admit, in_sync, page, pause, states};
 
 /// Far below every timeout, so that nothing can have waited for the faulty mirror.
@@ -98,6 +98,32 @@ fn an_empty_or_older_mirror_has_no_vote_until_it_has_copied_both_others() {
             in_sync(&storage).await;
         });
     }
+}
+
+#[test]
+fn what_a_lost_disk_confirmed_does_not_count() {
+    let story = async || {
+        let (Set([a, b, c]), storage) = Set::start().await;
+        let session = admit(&storage).await;
+        pause(100).await;
+        let (to_b, to_c) =
+            (Machine::current().link_to(b.machine), Machine::current().link_to(c.machine));
+        to_b.hold();
+        to_c.hold();
+        let mut write = Box::pin(session.write_blocks(vec![page(1, 7)]));
+        assert!(baton_host::timeout(Duration::from_millis(50), &mut write).await.is_err());
+        a.restart_on(DiskImage::default());
+        pause(1000).await;
+
+        to_b.heal();
+        write.await.unwrap();
+        b.machine.kill();
+        to_c.reset_connections();
+        to_c.heal();
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 7)));
+    };
+    assert!(passes(1, None, story()));
+    assert!(!passes(1, Some("mirrors-count-a-former-incarnation"), story()));
 }
 
 #[test]
