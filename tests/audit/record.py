@@ -182,9 +182,9 @@ class Load:
                     await client.settle(attempt.xid)
             await asyncio.sleep(rest)
 
-    async def migrate(self, clients: list[Client]) -> None:
+    async def migrate(self, clients: list[Client], migrations: list[list[str]]) -> None:
         """Changes the tables under the load, from one node after another."""
-        for texts in itertools.cycle(schema.MIGRATIONS):
+        for texts in itertools.cycle(migrations):
             while now() < self.end and not await random.choice(clients).migrate(texts):
                 await asyncio.sleep(0.1)
             if now() > self.end:
@@ -214,7 +214,7 @@ class Load:
         jobs += map(self.meddle, hire(len(nodes)))
         jobs.append(self.work(hire(1)[0], workload.publish, rest=1))
         if self.number == 0:
-            jobs.append(self.migrate(hire(len(nodes))))
+            jobs += (self.migrate(hire(len(nodes)), each) for each in schema.MIGRATIONS)
         await asyncio.gather(*jobs)
         await asyncio.gather(*map(self.review, workers))
 

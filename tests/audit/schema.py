@@ -52,14 +52,11 @@ def rewrite(table: str) -> list[str]:
 
 
 MIGRATIONS = [
-    rebuild("audit_odd"),
-    rewrite("audit_accounts"),
-    rebuild("audit_even"),
-    rewrite("audit_parents"),
-    rewrite("audit_claims"),
+    [rebuild("audit_odd"), rebuild("audit_even")],
+    [rewrite("audit_accounts"), rewrite("audit_parents"), rewrite("audit_claims")],
 ]
-"""Each is tried from its start until it succeeds. They change no answer, and while one of the two
-indexes is being built, `COUNT_ENTRIES` reads the other."""
+"""Two rounds that run side by side. Each migration is tried from its start until it succeeds. They
+change no answer, and while one of the two indexes is built, `COUNT_ENTRIES` reads the other."""
 
 PAY = (
     "UPDATE audit_accounts SET version = version + 1, balance = balance + $3, previous = writer,"
