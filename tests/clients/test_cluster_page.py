@@ -80,6 +80,7 @@ def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
         victim = nodes[2].pid()
         os.kill(victim, signal.SIGSTOP)
         expect(page.locator("#summary")).to_contain_text("2 of 2 members serving")
+        expect(page.locator("#nodes b")).to_have_text(["serving", "serving", "out"])
         recovery = page.locator("article", has_text="node 3 out").first
         for phase in ["fence, at most", "remaster", "scan", "replay"]:
             expect(recovery).to_contain_text(re.compile(rf"{phase} [\d.,]+ ms"))

@@ -93,6 +93,12 @@ function showNodes(nodes) {
       ),
     ];
   });
+  const gone = new Set(
+    nodes.flatMap((node) => node.report?.changes ?? []).flatMap((it) => it.gone),
+  );
+  for (const node of nodes) gone.delete(node.id);
+  for (const id of gone)
+    rows.push([String(id), "", html("b", "bad", "out"), ...headings.slice(3).map(() => "")]);
   fillTable("#nodes", headings, rows);
 }
 
