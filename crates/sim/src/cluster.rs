@@ -1,4 +1,4 @@
-//! A storage machine, some node machines, and what the clients have recorded so far.
+//! The machines of the nodes and of storage, and what the clients have recorded so far.
 
 use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::net::SocketAddr;
@@ -19,16 +19,18 @@ use crate::checks::Violation;
 use crate::history::History;
 use crate::pace::Pace;
 use crate::scenario::{Scenario, Stack};
-use crate::{blocks, process, sql};
+use crate::{blocks, mirrors, process, sql};
 
 pub(crate) const PEER_PORT: u16 = 7001;
 pub(crate) const SQL_PORT: u16 = 5432;
-const POLL: Duration = Duration::from_millis(5);
+pub(crate) const POLL: Duration = Duration::from_millis(5);
 
 /// Nodes are numbered from 0 here, and their IDs from 1.
 pub struct Cluster {
     pub scenario: Scenario,
+    /// The first storage machine, which is the only one unless the scenario has mirrors.
     pub storage: Machine,
+    pub(crate) mirrors: RefCell<Vec<Machine>>,
     pub(crate) nodes: Vec<NodeMachine>,
     pub(crate) twin: NodeMachine,
     pub(crate) pace: Pace,
@@ -40,6 +42,8 @@ pub struct Cluster {
     pub folder_is_older: Cell<bool>,
     /// Storage may stop itself, because its disk has failed.
     pub(crate) disk_has_failed: Cell<bool>,
+    /// Bits have flipped in a mirror's blocks, and it has not been seen without damage since.
+    pub may_be_rotten: Cell<bool>,
     history: RefCell<History>,
     observer: OnceCell<Storage>,
 }
@@ -69,8 +73,12 @@ impl NodeMachine {
 
 impl Cluster {
     pub(crate) fn new(scenario: Scenario) -> Rc<Self> {
+        let count = if scenario.grows { 1 } else { scenario.storage_servers };
+        let mirrors: Vec<_> = (0..count).map(|_| mirrors::new_machine()).collect();
         Rc::new(Self {
-            storage: Machine::new("storage"),
+            storage: mirrors[0],
+            mirrors: RefCell::new(mirrors),
+            may_be_rotten: Cell::new(false),
             nodes: (1..=scenario.nodes).map(|id| NodeMachine::new(&format!("node{id}"))).collect(),
             twin: NodeMachine::new("twin"),
             scenario,
@@ -88,7 +96,7 @@ impl Cluster {
     /// Starts every process, and waits until all the nodes serve.
     pub(crate) async fn boot(self: &Rc<Self>) {
         self.heal();
-        let address = self.storage_address();
+        let address = self.storage_addresses().join(",");
         while self.observer.get().is_none() {
             sleep(POLL).await;
             if let Ok(storage) = Storage::connect(&address, &process::secret()).await {
@@ -115,12 +123,13 @@ impl Cluster {
         self.nodes.iter().map(|node| node.machine).collect()
     }
 
-    pub fn node_id(node: usize) -> NodeId {
-        NodeId(node as u16 + 1)
+    /// The machines of the nodes and of storage.
+    pub fn servers(&self) -> Vec<Machine> {
+        [self.machines(), self.mirrors()].concat()
     }
 
-    pub fn storage_address(&self) -> String {
-        self.storage.address(7000).to_string()
+    pub fn node_id(node: usize) -> NodeId {
+        NodeId(node as u16 + 1)
     }
 
     pub fn peer_address(&self, node: usize) -> String {
@@ -181,12 +190,6 @@ impl Cluster {
         }
     }
 
-    pub fn start_storage(self: &Rc<Self>) {
-        if !self.storage.is_running() {
-            self.storage.start(self.scenario.workers + 1, process::storage(self.clone()));
-        }
-    }
-
     /// Starts a second process with the node's ID, on another machine, in place of any earlier one.
     pub fn start_twin(self: &Rc<Self>, node: usize) -> Machine {
         let machine = self.twin.machine;
@@ -204,8 +207,8 @@ impl Cluster {
     /// Cuts `side` off from the other nodes, and perhaps from storage. Returns the links cut.
     pub fn partition(&self, side: &[usize], from_storage: bool) -> Vec<Link> {
         let others = (0..self.nodes.len()).filter(|node| !side.contains(node));
-        let others =
-            others.map(|node| self.machine(node)).chain(from_storage.then_some(self.storage));
+        let storage = self.mirrors().into_iter().filter(|_| from_storage);
+        let others = others.map(|node| self.machine(node)).chain(storage);
         let links = others
             .flat_map(|other| side.iter().map(move |&node| other.link_to(self.machine(node))));
         let links: Vec<_> = links.flat_map(|link| [link, link.reverse()]).collect();
@@ -213,27 +216,12 @@ impl Cluster {
         links
     }
 
-    pub fn fill_disk(&self) {
-        self.disk_has_been_full.set(true);
-        self.storage.disk().set_full(true);
-    }
-
-    pub fn fail_syncs(&self) {
-        self.disk_has_failed.set(true);
-        self.storage.disk().set_syncs_fail(true);
-    }
-
-    pub fn mend_disk(&self) {
-        self.storage.disk().set_full(false);
-        self.storage.disk().set_syncs_fail(false);
-    }
-
     /// Ends every fault, and starts whatever is not running.
     pub fn heal(self: &Rc<Self>) {
         baton_simhost::heal_network();
         Machine::all().for_each(Machine::resume);
         self.twin.machine.kill();
-        self.mend_disk();
+        self.mend_disks();
         self.start_storage();
         (0..self.nodes.len()).for_each(|node| self.start_node(node));
     }

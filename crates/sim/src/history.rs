@@ -147,6 +147,8 @@ pub struct History {
     pub serials: Vec<u64>,
     pub silences: Vec<Silence>,
     pub outages: Vec<Outage>,
+    /// Times for which two of three mirrors were out.
+    pub blackouts: Vec<Range<Instant>>,
     pub last: FinalState,
 }
 

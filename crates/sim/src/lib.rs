@@ -12,6 +12,7 @@ mod faults;
 pub mod history;
 mod logs;
 pub mod marks;
+mod mirrors;
 mod pace;
 mod process;
 mod run;

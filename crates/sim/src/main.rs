@@ -20,6 +20,9 @@ struct Options {
     count: u64,
     #[arg(long, value_enum, default_value_t = Stack::Sql)]
     stack: Stack,
+    /// Runs only those of the seeds that have this many storage servers: 1 or 3.
+    #[arg(long, value_name = "N")]
+    storage_servers: Option<usize>,
     #[arg(long, default_value_t = baton_host::cores())]
     threads: usize,
     /// Switches on a planted bug, which should make seeds fail.
@@ -50,6 +53,7 @@ fn main() -> ExitCode {
     let sweep = Sweep {
         stack: options.stack,
         seeds: first..first + options.count,
+        storage_servers: options.storage_servers,
         bug: options.plant,
         threads: options.threads,
         most_failures: options.failures,
@@ -64,7 +68,7 @@ fn main() -> ExitCode {
         }
     });
     if options.coverage {
-        summary.faults.iter().for_each(|(fault, times)| println!("{times:>10} {fault:?}"));
+        summary.faults.iter().for_each(|(fault, times)| println!("{times:>10} {fault}"));
         summary.marks.iter().for_each(|(mark, times)| println!("{times:>10} {mark}"));
     }
     if options.count > 1 && options.stack == Stack::Sql {

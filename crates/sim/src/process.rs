@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use baton_cache::Cache;
 use baton_membership::{Membership, Timing};
+use baton_simhost::Machine;
 use baton_storage::{Server, ServerConfig};
 use baton_wire::Secret;
 use futures::future::{Either, select};
 
 use crate::checks::Checker;
 use crate::cluster::{Cluster, NodeMachine, PEER_PORT, SQL_PORT};
+use crate::mirrors::address_of;
 use crate::scenario::{Scenario, Stack};
 use crate::sql::PASSWORD;
 
@@ -22,16 +24,19 @@ pub fn secret() -> Secret {
 /// Runs `start` on the test's machine a moment from now, as a supervisor would.
 fn supervise(cluster: &Rc<Cluster>, start: impl FnOnce(&Rc<Cluster>) + 'static) {
     let cluster = cluster.clone();
-    let test = baton_simhost::Machine::all().next().expect("the test has a machine");
+    let test = Machine::all().next().expect("the test has a machine");
     drop(test.call(async move {
         baton_host::sleep(Duration::from_millis(20)).await;
         start(&cluster);
     }));
 }
 
-pub async fn storage(cluster: Rc<Cluster>) {
+pub async fn storage(cluster: Rc<Cluster>, machine: Machine) {
     let block_size = cluster.scenario.block_size;
-    let mut config = ServerConfig::tiny("/data", cluster.storage_address(), secret(), block_size);
+    let mut config = ServerConfig::tiny("/data", address_of(machine), secret(), block_size);
+    if cluster.is_mirrored() {
+        config.mirrors = cluster.storage_addresses();
+    }
     config.clock_reserve = cluster.scenario.clock_reserve;
     let error = match Server::start(config).await {
         Ok(server) => server.run().await,
@@ -42,8 +47,8 @@ pub async fn storage(cluster: Rc<Cluster>) {
         return;
     }
     if cluster.disk_has_failed.get() || cluster.disk_has_been_full.get() {
-        supervise(&cluster, Cluster::start_storage);
-    } else if cluster.storage.is_running() {
+        supervise(&cluster, move |cluster| cluster.start_mirror(machine));
+    } else if machine.is_running() {
         cluster.report(Checker::Progress.violation(format!("storage stopped: {error}")));
     }
 }
@@ -62,7 +67,8 @@ pub async fn twin(cluster: Rc<Cluster>, node: usize) {
 
 async fn serve(cluster: &Cluster, slot: &NodeMachine, node: usize) {
     let (id, peer) = (Cluster::node_id(node), slot.machine.address(PEER_PORT).to_string());
-    let mut config = baton_membership::Config::new(id, &cluster.storage_address(), &peer, secret());
+    let storage = cluster.storage_addresses().join(",");
+    let mut config = baton_membership::Config::new(id, &storage, &peer, secret());
     config.sql = slot.machine.address(SQL_PORT).to_string();
     config.timing = Timing { silence: cluster.scenario.silence };
     config.buckets = cluster.scenario.buckets;

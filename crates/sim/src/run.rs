@@ -7,7 +7,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_host::{Instant, now, sleep, timeout};
-use baton_simhost::random::one_in;
+use baton_simhost::Machine;
+use baton_simhost::random::{one_in, pick};
 use futures::future::{Either, join_all, select};
 
 use crate::checks::{self, Checker, LONGEST_STALL, Verdict, Violation, require, rules};
@@ -99,7 +100,7 @@ pub fn simulate<T: 'static>(
 async fn keep_connections_alive() {
     loop {
         sleep(Duration::from_secs(1)).await;
-        baton_simhost::Machine::current().send_keepalives();
+        Machine::current().send_keepalives();
     }
 }
 
@@ -160,10 +161,15 @@ async fn conclude(cluster: &Rc<Cluster>) -> Verdict {
     }
     // A commit whose client has hung up may still be on its way.
     sleep(Duration::from_millis(100)).await;
+    step("making the mirrors whole", cluster.mirrors_whole()).await?;
     if one_in(2) {
-        cluster.machines().into_iter().chain([cluster.storage]).for_each(|m| m.cut_power());
+        cluster.servers().into_iter().for_each(Machine::cut_power);
         cluster.heal();
         step("starting cold", cluster.whole()).await?;
+    }
+    if cluster.is_mirrored() && one_in(2) {
+        // Any two of them must have everything.
+        pick(&cluster.mirrors()).kill();
     }
     let last = match scenario.stack {
         Stack::Blocks => step("reading everything", blocks::read_everything(cluster)).await?,
@@ -174,6 +180,8 @@ async fn conclude(cluster: &Rc<Cluster>) -> Verdict {
     };
     cluster.history().last = last;
     checks::check(&cluster.history())?;
+    cluster.start_storage();
+    step("making the mirrors whole", cluster.mirrors_whole()).await?;
     let problems = step("checking the structure", cluster.problems()).await?;
     require!(Checker::Structure, problems.is_empty(), "{problems:?}");
     Ok(())

@@ -27,6 +27,10 @@ pub enum Weather {
 pub struct Scenario {
     pub stack: Stack,
     pub host: Config,
+    /// One, or three mirrors. Odd seeds have three.
+    pub storage_servers: usize,
+    /// Storage starts as one server, and gets its mirrors during the run.
+    pub grows: bool,
     pub nodes: usize,
     pub workers: usize,
     pub block_size: usize,
@@ -72,6 +76,8 @@ impl Scenario {
         let outages = nodes > 2 && pick(&[0, 0, 0, 0, 0, 0, 0, 1]) == 1;
         let is_slow = host.network_delay.mean().max(host.disk_delay.mean()).as_micros() > 500;
         Self {
+            storage_servers: if seed.is_multiple_of(2) { 1 } else { 3 },
+            grows: seed % 14 == 7,
             cache_overdraws: stack == Stack::Sql && (is_slow || seed.is_multiple_of(3)),
             stack,
             host,
@@ -89,7 +95,7 @@ impl Scenario {
             hot_registers: pick(&[1, 2, 4]),
             longest_filler: pick(&[1, 40, 40, 300, 3000]),
             changes_schema: pick(&[0, 0, 1]) == 1,
-            tiny_transaction_limits: !seed.is_multiple_of(4),
+            tiny_transaction_limits: !(seed / 2).is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
             commits: 1000,
@@ -108,6 +114,8 @@ impl Scenario {
             block_size: 1024,
             cache_blocks: 4096,
             cache_overdraws: false,
+            storage_servers: 1,
+            grows: false,
             lock_limit: 1 << 20,
             buckets: 16,
             checkpoint_horizon: Duration::from_secs(3600),

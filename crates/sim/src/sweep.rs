@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use crate::checks::{Checker, Violation};
 use crate::faults::Tally;
 use crate::run::{Run, simulate_seed};
-use crate::scenario::Stack;
+use crate::scenario::{Scenario, Stack};
 
 /// In real time. Virtual limits cannot stop a loop inside one poll, so its thread is left behind.
 const LONGEST_RUN: Duration = Duration::from_secs(600);
@@ -21,6 +21,8 @@ const LONGEST_RUN: Duration = Duration::from_secs(600);
 pub struct Sweep {
     pub stack: Stack,
     pub seeds: Range<u64>,
+    /// Skips the seeds that have another number of storage servers.
+    pub storage_servers: Option<usize>,
     pub bug: Option<String>,
     pub threads: usize,
     /// No more seeds are started after this many have failed.
@@ -40,12 +42,22 @@ pub struct Summary {
 
 impl Sweep {
     pub fn new(stack: Stack, seeds: Range<u64>) -> Self {
-        Self { stack, seeds, bug: None, threads: baton_host::cores().min(8), most_failures: 1 }
+        Self {
+            stack,
+            seeds,
+            storage_servers: None,
+            bug: None,
+            threads: baton_host::cores().min(8),
+            most_failures: 1,
+        }
     }
 
     /// Calls `report` as each seed ends, with its violation if any and the totals so far.
     pub fn run(&self, report: impl Fn(u64, Option<&Violation>, &Summary) + Sync) -> Summary {
-        let (seeds, summary) = (Mutex::new(self.seeds.clone()), Mutex::new(Summary::default()));
+        let servers = |seed| Scenario::draw(self.stack, seed).storage_servers;
+        let wanted = |&seed: &u64| self.storage_servers.is_none_or(|count| count == servers(seed));
+        let (seeds, summary) =
+            (Mutex::new(self.seeds.clone().filter(wanted)), Mutex::new(Summary::default()));
         let next =
             || seeds.lock().next().filter(|_| summary.lock().failures.len() < self.most_failures);
         std::thread::scope(|scope| {

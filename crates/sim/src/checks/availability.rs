@@ -1,6 +1,9 @@
 //! Who must answer during an outage, and who must not.
 
+use std::ops::Range;
 use std::time::Duration;
+
+use baton_host::Instant;
 
 use super::{Checker, Verdict, require};
 use crate::history::{Ending, History};
@@ -33,6 +36,27 @@ pub fn victims_stop_committing(history: &History) -> Verdict {
                 && attempt.commit_sent.is_some_and(|sent| fenced.contains(&sent))
                 && attempt.changes_data();
             require!(Checker::Fencing, !committed, "{} committed in {outage:?}", attempt.id);
+        }
+    }
+    Ok(())
+}
+
+/// What was sent after storage lost its majority can be neither read nor committed until that is back.
+pub fn one_mirror_serves_nobody(history: &History) -> Verdict {
+    for blackout in &history.blackouts {
+        for attempt in &history.attempts {
+            let commit = match attempt.ending {
+                Ending::Acknowledged(at) if attempt.changes_data() => {
+                    attempt.commit_sent.map(|sent| sent..at)
+                }
+                _ => None,
+            };
+            let readings = attempt.readings.iter().map(|reading| reading.during.clone());
+            let within = |wait: Range<Instant>| {
+                blackout.contains(&wait.start) && blackout.contains(&wait.end)
+            };
+            let served = readings.chain(commit).any(within);
+            require!(Checker::Fencing, !served, "{} was served in {blackout:?}", attempt.id);
         }
     }
     Ok(())

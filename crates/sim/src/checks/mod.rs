@@ -81,5 +81,6 @@ pub fn check(history: &History) -> Verdict {
     data::only_whole_commits_are_seen(history)?;
     order::commits_and_snapshots_fit_one_timeline(history)?;
     availability::survivors_keep_answering(history)?;
-    availability::victims_stop_committing(history)
+    availability::victims_stop_committing(history)?;
+    availability::one_mirror_serves_nobody(history)
 }

@@ -13,7 +13,7 @@ fn a_full_disk_refuses_writes_by_name_and_takes_them_again_once_there_is_room() 
     tell(Stack::Sql, 3, async |stage| {
         let mut session = sql::connect(stage, Some(0)).await;
         session.patience = Duration::from_secs(5);
-        stage.fill_disk();
+        stage.fill_disk(stage.storage);
         let refusal = loop {
             let id = session.begin_attempt();
             let insert = [Statement::sign_ledger(id, &"f".repeat(100))];
@@ -24,7 +24,7 @@ fn a_full_disk_refuses_writes_by_name_and_takes_them_again_once_there_is_room() 
         };
         assert_eq!(refusal.code(), Some("53100"), "{refusal:?}");
         session.query(&Query::new("SELECT count(*) FROM ledger"), &[]).await.unwrap();
-        stage.mend_disk();
+        stage.mend_disks();
         within(5000, stage.write_through(0, 0..4)).await;
     });
 }

@@ -3,6 +3,7 @@
 
 mod disk;
 mod eviction;
+mod mirrors;
 mod outcomes;
 mod recovery;
 mod sessions;

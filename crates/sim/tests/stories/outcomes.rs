@@ -95,7 +95,7 @@ fn a_look_up_races_a_crash_and_the_retirement_of_the_log() {
 #[test]
 fn a_look_up_races_a_cold_start() {
     race_the_commit(async |stage, _, id| {
-        stage.machines().into_iter().chain([stage.storage]).for_each(Machine::cut_power);
+        stage.servers().into_iter().for_each(Machine::cut_power);
         stage.heal();
         let outcome = sql::look_up(stage, id).await;
         cold_start(stage).await;

@@ -135,7 +135,7 @@ pub fn after(
 
 /// Every process loses power at once, and starts again.
 pub async fn cold_start(stage: &Stage) {
-    stage.machines().into_iter().chain([stage.storage]).for_each(Machine::cut_power);
+    stage.servers().into_iter().for_each(Machine::cut_power);
     stage.heal();
     stage.whole().await;
 }

@@ -102,6 +102,17 @@ impl Contents {
         self.synced_size = self.size;
     }
 
+    /// Where each aligned piece starts that is not all zeros. `size` divides a page.
+    pub fn written_pieces(&self, size: usize) -> Vec<u64> {
+        let pieces = self.pages.iter().flat_map(|(number, page)| {
+            (number * PAGE as u64..).step_by(size).zip(page.chunks(size))
+        });
+        let written = pieces.filter(|(_, bytes)| bytes.iter().any(|&byte| byte != 0));
+        let mut starts: Vec<_> = written.map(|(start, _)| start).collect();
+        starts.sort_unstable();
+        starts
+    }
+
     pub fn flip_bit(&mut self, offset: u64, bit: u8) {
         assert!(offset < self.size, "the bit is inside the file");
         let mut byte = [0];

@@ -114,6 +114,18 @@ impl DiskControl {
         })
     }
 
+    /// The file and offset of each aligned piece of `size` bytes under `folder` that is not all zeros.
+    pub fn written_pieces(self, folder: &Path, size: u64) -> Vec<(PathBuf, u64)> {
+        self.with(|disk| {
+            let files = disk.names.iter().filter(|(path, _)| path.starts_with(folder));
+            let pieces = files.flat_map(|(path, inode)| {
+                let starts = inode.lock().written_pieces(size as usize);
+                starts.into_iter().map(move |start| (path.clone(), start))
+            });
+            pieces.collect()
+        })
+    }
+
     pub fn flip_bit(self, path: &Path, offset: u64, bit: u8) {
         self.with(|disk| disk.names[path].lock().flip_bit(offset, bit));
     }

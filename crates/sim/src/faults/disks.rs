@@ -1,0 +1,104 @@
+//! Faults that destroy what a storage server had synced, and changes to the set of mirrors.
+//!
+//! Three mirrors survive the loss of one disk. So each of these waits until all three are whole.
+
+use std::time::Duration;
+
+use baton_host::{sleep, timeout};
+use baton_simhost::random::{below, one_in, pick, within};
+use baton_simhost::{DiskImage, Machine};
+
+use super::{Injector, OF_NODES, draw};
+
+/// How long a fault waits for the mirrors to be whole, while other faults may be keeping them apart.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+fn replace_disk(machine: Machine, image: DiskImage) {
+    tracing::info!(machine = machine.name(), "gets another disk");
+    machine.kill();
+    machine.disk().restore(image);
+}
+
+impl Injector {
+    /// A lone server comes back with an empty folder, and later with the right one. No node may
+    /// restart meanwhile, since it could not tell the folders apart.
+    pub async fn empty_folder(&self) {
+        let server = self.cluster.storage;
+        server.kill();
+        for folder in [DiskImage::default(), server.disk().image()] {
+            replace_disk(server, folder);
+            self.cluster.start_storage();
+            self.last().await;
+        }
+    }
+
+    /// Calls `harm` with a mirror, once the set can spare its disk. Otherwise `fault` does not count.
+    async fn harm_a_disk(&self, fault: &'static str, harm: impl AsyncFnOnce(Machine)) {
+        if self.disk_at_risk.replace(true) {
+            return self.count(fault, -1);
+        }
+        if timeout(PATIENCE, self.cluster.mirrors_whole()).await.is_ok() {
+            self.cluster.pace.rush(self.rush / 2).await;
+            harm(self.any_mirror()).await;
+        } else {
+            self.count(fault, -1);
+        }
+        self.disk_at_risk.set(false);
+        self.last().await;
+        self.cluster.start_storage();
+    }
+
+    pub async fn wipe_mirror(&self) {
+        self.harm_a_disk("wipe_mirror", async |mirror| replace_disk(mirror, DiskImage::default()))
+            .await;
+    }
+
+    /// A mirror comes back at another address, with its disk or with an empty one.
+    pub async fn move_mirror(&self) {
+        let move_away = async |old: Machine| {
+            old.kill();
+            let disk = if one_in(2) { old.disk().image() } else { DiskImage::default() };
+            replace_disk(self.cluster.reseat(old), disk);
+        };
+        self.harm_a_disk("move_mirror", move_away).await;
+    }
+
+    /// A mirror comes back with an older copy of its folder. Only the two others together can tell,
+    /// so until it has caught up, faults strike nothing but nodes.
+    pub async fn roll_back_mirror(&self) {
+        let roll_back = async |mirror: Machine| {
+            let older = mirror.disk().image();
+            let restore = async {
+                self.cluster.pace.rush(self.rush).await;
+                sleep(self.a_while()).await;
+                replace_disk(mirror, older);
+                self.last().await;
+                self.cluster.start_storage();
+            };
+            futures::join!(restore, self.suffer(draw([OF_NODES])));
+            self.cluster.mirrors_whole().await;
+        };
+        self.harm_a_disk("roll_back_mirror", roll_back).await;
+    }
+
+    /// Bits flip in some of a mirror's stored blocks.
+    pub async fn flip_bits(&self) {
+        let flip = async |mirror: Machine| {
+            let (disk, block_size) = (mirror.disk(), self.cluster.scenario.block_size as u64);
+            let blocks = disk.written_pieces("/data/blocks".as_ref(), block_size);
+            self.cluster.may_be_rotten.set(true);
+            for _ in 0..blocks.len().min(1 + below(16)) {
+                let (file, start) = pick(&blocks);
+                disk.flip_bit(&file, start + within(0..=block_size - 1), below(8) as u8);
+            }
+            tracing::info!(machine = mirror.name(), "rots");
+        };
+        self.harm_a_disk("flip_bits", flip).await;
+    }
+
+    /// A lone server becomes three mirrors. Later faults strike while the new ones copy.
+    pub async fn grow(&self) {
+        self.cluster.pace.rush(self.rush).await;
+        self.cluster.add_mirrors();
+    }
+}

@@ -1,0 +1,188 @@
+//! The faults of a random run. Each one strikes in the midst of a rush, lasts a while, and heals.
+
+mod disks;
+mod network;
+mod nodes;
+mod outages;
+mod storage;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_host::{sleep, spawn_task};
+use baton_simhost::Machine;
+use baton_simhost::random::{below, millis, one_in, pick};
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, join_all};
+
+use crate::cluster::Cluster;
+use crate::scenario::Weather;
+
+/// How often each kind of fault has struck.
+pub type Tally = BTreeMap<&'static str, u64>;
+
+#[derive(Clone, Copy)]
+struct Fault {
+    name: &'static str,
+    /// How likely it is, beside the others of its list.
+    weight: usize,
+    /// Strikes, lasts and heals.
+    run: fn(&Injector) -> LocalBoxFuture<'_, ()>,
+}
+
+/// Lists methods of [`Injector`], each with its weight.
+macro_rules! faults {
+    ($($name:ident: $weight:literal),+ $(,)?) => {
+        &[$(Fault { name: stringify!($name), weight: $weight, run: |it| it.$name().boxed_local() }),+]
+    };
+}
+
+const OF_NODES: &[Fault] = faults![
+    crash_node: 3, crash_several_nodes: 2, crash_behind_log: 3, pause_node: 2, leave: 1,
+    lose_heartbeats: 1, skew_clock: 1, start_twin: 1,
+];
+/// These may stop a storage server, or cut it off.
+const OF_EVERYTHING: &[Fault] = faults![
+    crash_everything: 1, strike_at_mark: 3, partition: 1, cut_link: 1, cut_from_storage: 1,
+    hold_link: 2, slow_link: 1, reset_connections: 2, crash_storage: 2, pause_storage: 1,
+    fail_syncs: 1, fill_disk: 1,
+];
+const OF_MIRRORS: &[Fault] = faults![
+    crash_mirror_and_node: 2, crash_several_mirrors: 2, cut_off_mirror: 3, slow_mirror: 1,
+    wipe_mirror: 4, move_mirror: 2, flip_bits: 2,
+];
+const OUTAGES: &[Fault] = faults![node_outage: 1];
+const MIRROR_OUTAGES: &[Fault] =
+    faults![mirror_outage: 1, mirror_and_node_outage: 2, majority_outage: 1];
+/// These come alone. Each says why.
+const SPECIAL: &[Fault; 3] = faults![empty_folder: 1, roll_back_mirror: 1, grow: 1];
+
+/// Injects the scenario's faults, and returns when all have healed.
+pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
+    let (injector, scenario) = (Injector::new(cluster), &cluster.scenario);
+    let [empty_folder, roll_back_mirror, grow] = *SPECIAL;
+    let (mut under_way, grows_at) = (Vec::new(), below(scenario.faults));
+    if scenario.weather == Weather::Storm && !cluster.is_mirrored() && one_in(16) {
+        cluster.pace.rush(injector.rush).await;
+        injector.suffer(empty_folder).await;
+    }
+    for turn in 0..scenario.faults {
+        if scenario.grows && turn == grows_at {
+            injector.suffer(grow).await;
+        }
+        let choose = |plain: &[&[Fault]], mirrored| {
+            draw(plain.iter().copied().chain(cluster.is_mirrored().then_some(mirrored)))
+        };
+        if scenario.weather == Weather::Outages {
+            injector.suffer(choose(&[OUTAGES], MIRROR_OUTAGES)).await;
+        } else if cluster.is_mirrored() && one_in(16) {
+            join_all(under_way.drain(..)).await;
+            injector.suffer(roll_back_mirror).await;
+        } else {
+            cluster.pace.rush(injector.rush).await;
+            let (fault, injector) =
+                (choose(&[OF_NODES, OF_EVERYTHING], OF_MIRRORS), injector.clone());
+            under_way.push(spawn_task(async move { injector.suffer(fault).await }));
+        }
+        if one_in(2) {
+            join_all(under_way.drain(..)).await;
+        }
+        sleep(injector.a_while()).await;
+    }
+    join_all(under_way).await;
+    injector.tally.take()
+}
+
+fn draw<'f>(lists: impl IntoIterator<Item = &'f [Fault]>) -> Fault {
+    let weighed = lists.into_iter().flatten().flat_map(|&fault| vec![fault; fault.weight]);
+    pick(&weighed.collect::<Vec<_>>())
+}
+
+fn crash(machine: Machine) {
+    tracing::info!(machine = machine.name(), "crashes");
+    if one_in(3) { machine.cut_power() } else { machine.kill() }
+}
+
+/// `count` different ones, in any order.
+fn some_of<T>(mut all: Vec<T>, count: usize) -> Vec<T> {
+    (0..count.min(all.len())).map(|_| all.swap_remove(below(all.len()))).collect()
+}
+
+struct Injector {
+    cluster: Rc<Cluster>,
+    /// The transactions in one rush.
+    rush: usize,
+    tally: RefCell<Tally>,
+    /// How many processes are yet to be struck at a mark.
+    ambushes: Cell<usize>,
+    /// A fault is about to harm a mirror's disk, so no other may.
+    disk_at_risk: Cell<bool>,
+}
+
+impl Injector {
+    fn new(cluster: &Rc<Cluster>) -> Rc<Self> {
+        let scenario = &cluster.scenario;
+        let rush = 40 + scenario.commits / (2 * scenario.faults.max(1));
+        let (tally, ambushes, disk_at_risk) = Default::default();
+        let injector =
+            Rc::new(Self { cluster: cluster.clone(), rush, tally, ambushes, disk_at_risk });
+        let ambusher = injector.clone();
+        baton_simhost::on_mark(move |mark| ambusher.ambush(mark));
+        injector
+    }
+
+    async fn suffer(&self, fault: Fault) {
+        tracing::info!(fault = fault.name, "strikes");
+        self.count(fault.name, 1);
+        (fault.run)(self).await;
+        tracing::info!(fault = fault.name, "has healed");
+    }
+
+    fn count(&self, fault: &'static str, change: i64) {
+        let mut tally = self.tally.borrow_mut();
+        let times = tally.entry(fault).or_default();
+        *times = times.strict_add_signed(change);
+    }
+
+    /// Too short to be noticed, just about long enough, or plenty.
+    fn a_while(&self) -> Duration {
+        let silence = self.cluster.scenario.silence.as_millis() as u64;
+        millis(pick(&[0..3, 0..30, silence / 2..silence * 3 / 2, silence..silence * 4]))
+    }
+
+    /// Lets a fault last, and returns in the midst of the rush in which it is to heal.
+    async fn last(&self) {
+        sleep(self.a_while()).await;
+        self.cluster.pace.hurry(self.rush / 2);
+        sleep(millis(0..3)).await;
+    }
+
+    fn any_node(&self) -> Machine {
+        pick(&self.cluster.machines())
+    }
+
+    fn some_nodes(&self, count: usize) -> Vec<usize> {
+        some_of((0..self.cluster.scenario.nodes).collect(), count)
+    }
+
+    fn any_mirror(&self) -> Machine {
+        pick(&self.cluster.mirrors())
+    }
+
+    /// At least one.
+    fn some_mirrors(&self) -> Vec<Machine> {
+        let mirrors = self.cluster.mirrors();
+        let count = 1 + below(mirrors.len());
+        some_of(mirrors, count)
+    }
+
+    /// Starts the nodes that are not running, one by one.
+    async fn restart_nodes(&self) {
+        for node in self.some_nodes(self.cluster.scenario.nodes) {
+            self.cluster.start_node(node);
+            sleep(pick(&[Duration::ZERO, millis(0..5)])).await;
+        }
+    }
+}

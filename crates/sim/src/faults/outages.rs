@@ -1,0 +1,82 @@
+//! Single faults that outlast the longest stall, in an otherwise healthy cluster.
+
+use std::time::Duration;
+
+use baton_host::{now, sleep};
+use baton_simhost::random::{below, one_in};
+use baton_simhost::{Link, Machine};
+
+use super::network::links_between;
+use super::{Injector, crash, some_of};
+use crate::checks::LONGEST_STALL;
+use crate::history::Outage;
+
+impl Injector {
+    pub async fn node_outage(&self) {
+        self.outage(self.a_minority(), 0).await;
+    }
+
+    pub async fn mirror_outage(&self) {
+        self.outage(Vec::new(), 1).await;
+    }
+
+    pub async fn mirror_and_node_outage(&self) {
+        self.outage(self.a_minority(), 1).await;
+    }
+
+    /// With two mirrors down, nothing may be answered.
+    pub async fn majority_outage(&self) {
+        self.take_out(&[], 2).await;
+        let began = now();
+        sleep(LONGEST_STALL).await;
+        self.cluster.history().blackouts.push(began..now());
+        self.cluster.heal();
+    }
+
+    fn a_minority(&self) -> Vec<usize> {
+        self.some_nodes(1 + below((self.cluster.scenario.nodes - 1) / 2))
+    }
+
+    async fn take_out(&self, victims: &[usize], mirrors: usize) {
+        let cluster = &self.cluster;
+        cluster.whole().await;
+        cluster.mirrors_whole().await;
+        cluster.pace.rush(self.rush).await;
+        tracing::info!(?victims, "outage");
+        let machines = victims.iter().map(|&victim| cluster.machine(victim));
+        match below(4) {
+            0 | 1 => machines.for_each(crash),
+            2 => machines.for_each(Machine::pause),
+            _ => drop(cluster.partition(victims, one_in(2))),
+        }
+        for mirror in some_of(cluster.mirrors(), mirrors) {
+            tracing::info!(machine = mirror.name(), "is out");
+            match below(3) {
+                0 => crash(mirror),
+                1 => mirror.pause(),
+                _ => links_between(mirror, &cluster.servers()).into_iter().for_each(Link::cut),
+            }
+        }
+    }
+
+    /// The other nodes must go on serving.
+    async fn outage(&self, victims: Vec<usize>, mirrors: usize) {
+        let cluster = &self.cluster;
+        self.take_out(&victims, mirrors).await;
+        let began = now();
+        sleep(LONGEST_STALL).await;
+        let survivor = (0..).find(|node| !victims.contains(node)).expect("a majority is left");
+        let end = async {
+            sleep(Duration::from_millis(500)).await;
+            cluster.history().outages.push(Outage { victims, during: began..now() });
+            cluster.heal();
+        };
+        // Writing every register can take a tiny cache seconds, and holds up all other writers.
+        let registers = cluster.scenario.registers;
+        let write = async {
+            cluster.write_through(survivor, registers - 1..registers).await;
+            cluster.write_through(survivor, 0..registers).await;
+        };
+        futures::join!(write, end);
+    }
+}
