@@ -124,10 +124,11 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
 /// payments that fight over the hot rows, but neither dawdle nor deadlock. Now and then the payments
 /// must make up the whole count by themselves, in a time of their own.
 async fn commit_after_healing(cluster: &Cluster) -> Verdict {
-    let (pace, count, deadline) = (&cluster.pace, cluster.scenario.commits, now() + PATIENCE);
+    let limit = if cluster.scenario.is_starved() { LONGEST_SCRIPT } else { PATIENCE };
+    let (pace, count, deadline) = (&cluster.pace, cluster.scenario.commits, now() + limit);
     commit_until(cluster, pace.commits() + MIXED_COMMITS, deadline).await?;
     pace.orderly.set(true);
-    let again = one_in(4).then(|| (pace.commits() + count, now() + PATIENCE));
+    let again = one_in(4).then(|| (pace.commits() + count, now() + limit));
     commit_until(cluster, count, deadline).await?;
     if let Some((target, deadline)) = again {
         commit_until(cluster, target, deadline).await?;

@@ -35,8 +35,7 @@ pub struct Scenario {
     pub workers: usize,
     pub block_size: usize,
     pub cache_blocks: usize,
-    /// The cache may overdraw, as a shipped one of this size does. Without that, its users wait for
-    /// room all the time, and no thousand payments fit in 30 s on the slowest disks or network.
+    /// The cache may overdraw, as a shipped one of this size does. If not, users keep waiting for room.
     pub cache_overdraws: bool,
     pub lock_limit: usize,
     pub buckets: usize,
@@ -61,6 +60,10 @@ pub struct Scenario {
     pub commits: usize,
 }
 
+fn is_slow(host: &Config) -> bool {
+    host.network_delay.mean().max(host.disk_delay.mean()) > Duration::from_micros(500)
+}
+
 impl Scenario {
     pub fn draw(stack: Stack, seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
@@ -74,11 +77,12 @@ impl Scenario {
         let many = 6 + seed.wrapping_mul(7) % 11;
         let nodes = pick(&[2, 2, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, many]) as usize;
         let outages = nodes > 2 && pick(&[0, 0, 0, 0, 0, 0, 0, 1]) == 1;
-        let is_slow = host.network_delay.mean().max(host.disk_delay.mean()).as_micros() > 500;
+        // A starved run is not held to the pace, so it gets no outages, which are about the pace.
+        let overdraws = seed.is_multiple_of(3) || is_slow(&host) && (outages || seed % 3 == 1);
         Self {
             storage_servers: if seed.is_multiple_of(2) { 1 } else { 3 },
             grows: seed % 14 == 7,
-            cache_overdraws: stack == Stack::Sql && (is_slow || seed.is_multiple_of(3)),
+            cache_overdraws: stack == Stack::Sql && overdraws,
             stack,
             host,
             nodes,
@@ -133,6 +137,13 @@ impl Scenario {
             clock_reserve: 512,
             snapshot_lifetime: Duration::from_secs(3600),
         }
+    }
+
+    /// A cache that is kept smaller than any shipped one, on the slowest disks or network. That
+    /// gives the widest races with eviction, and misses on nearly every block of a payment.
+    pub(crate) fn is_starved(&self) -> bool {
+        let is_cramped = !self.cache_overdraws && self.cache_blocks <= 48;
+        self.stack == Stack::Sql && is_cramped && is_slow(&self.host)
     }
 
     pub fn with_bug(mut self, bug: Option<&str>) -> Self {

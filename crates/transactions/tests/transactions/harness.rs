@@ -78,7 +78,9 @@ pub struct Cluster {
 impl Cluster {
     /// Its table has the rows 1 → 10 and 2 → 20.
     pub async fn start(nodes: u16) -> Self {
-        Self::start_with(nodes, baton_cache::Config::default(), Config::tiny()).await
+        // The vacuum is not to cover for a sweeper that loses track.
+        let config = Config { max_values_to_free: usize::MAX, ..Config::tiny() };
+        Self::start_with(nodes, baton_cache::Config::default(), config).await
     }
 
     pub async fn start_with(count: u16, cache: baton_cache::Config, config: Config) -> Self {

@@ -8,7 +8,7 @@ use crate::harness::*;
 
 /// The number of trees, and of entries in them, once the sweepers have had time.
 pub async fn census(cluster: &Cluster, node: usize) -> (usize, u64) {
-    sleep(millis(10_000)).await;
+    sleep(millis(3000)).await;
     let counting = cluster.client(node).await.call(async |connection| {
         let forest = connection.database().forest();
         let report = forest.check().await.unwrap();
@@ -86,7 +86,7 @@ fn a_death_at_any_moment_leaves_no_big_value_or_deleted_row_behind() {
             churn.or_death().await;
             cluster.nodes[2] = cluster.start_node(3).await.expect("it opens");
         }
-        sleep(millis(10_000)).await;
+        sleep(millis(17_000)).await;
         assert_eq!(census(&cluster, 0).await, before);
     });
 }
