@@ -39,6 +39,14 @@ async fn try_write(session: &mut Session, filler: &str) -> (AttemptId, bool) {
     (id, sent.await.is_ok())
 }
 
+async fn look_up(stage: &Stage, id: AttemptId) -> Outcome {
+    loop {
+        if let Some(outcome) = sql::connect(stage, Some(1)).await.ask("baton_outcome", id).await {
+            return outcome;
+        }
+    }
+}
+
 #[test]
 fn each_disk_is_destroyed_in_turn_while_commits_go_on() {
     tell_of_mirrors(async |stage, mirrors| {
@@ -99,7 +107,7 @@ fn a_commit_that_reached_one_mirror_keeps_its_outcome_whichever_mirrors_are_left
             };
             let ((id, acknowledged), ()) = futures::join!(try_write(&mut session, &filler), strike);
             assert!(!acknowledged);
-            let outcome = within(2000, sql::look_up(stage, id)).await;
+            let outcome = within(2000, look_up(stage, id)).await;
             assert!(outcome == Outcome::Aborted || !ends_without_it);
 
             stage.servers().into_iter().for_each(Machine::cut_power);
@@ -109,7 +117,7 @@ fn a_commit_that_reached_one_mirror_keeps_its_outcome_whichever_mirrors_are_left
             } else {
                 reached.kill()
             }
-            assert_eq!(within(5000, sql::look_up(stage, id)).await, outcome);
+            assert_eq!(within(5000, look_up(stage, id)).await, outcome);
         });
     }
 }

@@ -16,6 +16,7 @@ use crate::{Error, Ticks};
 
 /// How long the mirror that was asked for a page may lag the others before they are asked for it.
 const PATIENCE: Duration = Duration::from_millis(2);
+const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 
 /// The requests are sent when called.
 pub fn tick(fan: &Fan, count: u32) -> impl Future<Output = Result<Ticks, Error>> + Send + use<> {
@@ -50,10 +51,17 @@ fn settle_tick(round: &mut Round, count: u32) -> Option<Ticks> {
 
 /// Asks the fastest mirror for the page, and the others only for their versions.
 pub async fn block(fan: &Fan, id: BlockId, block_size: usize) -> Result<Page, Error> {
-    let mut round = fan.round();
-    round.ask(fan.by_speed()[0], Request::ReadBlock(id));
-    round.ask_the_rest(Request::StoredVersions(vec![id]));
-    round.until(|round| settle_block(round, id, block_size)).await
+    loop {
+        let mut round = fan.round();
+        round.ask(fan.by_speed()[0], Request::ReadBlock(id));
+        round.ask_the_rest(Request::StoredVersions(vec![id]));
+        match round.until(|round| settle_block(round, id, block_size)).await {
+            // Only one mirror has the newest version, and the others have no room for it yet.
+            Err(Error::DiskFull) => rare!("storage-read-waits-for-room"),
+            result => return result,
+        }
+        baton_host::sleep(FULL_DISK_PAUSE).await;
+    }
 }
 
 fn settle_block(round: &mut Round, id: BlockId, block_size: usize) -> Option<Page> {

@@ -80,6 +80,7 @@ async fn check(
     } else if place.seat != Some(seat) || !place.is_whole && !is_seated {
         return Err(Refusal::NotSeated);
     } else if witness.is_some_and(|witness| !service.check_witness(&witness)) {
+        baton_host::rare!("storage-wrong-folder");
         return Err(WrongFolder::Older.into());
     }
     // A node can hear of its admission before this mirror has made its log.
