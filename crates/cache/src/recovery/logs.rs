@@ -99,9 +99,15 @@ impl Cache {
                 rare!("a dead log was followed while it grew");
             }
             let reads = stream::iter(parts(index.end()..extent.end, self.0.config.read_bytes));
-            let mut reads = reads.map(|part| storage.read_log(log, part)).buffered(READS_IN_FLIGHT);
-            while let Some(appends) = reads.next().await {
-                index.add(&unless_outdated(appends).await?).map_err(|error| error.to_string())?;
+            let mut reads =
+                reads.map(|part| storage.read_log_at(log, part)).buffered(READS_IN_FLIGHT);
+            while let Some(read) = reads.next().await {
+                let (first, appends) = unless_outdated(read).await?;
+                if first > index.end() {
+                    rare!("a dead log turns out to be trimmed further");
+                    index.trim(first);
+                }
+                index.add(&appends).map_err(|error| error.to_string())?;
             }
             if index.end() != extent.end {
                 return Err(format!("the log of life {log} has a gap at {}", index.end()));

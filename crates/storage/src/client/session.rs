@@ -4,12 +4,14 @@
 //! thread that waits for them. Appends share one connection to each mirror, which keeps them in order.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_host::until_true;
 use baton_model::{BlockId, LifeId, Lsn, Page, Version};
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{Either, select, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
@@ -128,16 +130,59 @@ impl Session {
     /// The whole appends that begin in `range`, in order. Any that the life has asked to trim may
     /// be missing.
     pub async fn read_log(&self, life: LifeId, range: Range<Lsn>) -> Result<Vec<Bytes>, Error> {
+        Ok(self.read_log_at(life, range).await?.1)
+    }
+
+    /// Like [`Self::read_log`], with where the first begins, or else the next. A trim that was on its
+    /// way when the log ended can put that past the start of the log's extent.
+    pub async fn read_log_at(
+        &self,
+        life: LifeId,
+        range: Range<Lsn>,
+    ) -> Result<(Lsn, Vec<Bytes>), Error> {
+        let link = &self.0.link;
+        let is_fenced = || link.known().decree.view.fences(life);
+        if !is_fenced() {
+            // The only mirror with a live log's last appends may die, and the log end without them.
+            let (reading, fenced) =
+                (self.read_parts(life, &range), until_true(&link.roster_changed, is_fenced));
+            if let Either::Left((read, _)) = select(pin!(reading), pin!(fenced)).await {
+                return read;
+            }
+        }
+        self.read_parts(life, &range).await
+    }
+
+    async fn read_parts(
+        &self,
+        life: LifeId,
+        range: &Range<Lsn>,
+    ) -> Result<(Lsn, Vec<Bytes>), Error> {
         let extent = self.log_extent(life).await?;
         let (start, end) = (range.start.max(extent.start), range.end.min(extent.end));
         let parts = (start.0..end.0).step_by(LOG_PART as usize).map(async |start| {
             let part = |_| Request::ReadLog(life, Lsn(start)..end.min(Lsn(start + LOG_PART)));
             match self.0.recovery.on_any(LOG_PATIENCE, part).await? {
-                Answer::Appends(_, appends) => Ok(appends),
+                Answer::Appends(at, appends) => Ok::<_, Error>((at, appends)),
                 other => other.mismatched(),
             }
         });
-        stream::iter(parts).buffered(WINDOW).try_concat().await
+        let (mut parts, mut all) = (pin!(stream::iter(parts).buffered(WINDOW)), Vec::new());
+        let (mut first, mut next) = (start, start);
+        while let Some((mut at, appends)) = parts.try_next().await? {
+            // Each part may come from another mirror, which may have trimmed more or less.
+            if at > next {
+                (first, next, all) = (at, at, Vec::new());
+            }
+            for append in appends {
+                at.0 += append.len() as u64;
+                if at > next {
+                    next = at;
+                    all.push(append);
+                }
+            }
+        }
+        Ok((first, all))
     }
 
     /// The stored block, or a blank one at version 0 if it was never written.
