@@ -14,6 +14,10 @@ pub const DEFAULT_FOLDER: &str = "baton-data";
 
 pub struct Folder(PathBuf);
 
+fn is_storage_folder(path: &Path) -> bool {
+    path.join("blocks").is_dir()
+}
+
 impl Folder {
     pub fn at(path: &Path) -> Self {
         Self(path.into())
@@ -23,14 +27,36 @@ impl Folder {
         self.0.join(name)
     }
 
+    /// For its owner alone, unless it exists.
+    pub fn create(&self) -> Result<()> {
+        let created = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
+        created.with_context(|| self.unwritable())
+    }
+
+    fn unwritable(&self) -> String {
+        format!("cannot write to {}; choose another --dir", self.0.display())
+    }
+
+    /// The first storage server's folder. That is this very one if `baton restore` made it.
+    pub fn database(&self) -> PathBuf {
+        let inner = self.path("storage");
+        if is_storage_folder(&self.0) && !inner.exists() { self.0.clone() } else { inner }
+    }
+
+    /// The superuser's password. It is made up only for a new database, since another has its own.
+    pub fn password(&self) -> Result<Option<String>> {
+        match self.known(options::PASSWORD, "password") {
+            None if is_storage_folder(&self.database()) => Ok(None),
+            _ => self.credential(options::PASSWORD, "password", 12).map(Some),
+        }
+    }
+
     /// Creates the folder if need be, and holds it until the returned file is closed.
     pub fn take(&self) -> Result<File> {
-        let created = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
-        let lock = created.and_then(|()| File::create(self.path("lock")));
-        let folder = self.0.display();
-        let lock =
-            lock.with_context(|| format!("cannot write to {folder}; choose another --dir"))?;
+        self.create()?;
+        let lock = File::create(self.path("up.lock")).with_context(|| self.unwritable())?;
         if lock.try_lock().is_err() {
+            let folder = self.0.display();
             bail!("another `baton up` is using {folder}; stop it, or choose another --dir");
         }
         Ok(lock)
@@ -50,7 +76,7 @@ impl Folder {
 
     /// The value of `variable` if it is set, or else that of the file `name`, made up on first use.
     pub fn credential(&self, variable: &str, name: &str, bytes: usize) -> Result<String> {
-        if let Some(known) = options::variable(variable).or_else(|| self.read(name)) {
+        if let Some(known) = self.known(variable, name) {
             return Ok(known);
         }
         let mut random = vec![0; bytes];
@@ -58,6 +84,10 @@ impl Folder {
         let fresh: String = random.iter().map(|byte| format!("{byte:02x}")).collect();
         self.write(name, &fresh)?;
         Ok(fresh)
+    }
+
+    fn known(&self, variable: &str, name: &str) -> Option<String> {
+        options::variable(variable).or_else(|| self.read(name))
     }
 
     fn read(&self, name: &str) -> Option<String> {

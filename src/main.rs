@@ -7,6 +7,7 @@ mod folder;
 mod machine;
 mod memory;
 mod options;
+mod progress;
 mod supervisor;
 mod usage;
 
@@ -34,6 +35,10 @@ enum Command {
     Status(commands::status::Options),
     /// Verify checksums, trees, indexes and free space on a running cluster
     Check(options::Target),
+    /// Take a consistent backup of a running cluster
+    Backup(commands::backup::Options),
+    /// Verify a backup, and make a new database from it
+    Restore(commands::restore::Options),
     /// Evict nodes without the consent of half of them, so that fewer can carry on
     Evict(commands::evict::Options),
     /// Print the key that opens the cluster page
@@ -51,6 +56,8 @@ fn main() -> ExitCode {
         Command::Node(options) => commands::node::run(options),
         Command::Status(options) => commands::status::run(&options),
         Command::Check(target) => commands::check::run(&target),
+        Command::Backup(options) => commands::backup::run(&options),
+        Command::Restore(options) => commands::restore::run(&options),
         Command::Evict(options) => commands::evict::run(&options),
         Command::PageKey(source) => {
             source.secret().and_then(|secret| commands::say(baton_node::page_key(&secret)))

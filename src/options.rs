@@ -8,6 +8,7 @@ use baton_storage::Storage;
 use baton_wire::Secret;
 
 use crate::folder::{DEFAULT_FOLDER, Folder};
+use crate::machine::unless;
 
 pub const SECRET: &str = "BATON_SECRET";
 pub const PASSWORD: &str = "BATON_PASSWORD";
@@ -23,6 +24,8 @@ Environment:
 
 /// How long an operator's command waits for storage.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Once a long command is under way, storage may be out of reach for this long.
+const OUTAGE: Duration = Duration::from_secs(30);
 
 /// A variable that is set and not empty.
 pub fn variable(name: &str) -> Option<String> {
@@ -109,5 +112,20 @@ impl Target {
             Ok(result) => Ok(result?),
             Err(_) => bail!("storage at {address} does not answer; check that it is running"),
         }
+    }
+
+    /// Runs `work`, and gives it up if storage stays out of reach.
+    pub async fn with_storage<T>(
+        &self,
+        work: impl AsyncFnOnce(&Storage) -> Result<T>,
+    ) -> Result<T> {
+        let storage = self.connect().await?;
+        let outage = async {
+            while baton_host::timeout(OUTAGE, storage.contacts()).await.is_ok() {
+                baton_host::sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let result = unless(outage, work(&storage)).await;
+        result.context("storage stopped answering; run the command again once it is back")?
     }
 }

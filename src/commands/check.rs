@@ -1,7 +1,5 @@
 //! `baton check`. Storage verifies its checksums, and one node checks what the blocks mean.
 
-use std::time::Duration;
-
 use anyhow::{Result, bail, ensure};
 use baton_node::Findings;
 use baton_storage::Storage;
@@ -11,17 +9,9 @@ use super::say;
 use crate::machine::unless;
 use crate::options::Target;
 
-/// Storage may be out of reach this long before the check is given up.
-const OUTAGE: Duration = Duration::from_secs(5);
-
 pub fn run(target: &Target) -> Result<()> {
-    baton_host::run(1, async {
-        let storage = target.connect().await?;
-        match unless(outage(&storage), check(&storage, &target.source.secret()?)).await {
-            Some(result) => result,
-            None => bail!("storage stopped answering; run the check again once it is back"),
-        }
-    })
+    let check = async |storage: &Storage| check(storage, &target.source.secret()?).await;
+    baton_host::run(1, target.with_storage(check))
 }
 
 async fn check(storage: &Storage, secret: &Secret) -> Result<()> {
@@ -58,10 +48,4 @@ async fn ask(storage: &Storage, secret: &Secret) -> Result<Findings> {
         }
     }
     bail!(failures.join("; "))
-}
-
-async fn outage(storage: &Storage) {
-    while baton_host::timeout(OUTAGE, storage.contacts()).await.is_ok() {
-        baton_host::sleep(OUTAGE / 5).await;
-    }
 }

@@ -1,7 +1,9 @@
 //! `baton evict`: the operator's override of rule 4.
 
 use anyhow::Result;
+use baton_membership::force_eviction;
 use baton_model::NodeId;
+use baton_storage::Storage;
 
 use super::say;
 use crate::options::Target;
@@ -17,10 +19,8 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let nodes: Vec<_> = options.nodes.iter().copied().map(NodeId).collect();
-    baton_host::run(1, async {
-        let storage = options.target.connect().await?;
-        let view = baton_membership::force_eviction(&storage, &nodes).await?;
-        let members: Vec<_> = view.members.iter().map(|member| member.node.to_string()).collect();
-        say(format_args!("installed view {}, with nodes {}", view.number, members.join(", ")))
-    })
+    let evict = async |storage: &Storage| Ok(force_eviction(storage, &nodes).await?);
+    let view = baton_host::run(1, options.target.with_storage(evict))?;
+    let members: Vec<_> = view.members.iter().map(|member| member.node.to_string()).collect();
+    say(format_args!("installed view {}, with nodes {}", view.number, members.join(", ")))
 }

@@ -1,8 +1,10 @@
 //! One module for each command.
 
+pub mod backup;
 pub mod check;
 pub mod evict;
 pub mod node;
+pub mod restore;
 pub mod status;
 pub mod storage;
 pub mod up;

@@ -58,7 +58,7 @@ struct NodePorts {
 struct Plan {
     folder: Folder,
     secret: String,
-    password: String,
+    password: Option<String>,
     storage: Vec<String>,
     nodes: Vec<NodePorts>,
     cache: u64,
@@ -121,7 +121,7 @@ impl Plan {
         let count = usize::from(options.nodes);
         Ok(Self {
             secret: folder.credential(SECRET, "secret", 32)?,
-            password: folder.credential(PASSWORD, "password", 12)?,
+            password: folder.password()?,
             folder,
             storage,
             nodes: nodes.collect::<Result<_>>()?,
@@ -133,7 +133,8 @@ impl Plan {
     /// Storage first, and then the nodes.
     fn start(&self) -> Result<Vec<Process>> {
         let (Self { cache, threads, .. }, storage) = (self, self.storage.join(","));
-        let environment = [(SECRET, self.secret.as_str()), (PASSWORD, &self.password)];
+        let password = self.password.as_deref().unwrap_or_default();
+        let environment = [(SECRET, self.secret.as_str()), (PASSWORD, password)];
         let start = |name: String, words: String, last: Option<PathBuf>| {
             let words = words.split(' ').map(OsString::from);
             let arguments: Vec<_> = words.chain(last.map(OsString::from)).collect();
@@ -149,7 +150,10 @@ impl Plan {
                 _ => format!(" --mirrors {storage}"),
             };
             let words = format!("storage --listen {address}{mirrors} --dir");
-            let data = self.folder.path(&name.replace(' ', ""));
+            let data = match number {
+                1 => self.folder.database(),
+                _ => self.folder.path(&name.replace(' ', "")),
+            };
             processes.push(start(name, words, Some(data))?);
         }
         for (id, NodePorts { sql, peer, http }) in (1..).zip(&self.nodes) {
@@ -192,10 +196,16 @@ impl Plan {
 
     fn announce(&self) -> Result<()> {
         let hosts: Vec<_> = self.nodes.iter().map(|node| node.sql.to_string()).collect();
-        let password = utf8_percent_encode(&self.password, NON_ALPHANUMERIC);
+        let password = match &self.password {
+            Some(password) => format!(":{}", utf8_percent_encode(password, NON_ALPHANUMERIC)),
+            None => {
+                eprintln!("the database has a password already; put it in PGPASSWORD to connect");
+                String::new()
+            }
+        };
         let key = baton_node::page_key(&self.secret());
         say(format_args!(
-            "storage: {}\npage: http://{}/#{key}\nready: postgresql://baton:{password}@{}/baton",
+            "storage: {}\npage: http://{}/#{key}\nready: postgresql://baton{password}@{}/baton",
             self.storage.join(","),
             self.nodes[0].http,
             hosts.join(",")

@@ -112,8 +112,12 @@ async fn serve(nodes: &[tokio_postgres::Config], is_stepwise: bool, shared: &Sha
 /// `None` if the connection was lost before the commit was sent.
 async fn transfer(client: &tokio_postgres::Client, is_stepwise: bool) -> Option<Transfer> {
     let began = Instant::now();
-    let id: i64 =
-        client.query_one("SELECT baton_next_xact_id()::text::bigint", &[]).await.ok()?.get(0);
+    let id: i64 = client
+        .query_one("SELECT baton_next_xact_id()::text::bigint", &[])
+        .await
+        .map_err(told)
+        .ok()?
+        .get(0);
     let payer = fastrand::u32(1..ACCOUNTS);
     let payee = fastrand::u32(payer + 1..=ACCOUNTS);
     let mut last = format!(
@@ -122,17 +126,19 @@ async fn transfer(client: &tokio_postgres::Client, is_stepwise: bool) -> Option<
          INSERT INTO ledger VALUES ({id}, {payer}, {payee});"
     );
     if is_stepwise {
-        client.batch_execute(&std::mem::take(&mut last)).await.ok()?;
+        client.batch_execute(&std::mem::take(&mut last)).await.map_err(told).ok()?;
     }
-    let allowed = [SqlState::T_R_SERIALIZATION_FAILURE, SqlState::ADMIN_SHUTDOWN];
-    let answer = client.batch_execute(&(last + "COMMIT")).await;
-    let told = match answer.as_ref().map_err(|e| (e.code(), e)) {
-        Ok(()) => Told::Committed,
-        Err((Some(code), _)) if allowed.contains(code) => Told::Aborted,
-        Err((Some(_), error)) => panic!("{error:?}"),
-        Err((None, _)) => Told::Nothing,
-    };
+    let told =
+        client.batch_execute(&(last + "COMMIT")).await.map_or_else(told, |()| Told::Committed);
     Some(Transfer { id, began, ended: Instant::now(), told })
+}
+
+fn told(error: tokio_postgres::Error) -> Told {
+    match error.code() {
+        None => Told::Nothing,
+        Some(&SqlState::T_R_SERIALIZATION_FAILURE | &SqlState::ADMIN_SHUTDOWN) => Told::Aborted,
+        Some(_) => panic!("a fault may not show as {error:?}"),
+    }
 }
 
 /// Checks that each balance follows from the ledger, and returns the ledger's transactions.
@@ -152,7 +158,8 @@ pub fn balanced_ledger(client: &mut Client) -> BTreeSet<i64> {
 /// Checks that the database's answer about each transfer agrees with its ledger.
 pub fn check_outcomes(client: &mut Client, transfers: &[Transfer], ledger: &BTreeSet<i64>) {
     let question = client.prepare("SELECT baton_outcome($1::text::xid8)::text").unwrap();
-    for Transfer { id, .. } in transfers {
+    for Transfer { id, told, .. } in transfers {
+        assert!(*told != Told::Aborted || !ledger.contains(id), "{id} was said to be aborted");
         let outcome: String = client.query_one(&question, &[&id.to_string()]).unwrap().get(0);
         assert_eq!(outcome, if ledger.contains(id) { "committed" } else { "aborted" }, "{id}");
     }
@@ -160,8 +167,8 @@ pub fn check_outcomes(client: &mut Client, transfers: &[Transfer], ledger: &BTre
 
 /// Checks that every client was told its outcome, and the truth.
 pub fn check_nothing_is_lost_or_unknown(client: &mut Client, transfers: &[Transfer]) {
-    for Transfer { id, began, ended, told } in transfers {
-        assert_ne!(*told, Told::Nothing, "{id} was dropped after {:?}", *ended - *began);
+    for transfer in transfers {
+        assert_ne!(transfer.told, Told::Nothing, "{transfer:?}");
     }
     let confirmed = transfers.iter().filter(|t| t.is_confirmed()).map(|t| t.id);
     assert!(balanced_ledger(client) == confirmed.collect(), "the ledger is not what was confirmed");

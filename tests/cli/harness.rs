@@ -122,9 +122,10 @@ pub struct Node {
 
 /// Storage and nodes, each started by its own command. Node `i` is `nodes[i]`.
 pub struct Cluster {
+    /// The addresses of all mirrors.
     pub storage: String,
     pub nodes: Vec<Node>,
-    server: Option<Process>,
+    servers: Vec<Option<Process>>,
     dir: TempDir,
 }
 
@@ -138,7 +139,12 @@ impl Cluster {
             process: None,
         };
         let (nodes, dir) = ((0..size).map(node).collect(), TempDir::new().unwrap());
-        Self { storage: free_address(), nodes, server: None, dir }
+        Self { storage: free_address(), nodes, servers: vec![None], dir }
+    }
+
+    pub fn with_three_mirrors(self) -> Self {
+        let storage = [(); 3].map(|()| free_address()).join(",");
+        Self { storage, servers: vec![None, None, None], ..self }
     }
 
     pub fn start(size: usize) -> Self {
@@ -153,14 +159,24 @@ impl Cluster {
         (0..self.nodes.len()).for_each(|id| self.await_health(id, 200));
     }
 
-    /// The storage server's.
+    /// The first storage server's.
     pub fn folder(&self) -> PathBuf {
-        self.dir.path().join("storage")
+        self.dir.path().join("0")
     }
 
     pub fn start_storage(&mut self) {
-        let mut command = baton(&format!("storage --threads 2 --listen {}", self.storage));
-        self.server = Some(Process::start(command.arg("--dir").arg(self.folder())));
+        (0..self.servers.len()).for_each(|index| self.start_mirror(index));
+    }
+
+    pub fn start_mirror(&mut self, index: usize) {
+        let (all, dir) = (&self.storage, self.dir.path().join(index.to_string()));
+        let own = all.split(',').nth(index).unwrap();
+        let mut command = baton(&format!("storage --threads 2 --listen {own} --mirrors {all}"));
+        self.servers[index] = Some(Process::start(command.arg("--dir").arg(dir)));
+    }
+
+    pub fn kill_mirror(&mut self, index: usize) {
+        self.servers[index] = None;
     }
 
     /// Silence is given long, so that a test machine that stalls evicts nobody.

@@ -1,7 +1,9 @@
 //! The `baton` program as an operator uses it: real processes, sockets and files.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod backup;
 mod bank;
+mod bucket;
 mod day_to_day;
 mod errors;
 mod harness;

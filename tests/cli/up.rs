@@ -108,3 +108,23 @@ fn a_database_grows_to_three_mirrors_and_then_outlives_its_first_disk() {
     eventually("the rebuild", in_sync);
     assert!(output(&mut in_folder("check", dir.path())).ends_with("sound\n"));
 }
+
+#[test]
+fn it_runs_a_restored_folder_whose_password_is_the_originals() {
+    let scratch = tempfile::tempdir().unwrap();
+    let [dir, backup, restored] = ["data", "backup", "restored"].map(|at| scratch.path().join(at));
+    let (_original, url) = up(&dir, 1);
+    let mut client = Client::connect(&url, NoTls).unwrap();
+    client.batch_execute("CREATE TABLE t AS SELECT 42::bigint AS n").unwrap();
+    output(in_folder("backup", &dir).arg("--to").arg(&backup));
+    client.batch_execute("DROP TABLE t").unwrap();
+
+    output(in_folder("restore", &restored).arg("--from").arg(&backup));
+    assert_eq!(restored.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    let (_restored, bare_url) = up(&restored, 2);
+    let [old, mut new] = [url, bare_url].map(|url| url.parse::<postgres::Config>().unwrap());
+    assert_eq!(new.get_password(), None);
+    let mut client = new.password(old.get_password().unwrap()).connect(NoTls).unwrap();
+    assert_eq!(number(&mut client, "SELECT n FROM t"), 42);
+    assert!(output(&mut in_folder("check", &restored)).ends_with("sound\n"));
+}

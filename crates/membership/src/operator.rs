@@ -29,6 +29,8 @@ pub enum OverrideError {
 /// Evicts `nodes` without the consent that rule 4 asks for, so that fewer than half of the nodes can
 /// carry on. It is as safe as any eviction. Returns the new view.
 pub async fn force_eviction(storage: &Storage, nodes: &[NodeId]) -> Result<View, OverrideError> {
+    // The mirrors say who is asking to join ahead of any answer.
+    storage.view().await;
     let mut roster = storage.roster();
     loop {
         let view = &roster.view;

@@ -18,6 +18,13 @@ pub enum Error {
     DiskFull,
     #[error("the log of life {0} has been retired")]
     LogRetired(LifeId),
+    #[error(
+        "storage dropped part of life {0}'s log before it was copied, because the backup stalled \
+         or storage ran short of room; take the backup again"
+    )]
+    NotHeld(LifeId),
+    #[error("{0} backups are running already; wait for one to end")]
+    TooManyBackups(usize),
     #[error("the storage server could not read its disk: {0}")]
     ReadFailed(String),
     /// One mirror cannot answer yet. The client asks it again, and no caller sees this.

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Acceptor, Ballot, Decree, Extents, Objection, Promise};
 use crate::history::{Progress, Witness, WrongFolder};
+use crate::hold::{Account, Wanted};
 use crate::seats::{MAX_MIRRORS, Seats};
 use crate::{Contact, DiskUse, Error, Joiner, MirrorState};
 
@@ -29,6 +30,12 @@ pub const MAX_WRITE: usize = 64;
 pub const MAX_VERSIONS: usize = 1024;
 /// The longest range of a log that one request may read.
 pub const MAX_LOG_READ: u64 = 1 << 20;
+/// The most blocks that one request of a backup may read.
+pub const MAX_RANGE: u64 = 128;
+/// The longest that a backup may hold commits up.
+pub const MAX_PAUSE: Duration = Duration::from_millis(400);
+/// A backup's hold lapses when it has not been renewed for this long.
+pub const LEASE: Duration = Duration::from_secs(30);
 
 /// How often the server sends [`ToClient::Beat`] on each connection.
 pub const BEAT: Duration = Duration::from_millis(500);
@@ -49,12 +56,14 @@ pub enum Purpose {
     Agreement,
     /// A mirror's copying of what it lacks.
     Copying,
+    /// A backup's reading, which no fence stops.
+    Backup,
 }
 
 impl Purpose {
     pub fn life(self) -> Option<LifeId> {
         match self {
-            Self::Membership | Self::Agreement | Self::Copying => None,
+            Self::Membership | Self::Agreement | Self::Copying | Self::Backup => None,
             Self::Commits(life) | Self::Bulk(life) => Some(life),
         }
     }
@@ -145,6 +154,39 @@ pub enum Request {
     /// Which blocks have been written since this point.
     Changes(Option<Witness>),
     FetchBlocks(Vec<BlockId>),
+
+    Backup(ForBackup),
+}
+
+/// A backup names its hold by a random number, and each of its pauses by another.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ForBackup {
+    /// Holds all logs as they are.
+    Begin(u64),
+    Hold(u64, Wanted),
+    Release(u64),
+    /// Confirms no append until it is resumed, or for this long.
+    Pause(u64, Duration),
+    Resume(u64),
+    /// Like [`Request::ReadLog`], but fails if part of the range has been trimmed.
+    ReadHeld(LifeId, Range<Lsn>),
+    Occupied,
+    ReadRange(Range<BlockId>),
+    RangeVersions(Range<BlockId>),
+    ReadBlock(BlockId),
+}
+
+impl ForBackup {
+    pub fn is_within_limits(&self) -> bool {
+        match self {
+            Self::Pause(_, limit) => *limit <= MAX_PAUSE,
+            Self::ReadHeld(_, range) => range.end.0.saturating_sub(range.start.0) <= MAX_LOG_READ,
+            Self::ReadRange(range) | Self::RangeVersions(range) => {
+                range.end.0.saturating_sub(range.start.0) <= MAX_RANGE
+            }
+            _ => true,
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -170,6 +212,14 @@ pub enum Answer {
     Summary(Box<Summary>),
     Changes(Box<Changes>),
     Fetched(Vec<Result<Page, Error>>),
+
+    Account(Box<Account>),
+    /// Whether the pause had lasted.
+    Resumed(bool),
+    Ranges(Vec<Range<BlockId>>),
+    /// The mirror's seat, and the blocks that have been written. A damaged one is `None`.
+    Range(usize, Vec<(BlockId, Option<Page>)>),
+    RangeVersions(Vec<(BlockId, Option<Version>)>),
 }
 
 impl Answer {

@@ -31,6 +31,10 @@ impl Reading {
         sorted.sort_unstable();
         sorted.into_iter().flatten().nth(quorum - 1)
     }
+
+    pub fn timestamp(self) -> Timestamp {
+        Timestamp(self.value * MAX_MIRRORS as u64 + self.seat as u64)
+    }
 }
 
 /// What the mirrors have answered to one tick.
@@ -71,7 +75,7 @@ impl Tally {
         if is_past.iter().filter(|&&is| is).count() >= quorum
             || planted!("mirrors-tick-without-raising")
         {
-            Step::Use(Ticks { values: chosen.value..end, seat: chosen.seat as u64 })
+            Step::Use(Ticks { values: chosen.value..end, seat: chosen.seat })
         } else {
             Step::Raise(
                 end,
@@ -86,7 +90,7 @@ impl Tally {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Ticks {
     values: Range<u64>,
-    seat: u64,
+    seat: usize,
 }
 
 impl Ticks {
@@ -96,7 +100,7 @@ impl Ticks {
     }
 
     fn timestamp(&self, value: u64) -> Timestamp {
-        Timestamp(value * MAX_MIRRORS as u64 + self.seat)
+        Reading { value, seat: self.seat }.timestamp()
     }
 }
 

@@ -1,5 +1,6 @@
 //! The client. It reconnects and resends by itself, so an outage of storage is only a delay.
 
+mod follower;
 mod inspect;
 mod lane;
 mod link;
@@ -20,6 +21,7 @@ use crate::protocol::{Answer, Purpose, Report, Request, ToServer};
 use crate::seats::quorum;
 use crate::{Contact, Error, Joiner, Roster, Swap};
 
+pub use follower::{Cut, Follower};
 pub use link::ConnectError;
 pub(crate) use link::Link;
 pub(crate) use round::{Fan, Round};
@@ -130,6 +132,11 @@ impl Storage {
         contacts.sort_by_key(|contact| (contact.life, contact.closed, contact.silent_for));
         contacts.dedup_by_key(|contact| contact.life);
         contacts
+    }
+
+    /// Opens the connections of a backup.
+    pub fn follow(&self) -> Follower {
+        Follower::open(&self.link)
     }
 
     /// Opens the connections of an admitted life, on the workers.

@@ -60,6 +60,7 @@ impl Connection {
             Request::ReadLog(_, range) => range.end.0.saturating_sub(range.start.0) <= MAX_LOG_READ,
             Request::StoredVersions(ids) => ids.len() <= MAX_VERSIONS,
             Request::FetchBlocks(ids) => ids.len() <= MAX_WRITE,
+            Request::Backup(request) => request.is_within_limits(),
             Request::WriteBlocks(pages) => {
                 pages.len() <= MAX_WRITE && pages.iter().all(|page| self.service.blocks.fits(page))
             }
@@ -118,6 +119,9 @@ impl Connection {
             Request::Changes(cursor) => self.later(replier, async move |service| {
                 Ok(Answer::Changes(Box::new(service.changes(cursor).await)))
             }),
+            Request::Backup(request) => {
+                self.later(replier, async |service| service.serve_backup(request).await);
+            }
             Request::FetchBlocks(ids) => self.later(replier, async move |service| {
                 Ok(Answer::Fetched(join_all(ids.iter().map(|&id| service.blocks.read(id))).await))
             }),

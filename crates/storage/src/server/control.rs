@@ -11,11 +11,12 @@ use baton_host::disk::{ALIGNMENT, AlignedBuffer};
 use baton_model::{LifeId, Lsn};
 use serde::{Deserialize, Serialize};
 
+use super::ServerError;
 use super::file::{File, sync_folder};
 use super::frame::{self, Flaw, Stamp};
 use super::health::Health;
+use super::holds::Holds;
 use super::mirror::Place;
-use super::{ServerConfig, ServerError};
 use crate::agreement::Acceptor;
 use crate::history::{History, Progress, Witness};
 use crate::seats::MAX_MIRRORS;
@@ -40,6 +41,7 @@ pub struct Record {
     /// No reading of the clock from this one up has been given.
     pub ceiling: u64,
     pub log_starts: LogStarts,
+    pub holds: Holds,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -50,18 +52,19 @@ pub struct LogStarts {
 }
 
 impl Record {
-    pub fn new(config: &ServerConfig) -> Self {
+    pub fn new(block_size: usize, segment_size: u64) -> Self {
         Self {
             history: History::new(baton_host::random_u64()),
             progress: Progress::default(),
-            block_size: config.block_size,
-            segment_size: config.segment_size,
+            block_size,
+            segment_size,
             block_files: 0,
             place: Place::default(),
             acceptor: Acceptor::default(),
             cursors: [None; MAX_MIRRORS],
             ceiling: 1,
             log_starts: LogStarts::default(),
+            holds: Holds::default(),
         }
     }
 
@@ -97,6 +100,11 @@ impl ControlFiles {
             _ => return Err(ServerError::damaged(folder, "neither control file can be read")),
         };
         Ok((Self([spare, file]), record))
+    }
+
+    /// Like [`Self::save`], for a folder that no server has run on. Blocks.
+    pub fn overwrite(&self, frame: &[u8]) -> Result<(), ServerError> {
+        self.0.iter().try_for_each(|file| file.write(frame, 0).and_then(|()| file.sync()))
     }
 
     /// Replaces one copy and then the other. Each is tried again until it is whole, because a

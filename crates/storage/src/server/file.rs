@@ -7,6 +7,7 @@ use baton_host::disk::{self, ALIGNMENT, AlignedBuffer, OpenOptions};
 
 use super::ServerError;
 
+pub const LOCK: &str = "lock";
 /// Filling a file in small pieces lets log syncs in between them.
 const FILL_STEP: usize = 256 << 10;
 
@@ -63,6 +64,14 @@ impl File {
         }
         self.sync()
     }
+}
+
+/// Keeps other processes out of a folder, until the result is dropped.
+pub fn lock_folder(folder: &Path) -> Result<disk::File, ServerError> {
+    let lock = disk::open(&folder.join(LOCK), OpenOptions { create: true, ..<_>::default() });
+    let lock = lock.map_err(ServerError::io(folder))?;
+    let is_taken = lock.try_lock().map_err(ServerError::io(folder))?;
+    is_taken.then_some(lock).ok_or_else(|| ServerError::InUse(folder.to_owned()))
 }
 
 pub fn sync_folder(folder: &Path) -> Result<(), ServerError> {

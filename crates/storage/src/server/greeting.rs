@@ -102,6 +102,8 @@ fn worker_for(purpose: Purpose, id: u64) -> usize {
     match purpose {
         Purpose::Membership | Purpose::Agreement => 0,
         Purpose::Commits(life) => life.0 as usize % for_commits.max(1),
-        Purpose::Bulk(_) | Purpose::Copying => for_commits + spread(workers - for_commits),
+        Purpose::Bulk(_) | Purpose::Copying | Purpose::Backup => {
+            for_commits + spread(workers - for_commits)
+        }
     }
 }

@@ -37,6 +37,10 @@ pub enum ServerError {
          copy: start on the right folder, or stop every node to go on from this one"
     )]
     Older(SocketAddr),
+    #[error("{} is not empty; choose another --dir", .0.display())]
+    NotEmpty(PathBuf),
+    #[error("the restore into {} did not finish; run `baton restore` again", .0.display())]
+    Unfinished(PathBuf),
     #[error("a block size of {0} is not a power of two from 64 to 65536")]
     BlockSize(usize),
     #[error("a mirror set has three different addresses, one of which must be this server's, {0}")]

@@ -3,6 +3,7 @@
 //! Workers read requests, and answer ticks and cached reads on the spot. One thread writes the
 //! journal that holds every life's log, and another writes blocks, so neither waits for the other.
 
+mod backup;
 mod blocks;
 mod clients;
 mod clock;
@@ -12,8 +13,10 @@ mod file;
 mod frame;
 mod greeting;
 mod health;
+mod holds;
 mod logs;
 mod mirror;
+mod seed;
 mod service;
 mod views;
 
@@ -34,6 +37,9 @@ use crate::seats::MAX_MIRRORS;
 use service::Service;
 
 pub use health::ServerError;
+pub use seed::Seed;
+
+const SEGMENT_SIZE: u64 = 16 << 20;
 
 #[derive(Clone)]
 pub struct ServerConfig {
@@ -55,6 +61,8 @@ pub struct ServerConfig {
     pub clock_reserve: u64,
     /// The pause after each few blocks that a mirror reads back to find damage.
     pub scrub_pause: Duration,
+    /// How much of the journal may be kept for backups alone.
+    pub hold_bytes: u64,
 }
 
 impl ServerConfig {
@@ -65,11 +73,12 @@ impl ServerConfig {
             mirrors: Vec::new(),
             secret,
             block_size: 8192,
-            segment_size: 16 << 20,
+            segment_size: SEGMENT_SIZE,
             cache_bytes: 4 << 30,
             log_memory: 2 << 30,
             clock_reserve: 1 << 24,
             scrub_pause: Duration::from_millis(50),
+            hold_bytes: 4 << 30,
         }
     }
 
@@ -158,7 +167,7 @@ impl Server {
         {
             return Err(error);
         }
-        baton_host::spawn(beat(service.clone()));
+        baton_host::spawn(beat(service.clone(), config.hold_bytes));
         let listening = baton_host::spawn_task(listen(listener, service.clone(), config.secret));
         Ok(Self { service, address, listening })
     }
@@ -185,9 +194,10 @@ async fn listen(listener: TcpListener, service: Arc<Service>, secret: Secret) {
     }
 }
 
-async fn beat(service: Arc<Service>) {
+async fn beat(service: Arc<Service>, hold_bytes: u64) {
     loop {
         baton_host::sleep(BEAT).await;
         service.clients.lock().beat(service.health.is_disk_full());
+        service.review_holds(hold_bytes);
     }
 }

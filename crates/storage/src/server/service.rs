@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-use baton_host::disk::{self, OpenOptions};
+use baton_host::disk;
 use baton_model::LifeId;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -12,11 +12,13 @@ use super::blocks::Blocks;
 use super::clients::Clients;
 use super::clock::Clock;
 use super::control::{ControlFiles, Record};
+use super::file::lock_folder;
 use super::health::Health;
+use super::holds::Holds;
 use super::logs::Logs;
 use super::mirror::Mirroring;
 use super::views::Proposer;
-use super::{ServerConfig, ServerError};
+use super::{Seed, ServerConfig, ServerError};
 use crate::agreement::{Acceptor, Decree};
 use crate::client::{Fan, Link};
 use crate::history::{History, Run, Witness};
@@ -33,6 +35,7 @@ pub struct Service {
     pub clients: Mutex<Clients>,
     pub fence: Fence,
     pub clock: Mutex<Clock>,
+    pub holds: Mutex<Holds>,
     /// What the next save writes, once the parts above have been copied into it.
     pub record: Mutex<Record>,
     /// The whole set, this mirror included.
@@ -53,15 +56,13 @@ impl Service {
     pub fn open(config: &ServerConfig, address: String) -> Result<Self, ServerError> {
         let folder = &config.dir;
         disk::create_dir_all(folder).map_err(ServerError::io(folder))?;
-        let lock = disk::open(&folder.join("lock"), OpenOptions { create: true, ..<_>::default() })
-            .map_err(ServerError::io(folder))?;
-        if !lock.try_lock().map_err(ServerError::io(folder))? {
-            return Err(ServerError::InUse(folder.clone()));
-        }
+        let lock = lock_folder(folder)?;
+        Seed::refuse_unfinished(folder)?;
 
         let (files, saved) = ControlFiles::open(folder)?;
         let is_new = saved.is_none();
-        let mut record = saved.unwrap_or_else(|| Record::new(config));
+        let mut record =
+            saved.unwrap_or_else(|| Record::new(config.block_size, config.segment_size));
         if !config.is_mirrored() && record.place.needs_others() {
             return Err(ServerError::NeedsMirrors(folder.clone()));
         }
@@ -89,6 +90,7 @@ impl Service {
             clients: Mutex::default(),
             fence,
             clock: Mutex::new(Clock::new(record.ceiling, config.clock_reserve)),
+            holds: Mutex::new(record.holds.clone()),
             record: Mutex::new(record),
             agreement: Fan::open(Some(0), &link, Purpose::Agreement),
             link,
@@ -136,6 +138,7 @@ impl Service {
         let mut acceptor = self.fence.write();
         let before = acceptor.clone();
         let (result, after) = (change(&mut acceptor), acceptor.clone());
+        self.holds.lock().learn(&after.decree);
         drop(acceptor);
         self.logs.drop_fenced();
         self.blocks.drop_fenced();
@@ -184,7 +187,8 @@ impl Service {
         let mut record = self.record.lock().clone();
         record.acceptor = self.fence.read().clone();
         record.ceiling = self.clock.lock().ceiling_to_save();
-        record.log_starts = self.logs.starts_to_save(&record.acceptor.decree.view);
+        record.holds = self.holds.lock().clone();
+        record.log_starts = self.logs.starts_to_save(&record.acceptor.decree.view, &record.holds);
         record.block_files = self.blocks.file_count();
         record.progress = self.health.progress();
         record.progress.control += 1;

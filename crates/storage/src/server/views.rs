@@ -41,7 +41,7 @@ impl Service {
         let _turn = self.proposer.turn.lock().await;
         loop {
             let last = self.decree();
-            let (number, is_unused) = (last.view.number.next(), last.view.last_life.0 == 0);
+            let (number, is_unused) = (last.view.number.next(), last.view.number.0 == 0);
             if last.view == next {
                 return Ok(true);
             } else if next.number > number

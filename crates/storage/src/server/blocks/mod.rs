@@ -6,6 +6,7 @@
 mod changes;
 mod files;
 mod memory;
+mod ranges;
 mod writer;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -24,7 +25,7 @@ use super::{ServerConfig, ServerError};
 use crate::Error;
 use crate::protocol::Scan;
 use changes::{ChangeList, Written};
-use files::BlockFiles;
+pub use files::BlockFiles;
 use memory::Memory;
 use writer::Staging;
 
@@ -281,25 +282,12 @@ impl Blocks {
     /// Reads and checks up to `limit` places, from `from` on.
     pub async fn scan(&self, from: BlockId, limit: u64) -> Result<Option<Scan>, Error> {
         let files = self.files.clone();
-        let run = baton_host::blocking(move || {
-            let run = files.next_run(from, limit);
-            let run = run.map_err(|error| Error::ReadFailed(error.to_string()))?;
-            run.map(|(first, count)| Ok::<_, Error>((first, files.read(first, count)?))).transpose()
-        });
-        let Some((mut id, blocks)) = run.await? else { return Ok(None) };
-        let mut found = Vec::new();
-        for stored in blocks {
-            let known = self.memory.lock().version(id);
-            let version = match stored.map(|page| page.map_or(Version(0), |page| page.version)) {
-                Ok(version) if known.is_none_or(|known| known == version) => Ok(version),
-                // A write under way can look like damage, so a suspect is read again with care.
-                _ => self.read_place(id).await.map(|page| page.version),
-            };
-            if version != Ok(Version(0)) {
-                found.push((id, version));
-            }
-            id = id.next();
-        }
+        let run = baton_host::blocking(move || files.next_run(from, limit)).await;
+        let run = run.map_err(|error| Error::ReadFailed(error.to_string()))?;
+        let Some((first, count)) = run else { return Ok(None) };
+        let found = self.read_run(first, count).await?.into_iter();
+        let found = found.map(|(id, page)| (id, page.map(|page| page.version))).collect();
+        let id = BlockId(first.0 + count);
         let all = self.files.span_below(BlockId(u64::MAX)) + 1;
         let percent = (100 * self.files.span_below(id).min(all - 1) / all) as u8;
         Ok(Some(Scan { found, next: id, percent }))

@@ -6,6 +6,7 @@
 mod index;
 mod intake;
 mod journal;
+mod pause;
 mod writer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,6 +21,7 @@ use tokio::sync::Notify;
 
 use super::control::{LogStarts, Record};
 use super::health::Health;
+use super::holds::Holds;
 use super::service::Fence;
 use super::{ServerConfig, ServerError};
 use crate::Error;
@@ -51,6 +53,9 @@ struct State {
     extent: Range<u64>,
     /// The journal must reach this far for the first queued append to fit.
     needed: u64,
+    /// How much of the extent only backups want, as of the last save.
+    held_bytes: u64,
+    pause: Option<pause::Pause>,
 }
 
 impl Logs {
@@ -87,6 +92,8 @@ impl Logs {
             queued_bytes: 0,
             extent: start..end,
             needed: 0,
+            held_bytes: 0,
+            pause: None,
         };
         state.match_intakes(&record.log_starts);
         Ok(Self {
@@ -115,16 +122,33 @@ impl Logs {
         log.first_after(intake.trim_to).0 > start
     }
 
-    /// Where the logs that `view` needs start, once the trims so far take effect.
-    pub fn starts_to_save(&self, view: &View) -> LogStarts {
-        let state = self.state.lock();
+    /// Where the logs that `view` or a backup needs start, once the trims so far take effect.
+    pub fn starts_to_save(&self, view: &View, holds: &Holds) -> LogStarts {
+        let mut state = self.state.lock();
         let mut starts = LogStarts { journal: state.extent.end, lives: BTreeMap::new() };
         for life in view.lives().chain(view.unretired.iter().copied()) {
             let (start, group) = state.start(life);
             starts.lives.insert(life, start);
             starts.journal = starts.journal.min(group.unwrap_or(u64::MAX));
         }
+        let unheld = starts.journal;
+        for &life in state.intakes.keys() {
+            if let Some((log, from)) = state.index.log(life).zip(holds.start_of(life)) {
+                let (start, group) = log.first_after(from);
+                starts
+                    .lives
+                    .entry(life)
+                    .and_modify(|kept| *kept = start.min(*kept))
+                    .or_insert(start);
+                starts.journal = starts.journal.min(group.unwrap_or(u64::MAX));
+            }
+        }
+        state.held_bytes = unheld - starts.journal;
         starts
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.state.lock().held_bytes
     }
 
     /// Drops what the saved record no longer needs.

@@ -45,7 +45,7 @@ impl Logs {
                 self.journal.sync(position, group.len())
             };
             self.health.persist(commit, || ()).await;
-            for replier in self.publish(position, group.len(), appends) {
+            for replier in self.publish(position, group.len(), appends).await {
                 replier.reply(Ok(Answer::Done));
             }
             // The replies leave when this loop's turn ends.
@@ -77,8 +77,8 @@ impl Logs {
     }
 
     /// Shows a durable group to readers, and returns those who wait to hear of it.
-    fn publish(&self, position: u64, len: usize, appends: Vec<Append>) -> Vec<Replier> {
-        let mut state = self.state.lock();
+    async fn publish(&self, position: u64, len: usize, appends: Vec<Append>) -> Vec<Replier> {
+        let mut state = self.unpaused().await;
         let State { index, intakes, extent, .. } = &mut *state;
         extent.end = position + len as u64;
         self.health.journal.store(extent.end, SeqCst);

@@ -1,0 +1,85 @@
+//! `manifest.json`, which lists a backup's objects. It is written last, so only a whole backup has one.
+
+use baton_model::{LifeId, Timestamp, checksum};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+pub const NAME: &str = "manifest.json";
+/// The format of the whole backup.
+const FORMAT: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Random. It names the folder of the objects, so two backups in one place cannot mix.
+    pub id: String,
+    /// The time of the cut, by the clock of the machine that took the backup.
+    pub taken_at: String,
+    pub block_size: usize,
+    /// The last life that had been admitted at the cut.
+    pub last_life: LifeId,
+    /// Above every timestamp in the backup.
+    pub clock: Timestamp,
+    /// The length of each object of blocks. The blocks are in order of ID throughout.
+    pub blocks: Vec<u64>,
+    /// The length of each object of changes. Each is in order of block, then version.
+    pub changes: Vec<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sealed<T> {
+    format: u32,
+    /// Of `backup`, as compact JSON.
+    checksum: u32,
+    backup: T,
+}
+
+pub fn blocks_name(id: &str, number: usize) -> String {
+    format!("{id}/blocks/{number:07}")
+}
+
+pub fn changes_name(id: &str, number: usize) -> String {
+    format!("{id}/changes/{number:07}")
+}
+
+impl Manifest {
+    /// The room that the backup takes.
+    pub fn bytes(&self) -> u64 {
+        self.blocks.iter().chain(&self.changes).sum()
+    }
+
+    /// Each object's name and length.
+    pub(crate) fn block_objects(&self) -> impl Iterator<Item = (String, u64)> {
+        (0..).map(|number| blocks_name(&self.id, number)).zip(self.blocks.iter().copied())
+    }
+
+    pub(crate) fn change_objects(&self) -> impl Iterator<Item = (String, u64)> {
+        (0..).map(|number| changes_name(&self.id, number)).zip(self.changes.iter().copied())
+    }
+
+    fn checksum(&self) -> u32 {
+        checksum(&serde_json::to_vec(self).expect("a manifest is JSON"))
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let sealed = Sealed { format: FORMAT, checksum: self.checksum(), backup: self };
+        serde_json::to_vec(&sealed).expect("a manifest is JSON")
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct AnyFormat {
+            format: u32,
+        }
+        let unreadable = |error| Error::damaged(format!("{NAME} cannot be read ({error})"));
+        let AnyFormat { format } = serde_json::from_slice(bytes).map_err(unreadable)?;
+        if format != FORMAT {
+            return Err(Error::Format { found: format, known: FORMAT });
+        }
+        let sealed: Sealed<Self> = serde_json::from_slice(bytes).map_err(unreadable)?;
+        if sealed.checksum != sealed.backup.checksum() {
+            return Err(Error::damaged(format!("{NAME} fails its checksum")));
+        }
+        Ok(sealed.backup)
+    }
+}

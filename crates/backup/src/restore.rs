@@ -1,0 +1,164 @@
+//! Verifies a backup, and makes a new database of it, in one pass in order of block.
+//!
+//! The new database has no members and no logs. All lives of the original count as fenced, so a
+//! transaction is committed there exactly if its commit record came before the cut (rule 19).
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::path::Path;
+use std::sync::Arc;
+
+use baton_host::{blocking, spawn_task};
+use baton_model::{BlockId, LifeId, MAX_MEMBERS, Page};
+use baton_storage::Seed;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::changes::Merge;
+use crate::{Error, Manifest, Progress, Result, Store, frame, manifest};
+
+/// The original went on after the cut, and clients may hold transaction IDs of lives that it admitted
+/// since. The new database skips this many lives, so those IDs are aborted there and never issued
+/// again. It skips up to as many again at random, which keeps it clear of other restores.
+const SKIPPED_LIVES: u32 = 1 << 16;
+/// Lives stay below 2^24, and the highest lend their addresses to the members' scratch blocks.
+const LAST_LIFE: u32 = (1 << 24) - 1 - MAX_MEMBERS as u32;
+
+const READS_IN_FLIGHT: usize = 8;
+const WRITES_IN_FLIGHT: usize = 4;
+const WRITE_BLOCKS: usize = 1024;
+
+/// A finished backup whose objects are all there.
+pub struct Backup {
+    store: Store,
+    pub manifest: Manifest,
+}
+
+impl Backup {
+    pub async fn open(store: Store) -> Result<Self> {
+        let manifest = match store.get(manifest::NAME).await? {
+            Some(bytes) => Manifest::decode(&bytes)?,
+            None if store.is_empty().await? => return Err(Error::Missing(store.place())),
+            None => return Err(Error::Unfinished(store.place())),
+        };
+        let present = store.list(&manifest.id).await?;
+        for (name, length) in manifest.block_objects().chain(manifest.change_objects()) {
+            match present.get(&name) {
+                None => return Err(Error::damaged(format!("{name} is missing"))),
+                Some(&found) if found != length => {
+                    return Err(Error::damaged(format!("{name} has {found} bytes, not {length}")));
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(Self { store, manifest })
+    }
+
+    /// Does all that a restore does but write. Returns the number of blocks.
+    pub async fn verify(&self, progress: Progress<'_>) -> Result<u64> {
+        self.rebuild(progress, async |_| Ok(())).await
+    }
+
+    /// Makes the folder of a storage server in `dir`, which must be empty or missing. Until this
+    /// succeeds, a server refuses the folder. Returns the number of blocks.
+    pub async fn restore(&self, dir: &Path, progress: Progress<'_>) -> Result<u64> {
+        let Manifest { block_size, last_life, clock, .. } = self.manifest;
+        let skipped = SKIPPED_LIVES + baton_host::random_u64() as u32 % SKIPPED_LIVES;
+        let last_life = LifeId(last_life.0.saturating_add(skipped));
+        if last_life.0 > LAST_LIFE - SKIPPED_LIVES {
+            return Err(Error::OutOfLives);
+        }
+        let dir = dir.to_owned();
+        let seed = Arc::new(blocking(move || Seed::create(dir, block_size)).await?);
+
+        let mut writes = VecDeque::new();
+        let write = async |pages: Vec<Page>| {
+            let seed = seed.clone();
+            writes.push_back(blocking(move || seed.write(&pages)));
+            if writes.len() > WRITES_IN_FLIGHT {
+                writes.pop_front().expect("writes are in flight").await?;
+            }
+            Ok(())
+        };
+        let rebuilt = self.rebuild(progress, write).await;
+        let written: Result<(), _> = futures::future::join_all(writes).await.into_iter().collect();
+        let count = match rebuilt.and_then(|count| Ok(written.map(|()| count)?)) {
+            Ok(count) => count,
+            Err(error) => {
+                // The first error says more, and the folder is refused either way.
+                let _ = blocking(move || seed.discard()).await;
+                return Err(error);
+            }
+        };
+        blocking(move || seed.finish(last_life, clock)).await?;
+        Ok(count)
+    }
+
+    /// Gives `output` every block as it was at the cut, in order.
+    async fn rebuild(
+        &self,
+        progress: Progress<'_>,
+        mut output: impl AsyncFnMut(Vec<Page>) -> Result<()>,
+    ) -> Result<u64> {
+        let (Self { store, manifest }, read) = (self, Cell::new(0));
+        let (block_size, total) = (manifest.block_size, manifest.bytes());
+        let mut changes = Merge::open(store, manifest, &read).await?;
+        let parts = stream::iter(manifest.block_objects()).map(|(name, length)| {
+            let (pages, read) = (spawn_task(part(store.clone(), name, length, block_size)), &read);
+            async move { pages.await.inspect(|_| read.set(read.get() + length)) }
+        });
+        let parts = parts.buffered(READS_IN_FLIGHT);
+        let mut copied =
+            parts.map_ok(|pages| stream::iter(pages).map(Ok::<_, Error>)).try_flatten();
+
+        let (mut next_copy, mut batch, mut count) = (copied.try_next().await?, Vec::new(), 0);
+        let mut last = None;
+        loop {
+            let changed = changes.next_block();
+            let is_first = |copy: &mut Page| changed.is_none_or(|changed| copy.id <= changed);
+            let mut page = match (next_copy.take_if(is_first), changed) {
+                (Some(copy), _) => {
+                    next_copy = copied.try_next().await?;
+                    copy
+                }
+                (None, Some(id)) => Page::blank(id, block_size),
+                (None, None) => break,
+            };
+            if last.replace(page.id).is_some_and(|last| last >= page.id) {
+                return Err(Error::damaged(format!("block {} is out of order", page.id)));
+            }
+            changes.replay(&mut page).await?;
+            batch.push(page);
+            count += 1;
+            if batch.len() == WRITE_BLOCKS {
+                output(std::mem::take(&mut batch)).await?;
+                progress(read.get(), total);
+                // The reads ahead run on this thread.
+                baton_host::yield_now().await;
+            }
+        }
+        output(batch).await?;
+        progress(total, total);
+        Ok(count)
+    }
+}
+
+async fn part(store: Store, name: String, length: u64, block_size: usize) -> Result<Vec<Page>> {
+    if length == 0 {
+        return Ok(Vec::new());
+    }
+    let object = store.get_range(&name, 0..length).await?;
+    blocking(move || {
+        let (mut frames, mut pages) = (frame::Reader::new(name.clone(), length), Vec::new());
+        frames.feed(&object);
+        while let Some(contents) = frames.next()? {
+            for block in contents.chunks(block_size) {
+                let damaged = |error: baton_model::DamagedBlock| {
+                    Error::damaged(format!("{name} has a block of which {}", error.cause))
+                };
+                pages.push(Page::decode(BlockId(0), block).map_err(damaged)?);
+            }
+        }
+        Ok(pages)
+    })
+    .await
+}

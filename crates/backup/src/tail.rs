@@ -1,0 +1,141 @@
+//! Follows every life's log, from before the first block is copied up to the cut.
+//!
+//! Storage holds the logs only as far back as they are still to be copied, and only for a while. So
+//! nothing here trusts the hold: each log must go on exactly where its copy ends.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::time::Duration;
+
+use baton_host::{Task, spawn_task};
+use baton_model::{LifeId, Lsn};
+use baton_storage::{Cut, End, Follower, MAX_LOG_READ, Wanted};
+use futures::future::{Either, select};
+use futures::{StreamExt, stream};
+
+use crate::changes::Unsorted;
+use crate::manifest::changes_name;
+use crate::{Error, Result, Sizes, Store};
+
+const POLL: Duration = Duration::from_millis(100);
+/// How often the hold is renewed while the copy is busy, or waits for the store.
+const RENEWAL: Duration = Duration::from_secs(1);
+const READS_IN_FLIGHT: usize = 4;
+const RUNS_IN_FLIGHT: usize = 2;
+
+pub struct Tail<'a> {
+    follower: &'a Follower,
+    store: &'a Store,
+    id: &'a str,
+    sizes: Sizes,
+    wanted: Wanted,
+    unsorted: Unsorted,
+    uploading: VecDeque<Task<Result<u64>>>,
+    uploaded: Vec<u64>,
+}
+
+impl<'a> Tail<'a> {
+    /// Has storage hold the logs from where they start now.
+    pub async fn start(
+        follower: &'a Follower,
+        store: &'a Store,
+        id: &'a str,
+        sizes: Sizes,
+    ) -> Result<Self> {
+        let (wanted, (unsorted, uploading, uploaded)) = (follower.begin().await?, <_>::default());
+        Ok(Self { follower, store, id, sizes, wanted, unsorted, uploading, uploaded })
+    }
+
+    /// Copies the logs as they grow, until `is_enough` is set.
+    pub async fn follow(&mut self, is_enough: &Cell<bool>) -> Result<()> {
+        while !is_enough.get() {
+            let next_poll = baton_host::now() + POLL;
+            for (life, end) in self.follower.hold(&self.wanted).await? {
+                match end {
+                    End::AtLeast(end) => self.copy(life, end).await?,
+                    End::Final(end) => {
+                        self.copy_exactly(life, end).await?;
+                        self.wanted.from.remove(&life);
+                    }
+                }
+            }
+            baton_host::sleep_until(next_poll).await;
+        }
+        Ok(())
+    }
+
+    /// Copies the logs up to a cut. Returns it, and the length of each run.
+    pub async fn finish(mut self) -> Result<(Cut, Vec<u64>)> {
+        let cut = self.follower.cut(&self.wanted).await?;
+        for (&life, &end) in &cut.ends {
+            self.copy_exactly(life, end).await?;
+        }
+        self.follower.release().await?;
+        if self.unsorted.bytes() > 0 {
+            self.upload();
+        }
+        for upload in self.uploading {
+            self.uploaded.push(upload.await?);
+        }
+        Ok((cut, self.uploaded))
+    }
+
+    async fn copy_exactly(&mut self, life: LifeId, end: Lsn) -> Result<()> {
+        self.copy(life, end).await?;
+        assert_eq!(self.wanted.from[&life], end, "life {life}'s log ends before its settled part");
+        Ok(())
+    }
+
+    /// Does nothing if the copy has got that far.
+    async fn copy(&mut self, life: LifeId, end: Lsn) -> Result<()> {
+        self.wanted.last_life = self.wanted.last_life.max(life);
+        let (follower, from) = (self.follower, *self.wanted.from.entry(life).or_default());
+        let read = |start| follower.read_log(life, Lsn(start)..end.min(Lsn(start + MAX_LOG_READ)));
+        let starts = stream::iter((from.0..end.0).step_by(MAX_LOG_READ as usize));
+        let (mut pieces, mut at) = (starts.map(read).buffered(READS_IN_FLIGHT), from);
+        let mut renewed = baton_host::now();
+        while let Some(appends) = pieces.next().await {
+            for append in appends? {
+                self.unsorted.add(&append).map_err(|cause| Error::BadLog { life, cause })?;
+                at.0 += append.len() as u64;
+                if self.unsorted.bytes() >= self.sizes.run_bytes {
+                    self.make_room().await?;
+                    self.upload();
+                }
+            }
+            if renewed.elapsed() > RENEWAL {
+                renewed = baton_host::now();
+                follower.hold(&self.wanted).await?;
+            }
+        }
+        assert_eq!(at, end.max(from), "the copy of life {life}'s log is not the log");
+        self.wanted.from.insert(life, at);
+        Ok(())
+    }
+
+    async fn make_room(&mut self) -> Result<()> {
+        if self.uploading.len() < RUNS_IN_FLIGHT {
+            return Ok(());
+        }
+        let renew = async {
+            loop {
+                baton_host::sleep(RENEWAL).await;
+                self.follower.hold(&self.wanted).await?;
+            }
+        };
+        let oldest = self.uploading.pop_front().expect("runs are in flight");
+        let (Either::Left((length, _)) | Either::Right((length, _))) =
+            select(oldest, pin!(renew)).await;
+        self.uploaded.push(length?);
+        Ok(())
+    }
+
+    fn upload(&mut self) {
+        let name = changes_name(self.id, self.uploaded.len() + self.uploading.len());
+        let (unsorted, frame_bytes) = (std::mem::take(&mut self.unsorted), self.sizes.frame_bytes);
+        let (store, label) = (self.store.clone(), name.clone());
+        let run = baton_host::blocking(move || unsorted.into_run(&label, frame_bytes));
+        self.uploading.push_back(spawn_task(async move { store.put(&name, run.await).await }));
+    }
+}

@@ -1,0 +1,6 @@
+//! Backups of simulated clusters under load and faults, judged by what their restores hold.
+
+mod books;
+mod faults;
+mod stage;
+mod stalls;

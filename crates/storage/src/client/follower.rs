@@ -1,0 +1,212 @@
+//! A backup's access to storage: it reads blocks and logs, belongs to no life, and writes nothing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::{planted, timeout};
+use baton_model::{BlockId, LifeId, Lsn, Page, Timestamp, Version};
+use bytes::Bytes;
+
+use super::link::Link;
+use super::round::{Fan, Round};
+use crate::Error;
+use crate::hold::{Accounts, End, Positions, Wanted};
+use crate::protocol::{Answer, ForBackup, LEASE, MAX_PAUSE, MAX_RANGE, Purpose, Request};
+use crate::ticks::Reading;
+
+/// How long one mirror may take over a read before another is asked.
+const LOG_PATIENCE: Duration = Duration::from_millis(100);
+const BLOCK_PATIENCE: Duration = Duration::from_secs(1);
+/// The longest that the first attempt at a cut may hold commits up. It doubles with each failure.
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const RETRY: Duration = Duration::from_millis(20);
+
+/// The logs at one moment: with every append that was confirmed before it, and none that was sent
+/// after it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cut {
+    pub last_life: LifeId,
+    pub ends: Positions,
+    /// Above every timestamp that had been issued.
+    pub clock: Timestamp,
+}
+
+/// Its connections live on the thread that made it.
+pub struct Follower {
+    /// Names this backup's hold.
+    id: u64,
+    logs: Fan,
+    blocks: Fan,
+}
+
+impl Follower {
+    pub(super) fn open(link: &Arc<Link>) -> Self {
+        let fan = || Fan::open(None, link, Purpose::Backup);
+        Self { id: baton_host::random_u64(), logs: fan(), blocks: fan() }
+    }
+
+    /// Has the logs held, and returns all of them that the stored blocks may lack.
+    pub async fn begin(&self) -> Result<Wanted, Error> {
+        Ok(self.accounts(ForBackup::Begin(self.id)).await?.unstored())
+    }
+
+    /// Has only `wanted` held from now on, and says how far each of those logs has got. A hold lapses
+    /// unless this is called every few seconds.
+    pub async fn hold(&self, wanted: &Wanted) -> Result<BTreeMap<LifeId, End>, Error> {
+        let accounts = self.accounts(ForBackup::Hold(self.id, wanted.clone())).await?;
+        let end = |life| Ok((life, accounts.settled(life).ok_or(Error::NotHeld(life))?));
+        wanted.lives(accounts.last_life()).map(end).collect()
+    }
+
+    /// Ends the hold, which would otherwise last until it lapses.
+    pub async fn release(&self) -> Result<(), Error> {
+        self.logs.on_majority(Request::Backup(ForBackup::Release(self.id))).await.map(drop)
+    }
+
+    /// Finds a cut of the wanted logs, and waits until it is settled.
+    pub async fn cut(&self, wanted: &Wanted) -> Result<Cut, Error> {
+        let (mut limit, hold) = (FIRST_PAUSE, || ForBackup::Hold(self.id, wanted.clone()));
+        let paused = loop {
+            if let Some(accounts) = self.pause(limit).await? {
+                break accounts;
+            }
+            baton_host::sleep(limit).await;
+            limit = MAX_PAUSE.min(2 * limit);
+            self.accounts(hold()).await?;
+        };
+        let last_life = paused.last_life();
+        loop {
+            let (now, mut ends) = (self.accounts(hold()).await?, Positions::new());
+            for life in wanted.lives(last_life) {
+                let longest = paused.longest(life);
+                ends.extend(match now.settled(life).ok_or(Error::NotHeld(life))? {
+                    // What a fence cut off was never confirmed, so nothing depends on it.
+                    End::Final(end) => Some((life, end.min(longest))),
+                    End::AtLeast(end) => (end >= longest).then_some((life, longest)),
+                });
+            }
+            if ends.len() == wanted.lives(last_life).count() {
+                let value = now.all.iter().map(|account| account.clock).max().unwrap_or_default();
+                let clock = Reading { value, seat: 0 }.timestamp();
+                return Ok(Cut { last_life, ends, clock });
+            }
+            baton_host::sleep(RETRY).await;
+        }
+    }
+
+    /// The accounts of a majority that all confirmed nothing at one moment, if it came to that.
+    ///
+    /// Without the pause, one mirror could be read before an append and the next after one that
+    /// depends on it.
+    async fn pause(&self, limit: Duration) -> Result<Option<Accounts>, Error> {
+        let token = baton_host::random_u64();
+        let limit = if planted!("backup-cut-without-a-pause") { Duration::ZERO } else { limit };
+        let paused = self.logs.on_majority(Request::Backup(ForBackup::Pause(token, limit))).await;
+        let mut resumed = self.logs.ask_all(Request::Backup(ForBackup::Resume(token)));
+        let paused = paused?;
+        let lasted = resumed.until(|resumed| {
+            let answer = |(seat, _)| resumed.answers().find(|&(of, _)| of == seat);
+            let answers: Option<Vec<_>> = paused.answers().map(answer).collect();
+            Some(answers?.iter().all(|(_, answer)| matches!(answer, Answer::Resumed(true))))
+        });
+        let accounts = accounts_in(&paused);
+        let lasted = timeout(MAX_PAUSE, lasted).await.unwrap_or(Ok(false))?;
+        let is_cut = lasted || planted!("backup-cut-without-a-pause");
+        Ok(is_cut.then_some(accounts))
+    }
+
+    async fn accounts(&self, request: ForBackup) -> Result<Accounts, Error> {
+        Ok(accounts_in(&self.logs.on_majority(Request::Backup(request)).await?))
+    }
+
+    /// The whole appends that begin in `range`, which is settled and at most [`MAX_LOG_READ`] long.
+    ///
+    /// [`MAX_LOG_READ`]: crate::MAX_LOG_READ
+    pub async fn read_log(&self, life: LifeId, range: Range<Lsn>) -> Result<Vec<Bytes>, Error> {
+        let request = |_| Request::Backup(ForBackup::ReadHeld(life, range.clone()));
+        // If those that answer lack it, one that is down might not. But by now its hold has lapsed.
+        let answer = timeout(2 * LEASE, self.logs.on_any(LOG_PATIENCE, request)).await;
+        match answer.unwrap_or(Err(Error::NotHeld(life)))? {
+            Answer::Appends(_, appends) => Ok(appends),
+            other => other.mismatched(),
+        }
+    }
+
+    /// Ranges that cover every stored block, in order.
+    pub async fn occupied(&self) -> Result<Vec<Range<BlockId>>, Error> {
+        let round = self.blocks.on_majority(Request::Backup(ForBackup::Occupied)).await?;
+        let lists = round.answers().map(|(_, answer)| match answer {
+            Answer::Ranges(ranges) => ranges.iter().cloned(),
+            other => other.mismatched(),
+        });
+        let mut ranges: Vec<_> = lists.flatten().collect();
+        ranges.sort_by_key(|range| range.start);
+        ranges.dedup_by(|later, earlier| {
+            let overlaps = later.start < earlier.end;
+            earlier.end = if overlaps { earlier.end.max(later.end) } else { earlier.end };
+            overlaps
+        });
+        Ok(ranges)
+    }
+
+    /// The blocks that have been written in one of the occupied ranges or a part of it, in order. Each
+    /// is at least as new as what was stored before this call.
+    pub async fn read_blocks(&self, range: Range<BlockId>) -> Result<Vec<Page>, Error> {
+        let mut pages = Vec::new();
+        for start in (range.start.0..range.end.0).step_by(MAX_RANGE as usize) {
+            pages.extend(
+                self.read_part(BlockId(start)..range.end.min(BlockId(start + MAX_RANGE))).await?,
+            );
+        }
+        Ok(pages)
+    }
+
+    /// Takes the pages from one mirror, and checks them against the versions of the rest of a majority.
+    async fn read_part(&self, range: Range<BlockId>) -> Result<Vec<Page>, Error> {
+        let request = |_| Request::Backup(ForBackup::ReadRange(range.clone()));
+        let (source, found) = match self.blocks.on_any(BLOCK_PATIENCE, request).await? {
+            Answer::Range(source, found) => (source, found),
+            other => other.mismatched(),
+        };
+        let mut found = BTreeMap::from_iter(found);
+        let mut round = self.blocks.round();
+        for seat in self.blocks.by_speed().into_iter().filter(|&seat| seat != source) {
+            round.ask(seat, Request::Backup(ForBackup::RangeVersions(range.clone())));
+        }
+        round.until(|round| (round.answers().count() + 1 >= round.quorum()).then_some(())).await?;
+        for (_, answer) in round.answers().filter(|_| !planted!("backup-reads-one-mirror")) {
+            let Answer::RangeVersions(versions) = answer else { answer.mismatched() };
+            for (id, theirs) in versions {
+                let ours = found.get(id).map(|page| page.as_ref().map(|page| page.version));
+                if theirs.is_none() || ours.unwrap_or(Some(Version(0))) < *theirs {
+                    found.insert(*id, None);
+                }
+            }
+        }
+        let read = found.into_iter().map(async |(id, page)| match page {
+            Some(page) => Ok(page),
+            None => self.newest(id).await,
+        });
+        futures::future::try_join_all(read).await
+    }
+
+    /// For a block that is old or damaged on some mirror.
+    async fn newest(&self, id: BlockId) -> Result<Page, Error> {
+        let round = self.blocks.on_majority(Request::Backup(ForBackup::ReadBlock(id))).await?;
+        let pages = round.answers().map(|(_, answer)| match answer {
+            Answer::Block(page) => page,
+            other => other.mismatched(),
+        });
+        Ok(pages.max_by_key(|page| page.version).expect("a majority has answered").clone())
+    }
+}
+
+fn accounts_in(round: &Round) -> Accounts {
+    let all = round.answers().map(|(_, answer)| match answer {
+        Answer::Account(account) => (**account).clone(),
+        other => other.mismatched(),
+    });
+    Accounts { all: all.collect(), quorum: round.quorum() }
+}

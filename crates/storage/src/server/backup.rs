@@ -1,0 +1,86 @@
+//! Answers a backup's requests.
+
+use std::sync::Arc;
+
+use baton_model::Lsn;
+
+use super::service::Service;
+use crate::Error;
+use crate::hold::{Account, Wanted};
+use crate::protocol::{Answer, ForBackup};
+
+impl Service {
+    pub async fn serve_backup(self: &Arc<Self>, request: ForBackup) -> Result<Answer, Error> {
+        Ok(match request {
+            ForBackup::Begin(id) => {
+                self.holds.lock().renew(id, Wanted::default())?;
+                // A save that is under way may drop logs that it knows no hold of.
+                self.save().await;
+                self.account()
+            }
+            ForBackup::Hold(id, wanted) => {
+                self.holds.lock().renew(id, wanted)?;
+                self.account()
+            }
+            ForBackup::Release(id) => {
+                self.holds.lock().release(id);
+                self.save().await;
+                Answer::Done
+            }
+            ForBackup::Pause(token, limit) => {
+                self.logs.pause(token, limit);
+                self.account()
+            }
+            ForBackup::Resume(token) => Answer::Resumed(self.logs.resume(token)),
+            ForBackup::ReadHeld(life, range) => {
+                let read = self.logs.read(life, range.clone()).await;
+                match (read, self.logs.extent(life)) {
+                    (_, Err(Error::LogRetired(_))) => return Err(Error::NotHeld(life)),
+                    (_, Ok(extent)) if extent.start > range.start => {
+                        return Err(Error::NotHeld(life));
+                    }
+                    (read, _) => read.map(|(at, appends)| Answer::Appends(at, appends))?,
+                }
+            }
+            ForBackup::Occupied => Answer::Ranges(self.blocks.occupied().await?),
+            ForBackup::ReadRange(range) => {
+                let seat = self.record.lock().place.seat.expect("a mirror that votes has a seat");
+                let found = self.blocks.read_range(range).await?.into_iter();
+                Answer::Range(seat, found.map(|(id, page)| (id, page.ok())).collect())
+            }
+            ForBackup::RangeVersions(range) => {
+                let found = self.blocks.read_range(range).await?.into_iter();
+                let versions = found.map(|(id, page)| (id, page.ok().map(|page| page.version)));
+                Answer::RangeVersions(versions.collect())
+            }
+            ForBackup::ReadBlock(id) => Answer::Block(self.blocks.read(id).await?),
+        })
+    }
+
+    /// The ends are read before the seals, and all of them at one moment.
+    fn account(&self) -> Answer {
+        let extents = self.logs.extents();
+        let fence = self.fence.read();
+        let view = &fence.decree.view;
+        let start = |life| (life, extents.get(&life).map_or(Lsn(0), |extent| extent.start));
+        Answer::Account(Box::new(Account {
+            last_life: view.last_life,
+            starts: view.lives().chain(view.unretired.iter().copied()).map(start).collect(),
+            ends: extents.iter().map(|(&life, extent)| (life, extent.end)).collect(),
+            served: view.lives().filter(|&life| fence.serves(life)).collect(),
+            finals: self.holds.lock().finals.clone(),
+            clock: self.clock.lock().next(),
+        }))
+    }
+
+    /// Ends the holds that are due to lapse, and frees what they kept.
+    pub fn review_holds(self: &Arc<Self>, limit: u64) {
+        let is_too_much = self.health.is_disk_full() || self.logs.held_bytes() > limit;
+        if self.holds.lock().lapse(is_too_much) {
+            baton_host::observe!("hold-lapsed", self.health.folder);
+            tracing::warn!(is_too_much, "no longer keeping logs for a backup that has stalled");
+            let service = self.clone();
+            baton_host::spawn(async move { service.save().await });
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The *holds* of running backups, which keep logs from being dropped until they are copied.
+//!
+//! A hold only delays the dropping. Nodes trim and retire as ever, and recovery reads no more. It
+//! lapses when its backup falls silent, when it keeps too much, or when the disk is full. The backup
+//! then finds a gap and fails, and the database loses nothing.
+
+use std::collections::BTreeMap;
+
+use baton_host::{Instant, now};
+use baton_model::{LifeId, Lsn, View};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::agreement::Decree;
+use crate::hold::{Positions, Wanted};
+use crate::protocol::LEASE;
+
+const MAX_HOLDS: usize = 8;
+
+/// Part of the control record, so a backup outlasts a restart.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Holds {
+    holds: BTreeMap<u64, Hold>,
+    /// The decided ends of logs. A decree forgets one at its retirement, and a copy may be longer.
+    pub finals: Positions,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Hold {
+    wanted: Wanted,
+    #[serde(skip, default = "now")]
+    renewed: Instant,
+}
+
+impl Holds {
+    pub fn renew(&mut self, id: u64, wanted: Wanted) -> Result<(), Error> {
+        if self.holds.len() >= MAX_HOLDS && !self.holds.contains_key(&id) {
+            return Err(Error::TooManyBackups(MAX_HOLDS));
+        }
+        self.holds.insert(id, Hold { wanted, renewed: now() });
+        Ok(())
+    }
+
+    pub fn release(&mut self, id: u64) {
+        self.holds.remove(&id);
+    }
+
+    /// Ends the holds that have not been renewed, or all if they keep too much. Says whether any ended.
+    pub fn lapse(&mut self, is_too_much: bool) -> bool {
+        let lapses = |_: &u64, hold: &mut Hold| is_too_much || hold.renewed.elapsed() > LEASE;
+        self.holds.extract_if(.., lapses).count() > 0
+    }
+
+    /// From where a log is held, if it is.
+    pub fn start_of(&self, life: LifeId) -> Option<Lsn> {
+        let starts = self.holds.values().filter_map(|hold| hold.wanted.start_of(life));
+        starts.min().filter(|_| !baton_host::planted!("backup-holds-no-log"))
+    }
+
+    pub fn learn(&mut self, decree: &Decree) {
+        self.finals.extend(decree.ended.iter().map(|(&life, extent)| (life, extent.end)));
+        self.forget_retired(&decree.view);
+    }
+
+    fn forget_retired(&mut self, view: &View) {
+        let mut finals = std::mem::take(&mut self.finals);
+        finals.retain(|&life, _| !view.has_retired(life) || self.start_of(life).is_some());
+        self.finals = finals;
+    }
+}

@@ -1,0 +1,177 @@
+//! `baton backup` and `baton restore`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Instant;
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::bank::{self, Bank, Transfer};
+use crate::bucket::Bucket;
+use crate::harness::{
+    Cluster, Process, assert_advises, baton, eventually, free_address, number, output,
+};
+
+fn backup(cluster: &Cluster, to: impl AsRef<Path>) -> Command {
+    let mut command = baton(&format!("backup --storage {} --to", cluster.storage));
+    command.arg(to.as_ref());
+    command
+}
+
+fn restore(from: impl AsRef<Path>, dir: &Path) -> Command {
+    let mut command = baton("restore --from");
+    command.arg(from.as_ref()).arg("--dir").arg(dir);
+    command
+}
+
+/// Checks that `restored` holds the transfers of one moment within `during`.
+fn check_restored(restored: &Cluster, transfers: &[Transfer], during: [Instant; 2]) {
+    let mut client = restored.connect(0);
+    let ledger = bank::balanced_ledger(&mut client);
+    let (held, left_out): (Vec<_>, Vec<_>) = transfers.iter().partition(|t| ledger.contains(&t.id));
+    assert_eq!(held.len(), ledger.len());
+    let latest_held = held.iter().map(|transfer| transfer.began).max().unwrap();
+    let first_left_out =
+        left_out.iter().filter(|t| t.is_confirmed()).map(|t| t.ended).min().unwrap();
+    assert!(latest_held.max(during[0]) <= first_left_out.min(during[1]));
+
+    bank::check_outcomes(&mut client, transfers, &ledger);
+    let next_id = number(&mut client, "SELECT pg_current_xact_id()::text::bigint");
+    assert!(transfers.iter().all(|transfer| transfer.id < next_id), "an ID is issued again");
+    assert!(restored.operate("check").ends_with("sound\n"));
+}
+
+#[test]
+fn a_backup_under_load_and_through_crashes_restores_to_balanced_books_on_three_mirrors() {
+    back_up_and_restore(Cluster::plan(3), Cluster::plan(2).with_three_mirrors());
+}
+
+#[test]
+fn a_backup_of_three_mirrors_under_load_and_through_crashes_restores_to_one_server() {
+    back_up_and_restore(Cluster::plan(3).with_three_mirrors(), Cluster::plan(2));
+}
+
+fn back_up_and_restore(mut cluster: Cluster, mut restored: Cluster) {
+    cluster.start_all();
+    let (bank, bucket) = (Bank::open(&cluster), Bucket::start());
+    // A node that leaves stores its blocks, so there are some to copy.
+    cluster.stop_node(0, Signal::TERM);
+    cluster.start_node(0);
+    let began = Instant::now();
+    // The store takes no object, so the backup is under way until the node is back.
+    let stall = bucket.stall_puts();
+    let running = Process::start(bucket.offer_to(&mut backup(&cluster, "s3://ledger/a/monday")));
+    eventually("the backup to reach the store", || (bucket.puts() > 0).then_some(()));
+    cluster.stop_node(1, Signal::KILL);
+    bank.work();
+    cluster.start_node(1);
+    cluster.await_health(1, 200);
+    cluster.kill_mirror(0);
+    cluster.start_mirror(0);
+    bank.work();
+    drop(stall);
+    assert!(running.wait().success());
+    let ended = Instant::now();
+    assert!(bucket.names().iter().all(|name| name.starts_with("a/monday/")));
+
+    // The original goes on, and with a life that the backup knows nothing of.
+    cluster.stop_node(0, Signal::KILL);
+    cluster.start_node(0);
+    cluster.await_health(0, 200);
+    bank.work();
+    let transfers = bank.close();
+    drop(cluster);
+
+    output(bucket.offer_to(&mut restore("s3://ledger/a/monday", &restored.folder())));
+    restored.start_all();
+    check_restored(&restored, &transfers, [began, ended]);
+}
+
+#[test]
+fn a_cluster_without_nodes_is_backed_up_and_its_restore_can_be_backed_up_again() {
+    let (mut cluster, places) = (Cluster::start(1), TempDir::new().unwrap());
+    cluster.connect(0).batch_execute("CREATE TABLE t AS SELECT 42::bigint AS n").unwrap();
+    cluster.stop_node(0, Signal::KILL);
+    for name in ["first", "second"] {
+        output(&mut backup(&cluster, places.path().join(name)));
+        cluster = Cluster::plan(2);
+        output(&mut restore(places.path().join(name), &cluster.folder()));
+        cluster.start_all();
+        assert_eq!(number(&mut cluster.connect(1), "SELECT n FROM t"), 42);
+    }
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn a_damaged_partial_or_newer_backup_is_refused_and_leaves_no_database() {
+    let (mut cluster, scratch) = (Cluster::start(1), TempDir::new().unwrap());
+    let (place, dir) = (scratch.path().join("backup"), scratch.path().join("restored"));
+    Bank::open(&cluster).close();
+    cluster.stop_node(0, Signal::TERM);
+    cluster.start_node(0);
+    cluster.await_health(0, 200);
+    cluster.connect(0).batch_execute("DELETE FROM ledger").unwrap();
+    output(&mut backup(&cluster, &place));
+    assert_advises(&mut backup(&cluster, &place), "is not empty");
+    let verify = || {
+        let mut command = baton("restore --verify-only --from");
+        command.arg(&place);
+        command
+    };
+    let refuses = |file: &Path, spoiled: Option<&[u8]>, advice| {
+        let sound = fs::read(file).unwrap();
+        spoiled.map_or_else(|| fs::remove_file(file), |bytes| fs::write(file, bytes)).unwrap();
+        assert_advises(&mut verify(), advice);
+        assert_advises(&mut restore(&place, &dir), advice);
+        if dir.exists() {
+            let mut storage = baton(&format!("storage --listen {} --dir", free_address()));
+            assert_advises(storage.arg(&dir), "did not finish; run `baton restore` again");
+        }
+        fs::write(file, sound).unwrap();
+    };
+
+    let manifest = place.join("manifest.json");
+    let text = fs::read_to_string(&manifest).unwrap();
+    let edited = |from, to| text.replacen(from, to, 1).into_bytes();
+    refuses(&manifest, None, "an unfinished one");
+    refuses(&manifest, Some(&text.as_bytes()[..40]), "manifest.json cannot be read");
+    refuses(&manifest, Some(&edited("\"clock\":", "\"clock\":1")), "fails its checksum");
+    refuses(&manifest, Some(&edited("\"format\":1", "\"format\":2")), "has format 2");
+    let objects = Vec::from_iter(files(&place).into_iter().filter(|file| *file != manifest));
+    for kind in ["blocks", "changes"] {
+        let object = objects.iter().find(|file| file.parent().unwrap().ends_with(kind)).unwrap();
+        let mut bytes = fs::read(object).unwrap();
+        refuses(object, None, "is missing");
+        refuses(object, Some(&bytes[1..]), "bytes, not");
+        *bytes.last_mut().unwrap() ^= 1;
+        refuses(object, Some(&bytes), "fails its checksum");
+    }
+
+    assert!(output(&mut verify()).contains("is sound"));
+    assert_advises(&mut restore(scratch.path().join("nothing"), &dir), "there is no backup");
+    assert_advises(&mut restore(&place, &cluster.folder()), "is not empty");
+    output(&mut restore(&place, &dir));
+}
+
+#[test]
+fn a_store_is_not_called_without_credentials_and_its_refusals_take_one_line() {
+    let (cluster, bucket) = (Cluster::start(1), Bucket::start());
+    let to = |place: &str| {
+        let mut command = backup(&cluster, place);
+        bucket.offer_to(&mut command);
+        command
+    };
+    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
+        assert_advises(to("s3://ledger/a").env_remove(name), "set AWS_ACCESS_KEY_ID and");
+    }
+    assert_eq!(bucket.requests(), 0);
+    assert_advises(to("s3://ledger/a").env("AWS_ACCESS_KEY_ID", "other"), "InvalidAccessKeyId");
+    assert_advises(&mut to("s3://other/a"), "NoSuchBucket");
+    assert_advises(&mut to("ftp://ledger/a"), "s3://BUCKET/PREFIX");
+}

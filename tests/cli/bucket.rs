@@ -1,0 +1,163 @@
+//! A stand-in for an S3-style store, on loopback: one bucket in memory, with put, get and list.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use percent_encoding::percent_decode_str;
+
+const KEY_ID: &str = "the-tests-key";
+/// Every so many requests, one is turned down as a busy store would.
+const BUSY_EVERY: usize = 5;
+
+#[derive(Default)]
+struct State {
+    objects: BTreeMap<String, Vec<u8>>,
+    requests: usize,
+}
+
+/// Its name is `ledger`.
+pub struct Bucket {
+    endpoint: String,
+    state: Arc<Mutex<State>>,
+    puts: Arc<Gate>,
+}
+
+#[derive(Default)]
+struct Gate {
+    closed: Mutex<()>,
+    arrivals: AtomicUsize,
+}
+
+struct Request {
+    method: String,
+    target: String,
+    headers: BTreeMap<String, String>,
+    body: Vec<u8>,
+}
+
+/// The status, further headers, and the body.
+type Response = (u16, String, Vec<u8>);
+
+impl Bucket {
+    pub fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let bucket = Self { endpoint, state: Arc::default(), puts: Arc::default() };
+        let (state, puts) = (bucket.state.clone(), bucket.puts.clone());
+        std::thread::spawn(move || {
+            for stream in listener.incoming().flatten() {
+                let (state, puts) = (state.clone(), puts.clone());
+                std::thread::spawn(move || serve(&stream, &state, &puts));
+            }
+        });
+        bucket
+    }
+
+    /// Points a command at this store, with credentials that it accepts.
+    pub fn offer_to<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        command.env("AWS_ENDPOINT_URL", &self.endpoint).env("NO_PROXY", "127.0.0.1");
+        command.env("AWS_ACCESS_KEY_ID", KEY_ID).env("AWS_SECRET_ACCESS_KEY", "the tests' key")
+    }
+
+    /// Keeps puts waiting until the result is dropped.
+    pub fn stall_puts(&self) -> impl Drop {
+        self.puts.closed.lock()
+    }
+
+    pub fn puts(&self) -> usize {
+        self.puts.arrivals.load(SeqCst)
+    }
+
+    pub fn requests(&self) -> usize {
+        self.state.lock().requests
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.state.lock().objects.keys().cloned().collect()
+    }
+}
+
+fn serve(mut stream: &TcpStream, state: &Mutex<State>, puts: &Gate) -> io::Result<()> {
+    let mut reader = BufReader::new(stream);
+    loop {
+        let request = read_request(&mut reader)?;
+        if request.method == "PUT" {
+            puts.arrivals.fetch_add(1, SeqCst);
+            drop(puts.closed.lock());
+        }
+        let (status, headers, body) = state.lock().answer(request);
+        let head = format!(
+            "HTTP/1.1 {status} Status\r\nContent-Length: {}\r\nETag: \"0\"\r\n{headers}\r\n",
+            body.len()
+        );
+        stream.write_all(&[head.into_bytes(), body].concat())?;
+    }
+}
+
+fn read_request(reader: &mut BufReader<&TcpStream>) -> io::Result<Request> {
+    let mut lines = reader.lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+    let first = lines.next().ok_or(io::ErrorKind::UnexpectedEof)?;
+    let header = |line: String| line.split_once(": ").map(|(k, v)| (k.to_lowercase(), v.into()));
+    let headers: BTreeMap<String, String> = lines.filter_map(header).collect();
+    let mut body = vec![0; headers.get("content-length").map_or(0, |text| text.parse().unwrap())];
+    reader.read_exact(&mut body)?;
+    let mut words = first.split(' ').map(String::from);
+    Ok(Request { method: words.next().unwrap(), target: words.next().unwrap(), headers, body })
+}
+
+fn failure(status: u16, code: &str) -> Response {
+    let body = format!("<?xml version=\"1.0\"?>\n<Error><Code>{code}</Code></Error>");
+    (status, String::new(), body.into())
+}
+
+impl State {
+    fn answer(&mut self, Request { method, target, headers, body }: Request) -> Response {
+        self.requests += 1;
+        let (path, query) = target.split_once('?').unwrap_or((&target, ""));
+        if !headers["authorization"].contains(&format!("Credential={KEY_ID}/")) {
+            return failure(403, "InvalidAccessKeyId");
+        } else if self.requests.is_multiple_of(BUSY_EVERY) {
+            return failure(503, "SlowDown");
+        }
+        match (method.as_str(), path.strip_prefix("/ledger/")) {
+            ("GET", _) if path == "/ledger" => self.list(query),
+            ("GET", Some(name)) => self.get(name, headers.get("range")),
+            ("PUT", Some(name)) => {
+                self.objects.insert(name.into(), body);
+                (200, String::new(), Vec::new())
+            }
+            _ => failure(404, "NoSuchBucket"),
+        }
+    }
+
+    fn get(&self, name: &str, range: Option<&String>) -> Response {
+        let Some(object) = self.objects.get(name) else { return failure(404, "NoSuchKey") };
+        match range.and_then(|range| range.strip_prefix("bytes=")?.split_once('-')) {
+            None => (200, String::new(), object.clone()),
+            Some((first, last)) => {
+                let header = format!("Content-Range: bytes {first}-{last}/{}\r\n", object.len());
+                (206, header, object[first.parse().unwrap()..=last.parse().unwrap()].to_vec())
+            }
+        }
+    }
+
+    fn list(&self, query: &str) -> Response {
+        let prefix = query.split('&').find_map(|pair| pair.strip_prefix("prefix=")).unwrap_or("");
+        let prefix = percent_decode_str(prefix).decode_utf8().unwrap();
+        let matching = self.objects.iter().filter(|(name, _)| name.starts_with(&*prefix));
+        let entries = matching.map(|(name, object)| {
+            format!(
+                "<Contents><Key>{name}</Key><Size>{}</Size>\
+                 <LastModified>2020-01-01T00:00:00Z</LastModified></Contents>",
+                object.len()
+            )
+        });
+        let list = format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(entries));
+        (200, String::new(), list.into())
+    }
+}
