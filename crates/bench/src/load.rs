@@ -58,7 +58,7 @@ pub struct Shared {
     pub books: Books,
     pub stepwise: bool,
     pub looks_up_outcomes: bool,
-    timeout: Duration,
+    pub timeout_ms: AtomicU64,
     pub is_stopping: AtomicBool,
     pub stopping: Notify,
     pub retries: AtomicU64,
@@ -80,7 +80,8 @@ impl Shared {
         &self,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
-        tokio::time::timeout(self.timeout, work).await.map_err(io::Error::from)?
+        let limit = Duration::from_millis(self.timeout_ms.load(Relaxed));
+        tokio::time::timeout(limit, work).await.map_err(io::Error::from)?
     }
 
     fn stop(&self) {
@@ -140,7 +141,7 @@ impl Load {
             servers,
             stepwise: workload.stepwise,
             looks_up_outcomes: gives_ids && !workload.no_outcomes,
-            timeout: Duration::from_millis(workload.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)),
+            timeout_ms: AtomicU64::new(workload.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)),
             is_stopping: AtomicBool::new(false),
             stopping: Notify::new(),
             retries: AtomicU64::new(0),

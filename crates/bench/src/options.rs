@@ -69,7 +69,7 @@ pub struct Workload {
     /// Do not ask Baton for transaction IDs, without which a lost commit cannot be looked up
     #[arg(long)]
     pub no_outcomes: bool,
-    /// Give up on a silent server after this many milliseconds [default: 30000, or 1000 if nodes are frozen or watched]
+    /// Give up on a silent server after this many milliseconds [default: 30000, or 1000 for a freeze or a watch]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub timeout_ms: Option<u64>,
     /// [default: new for each run]

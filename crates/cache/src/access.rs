@@ -11,10 +11,6 @@ use crate::{Block, BlockMut, Cache, CacheError};
 
 /// Another thread's pin ends sooner than a sleeping task can be woken, so try again this often.
 const SPINS: usize = 12;
-/// Above the data blocks, and below the outcome blocks.
-const SPARE_BLOCKS: u64 = 1 << 52;
-/// How many spare locks are asked for at once.
-const SPARE_WINDOW: usize = 4096;
 
 /// A gathered block lingers for at most 2^this times the usual stay.
 const MOST_PATIENCE: u8 = 5;
@@ -123,28 +119,6 @@ impl Cache {
                 bucket.wait(id, want, None);
             }
         });
-    }
-
-    /// Takes exclusive locks on `count` blocks that nothing else uses, without reading them. It
-    /// lets a small database be measured with the lock tables of a large one.
-    pub async fn hold_spare_locks(&self, count: u32) -> Result<(), CacheError> {
-        let first = SPARE_BLOCKS + (u64::from(self.0.life.node().0) << 32);
-        let end = first + u64::from(count);
-        for start in (first..end).step_by(SPARE_WINDOW) {
-            let window = (start..end).take(SPARE_WINDOW).map(BlockId);
-            self.make_room(BlockId(start)).await?;
-            for id in window.clone() {
-                self.latch_block(id, |shard| shard.bucket.wait(id, Want::Lock, None));
-            }
-            // Locks that this node masters take no wait, and the worker has other work too.
-            baton_host::yield_now().await;
-            for id in window {
-                if self.latch_block(id, |shard| shard.bucket.mode(id)) != Some(Mode::Exclusive) {
-                    self.get(id, Want::Lock, Room::Reserved).await?;
-                }
-            }
-        }
-        Ok(())
     }
 
     async fn read_as(&self, id: BlockId, want: Want) -> Result<Block, CacheError> {

@@ -45,6 +45,10 @@ impl Occupancy {
         self.frames.load(SeqCst)
     }
 
+    pub(crate) fn has_doomed(&self) -> bool {
+        self.doomed.load(SeqCst) > 0
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.frames() >= self.ceiling
     }

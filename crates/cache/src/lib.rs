@@ -14,6 +14,7 @@ mod checkpoint;
 mod eviction;
 mod heat;
 mod recovery;
+mod spare_locks;
 mod statistics;
 mod write_back;
 

@@ -15,6 +15,7 @@ use crate::{Cache, Heat};
 pub struct Statistics {
     /// Of the whole process.
     pub resident_bytes: Option<u64>,
+    pub buckets_mastered: u64,
     pub locks_mastered: u64,
     pub locks_held: u64,
     /// The memory of the lock tables, as master and as holder. Cached blocks have theirs in the cache.
@@ -97,6 +98,7 @@ impl Cache {
         let sent_to_member = |member: &Member| Some((member.node, *sent_to.get(&member.life)?));
         Statistics {
             resident_bytes,
+            buckets_mastered: self.mastered(&view).len() as u64,
             locks_mastered: census.locks_mastered as u64,
             locks_held: census.locks_held as u64,
             lock_bytes: census.lock_bytes as u64,

@@ -185,6 +185,12 @@ impl Bucket {
         self.master.as_ref().is_some_and(Master::is_rebuilding)
     }
 
+    /// Enters the locks that a rebuild has left in lists, and returns how many. Look-ups are slower
+    /// until then.
+    pub fn tabulate(&mut self) -> usize {
+        self.master.as_mut().map_or(0, |master| master.tabulate(&self.cx))
+    }
+
     /// Pass one has read every log that is unretired in `view`, and found this for the bucket.
     pub fn scanned(&mut self, view: ViewNumber, scan: Result<BlockMap<History>, String>) {
         if let Some(master) = self.master.as_mut().filter(|_| view == self.cx.view()) {

@@ -44,8 +44,6 @@ pub struct Replay {
 /// Steps of recovery, for those who wait for it or count it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
-    /// Every member has reported, and the bucket serves again with this many locks.
-    Rebuilt { locks: usize },
     /// One lock was surveyed, or taken back from a dead holder.
     LockRepaired,
     /// Storage now holds every change that the dead logs made in this bucket.

@@ -1,6 +1,7 @@
 //! What masters and holders say to each other.
 
 use baton_model::{BlockId, BucketId, Page, Version, ViewNumber};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,9 +60,39 @@ pub(crate) enum Message {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub shared: Vec<BlockId>,
-    pub exclusive: Vec<BlockId>,
+    pub shared: BlockList,
+    pub exclusive: BlockList,
     pub images: Vec<(BlockId, Version)>,
+}
+
+/// IDs of 8 bytes each, little-endian, so that a million are sent and received as a plain copy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct BlockList(Bytes);
+
+impl BlockList {
+    fn ids(&self) -> &[[u8; 8]] {
+        self.0.as_chunks().0
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.ids().len()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = BlockId> {
+        self.ids().iter().map(|&id| BlockId(u64::from_le_bytes(id)))
+    }
+
+    pub(crate) fn contains(&self, block: BlockId) -> bool {
+        // Without an early exit, the comparisons are vectorized.
+        self.iter().fold(false, |found, listed| found | (listed == block))
+    }
+}
+
+impl FromIterator<BlockId> for BlockList {
+    fn from_iter<I: IntoIterator<Item = BlockId>>(blocks: I) -> Self {
+        let ids = Vec::from_iter(blocks.into_iter().map(|block| block.0.to_le_bytes()));
+        Self(ids.into_flattened().into())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

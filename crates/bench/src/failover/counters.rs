@@ -26,6 +26,7 @@ pub struct Census(Vec<Member>);
 
 struct Member {
     life: i128,
+    buckets: i128,
     locks_mastered: i128,
     lock_bytes: i128,
     blocks_sent: i128,
@@ -33,11 +34,10 @@ struct Member {
 
 impl Census {
     pub async fn take(servers: &Servers) -> Result<Self> {
-        let sql =
-            "SELECT life, locks_mastered, lock_bytes, blocks_sent FROM baton_nodes ORDER BY id";
+        let sql = "SELECT life, buckets, locks_mastered, lock_bytes, blocks_sent FROM baton_nodes ORDER BY id";
         let member = |row: &Row| {
-            let [life, locks_mastered, lock_bytes, blocks_sent] = row.numbers()?;
-            Ok(Member { life, locks_mastered, lock_bytes, blocks_sent })
+            let [life, buckets, locks_mastered, lock_bytes, blocks_sent] = row.numbers()?;
+            Ok(Member { life, buckets, locks_mastered, lock_bytes, blocks_sent })
         };
         let rows = servers.on_any(0, async |server| server.rows(sql).await).await?;
         Ok(Self(rows.iter().map(member).collect::<Result<_, Failure>>()?))
@@ -46,6 +46,12 @@ impl Census {
     /// The node that has handed on the most blocks, which is where the hottest rows spend most time.
     pub fn busiest(&self) -> usize {
         (0..self.0.len()).max_by_key(|&node| self.0[node].blocks_sent).unwrap_or(0)
+    }
+
+    /// Whether every member masters its share of the buckets.
+    pub fn is_even(&self) -> bool {
+        let shares = || self.0.iter().map(|member| member.buckets);
+        shares().max() <= shares().min().map(|least| least + 1)
     }
 
     /// How many lives the database has admitted so far.

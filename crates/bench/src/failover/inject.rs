@@ -1,6 +1,7 @@
 //! `baton bench failover`: faults under load, on a cluster of real processes on this machine.
 
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,7 +19,7 @@ use crate::{LocalCluster, Process};
 /// The time left for the load to get over `--after-join` and the census, before the calm begins.
 const AFTERMATH: Duration = Duration::from_millis(300);
 
-pub async fn run(mut options: Failover) -> Result<()> {
+pub async fn run(options: Failover) -> Result<()> {
     let has = |fault| options.repeat > 0 && options.faults.contains(&fault);
     ensure!(
         options.workload.rate.is_some() || options.repeat == 0,
@@ -35,8 +36,6 @@ pub async fn run(mut options: Failover) -> Result<()> {
             || !options.faults.iter().any(|fault| fault.strikes_a_mirror()),
         "a mirror's fault takes --storage-servers 3"
     );
-    let timeout_ms = if has(Fault::Freeze) { SILENT_TIMEOUT_MS } else { DEFAULT_TIMEOUT_MS };
-    options.workload.timeout_ms.get_or_insert(timeout_ms);
     // A signal drops the measurement, and with it the cluster's processes and its folder.
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -87,6 +86,8 @@ async fn inject_faults(options: &Failover, cluster: &mut LocalCluster) -> Result
     for &fault in options.faults.iter().flat_map(|fault| std::iter::repeat_n(fault, options.repeat))
     {
         let census = Census::take(servers).await?;
+        let usual_ms = if fault == Fault::Freeze { SILENT_TIMEOUT_MS } else { DEFAULT_TIMEOUT_MS };
+        load.shared.timeout_ms.store(options.workload.timeout_ms.unwrap_or(usual_ms), Relaxed);
         load.run_for(AFTERMATH + CALM).await?;
         let mirror = episodes.len() % cluster.storage_servers();
         let mut episode = episode(options, cluster, &measurement, fault, (victim, mirror)).await?;
@@ -173,8 +174,12 @@ async fn episode(
         cluster.check_running()?;
         load.run_for(Duration::from_millis(250)).await?;
     }
+    while !Census::take(&load.shared.servers).await?.is_even() {
+        ensure!(Instant::now() < deadline, "a newcomer does not get its share of the buckets");
+        load.run_for(Duration::from_millis(500)).await?;
+    }
     load.run_for(SETTLE).await?;
-    let settled = load.start.elapsed();
+    let (settled, looked_up) = (load.start.elapsed(), Some(load.looked_up() - looked_up));
     if !stays_down {
         recovery = measurement.recovery(struck..settled).await?;
     }
@@ -186,7 +191,8 @@ async fn episode(
         down: struck..if stays_down { undone } else { settled },
         rejoin: stays_down.then_some(undone..settled),
         recovery,
-        looked_up: Some(load.looked_up() - looked_up),
+        looked_up,
+        timeout_ms: load.shared.timeout_ms.load(Relaxed),
     })
 }
 

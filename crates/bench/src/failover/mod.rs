@@ -73,7 +73,7 @@ impl Record {
     fn report(&self, episodes: &[Episode], workload: &Workload, chart: &Chart) -> Result<()> {
         let Self { summary, samples, probes } = self;
         let waits: Vec<_> = episodes.iter().map(|one| Waits::of(one, samples, probes)).collect();
-        waits::print(&waits, workload.timeout_ms.unwrap_or_default());
+        waits::print(&waits);
         std::fs::write(&chart.path, chart::draw(samples, episodes, &waits))
             .with_context(|| format!("cannot write {}", chart.path.display()))?;
         println!("chart: {}", chart.path.display());

@@ -25,6 +25,8 @@ pub struct Episode {
     pub rejoin: Option<Range<Duration>>,
     pub recovery: Recovery,
     pub looked_up: Option<u64>,
+    /// How long clients would wait for a silent node.
+    pub timeout_ms: u64,
 }
 
 /// The longest wait of each kind of client, or none if there was no such client.
@@ -43,6 +45,7 @@ pub struct Waits {
     calm_ms: Option<f64>,
     calm_bystander_ms: Option<f64>,
     outcomes_looked_up: Option<u64>,
+    timeout_ms: u64,
     phases: Vec<Phase>,
     counts: Counts,
 }
@@ -77,6 +80,7 @@ impl Waits {
             calm_ms: longest(samples, is_calm),
             calm_bystander_ms: longest(&probes.commits, is_calm),
             outcomes_looked_up: episode.looked_up,
+            timeout_ms: episode.timeout_ms,
             phases: episode.recovery.phases.clone(),
             counts: episode.recovery.counts,
         }
@@ -118,7 +122,7 @@ pub fn p99(waits: &mut [Duration]) -> Duration {
 }
 
 /// Prints the median and the worst of each figure, for each kind of fault.
-pub fn print(all: &[Waits], timeout_ms: u64) {
+pub fn print(all: &[Waits]) {
     for waits in all.chunk_by(|a, b| a.fault == b.fault) {
         let title = format!("{} x {}", waits[0].fault, waits.len());
         println!("\n{title:<44}{:>10}{:>10}", "median", "worst");
@@ -131,6 +135,7 @@ pub fn print(all: &[Waits], timeout_ms: u64) {
                 println!("  {name:<42}{median:>10.digits$}{worst:>10.digits$}");
             }
         };
+        let timeout_ms = waits[0].timeout_ms;
         row("bystander wait, ms", &|waits| waits.bystander_ms);
         row("survivor wait, ms", &|waits| waits.survivor_ms);
         row(&format!("orphan wait, ms (timeout {timeout_ms})"), &|waits| waits.orphan_ms);
@@ -165,6 +170,7 @@ mod tests {
             rejoin: Some(ms(3000)..ms(4000)),
             recovery: Recovery::default(),
             looked_up: None,
+            timeout_ms: 0,
         };
         let samples = [
             sample(500, 7, 1),

@@ -15,7 +15,7 @@ use crate::options::{Fault, Watch};
 
 pub async fn watch(mut options: Watch) -> Result<()> {
     ensure!(options.workload.rate.is_some(), "a pause is measured at a fixed rate: pass --rate");
-    options.workload.timeout_ms.get_or_insert(SILENT_TIMEOUT_MS);
+    let timeout_ms = *options.workload.timeout_ms.get_or_insert(SILENT_TIMEOUT_MS);
     let measurement = Measurement::start(&options.url, &options.workload).await?;
     measurement.load.run_for(Duration::from_secs_f64(options.duration)).await?;
 
@@ -31,6 +31,7 @@ pub async fn watch(mut options: Watch) -> Result<()> {
             recovery: measurement.recovery(first_half).await?,
             down,
             looked_up: None,
+            timeout_ms,
         });
     }
     measurement.finish().await?.report(&episodes, &options.workload, &options.chart)

@@ -12,6 +12,7 @@ mod settle;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use baton_host::{planted, rare, until_true};
 use baton_membership::Channel;
@@ -26,6 +27,10 @@ use self::logs::{Logs, read_by};
 use self::reports::{Phase, Reports};
 use crate::Cache;
 use crate::buckets::Counted;
+
+/// About 0.2 ms of work, and the rest after it.
+const TABULATED_AT_ONCE: usize = 7000;
+const TABULATION_REST: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -159,34 +164,57 @@ impl Cache {
     pub(crate) fn recover(&self, mut inbox: Inbox) {
         let run = inbox.run.clone();
         self.spawn_in(&run.clone(), async move |cache: Self| {
-            join(cache.remaster(&run.view), cache.replay_logs(&run.view, &mut inbox)).await;
+            let view = &*run.view;
+            let ((), has_logs) =
+                join(cache.remaster(view), cache.scan_logs(view, &mut inbox)).await;
+            cache.tabulate(view).await;
+            if has_logs {
+                cache.replay_logs(view, &mut inbox).await;
+            }
         });
     }
 
     async fn remaster(&self, view: &View) {
         let recovery = &self.0.recovery;
         until_true(&recovery.progress, || recovery.rebuilding.load(SeqCst) == 0).await;
-        let mut locks = 0;
         recovery.reports.lock().end(view, Phase::Remaster);
-        for id in self.0.buckets.ids() {
-            locks += self.latch(id, |shard| {
-                shard.bucket.flush_doomed();
-                shard.bucket.locks_mastered()
-            });
+        if self.0.occupancy.has_doomed() {
+            self.0.buckets.ids().for_each(|id| self.latch(id, |shard| shard.bucket.flush_doomed()));
         }
-        recovery.reports.lock().count_locks(view, locks);
+    }
+
+    /// Returns whether there are logs to replay, and they could be read.
+    async fn scan_logs(&self, view: &View, inbox: &mut Inbox) -> bool {
+        if view.unretired.is_empty() {
+            return false;
+        }
+        rare!("recovery: the scan begins");
+        let scanned = self.scan(view, inbox).await;
+        match &scanned {
+            Ok(()) => self.0.recovery.reports.lock().end(view, Phase::Scan),
+            Err(cause) => tracing::error!(cause, "a dead node's log cannot be read"),
+        }
+        scanned.is_ok()
+    }
+
+    /// Everything is served by now, so this takes only a small part of a worker's time.
+    async fn tabulate(&self, view: &View) {
+        let (reports, mut total, mut since_rest) = (&self.0.recovery.reports, 0, 0);
+        for id in self.mastered(view) {
+            let (rebuilt, locks) =
+                self.latch(id, |shard| (shard.bucket.tabulate(), shard.bucket.locks_mastered()));
+            reports.lock().count_rebuilt(rebuilt);
+            (total, since_rest) = (total + locks, since_rest + rebuilt);
+            if since_rest >= TABULATED_AT_ONCE {
+                since_rest = 0;
+                baton_host::sleep(TABULATION_REST).await;
+            }
+        }
+        reports.lock().count_locks(total);
     }
 
     async fn replay_logs(&self, view: &View, inbox: &mut Inbox) {
         let (life, reports) = (&self.0.life, &self.0.recovery.reports);
-        if view.unretired.is_empty() {
-            return;
-        }
-        rare!("recovery: the scan begins");
-        if let Err(cause) = self.scan(view, inbox).await {
-            return tracing::error!(cause, "a dead node's log cannot be read");
-        }
-        reports.lock().end(view, Phase::Scan);
         rare!("recovery: the replay begins");
         self.settle(view).await;
         reports.lock().end(view, Phase::Replay);
@@ -210,7 +238,7 @@ impl Cache {
         self.0.life.set_bucket_locks(locks.sum::<usize>() / ids.len().max(1));
     }
 
-    fn mastered(&self, view: &View) -> Vec<BucketId> {
+    pub(crate) fn mastered(&self, view: &View) -> Vec<BucketId> {
         let ids = self.0.buckets.ids();
         ids.filter(|&id| view.assignment(id).master == self.0.life.id()).collect()
     }

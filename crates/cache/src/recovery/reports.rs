@@ -61,8 +61,14 @@ impl Reports {
         }
     }
 
-    pub(super) fn count_locks(&mut self, view: &View, locks: usize) {
-        if let Some((_, report)) = self.recent.back_mut().filter(|(_, r)| r.view == view.number) {
+    pub(super) fn count_rebuilt(&mut self, locks: usize) {
+        if let Some((_, report)) = self.recent.back_mut() {
+            report.locks_touched += locks as u64;
+        }
+    }
+
+    pub(super) fn count_locks(&mut self, locks: usize) {
+        if let Some((_, report)) = self.recent.back_mut() {
             report.locks_total = locks as u64;
         }
     }
@@ -87,13 +93,11 @@ impl Reports {
 
 impl Recovery {
     pub(crate) fn note(&self, event: Event) {
-        let touched = match event {
-            Event::Rebuilt { locks } => locks as u64,
-            Event::LockRepaired => 1,
-            Event::Settled => return self.progress.notify_waiters(),
-        };
-        if let Some(report) = self.reports.lock().running() {
-            report.locks_touched += touched;
+        match event {
+            Event::LockRepaired => {
+                self.reports.lock().running().into_iter().for_each(|it| it.locks_touched += 1);
+            }
+            Event::Settled => self.progress.notify_waiters(),
         }
     }
 

@@ -145,24 +145,22 @@ impl Holder {
 
     /// Tells a bucket's new master what is held here, and starts every request again (rule 11).
     pub(crate) fn report(&mut self, cx: &mut Context) {
-        let mut report = Report {
-            shared: self.bare_shared.keys().copied().collect(),
-            exclusive: self.bare_exclusive.keys().copied().collect(),
-            images: Vec::new(),
-        };
-        let mut busy = Vec::new();
+        let (mut shared, mut exclusive, mut images, mut busy) =
+            <(Vec<_>, Vec<_>, Vec<_>, Vec<_>)>::default();
         for (&block, frame) in self.frames.iter_mut() {
             match frame.mode {
-                Some(Mode::Shared) => report.shared.push(block),
-                Some(Mode::Exclusive) => report.exclusive.push(block),
-                None => report.images.extend(frame.image().map(|version| (block, version))),
+                Some(Mode::Shared) => shared.push(block),
+                Some(Mode::Exclusive) => exclusive.push(block),
+                None => images.extend(frame.image().map(|version| (block, version))),
             }
             if let Some(traffic) = &mut frame.traffic {
                 (traffic.order, traffic.requested) = (None, false);
                 busy.push(block);
             }
         }
-        cx.send(cx.assignment.master, Message::Report(report));
+        let shared = self.bare_shared.keys().copied().chain(shared).collect();
+        let exclusive = self.bare_exclusive.keys().copied().chain(exclusive).collect();
+        cx.send(cx.assignment.master, Message::Report(Report { shared, exclusive, images }));
         busy.into_iter().for_each(|block| self.advance(cx, block));
     }
 

@@ -23,6 +23,7 @@ pub(crate) struct Master {
     directory: Directory,
     work: BlockMap<Work>,
     dead: DeadLogs,
+    is_tabulated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -74,6 +75,7 @@ impl Master {
             directory: Directory::default(),
             work: BlockMap::default(),
             dead: DeadLogs::new(&cx.roster.view),
+            is_tabulated: false,
         }
     }
 
@@ -87,6 +89,12 @@ impl Master {
 
     pub(crate) fn is_rebuilding(&self) -> bool {
         matches!(self.stage, Stage::Rebuilding(_))
+    }
+
+    /// Returns how many locks the rebuild has brought, if this is the first call since.
+    pub(crate) fn tabulate(&mut self, cx: &Context) -> usize {
+        self.directory.tabulate(&cx.roster);
+        if std::mem::replace(&mut self.is_tabulated, true) { 0 } else { self.locks() }
     }
 
     pub(crate) fn report(&mut self, cx: &mut Context, from: LifeId, report: Report) {
@@ -143,7 +151,6 @@ impl Master {
     fn resume(&mut self, cx: &mut Context) {
         if self.stage == Stage::Rebuilding(0) {
             self.stage = Stage::Unscanned;
-            cx.emit(Effect::Event(Event::Rebuilt { locks: self.locks() }));
         }
         if self.stage == Stage::Unscanned {
             self.complete_directory();
@@ -212,7 +219,7 @@ impl Master {
         let holders = self.directory.holders(&cx.roster, block);
         if idle && holders == Some(cx.roster.bit(from)) {
             self.stored_in_full(cx, block);
-            self.directory.remove(block);
+            self.directory.remove(&cx.roster, block);
         } else {
             self.directory.remove_holder(&cx.roster, block, from);
         }

@@ -84,7 +84,7 @@ impl Master {
     /// After a rebuild and pass one, gives an entry to every block that storage may be behind on.
     pub(super) fn complete_directory(&mut self) {
         if let Some(Ok(histories)) = &self.dead.scan {
-            histories.keys().for_each(|&block| self.directory.distrust_storage(block));
+            self.directory.distrust_storage(histories.keys().copied().collect());
             self.stage = Stage::Complete;
         }
     }

@@ -20,6 +20,7 @@ pub async fn nodes(env: &Environment, out: &mut Output) -> Result<()> {
             id = i32::from(member.node.0),
             life = member.life.0,
             address = member.sql,
+            buckets = node.buckets_mastered,
             locks_mastered = node.locks_mastered,
             locks_held = node.locks_held,
             lock_bytes = node.lock_bytes,
