@@ -90,15 +90,22 @@ pub async fn resolve(address: String) -> io::Result<Vec<SocketAddr>> {
     Ok(found)
 }
 
+/// Where BBR is the default, it paces bursts and nearly stops a connection for 200 ms in every ten
+/// seconds. Reno is the one algorithm that Linux lets every program choose instead.
+fn tcp_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_congestion(b"reno")?;
+    Ok(socket)
+}
+
 struct OsListener {
     readable: Readable<net::TcpListener>,
     local: SocketAddr,
 }
 
 pub fn listen(address: SocketAddr) -> io::Result<Box<dyn Listener>> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    let socket = tcp_socket(address)?;
     socket.set_reuse_address(true)?;
-    socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     let socket = net::TcpListener::from(socket);
@@ -126,7 +133,8 @@ struct OsStream {
 }
 
 pub async fn connect(address: SocketAddr) -> io::Result<Arc<dyn Stream>> {
-    stream(tokio::net::TcpStream::connect(address).await?.into_std()?, address)
+    let socket = tokio::net::TcpSocket::from_std_stream(tcp_socket(address)?.into());
+    stream(socket.connect(address).await?.into_std()?, address)
 }
 
 fn stream(socket: net::TcpStream, peer: SocketAddr) -> io::Result<Arc<dyn Stream>> {
