@@ -70,8 +70,33 @@ impl LocalCluster {
             ending: BTreeSet::new(),
             children: (0..storage_servers + nodes).map(|_| None).collect(),
         };
+        cluster.start_missing()?;
+        cluster.dismiss_former_nodes().await?;
         cluster.revive().await?;
         Ok(cluster)
+    }
+
+    /// The folder may be that of a larger cluster, whose members this one could not outvote.
+    async fn dismiss_former_nodes(&mut self) -> Result<()> {
+        let (storage, deadline) = (self.storage_address(), Instant::now() + START_TIMEOUT);
+        loop {
+            let status =
+                self.command().args(["status", "--json", "--storage", &storage]).output()?;
+            if let Ok(status) = serde_json::from_slice::<serde_json::Value>(&status.stdout) {
+                let ids = status["nodes"].as_array().into_iter().flatten().map(|node| &node["id"]);
+                let former = ids.filter(|id| id.as_u64() > Some(self.nodes() as u64));
+                let former = Vec::from_iter(former.map(ToString::to_string)).join(",");
+                if former.is_empty() {
+                    return Ok(());
+                }
+                self.command()
+                    .args(["evict", "--storage", &storage, "--nodes", &former])
+                    .output()?;
+            }
+            self.check_running()?;
+            ensure!(Instant::now() < deadline, "storage does not serve");
+            sleep(Duration::from_millis(20)).await;
+        }
     }
 
     pub fn nodes(&self) -> usize {
