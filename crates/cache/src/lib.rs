@@ -58,6 +58,9 @@ pub struct Config {
     pub horizon: Duration,
     /// How long the log may grow before blocks are stored early. Its reader keeps a copy in memory.
     pub log_bytes: u64,
+    /// How long the chores of a recovery that nobody waits for are put off, so that the backlog
+    /// drains first.
+    pub grace: Duration,
     /// How much of another life's log is read at a time.
     pub read_bytes: u64,
 }
@@ -70,6 +73,7 @@ impl Default for Config {
             uncached_locks: 4 << 20,
             horizon: Duration::from_secs(12),
             log_bytes: 64 << 20,
+            grace: Duration::from_millis(500),
             read_bytes: 256 << 10,
         }
     }
@@ -84,6 +88,7 @@ impl Config {
             uncached_locks: blocks,
             horizon: Duration::from_millis(400),
             log_bytes: 32 << 10,
+            grace: Duration::from_millis(5),
             read_bytes: 1 << 10,
         }
     }

@@ -167,6 +167,7 @@ impl Cache {
             let view = &*run.view;
             let ((), has_logs) =
                 join(cache.remaster(view), cache.scan_logs(view, &mut inbox)).await;
+            baton_host::sleep(cache.0.config.grace).await;
             cache.tabulate(view).await;
             if has_logs {
                 cache.replay_logs(view, &mut inbox).await;

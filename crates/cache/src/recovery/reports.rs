@@ -1,7 +1,7 @@
 //! The record of this node's recent recoveries.
 
 use std::collections::VecDeque;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use baton_host::Instant;
 use baton_locks::Event;
@@ -59,6 +59,11 @@ impl Reports {
             let ms = *end.insert(started.elapsed().as_secs_f64() * 1000.0);
             tracing::info!(view = %view.number, ?phase, ms, "a phase of recovery has ended");
         }
+    }
+
+    /// Whether the members changed less than `time` ago.
+    pub(super) fn is_within(&self, time: Duration) -> bool {
+        self.recent.back().is_some_and(|(started, _)| started.elapsed() < time)
     }
 
     pub(super) fn count_rebuilt(&mut self, locks: usize) {

@@ -150,14 +150,12 @@ impl Master {
         }
     }
 
-    /// Forgets dead holders' clean locks. Before pass one, nobody knows which are clean (rule 13).
+    /// Forgets dead holders' locks, once storage holds all that they changed (rule 13).
     pub(crate) fn sweep(&mut self, cx: &Context) {
-        let scanned = matches!(self.dead.scan, Some(Ok(_))) || planted!("rule-13-sweep-early");
-        if self.dead.unswept && scanned && self.stage == Stage::Complete {
-            let needed =
-                |block| self.work.contains_key(&block) || self.dead.history(block).is_some();
-            self.directory.sweep(&cx.roster, needed);
-            self.dead.unswept = !cx.roster.view.unretired.is_empty();
+        let is_safe = cx.roster.view.unretired.is_empty() || planted!("rule-13-sweep-early");
+        if self.dead.unswept && is_safe && self.stage == Stage::Complete {
+            self.directory.sweep(&cx.roster, |block| self.work.contains_key(&block));
+            self.dead.unswept = false;
         }
     }
 }
