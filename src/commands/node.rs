@@ -32,7 +32,7 @@ pub struct Options {
     /// Memory for blocks [default: a quarter of the memory]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<1>)]
     cache: Option<u64>,
-    /// Worker threads [default: one for each core, up to 8]
+    /// Worker threads [default: one for each core, up to 12]
     #[arg(long, value_name = "N", value_parser = options::threads)]
     threads: Option<usize>,
     /// How long a node may be silent before it is evicted. Give all nodes the same
@@ -54,7 +54,7 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let threads = options.threads.unwrap_or(baton_host::cores().min(8));
+    let threads = options.threads.unwrap_or(baton_host::cores().min(12));
     let config = configure(options)?;
     machine::become_server()?;
     memory::prepare(config.cache.capacity_bytes);

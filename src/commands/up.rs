@@ -44,7 +44,7 @@ pub struct Options {
     /// Each node's memory for blocks [default: an even share of a quarter of the memory]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<1>)]
     cache: Option<u64>,
-    /// Each node's worker threads [default: an even share of half of the cores, up to 8]
+    /// Each node's worker threads [default: an even share of three fifths of the cores, up to 12]
     #[arg(long, value_name = "N", value_parser = options::threads)]
     threads: Option<usize>,
 }
@@ -126,7 +126,7 @@ impl Plan {
             storage,
             nodes: nodes.collect::<Result<_>>()?,
             cache: options.cache.unwrap_or_else(|| memory::available() / 4 / count as u64),
-            threads: options.threads.unwrap_or((baton_host::cores() / 2 / count).clamp(1, 8)),
+            threads: options.threads.unwrap_or((baton_host::cores() * 3 / 5 / count).clamp(1, 12)),
         })
     }
 

@@ -46,8 +46,9 @@ impl Node {
     pub(crate) fn receive_errand(&self, origin: LifeId, number: u64, dispatch: Dispatch) {
         self.note_contended(dispatch.leaf);
         // One worker takes all of a leaf's errands, which then never wait for each other's pins.
-        let inboxes = &self.errands.home.inboxes;
-        let inbox = &inboxes[(dispatch.leaf.0 % inboxes.len() as u64) as usize];
+        let workers = baton_host::workers_for_clients();
+        let worker = workers.start + dispatch.leaf.0 as usize % workers.len();
+        let inbox = &self.errands.home.inboxes[worker];
         let arrival = (origin, number, dispatch);
         if inbox.update(|inbox| inbox.as_mut().map(|inbox| inbox.push_back(arrival))).is_none() {
             self.deliver_back(origin, number, Delivery::Declined(Bytes::new()));
