@@ -45,12 +45,12 @@ ferrowing() {
 }
 run_pgbench() {
     client pgbench -n -M prepared -j "$(clamp $((cores / 2)) 16)" \
-        --log --log-prefix "$scratch/seconds" --aggregate-interval 1 "$@" "$url" || return
+        --log --log-prefix "$scratch/waits" "$@" "$url" || return
     tps=$(figure '^tps = \([0-9]*\).*')
-    longest_ms=$(awk '$6 > most { most = $6 } END { printf "%d", most / 1000 }' "$scratch"/seconds.*)
-    rm "$scratch"/seconds.*
+    longest_ms=$(awk '$3 > most { most = $3 } END { printf "%d", most / 1000 }' "$scratch"/waits.*)
+    rm "$scratch"/waits.*
     [[ $(figure '^number of failed transactions: \([0-9]*\).*') == 0 ]] || {
-        echo "some of pgbench's transactions failed" >&2
+        echo "pgbench ran no transactions, or some failed" >&2
         return 1
     }
 }
