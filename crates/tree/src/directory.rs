@@ -67,20 +67,6 @@ impl Forest {
         Ok(listed.map(|entry| (entry.tree, entry.note)).collect())
     }
 
-    pub async fn set_note(&self, tree: Tree, note: &[u8]) -> Result<()> {
-        let key = tree.id.key();
-        loop {
-            let mut leaf = self.write(Tree::DIRECTORY, &key).await?;
-            let old = leaf.get(&key).filter(|value| value[DROPPED] == 0);
-            let value = [&old.ok_or(TreeError::Dropped(tree.id))?[..NOTE], note].concat();
-            if leaf.put(&key, &value).is_ok() {
-                return Ok(());
-            }
-            drop(leaf);
-            self.make_room(Tree::DIRECTORY, &key, value.len()).await?;
-        }
-    }
-
     /// Drops a tree with its overflow values, unless that has been done. Its blocks are freed in
     /// the background. Whoever still uses it finds it whole or gets [`TreeError::Dropped`].
     pub async fn drop_tree(&self, tree: Tree) -> Result<()> {

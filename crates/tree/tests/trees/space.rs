@@ -78,8 +78,7 @@ fn a_dropped_tree_gives_back_every_block() {
             let tree = forest.create_tree(b"born").await.unwrap();
             load(&forest, tree, 0..5000).await;
             forest.put_overflow(tree, b"note", &[1; 20_000]).await.unwrap();
-            forest.set_note(tree, b"doomed").await.unwrap();
-            assert!(forest.trees().await.unwrap().contains(&(tree, b"doomed".to_vec())));
+            assert!(forest.trees().await.unwrap().contains(&(tree, b"born".to_vec())));
 
             forest.drop_tree(tree).await.unwrap();
             assert_eq!(forest.trees().await.unwrap().len(), 1);
