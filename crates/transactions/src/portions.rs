@@ -69,3 +69,40 @@ impl Portions {
         Some(worker.left.split_off(1, step).next)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use parking_lot::Mutex;
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    /// The keys that these workers get, if they come in this order and `pause` apart.
+    fn keys(takers: &'static [usize], pause: Duration) -> Vec<i64> {
+        baton_simhost::run(1, async move {
+            let shared =
+                Arc::new(Mutex::new((Portions::new(2), Range { next: 1, count: 1 << 20 })));
+            let mut keys = Vec::new();
+            for &taker in takers {
+                let (shared, (sender, key)) = (shared.clone(), oneshot::channel());
+                baton_host::spawn_on(taker, async move || {
+                    let (portions, common) = &mut *shared.lock();
+                    sender.send(portions.take(Some(common), 1)).unwrap();
+                });
+                keys.extend(key.await.unwrap());
+                baton_host::sleep(pause).await;
+            }
+            keys
+        })
+    }
+
+    #[test]
+    fn keys_are_in_order_unless_workers_crowd() {
+        const IN_TURNS: &[usize] = &[0, 1, 0, 1, 0, 1, 0, 1];
+        assert_eq!(keys(IN_TURNS, BRISK), [1, 2, 3, 4, 5, 6, 7, 8]);
+        assert_eq!(keys(&[1, 1, 1, 1, 1, 1, 1, 0], Duration::ZERO), [1, 2, 3, 4, 5, 6, 7, 8]);
+        assert_eq!(keys(IN_TURNS, Duration::ZERO), [1, 2, 3, 4, 5, 4101, 6, 4102]);
+    }
+}
