@@ -8,6 +8,7 @@ mod error;
 mod frame;
 mod handshake;
 mod lobby;
+mod packing;
 mod receiver;
 mod secret;
 mod sender;
