@@ -113,7 +113,16 @@ impl Forest {
 
     /// The leaf that covers `key`, if the inner blocks that are at hand are to be believed.
     pub fn guess_leaf(&self, tree: Tree, key: &[u8]) -> Option<BlockId> {
-        match self.guess(tree, 0, Target::At(key)) {
+        self.guess_leaf_at(tree, Target::At(key))
+    }
+
+    /// The same for the leaf with the highest keys.
+    pub fn guess_last_leaf(&self, tree: Tree) -> Option<BlockId> {
+        self.guess_leaf_at(tree, Target::End)
+    }
+
+    fn guess_leaf_at(&self, tree: Tree, target: Target<'_>) -> Option<BlockId> {
+        match self.guess(tree, 0, target) {
             Guess::Try(leaf) => Some(leaf),
             Guess::Missing(_) | Guess::Stale => None,
         }

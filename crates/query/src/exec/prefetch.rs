@@ -36,8 +36,8 @@ pub async fn prefetch(
     }
 }
 
-/// Counts a use of each leaf whose rows the statement finds by their key, and returns the most
-/// used of those that are contended.
+/// Counts a use of each leaf whose rows the statement finds by their key, or that it inserts
+/// into, and returns the most used of those that are contended.
 pub fn hottest_leaf(
     env: &dyn Environment,
     prepared: &Prepared,
@@ -45,8 +45,13 @@ pub fn hottest_leaf(
     database: &Database,
 ) -> Option<HotLeaf> {
     let weigh = |Place(table, index, prefix): &Place| {
-        let index = Some(&table.indexes[*index]).filter(|index| index.tree == table.tree)?;
-        database.weigh(index.tree, &key_prefix(index, prefix), prepared.writes())
+        let index = &table.indexes[*index];
+        let (tree, key) = (index.tree, key_prefix(index, prefix));
+        match prepared.plan.root.operator {
+            Operator::Insert(_) => database.weigh_insert(tree, &key),
+            _ if tree == table.tree => database.weigh(tree, &key, prepared.writes()),
+            _ => None,
+        }
     };
     places(env, prepared, parameters).iter().filter_map(weigh).max()
 }

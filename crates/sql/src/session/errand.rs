@@ -99,7 +99,14 @@ impl Conversation<'_> {
             return Ok(());
         };
         let Some(pipeline) = self.whole_transaction() else { return Ok(()) };
-        let hottest = pipeline.iter().filter_map(|bound| self.weigh(&env, bound)).max();
+        // All of a table's inserts may meet at an edge, so it counts only where nothing else can.
+        let inserts = |bound: &&Bound| {
+            bound.plan.as_ref().is_some_and(|plan| plan.prepared.command() == Command::Insert)
+        };
+        let only_inserts = pipeline.iter().all(|bound| bound.plan.is_none() || inserts(&bound));
+        self.state.transaction_time.set(self.state.statement_time.get());
+        let weighed = pipeline.iter().filter(|bound| only_inserts || !inserts(bound));
+        let hottest = weighed.filter_map(|bound| self.weigh(&env, bound)).max();
         match hottest.and_then(|leaf| Some((leaf, env.service.database.home_of(leaf)?))) {
             Some((leaf, home)) => Box::pin(self.send_errand(&env, pipeline, leaf, home)).await,
             None => Ok(()),
@@ -176,7 +183,7 @@ impl Conversation<'_> {
 
     /// The statement's hottest contended leaf.
     fn weigh(&self, env: &Environment, bound: &Bound) -> Option<HotLeaf> {
-        let plan = bound.plan.as_ref().filter(|plan| plan.prepared.command() != Command::Insert)?;
+        let plan = bound.plan.as_ref()?;
         let bind = self.bind_at(bound.at);
         let params = bind.params.iter().map(Option::as_deref);
         let params = decode(env, &bound.prepared.types, &bind.param_formats, params).ok()?;

@@ -4,6 +4,9 @@
 //! home is the master of its lock, which all nodes agree on with no message. Each period begins
 //! with one transaction that fetches the leaf after all, so a leaf that only one node still uses
 //! ends up on that node, and a stale parent is noticed.
+//!
+//! An index on the time has all inserts meet in its last leaf, which is a new one every moment. So
+//! that *edge* is counted as one leaf, under the address of its tree's root.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -22,6 +25,7 @@ const ENTRIES: usize = 1 << 13;
 pub struct HotLeaf {
     uses: u32,
     pub(super) id: BlockId,
+    pub(super) is_edge: bool,
 }
 
 /// Each leaf has one place, which it shares with others. Races lose a count now and then.
@@ -94,16 +98,31 @@ impl Node {
 impl Database {
     /// Counts a use of the key's leaf, and returns the leaf if it is contended. It takes no wait.
     pub fn weigh(&self, tree: Tree, key: &[u8], for_write: bool) -> Option<HotLeaf> {
-        let (node, id) = (&self.0, self.forest().guess_leaf(tree, key)?);
-        let needed = Some(if for_write { Mode::Exclusive } else { Mode::Shared });
+        let leaf = self.forest().guess_leaf(tree, key)?;
+        let mode = if for_write { Mode::Exclusive } else { Mode::Shared };
+        let uses = self.count_use(leaf, leaf, mode)?;
+        Some(HotLeaf { uses, id: leaf, is_edge: false })
+    }
+
+    /// The same for a new key, which counts only if it goes to the tree's edge.
+    pub fn weigh_insert(&self, tree: Tree, key: &[u8]) -> Option<HotLeaf> {
+        let leaf = self.forest().guess_leaf(tree, key);
+        let leaf = leaf.filter(|_| leaf == self.forest().guess_last_leaf(tree))?;
+        let uses = self.count_use(tree.root, leaf, Mode::Exclusive)?;
+        Some(HotLeaf { uses, id: tree.root, is_edge: true })
+    }
+
+    /// Counts a use of `leaf` under the address `id`, and returns the uses if it is contended.
+    fn count_use(&self, id: BlockId, leaf: BlockId, needed: Mode) -> Option<u32> {
+        let node = &self.0;
         let is_contended = |entry: &Entry| entry.misses > node.config.misses_before_errands;
         let entry = node.change_heat(id, |entry| {
             entry.uses = entry.uses.saturating_add(1);
-            if !is_contended(entry) && node.cache.mode(id) < needed {
+            if !is_contended(entry) && node.cache.mode(leaf) < Some(needed) {
                 entry.misses += 1;
             }
         });
-        entry.filter(is_contended).map(|entry| HotLeaf { uses: entry.uses, id })
+        entry.filter(is_contended).map(|entry| entry.uses)
     }
 
     /// The leaf's home, unless that is this node.

@@ -26,6 +26,7 @@ use crate::Xid;
 pub struct Dispatch {
     /// The leaf that it was sent for.
     leaf: BlockId,
+    is_edge: bool,
     /// `None` if it only reads.
     stub: Option<Stub>,
     request: Bytes,

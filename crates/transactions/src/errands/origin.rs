@@ -104,7 +104,8 @@ impl Connection {
     ) -> Result<Delivery, OutcomeUnknown> {
         let (node, declined) = (self.node(), Delivery::Declined(Bytes::new()));
         let deliver = async |stub| {
-            let delivering = node.deliver(home, Dispatch { leaf: leaf.id, stub, request });
+            let delivering = node
+                .deliver(home, Dispatch { leaf: leaf.id, is_edge: leaf.is_edge, stub, request });
             node.life.until_ended(delivering).await?
         };
         if !writes {
