@@ -60,10 +60,13 @@ pub fn run(options: Options) -> Result<()> {
     memory::prepare(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
-        let Some(node) = machine::unless(&mut stop, Node::start(config)).await.transpose()? else {
+        let Some(mut node) = machine::unless(&mut stop, Node::start(config)).await.transpose()?
+        else {
             return Ok(());
         };
-        stop.await;
+        if let Some(refusal) = machine::unless(stop, node.refusal()).await {
+            return Err(refusal.into());
+        }
         tracing::info!("leaving the cluster; signal again to stop at once");
         machine::unless(machine::stop_signal(), node.leave()).await;
         Ok(())

@@ -1,9 +1,15 @@
 //! A mistake gets one line that says what to do.
 
+use std::fs::File;
+use std::io::{Read, Write};
 use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::process::Command;
 
-use crate::harness::{Cluster, assert_advises, baton, free_address};
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, assert_advises, baton, free_address, output};
 
 fn node(storage: &str, sql: &str, peer: &str) -> Command {
     baton(&format!("node --id 9 --threads 1 --storage {storage} --sql {sql} --peer {peer}"))
@@ -66,4 +72,51 @@ fn a_low_file_limit() {
         limited.args(command.get_args()).env("BATON_SECRET", "the tests' secret");
         assert_advises(&mut limited, "raise `ulimit -Hn`");
     }
+}
+
+/// Raises the byte at `at`, in a file that starts with `length` bytes under one checksum.
+fn raise_version(path: &Path, length: usize, at: usize) {
+    let (file, mut bytes) = (File::options().read(true).write(true).open(path), vec![0; length]);
+    let file = file.unwrap();
+    file.read_exact_at(&mut bytes, 0).unwrap();
+    bytes[at] += 1;
+    let sum = baton_model::checksum(&bytes[4..]);
+    file.write_all_at(&[&sum.to_le_bytes(), &bytes[4..]].concat(), 0).unwrap();
+}
+
+#[test]
+fn newer_stored_formats() {
+    let (mut cluster, scratch) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    cluster.stop_node(0, Signal::TERM);
+    let (backup, mut newer) = (scratch.path().join("backup"), Cluster::plan(0));
+    cluster.operate(&format!("backup --to {}", backup.display()));
+    let mut restore = baton(&format!("restore --from {} --dir", backup.display()));
+    output(restore.arg(newer.folder()));
+
+    raise_version(&newer.folder().join("blocks/0000000000000000"), 8192, 48);
+    newer.start_storage();
+    let mut node = node(&newer.storage, &free_address(), &free_address());
+    assert_advises(node.env("BATON_LOG", "error"), "run the release of Baton that wrote it");
+
+    newer.kill_mirror(0);
+    for name in ["control.0", "control.1"] {
+        raise_version(&newer.folder().join(name), 512, 24);
+    }
+    let mut storage = baton(&format!("storage --listen {} --dir", newer.storage));
+    assert_advises(storage.arg(newer.folder()), "use the release that wrote it");
+}
+
+#[test]
+fn a_newer_protocol() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let server = std::thread::spawn(move || {
+        let (mut stream, mut hello) = (listener.accept().unwrap().0, [0; 53]);
+        stream.read_exact(&mut hello).unwrap();
+        hello[16] += 1;
+        stream.write_all(&hello).unwrap();
+        stream
+    });
+    assert_advises(&mut baton(&format!("status --storage {address}")), "run the same release");
+    server.join().unwrap();
 }

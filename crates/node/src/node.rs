@@ -21,6 +21,9 @@ use crate::{http, operator, ports};
 const DRAIN_TIME: Duration = Duration::from_secs(5);
 const CHECKPOINT_TIME: Duration = Duration::from_secs(3);
 
+/// The SQLSTATE with which each layer refuses a stored format.
+const UNKNOWN_FORMAT: &str = "0A000";
+
 pub struct Config {
     /// Its `sql` is the address at which this node serves clients.
     pub membership: baton_membership::Config,
@@ -44,6 +47,8 @@ impl Config {
 pub enum StartError {
     #[error("cannot listen on {address}: {cause}; choose another {flag} address")]
     Listen { flag: &'static str, address: String, cause: std::io::Error },
+    #[error("{0}: run the release of Baton that wrote it")]
+    Format(String),
     #[error(transparent)]
     Membership(#[from] baton_membership::StartError),
 }
@@ -101,7 +106,7 @@ impl State {
 /// Dropping it stops the node from taking new connections and new lives.
 pub struct Node {
     state: Arc<State>,
-    living: Task<()>,
+    living: Task<StartError>,
     _ports: Vec<Task<()>>,
 }
 
@@ -140,6 +145,11 @@ impl Node {
         self.state.current()
     }
 
+    /// Waits until the node finds a database that it cannot read. It then takes no further life.
+    pub async fn refusal(&mut self) -> StartError {
+        (&mut self.living).await
+    }
+
     /// Lets open transactions finish, stores what is dirty here, and leaves the cluster. The others
     /// then have nothing to replay, and no client is left with an unknown outcome.
     pub async fn leave(self) {
@@ -159,7 +169,7 @@ async fn live(
     state: Arc<State>,
     cache: baton_cache::Config,
     transactions: baton_transactions::Config,
-) {
+) -> StartError {
     let membership = state.membership();
     loop {
         let life = membership.join().await;
@@ -175,12 +185,16 @@ async fn live(
             if matches!(opened, Err(baton_transactions::Error::Evicted)) {
                 life.end_as_fenced();
             }
-            opened.map_err(|error| error.to_string())?;
-            attachment.serve().await.map_err(|error| error.to_string())
+            opened.map_err(|error| (error.sqlstate(), error.to_string()))?;
+            attachment.serve().await.map_err(|error| (error.state.code(), error.to_string()))
         };
         match life.until_ended(open).await {
             Ok(Ok(())) => tracing::info!(life = %life.id(), "serving clients"),
-            Ok(Err(error)) => life.end(format!("it could not open the database: {error}")),
+            Ok(Err((UNKNOWN_FORMAT, error))) => {
+                life.leave().await;
+                return StartError::Format(error);
+            }
+            Ok(Err((_, error))) => life.end(format!("it could not open the database: {error}")),
             Err(_evicted) => {}
         }
         life.ended().await;

@@ -170,7 +170,7 @@ impl Node {
         match stored.as_deref() {
             Some([FORMAT]) => Ok(()),
             None => Ok(forest.put(system::SEQUENCES, &[], &[FORMAT]).await?),
-            Some(other) => Err(Error::Damaged(format!(
+            Some(other) => Err(Error::Format(format!(
                 "the database's rows have format {other:?}, and this program reads {FORMAT}"
             ))),
         }

@@ -50,6 +50,9 @@ pub enum Error {
     TreeDropped,
     #[error("{0}")]
     Damaged(String),
+    /// Another release wrote the database.
+    #[error("{0}")]
+    Format(String),
 }
 
 impl Error {
@@ -77,6 +80,7 @@ impl Error {
             Self::FutureXid(_) => "22023",
             Self::DiskFull => "53100",
             Self::Damaged(_) => "XX001",
+            Self::Format(_) => "0A000",
         }
     }
 }
@@ -104,7 +108,7 @@ impl From<TreeError> for Error {
             TreeError::Dropped(_) => Self::TreeDropped,
             TreeError::KeyTooLong { len, max } => Self::KeyTooLong { len, max },
             TreeError::CellTooLong { len, max } => Self::ValueTooLong { len, max },
-            TreeError::Format { .. } => Self::Damaged(error.to_string()),
+            TreeError::Format { .. } => Self::Format(error.to_string()),
         }
     }
 }
