@@ -115,8 +115,10 @@ fn run(seed: u64, mirrors: usize, planted: Option<&str>) -> Option<String> {
 }
 
 fn sweep(mirrors: usize) {
-    let count = std::env::var("BATON_SEEDS").map_or(10, |count| count.parse().unwrap());
-    let failures = (0..count).filter_map(|seed| Some((seed, run(seed, mirrors, None)?)));
+    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..10".into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is like 0..1000");
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let failures = seeds.filter_map(|seed| Some((seed, run(seed, mirrors, None)?)));
     assert_eq!(Vec::from_iter(failures), []);
 }
 
