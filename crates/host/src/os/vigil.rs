@@ -15,8 +15,9 @@ use futures::future::LocalBoxFuture;
 
 /// A little more than a round trip to another process.
 const VIGIL: Duration = Duration::from_micros(200);
-/// After losing its core, a loop keeps no vigil for this many times as long as it lost it.
-const CROWDED_FOR: u32 = 100;
+/// After losing its core for longer than this, a loop keeps no vigil for some times as long.
+const LONG_LOSS: Duration = Duration::from_millis(1);
+const CROWDED_FOR: u32 = 20;
 const LONGEST_CROWDED: Duration = Duration::from_secs(1);
 
 thread_local!(static HAS_WORKED: Cell<bool> = const { Cell::new(false) });
@@ -58,7 +59,7 @@ impl Vigil {
         } else if now < self.ends {
             std::thread::yield_now();
             let lost = now.elapsed();
-            if lost > VIGIL {
+            if lost > LONG_LOSS {
                 self.crowded_until = now + (lost * CROWDED_FOR).min(LONGEST_CROWDED);
             }
         }
