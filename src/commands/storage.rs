@@ -18,6 +18,9 @@ pub struct Options {
     /// The three servers of the mirror set, this one included
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = options::address)]
     mirrors: Vec<String>,
+    /// Go on from this mirror alone, because both other folders are lost. Recent commits may be too
+    #[arg(long, conflicts_with = "mirrors")]
+    sole_survivor: bool,
     /// Memory for recent blocks and log appends [default: an eighth of the memory, up to 6GiB]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<8>)]
     cache: Option<u64>,
@@ -30,6 +33,7 @@ pub fn run(options: Options) -> Result<()> {
     let bytes = options.cache.unwrap_or_else(|| (memory::available() / 8).min(6 << 30)) as usize;
     let config = ServerConfig {
         mirrors: options.mirrors,
+        sole_survivor: options.sole_survivor,
         cache_bytes: bytes / 3 * 2,
         log_memory: bytes / 3,
         ..ServerConfig::new(options.dir, options.listen, options::secret()?)

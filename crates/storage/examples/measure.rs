@@ -1,6 +1,6 @@
 //! Measures the storage service alone, in one process, over loopback and a temporary folder.
 //!
-//! `cargo run --release -p baton-storage --example measure`
+//! `cargo run --release -p baton-storage --example measure [MIRRORS]`
 
 use std::time::Duration;
 
@@ -23,10 +23,25 @@ const BLOCKS: u64 = 1 << 17;
 fn main() {
     let folder = tempfile::tempdir().expect("a temporary folder");
     let secret = Secret::new("only this process knows it");
-    baton_host::run(8, async {
-        let config = ServerConfig::new(folder.path(), "127.0.0.1:0", secret.clone());
-        let server = Server::start(config).await.expect("the server starts");
-        let address = server.local_addr().to_string();
+    baton_host::run(1, async {
+        let mirrors = std::env::args().nth(1).map_or(1, |count| count.parse().expect("1 or 3"));
+        let free_address = |_| {
+            let listener = baton_host::listen(([127, 0, 0, 1], 0).into()).expect("a free port");
+            listener.local_addr().to_string()
+        };
+        let addresses: Vec<_> = (0..mirrors).map(free_address).collect();
+        for (index, address) in addresses.iter().enumerate() {
+            let config = ServerConfig {
+                mirrors: addresses.clone(),
+                cache_bytes: BLOCKS as usize * 8192 / 8,
+                ..ServerConfig::new(folder.path().join(index.to_string()), address, secret.clone())
+            };
+            in_own_process(4, async || {
+                panic!("{}", Server::start(config).await.expect("a server").run().await)
+            });
+        }
+        baton_host::sleep(Duration::from_secs(2)).await;
+        let address = addresses.join(",");
         let nodes = Nodes { address, secret };
         let storage = nodes.connect().await;
         set_members(&storage, NODES).await;
@@ -42,6 +57,8 @@ fn main() {
         }
         println!("1 GiB of new blocks in order: {:.0?}", started.elapsed());
         report("random reads, 16 nodes", nodes.run(1..=NODES, reads).await);
+        report("16 random reads at once, 16 nodes", nodes.run(1..=NODES, many_reads).await);
+        report("random writes of 64 blocks", nodes.run(1..=NODES, writes).await);
         let (commits, blocks) =
             futures::join!(nodes.run(1..=NODES, appends), nodes.run(1..=4, writes));
         report("1 KiB appends, 16 nodes, beside", commits);
@@ -70,6 +87,12 @@ fn main() {
     });
 }
 
+/// Runs `main` on workers that it shares with nobody.
+#[allow(clippy::disallowed_methods)]
+fn in_own_process(workers: usize, main: impl AsyncFnOnce() + Send + 'static) {
+    std::thread::spawn(move || baton_host::run(workers, main()));
+}
+
 struct Nodes {
     address: String,
     secret: Secret,
@@ -90,17 +113,11 @@ impl Nodes {
         let node = |life| {
             let (done, result) = oneshot::channel();
             let nodes = Self { address: self.address.clone(), secret: self.secret.clone() };
-            drop(baton_host::blocking(move || {
-                std::thread::scope(|scope| {
-                    scope.spawn(move || {
-                        baton_host::run(1, async {
-                            let session = nodes.connect().await.session(LifeId(life));
-                            baton_host::sleep_until(start).await;
-                            let _ = done.send(work(session).await);
-                        });
-                    });
-                });
-            }));
+            in_own_process(1, async move || {
+                let session = nodes.connect().await.session(LifeId(life));
+                baton_host::sleep_until(start).await;
+                let _ = done.send(work(session).await);
+            });
             result
         };
         join_all(lives.map(node)).await.into_iter().flat_map(|one| one.expect("a result")).collect()
@@ -164,6 +181,14 @@ fn scatter(seed: u64) -> u64 {
 async fn reads(session: Session) -> Vec<Duration> {
     repeat(async |at| assert!(session.read_block(BlockId(scatter(at.as_nanos()))).await.is_ok()))
         .await
+}
+
+async fn many_reads(session: Session) -> Vec<Duration> {
+    repeat(async |at| {
+        let read = |index| session.read_block(BlockId(scatter(at.as_nanos() + index)));
+        assert!(join_all((0..16).map(read)).await.iter().all(Result::is_ok));
+    })
+    .await
 }
 
 async fn writes(session: Session) -> Vec<Duration> {

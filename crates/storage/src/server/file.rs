@@ -8,8 +8,8 @@ use baton_host::disk::{self, ALIGNMENT, AlignedBuffer, OpenOptions};
 use super::ServerError;
 
 pub const LOCK: &str = "lock";
-/// Filling a file in small pieces lets log syncs in between them.
-const FILL_STEP: usize = 256 << 10;
+/// Writing in pieces of this size lets log syncs in between them.
+const PIECE: usize = 256 << 10;
 
 /// Every call blocks.
 #[derive(Clone)]
@@ -50,6 +50,11 @@ impl File {
         self.file.write_at(bytes, offset).map_err(ServerError::io(&self.path))
     }
 
+    pub fn write_in_pieces(&self, bytes: &[u8], offset: u64) -> Result<(), ServerError> {
+        let mut pieces = bytes.chunks(PIECE).zip((offset..).step_by(PIECE));
+        pieces.try_for_each(|(piece, offset)| self.write(piece, offset))
+    }
+
     pub fn sync(&self) -> Result<(), ServerError> {
         self.file.sync().map_err(ServerError::sync(&self.path))
     }
@@ -58,8 +63,8 @@ impl File {
     /// no room, and its sync has no metadata to flush.
     pub fn fill_to(&self, size: u64) -> Result<(), ServerError> {
         let start = self.size()?.next_multiple_of(ALIGNMENT as u64);
-        let zeros = AlignedBuffer::zeroed(FILL_STEP.min(size.saturating_sub(start) as usize));
-        for offset in (start..size).step_by(FILL_STEP) {
+        let zeros = AlignedBuffer::zeroed(PIECE.min(size.saturating_sub(start) as usize));
+        for offset in (start..size).step_by(PIECE) {
             self.write(&zeros[..zeros.len().min((size - offset) as usize)], offset)?;
         }
         self.sync()

@@ -45,7 +45,8 @@ pub enum ServerError {
     BlockSize(usize),
     #[error("a mirror set has three different addresses, one of which must be this server's, {0}")]
     Mirrors(String),
-    #[error("{} is the folder of a mirror: give --mirrors with the addresses of its set", .0.display())]
+    #[error("{} is the folder of a mirror: give --mirrors with the addresses of its set, or \
+         --sole-survivor if both other folders are lost for good", .0.display())]
     NeedsMirrors(PathBuf),
     #[error(
         "the server at {0} has taken this one's place in the mirror set: to move it back, stop that \

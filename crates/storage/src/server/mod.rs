@@ -48,6 +48,8 @@ pub struct ServerConfig {
     pub listen: String,
     /// The addresses of the whole set, this server's among them. Empty for a server on its own.
     pub mirrors: Vec<String>,
+    /// Makes a mirror's folder a database of its own, because both other folders are lost.
+    pub sole_survivor: bool,
     pub secret: Secret,
     /// For a new database. An existing one keeps its own.
     pub block_size: usize,
@@ -71,6 +73,7 @@ impl ServerConfig {
             dir: dir.into(),
             listen: listen.to_string(),
             mirrors: Vec::new(),
+            sole_survivor: false,
             secret,
             block_size: 8192,
             segment_size: SEGMENT_SIZE,

@@ -16,7 +16,7 @@ use super::file::lock_folder;
 use super::health::Health;
 use super::holds::Holds;
 use super::logs::Logs;
-use super::mirror::Mirroring;
+use super::mirror::{Mirroring, secede};
 use super::views::Proposer;
 use super::{Seed, ServerConfig, ServerError};
 use crate::agreement::{Acceptor, Decree};
@@ -63,7 +63,8 @@ impl Service {
         let is_new = saved.is_none();
         let mut record =
             saved.unwrap_or_else(|| Record::new(config.block_size, config.segment_size));
-        if !config.is_mirrored() && record.place.needs_others() {
+        let secedes = config.sole_survivor && record.place.needs_others() && record.place.is_whole;
+        if !config.is_mirrored() && record.place.needs_others() && !secedes {
             return Err(ServerError::NeedsMirrors(folder.clone()));
         }
         let health = Arc::new(Health::new(record.history.folder(), record.progress.control));
@@ -72,6 +73,10 @@ impl Service {
         let blocks = Blocks::open(config, &record, &fence, &health)?;
         if is_new && (logs.disk_use() > 0 || blocks.file_count() > 0) {
             return Err(ServerError::damaged(folder, "it holds data, but no control record"));
+        }
+        if secedes {
+            secede(&mut record, &logs.extents());
+            *fence.write() = record.acceptor.clone();
         }
         record.history.begin(Run { id: health.run, began_at: health.progress() });
 

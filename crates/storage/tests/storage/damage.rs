@@ -6,14 +6,14 @@ use std::time::Duration;
 use baton_model::{BlockId, Lsn};
 use baton_storage::Error;
 
-use crate::rig::{Rig, admit, page, pattern, pause};
+use crate::rig::{Rig, admit, flush_staging, page, pattern, pause};
 
 #[test]
 fn a_flipped_bit_in_a_block_is_reported_and_never_served() {
     baton_simhost::run(1, async {
         let (rig, storage, session) = Rig::with_session().await;
         session.write_blocks(vec![page(3, 9)]).await.unwrap();
-        session.write_blocks(vec![page(4, 9)]).await.unwrap();
+        flush_staging(&session, 4).await;
         rig.flip_bit_in("blocks", page(3, 9).body());
         let problems = storage.verify().await.unwrap().problems;
         assert_eq!(problems, ["block 3 is damaged: its checksum is wrong"]);

@@ -7,7 +7,7 @@ use baton_simhost::{Delay, DiskImage, Machine};
 use baton_storage::{Error, MirrorState};
 
 use crate::load::{Load, passes};
-use crate::rig::{Rig, Set, admit, in_sync, page, pause, states};
+use crate::rig::{Rig, Set, admit, flush_staging, in_sync, page, pause, states};
 
 /// Far below every timeout, so that nothing can have waited for the faulty mirror.
 const NO_WAIT: Duration = Duration::from_millis(100);
@@ -153,8 +153,7 @@ fn a_damaged_block_is_read_from_the_others_and_repaired_by_the_scrub() {
         let (set, storage) = Set::start().await;
         let session = admit(&storage).await;
         session.write_blocks((0..100).map(|id| page(id, 9)).collect()).await.unwrap();
-        pause(1000).await;
-        session.write_blocks(vec![page(100, 9)]).await.unwrap();
+        flush_staging(&session, 100).await;
         pause(500).await;
         for (id, rig) in (0..).zip(&set.0) {
             rig.flip_bit_in("blocks", page(id, 9).body());
@@ -174,8 +173,7 @@ fn a_block_that_is_damaged_on_two_mirrors_is_reported() {
         let (set, storage) = Set::start().await;
         let session = admit(&storage).await;
         session.write_blocks(vec![page(1, 9)]).await.unwrap();
-        pause(1000).await;
-        session.write_blocks(vec![page(2, 9)]).await.unwrap();
+        flush_staging(&session, 2).await;
         pause(1000).await;
         session.trim(baton_model::Lsn(0)).await.unwrap();
         for rig in &set.0[..2] {
@@ -194,8 +192,7 @@ fn a_rebuild_gets_past_a_block_that_is_damaged_on_one_of_its_sources() {
         let (Set([a, b, _]), storage) = Set::start().await;
         let session = admit(&storage).await;
         session.write_blocks(vec![page(1, 9)]).await.unwrap();
-        pause(1000).await;
-        session.write_blocks(vec![page(2, 9)]).await.unwrap();
+        flush_staging(&session, 2).await;
         pause(1000).await;
         a.flip_bit_in("blocks", page(1, 9).body());
         a.restart();
@@ -265,7 +262,7 @@ fn one_server_grows_to_three_under_load() {
 }
 
 #[test]
-fn a_new_database_is_made_only_when_all_three_are_empty() {
+fn two_empty_folders_make_no_new_database_and_leave_the_third_to_the_operator() {
     baton_simhost::run(9, async {
         let set = Set::of(["a", "b", "c"].map(Rig::new));
         set.0[..2].iter().for_each(Rig::restart);
@@ -273,10 +270,26 @@ fn a_new_database_is_made_only_when_all_three_are_empty() {
         set.0[2].restart();
         let storage = set.0[2].connect().await;
         let session = admit(&storage).await;
-        in_sync(&storage).await;
+        session.write_blocks(vec![page(1, 7)]).await.unwrap();
+        let last_tick = session.tick(1).await.unwrap().next();
+        pause(1000).await;
 
         // Two lost disks may have held the only copies of a write, so nothing is served.
         set.0[..2].iter().for_each(|rig| rig.restart_on(DiskImage::default()));
         assert!(baton_host::timeout(Duration::from_secs(10), session.tick(1)).await.is_err());
+
+        let mut survivor = set.0[2].clone();
+        (survivor.mirrors, survivor.sole_survivor) = (Vec::new(), true);
+        survivor.restart();
+        let fresh = survivor.connect().await;
+        let newcomer = admit(&fresh).await;
+        assert_eq!(newcomer.read_block(BlockId(1)).await, Ok(page(1, 7)));
+        assert!(newcomer.tick(1).await.unwrap().next() > last_tick);
+        // Those who ran before may have seen more than it has.
+        assert!(baton_host::timeout(Duration::from_secs(5), session.tick(1)).await.is_err());
+
+        set.0[..2].iter().for_each(|rig| rig.restart_on(DiskImage::default()));
+        set.0[2].restart();
+        in_sync(&fresh).await;
     });
 }

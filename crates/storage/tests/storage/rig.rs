@@ -27,12 +27,18 @@ pub struct Rig {
     pub machine: Machine,
     /// Its `--mirrors`.
     pub mirrors: Vec<String>,
+    pub sole_survivor: bool,
     stopped_by: Rc<RefCell<Option<String>>>,
 }
 
 impl Rig {
     pub fn new(name: &str) -> Self {
-        Self { machine: Machine::new(name), mirrors: Vec::new(), stopped_by: Rc::default() }
+        Self {
+            machine: Machine::new(name),
+            mirrors: Vec::new(),
+            sole_survivor: false,
+            stopped_by: Rc::default(),
+        }
     }
 
     pub fn start() -> Self {
@@ -48,6 +54,7 @@ impl Rig {
         }
         let config = ServerConfig {
             mirrors: self.mirrors.clone(),
+            sole_survivor: self.sole_survivor,
             ..ServerConfig::tiny(FOLDER, self.address(), secret(), BLOCK_SIZE)
         };
         let stopped_by = self.stopped_by.clone();
@@ -184,6 +191,15 @@ pub async fn evict(storage: &Storage, life: LifeId) {
 
 pub async fn retire(storage: &Storage, life: LifeId) {
     install(storage, |view| view.unretired.retain(|&other| other != life)).await;
+}
+
+/// Writes `block` often enough that no other is left in staging, from where a restart would repair it.
+pub async fn flush_staging(session: &Session, block: u64) {
+    pause(1000).await;
+    for version in 6..=9 {
+        session.write_blocks(vec![page(block, version)]).await.unwrap();
+        pause(50).await;
+    }
 }
 
 /// `len` bytes that `seed` determines.

@@ -6,8 +6,9 @@
 use std::path::PathBuf;
 
 use baton_host::disk::{ALIGNMENT, AlignedBuffer};
-use baton_model::{BlockId, Page, Version};
+use baton_model::{BlockId, Version};
 
+use super::staging::Batch;
 use crate::server::ServerError;
 use crate::server::file::{File, sync_folder};
 use crate::server::frame::{self, Stamp};
@@ -31,11 +32,18 @@ impl ChangeList {
         Ok(Self { file, places })
     }
 
-    pub fn record(&self, stamp: Stamp, pages: &[Page]) -> Result<(), ServerError> {
-        let written: Written = pages.iter().map(|page| (page.id, page.version)).collect();
-        let frame = frame::seal(stamp, &postcard::to_stdvec(&written).expect("IDs can be encoded"));
-        assert_eq!(frame.len(), ALIGNMENT, "a batch's list fills one place");
-        self.file.write(&frame, self.offset(stamp.place))?;
+    pub fn record(&self, run: u32, batches: &[Batch]) -> Result<(), ServerError> {
+        for &Batch { number, ref pages } in batches {
+            // At start-up a batch has no pages if it was torn, or is damaged but long in place.
+            if pages.is_empty() && self.after(number - 1, number).is_some() {
+                continue;
+            }
+            let written: Written = pages.iter().map(|page| (page.id, page.version)).collect();
+            let payload = postcard::to_stdvec(&written).expect("IDs can be encoded");
+            let frame = frame::seal(Stamp { run, place: number }, &payload);
+            assert_eq!(frame.len(), ALIGNMENT, "a batch's list fills one place");
+            self.file.write(&frame, self.offset(number))?;
+        }
         self.file.sync()
     }
 

@@ -11,7 +11,7 @@ use lru::LruCache;
 const VERSIONS_PER_PAGE: usize = 8;
 
 pub struct Memory {
-    /// The batch that is staged but perhaps not in place. Its places must not be read.
+    /// The pages that are staged but perhaps not in place. Their places must not be read.
     placing: HashMap<BlockId, Page>,
     pages: LruCache<BlockId, Page, FixedState>,
     versions: LruCache<BlockId, Version, FixedState>,
@@ -69,8 +69,12 @@ impl Memory {
         }
     }
 
-    pub fn placed(&mut self) {
-        self.placing.clear();
+    pub fn placed(&mut self, pages: &[Page]) {
+        for page in pages {
+            if self.placing.get(&page.id).is_some_and(|newest| newest.version == page.version) {
+                self.placing.remove(&page.id);
+            }
+        }
     }
 
     pub fn reads_under_way(&self) -> usize {

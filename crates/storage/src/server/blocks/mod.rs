@@ -7,6 +7,7 @@ mod changes;
 mod files;
 mod memory;
 mod ranges;
+mod staging;
 mod writer;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -27,7 +28,8 @@ use crate::protocol::Scan;
 use changes::{ChangeList, Written};
 pub use files::BlockFiles;
 use memory::Memory;
-use writer::Staging;
+use staging::Staging;
+use writer::Staged;
 
 /// Past this many queued requests, the server stops reading writes.
 const MAX_QUEUED_WRITES: usize = 256;
@@ -42,6 +44,7 @@ const SEGMENT_BYTES_PER_CHANGE: u64 = 512;
 pub struct Blocks {
     files: Arc<BlockFiles>,
     staging: Staging,
+    staged: Mutex<Staged>,
     /// Kept only if there are other mirrors to read it.
     changes: Option<ChangeList>,
     /// The last batch that is in place and listed.
@@ -53,8 +56,9 @@ pub struct Blocks {
     memory: Mutex<Memory>,
     disk_reads: Semaphore,
     writes: Mutex<Writes>,
-    /// Wakes the writer.
+    /// Wake the thread that stages, and the one that places.
     work: Notify,
+    staged_more: Notify,
     /// Wakes those who wait for a batch to be staged or placed, or for room in a queue.
     changed: Notify,
 }
@@ -91,15 +95,17 @@ impl Blocks {
     ) -> Result<Self, ServerError> {
         let files =
             BlockFiles::open(config.dir.join("blocks"), record.block_size, record.block_files)?;
-        let staging = Staging::open(config.dir.join("staging"), record, health)?;
+        let (staging, batches) = Staging::open(config.dir.join("staging"), record)?;
+        health.blocks.store(batches.last().map_or(0, |batch| batch.number), SeqCst);
         let mut memory = Memory::new(config.cache_bytes / record.block_size);
-        memory.staged(&staging.found.lock());
+        batches.iter().for_each(|batch| memory.staged(&batch.pages));
         let places = record.segment_size / SEGMENT_BYTES_PER_CHANGE;
         let changes =
             config.is_mirrored().then(|| ChangeList::open(config.dir.join("changes"), places));
         Ok(Self {
             files: Arc::new(files),
             staging,
+            staged: Mutex::new(Staged { batches, repliers: Vec::new() }),
             changes: changes.transpose()?,
             placed: AtomicU64::new(0),
             damaged: Mutex::default(),
@@ -110,6 +116,7 @@ impl Blocks {
             disk_reads: Semaphore::new(READING_THREADS),
             writes: Mutex::default(),
             work: Notify::new(),
+            staged_more: Notify::new(),
             changed: Notify::new(),
         })
     }

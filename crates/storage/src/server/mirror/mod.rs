@@ -6,6 +6,7 @@ mod blocks;
 mod logs;
 mod repair;
 mod seating;
+mod survivor;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -21,6 +22,8 @@ use crate::client::Fan;
 use crate::protocol::{Answer, Purpose, Report, Summary};
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
 use crate::{DiskUse, MirrorState};
+
+pub use survivor::secede;
 
 /// How often a mirror compares itself with each of the others. It copies only what they had a period
 /// ago, since anything newer is probably on its way from a node.
