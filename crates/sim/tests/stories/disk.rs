@@ -49,9 +49,11 @@ fn a_flipped_bit_in_a_row_is_reported_and_never_served() {
         session.send(id, &[Statement::sign_ledger(id, TEXT)], true).await.unwrap();
         cold_start(stage).await;
         // Later work takes the block out of the file from which torn writes are repaired.
-        let rewrite = Query::new("INSERT INTO parents VALUES (1)");
-        sql::connect(stage, None).await.query(&rewrite, &[]).await.unwrap();
-        cold_start(stage).await;
+        for parent in 1..=4 {
+            let rewrite = Query::new(format!("INSERT INTO parents VALUES ({parent})"));
+            sql::connect(stage, None).await.query(&rewrite, &[]).await.unwrap();
+            cold_start(stage).await;
+        }
 
         let mut places = places_of(stage, TEXT);
         places.retain(|(path, _)| path.starts_with("/data/blocks"));
