@@ -77,10 +77,6 @@ impl Memory {
         }
     }
 
-    pub fn reads_under_way(&self) -> usize {
-        self.reading.len()
-    }
-
     pub fn begin_read(&mut self, id: BlockId) {
         let readers = self.reading.entry(id).or_default();
         readers.count += 1;

@@ -7,6 +7,7 @@ mod changes;
 mod files;
 mod memory;
 mod ranges;
+mod reader;
 mod staging;
 mod writer;
 
@@ -16,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use baton_model::{BLOCK_HEADER, BlockId, DamagedBlock, LifeId, Page, Version};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, oneshot};
 
 use super::clients::Replier;
 use super::control::Record;
@@ -28,14 +29,12 @@ use crate::protocol::Scan;
 use changes::{ChangeList, Written};
 pub use files::BlockFiles;
 use memory::Memory;
+use reader::Reader;
 use staging::Staging;
 use writer::Staged;
 
 /// Past this many queued requests, the server stops reading writes.
 const MAX_QUEUED_WRITES: usize = 256;
-/// Past this many reads of the disk, waiting or under way, the server stops reading requests.
-const MAX_QUEUED_READS: usize = 1024;
-const READING_THREADS: usize = 16;
 /// How many damaged blocks wait for one repair. Any more are found again later.
 const MAX_DAMAGED: usize = 4096;
 /// The list of writes has a place for each this many bytes of a journal segment.
@@ -54,7 +53,7 @@ pub struct Blocks {
     fence: Fence,
     health: Arc<Health>,
     memory: Mutex<Memory>,
-    disk_reads: Semaphore,
+    reader: Arc<Reader>,
     writes: Mutex<Writes>,
     /// Wake the thread that stages, and the one that places.
     work: Notify,
@@ -102,8 +101,10 @@ impl Blocks {
         let places = record.segment_size / SEGMENT_BYTES_PER_CHANGE;
         let changes =
             config.is_mirrored().then(|| ChangeList::open(config.dir.join("changes"), places));
+        let files = Arc::new(files);
         Ok(Self {
-            files: Arc::new(files),
+            reader: Reader::new(files.clone()),
+            files,
             staging,
             staged: Mutex::new(Staged { batches, repliers: Vec::new() }),
             changes: changes.transpose()?,
@@ -113,7 +114,6 @@ impl Blocks {
             fence: fence.clone(),
             health: health.clone(),
             memory: Mutex::new(memory),
-            disk_reads: Semaphore::new(READING_THREADS),
             writes: Mutex::default(),
             work: Notify::new(),
             staged_more: Notify::new(),
@@ -149,9 +149,7 @@ impl Blocks {
     }
 
     pub async fn room_to_read(&self) {
-        if self.memory.lock().reads_under_way() >= MAX_QUEUED_READS {
-            drop(self.disk_reads.acquire().await);
-        }
+        self.reader.room().await;
     }
 
     pub async fn read(&self, id: BlockId) -> Result<Page, Error> {
@@ -164,15 +162,7 @@ impl Blocks {
     /// Reads a block from disk, unless a write of it gets in the way.
     async fn read_place(&self, id: BlockId) -> Result<Page, Error> {
         self.memory.lock().begin_read(id);
-        let turn = self.disk_reads.acquire().await;
-        let files = self.files.clone();
-        let read = baton_host::blocking(move || {
-            let stored = files.read(id, 1)?.remove(0)?;
-            Ok::<_, Error>(stored.unwrap_or_else(|| Page::blank(id, files.block_size)))
-        })
-        .await;
-        drop(turn);
-
+        let read = self.reader.read(id).await;
         let mut memory = self.memory.lock();
         if let Some(newer) = memory.end_read(id) {
             baton_host::rare!("storage-read-overtaken");
