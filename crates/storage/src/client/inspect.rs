@@ -14,22 +14,27 @@ use crate::{Error, Mirror, MirrorState, Verification};
 const PATIENCE: Duration = Duration::from_secs(1);
 
 impl Storage {
-    /// Each mirror's own account of itself.
+    /// Each mirror's own account of itself. A set that is growing is followed by those of the given
+    /// addresses that have no seat yet.
     pub async fn mirrors(&self) -> Vec<Mirror> {
-        let mirror = async |seat| {
-            let address = self.address(seat);
+        let mirror = async |address: String| {
             let report = baton_host::timeout(PATIENCE, self.link.survey(&address)).await;
-            let ours = Some(self.link.known().database);
+            let ours = self.link.known().database;
             let report = report.ok().and_then(Result::ok);
             let report =
-                report.filter(|report| report.database.is_none() || report.database == ours);
+                report.filter(|report| report.database.is_none_or(|theirs| theirs == ours));
             Mirror {
                 address,
                 state: report.as_ref().map_or(MirrorState::Unreachable, |report| report.state),
                 disk_use: report.map(|report| report.disk_use),
             }
         };
-        join_all((0..self.link.mirrors()).map(mirror)).await
+        let (seated, seeds) = (self.link.mirrors(), &self.link.seeds);
+        let mut addresses: Vec<_> = (0..seated).map(|seat| self.address(seat)).collect();
+        let newcomers =
+            seeds.iter().filter(|seed| seated < seeds.len() && !addresses.contains(seed));
+        addresses.extend(newcomers.cloned().collect::<Vec<_>>());
+        join_all(addresses.into_iter().map(mirror)).await
     }
 
     /// Has each mirror read every stored block and log back from its disk, and check it.

@@ -7,7 +7,7 @@ use baton_simhost::{Delay, DiskImage, Machine};
 use baton_storage::{Error, MirrorState};
 
 use crate::load::{Load, passes};
-use crate::rig::{Rig, Set, admit, flush_staging, in_sync, page, pause, states};
+use crate::rig::{BLOCK_SIZE, Rig, Set, admit, flush_staging, in_sync, page, pause, states};
 
 /// Far below every timeout, so that nothing can have waited for the faulty mirror.
 const NO_WAIT: Duration = Duration::from_millis(100);
@@ -98,6 +98,33 @@ fn an_empty_or_older_mirror_has_no_vote_until_it_has_copied_both_others() {
             in_sync(&storage).await;
         });
     }
+}
+
+#[test]
+fn a_mirror_has_no_vote_while_its_copy_is_under_way() {
+    let story = async || {
+        let (Set([a, b, c]), storage) = Set::start().await;
+        let session = admit(&storage).await;
+        let client = Machine::current();
+        // No page gets out of b, and c never gets the block.
+        let from_b = [a.machine, c.machine].map(|other| b.machine.link_to(other));
+        from_b.iter().for_each(|link| link.hold_large_writes(BLOCK_SIZE));
+        client.link_to(c.machine).cut();
+        session.write_blocks(vec![page(1, 7)]).await.unwrap();
+        a.restart_on(DiskImage::default());
+        client.link_to(c.machine).reset_connections();
+        client.link_to(c.machine).heal();
+        client.link_to(b.machine).cut();
+
+        let mut read = Box::pin(session.read_block(BlockId(1)));
+        assert!(baton_host::timeout(Duration::from_secs(1), &mut read).await.is_err());
+        assert!(matches!(states(&storage).await[0], MirrorState::Rebuilding { .. }));
+        from_b.iter().for_each(|link| link.hold_large_writes(usize::MAX));
+        from_b.iter().for_each(|link| link.heal());
+        assert_eq!(read.await, Ok(page(1, 7)));
+    };
+    assert!(passes(1, None, story()));
+    assert!(!passes(1, Some("mirrors-vote-before-copying"), story()));
 }
 
 #[test]
