@@ -121,6 +121,14 @@ impl Cache {
         });
     }
 
+    /// Starts to fetch a block for writing, ahead of the other nodes that are waiting for it.
+    pub fn hurry(&self, id: BlockId) {
+        self.latch_block(id, |shard| {
+            shard.bucket.wait(id, Want::Write, None);
+            shard.bucket.hurry(id);
+        });
+    }
+
     async fn read_as(&self, id: BlockId, want: Want) -> Result<Block, CacheError> {
         Ok(Block(
             self.get(id, want, Room::Needed).await?.expect("a reader waits until it has the block"),

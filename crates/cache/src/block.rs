@@ -1,6 +1,7 @@
 //! Blocks in the hands of their users.
 
 use std::ops::{Deref, Range};
+use std::time::Duration;
 
 use baton_host::{observe, planted};
 use baton_locks::{Copy, Stay};
@@ -168,6 +169,11 @@ pub struct Linger {
 }
 
 impl Linger {
+    /// How long one of this patience may keep another node waiting.
+    pub const fn limit(patience: u8) -> Duration {
+        Duration::from_millis(2 << patience)
+    }
+
     pub fn id(&self) -> BlockId {
         self.id
     }

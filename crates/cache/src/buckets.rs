@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 use std::task::Waker;
-use std::time::Duration;
 
 use baton_locks::{Bucket, Effect, Roster, Ticket};
 use baton_membership::Channel;
@@ -14,10 +13,7 @@ use baton_storage::Error;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use crate::Cache;
-
-/// How long a [`crate::Linger`] may keep another node waiting.
-const USUAL_STAY: Duration = Duration::from_millis(2);
+use crate::{Cache, Linger};
 
 pub(crate) struct Buckets(Box<[Mutex<Shard>]>);
 
@@ -100,7 +96,7 @@ impl Cache {
                 }
             }),
             Effect::LimitStay { block, stay, patience } => self.spawn(async move |cache| {
-                baton_host::sleep(USUAL_STAY * (1 << patience)).await;
+                baton_host::sleep(Linger::limit(patience)).await;
                 cache.latch_block(block, |shard| shard.bucket.end_stay(block, stay));
             }),
             Effect::Replay(replay) => self.start_replay(replay),

@@ -131,6 +131,11 @@ impl Bucket {
         self.holder.claim(&mut self.cx, block, ticket, log_end)
     }
 
+    /// Has the master serve this node's waiters for the block ahead of other nodes'.
+    pub fn hurry(&mut self, block: BlockId) {
+        self.holder.hurry(&mut self.cx, block);
+    }
+
     pub fn abandon(&mut self, block: BlockId, ticket: Ticket) {
         self.holder.abandon(&mut self.cx, block, ticket);
     }

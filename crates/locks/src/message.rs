@@ -98,6 +98,8 @@ impl FromIterator<BlockId> for BlockList {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum ToMaster {
     Request(Need),
+    /// Serve the sender's request next.
+    Hurry,
     /// The handoff arrived, with this lock or as a loan. `image` is the past image that it left.
     Done {
         mode: Option<Mode>,

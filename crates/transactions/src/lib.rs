@@ -17,6 +17,7 @@ mod connection;
 mod database;
 mod errands;
 mod error;
+mod gather;
 mod leaves;
 mod locks;
 mod observe;

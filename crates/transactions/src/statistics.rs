@@ -16,6 +16,8 @@ pub struct Statistics<Count = u64> {
     pub deadlocks: Count,
     /// Leaves that a pipeline had to fetch again while it gathered them.
     pub refetches: Count,
+    /// Pipelines that took the baton to gather their leaves.
+    pub batons: Count,
     /// Transactions sent to the home of a hot leaf.
     pub errands: Count,
 }
@@ -31,11 +33,11 @@ impl Counter {
 
 impl crate::Database {
     pub fn statistics(&self) -> Statistics {
-        let Statistics { ticks, questions, lock_waits, deadlocks, refetches, errands } =
+        let Statistics { ticks, questions, lock_waits, deadlocks, refetches, batons, errands } =
             &self.0.counters;
-        let [ticks, questions, lock_waits, deadlocks, refetches, errands] =
-            [ticks, questions, lock_waits, deadlocks, refetches, errands]
+        let [ticks, questions, lock_waits, deadlocks, refetches, batons, errands] =
+            [ticks, questions, lock_waits, deadlocks, refetches, batons, errands]
                 .map(|counter| counter.0.load(Ordering::Relaxed));
-        Statistics { ticks, questions, lock_waits, deadlocks, refetches, errands }
+        Statistics { ticks, questions, lock_waits, deadlocks, refetches, batons, errands }
     }
 }

@@ -29,6 +29,14 @@ pub enum Miss {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Stay(pub(super) u32);
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Lingering {
+    pub stay: Stay,
+    pub count: u32,
+    /// The most that any of them has asked for. Above zero, it also stops eviction.
+    pub patience: u8,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Frame {
     pub mode: Option<Mode>,
@@ -49,10 +57,9 @@ pub(super) struct Frame {
     pub usage: Usage,
     /// Someone has read this as a hint, so an old copy is worth keeping.
     pub hint: bool,
-    pub stay: Stay,
-    pub lingerers: u32,
-    /// The most that any lingerer of this stay has asked for. Above zero, it also stops eviction.
-    pub patience: u8,
+    /// The brief stay and the patient one. Each has its own timer, so that the stream of brief
+    /// lingerers on a busy block can't use up the time that one patient user was given.
+    pub stays: [Lingering; 2],
     pub traffic: Option<Box<Traffic>>,
 }
 
@@ -89,6 +96,8 @@ pub(super) struct Mark {
 pub(super) struct Traffic {
     pub waiters: Vec<Waiter>,
     pub requested: bool,
+    /// The next request is to go ahead of other nodes'.
+    pub hurried: bool,
     pub loading: bool,
     /// A lock has arrived, and those who waited for it have not had their turn yet (rule 10).
     pub unused: bool,
@@ -112,7 +121,7 @@ impl Frame {
 
     /// Whether eviction must leave the frame alone for now.
     pub(super) fn is_in_use(&self) -> bool {
-        let gathered = self.lingerers > 0 && self.patience > 0;
+        let gathered = self.stays.iter().any(|stay| stay.count > 0 && stay.patience > 0);
         gathered || self.traffic.is_some() || self.content == Content::Pinned
     }
 

@@ -89,13 +89,14 @@ impl Holder {
     /// Asks that a pinned block stay for a while. Pass the result to [`Self::stop_lingering`].
     pub(crate) fn linger(&mut self, block: BlockId, patience: u8) -> Stay {
         let frame = self.frames.get_mut(&block).expect("a pinned block has a frame");
-        if frame.lingerers == 0 {
+        let lingering = &mut frame.stays[usize::from(patience > 0)];
+        if lingering.count == 0 {
             self.last_stay.0 = self.last_stay.0.wrapping_add(1);
-            (frame.stay, frame.patience) = (self.last_stay, 0);
+            (lingering.stay, lingering.patience) = (self.last_stay, 0);
         }
-        frame.lingerers += 1;
-        frame.patience = frame.patience.max(patience);
-        frame.stay
+        lingering.count += 1;
+        lingering.patience = lingering.patience.max(patience);
+        lingering.stay
     }
 
     pub(crate) fn is_wanted(&self, block: BlockId) -> bool {
@@ -111,8 +112,10 @@ impl Holder {
         stay: Stay,
         count: u32,
     ) {
-        if let Some(frame) = self.frames.get_mut(&block).filter(|frame| frame.stay == stay) {
-            frame.lingerers = frame.lingerers.saturating_sub(count);
+        if let Some(frame) = self.frames.get_mut(&block)
+            && let Some(lingering) = frame.stays.iter_mut().find(|it| it.stay == stay)
+        {
+            lingering.count = lingering.count.saturating_sub(count);
             if frame.traffic.is_some() {
                 self.advance(cx, block);
             }

@@ -4,7 +4,7 @@ use baton_host::{observe, planted, rare};
 use baton_model::{BlockId, Lsn, Page};
 
 use super::Holder;
-use super::frame::{Content, Frame, Stay, Traffic};
+use super::frame::{Content, Frame, Lingering, Stay, Traffic};
 use super::waiters::Want;
 use crate::effect::{Context, Effect};
 use crate::message::{Cargo, Grant, Mode, Need, Order, ToHolder, ToMaster};
@@ -18,9 +18,9 @@ pub(super) struct Pending {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Stage {
-    /// Local users who were here first are finishing. A timer runs for the stay named here. A later
+    /// Local users who were here first are finishing. A timer runs for each stay named here. A later
     /// turn may begin another, which needs its own, or lingerers on two nodes could deadlock.
-    Waiting { limited: Option<Stay> },
+    Waiting { limited: [Option<Stay>; 2] },
     /// No more changes. The block goes once the log is durable up to this point (rule 8).
     Leaving(Lsn),
     /// This copy goes once the log is durable up to this point. Writers carry on meanwhile.
@@ -57,7 +57,7 @@ impl Holder {
             ToHolder::Refuse(cause) => frame.answered().fail(cx, &cause),
             ToHolder::Order(order) => {
                 rare!("transfer: the holder receives the order");
-                let pending = Pending { order, stage: Stage::Waiting { limited: None } };
+                let pending = Pending { order, stage: Stage::Waiting { limited: [None; 2] } };
                 let earlier = frame.traffic().order.replace(pending);
                 assert_eq!(earlier, None, "block {block} has two orders");
             }
@@ -85,6 +85,14 @@ impl Holder {
             }
         }
         self.advance(cx, block);
+    }
+
+    pub(crate) fn hurry(&mut self, cx: &mut Context, block: BlockId) {
+        if let Some(traffic) = self.frames.get_mut(&block).and_then(|frame| frame.traffic.as_mut())
+        {
+            traffic.hurried = true;
+            self.advance(cx, block);
+        }
     }
 
     /// The log is durable up to `durable`.
@@ -166,10 +174,12 @@ impl Frame {
         let owed = traffic.loading || traffic.has_turns();
         let Some(Pending { order, stage }) = &mut traffic.order else { return };
         let Stage::Waiting { limited } = stage else { return };
-        if self.lingerers > 0 && limited.replace(self.stay) != Some(self.stay) {
-            cx.emit(Effect::LimitStay { block, stay: self.stay, patience: self.patience });
+        for (&Lingering { stay, count, patience }, limited) in self.stays.iter().zip(limited) {
+            if count > 0 && limited.replace(stay) != Some(stay) {
+                cx.emit(Effect::LimitStay { block, stay, patience });
+            }
         }
-        if owed || self.lingerers > 0 {
+        if owed || self.stays.iter().any(|stay| stay.count > 0) {
             return;
         }
         let lsn = if planted!("rule-8-ship-before-flush") { Lsn(0) } else { self.lsn };
@@ -219,6 +229,10 @@ impl Frame {
             traffic.requested = true;
             traffic.cover_waiters();
             cx.tell_master(block, ToMaster::Request(need));
+        }
+        traffic.hurried &= !traffic.waiters.is_empty();
+        if traffic.requested && std::mem::take(&mut traffic.hurried) {
+            cx.tell_master(block, ToMaster::Hurry);
         }
     }
 }

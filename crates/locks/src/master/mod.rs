@@ -164,6 +164,7 @@ impl Master {
         let step = self.work.get(&block).map(|work| &work.step);
         match m {
             ToMaster::Request(need) => self.enqueue(block, Job::Serve(from, need)),
+            ToMaster::Hurry => self.hurry(block, from),
             ToMaster::Store(version) => {
                 self.directory.note_image(block, from, Some(version));
                 self.enqueue(block, Job::Store(version));
@@ -227,6 +228,16 @@ impl Master {
 
     fn enqueue(&mut self, block: BlockId, job: Job) {
         self.work.entry(block).or_default().jobs.push_back(job);
+    }
+
+    /// The job in front stays there, and it is next in turn while a hurried one is served. So the
+    /// others get at least every second turn.
+    fn hurry(&mut self, block: BlockId, requester: LifeId) {
+        let Some(Work { jobs, .. }) = self.work.get_mut(&block) else { return };
+        let is_its = |job: &Job| matches!(*job, Job::Serve(life, _) if life == requester);
+        if let Some(at) = jobs.iter().rposition(is_its).filter(|&at| at > 1) {
+            jobs.make_contiguous()[1..=at].rotate_right(1);
+        }
     }
 
     fn step(&mut self, block: BlockId) -> &mut Step {

@@ -262,7 +262,7 @@ impl Attached {
         let Self { engine, service } = self;
         service.initialize(engine.config.first_password.as_deref()).await?;
         let life = service.life.clone();
-        for worker in 0..baton_host::workers() {
+        for worker in baton_host::workers_for_clients() {
             let (engine, service) = (engine.clone(), service.clone());
             life.spawn_on(worker, || receive_errands(engine, service));
         }

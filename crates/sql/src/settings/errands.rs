@@ -13,8 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Settings, Values};
 
-const STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
-const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_millis(1500);
 /// A guest may use up this part of the session's own timeouts, which then start again.
 const SHARE_OF_TIMEOUTS: u32 = 8;
 /// A session with a shorter timeout would have most of its errands declined.
@@ -58,11 +57,9 @@ impl Settings {
         for (name, value) in texts {
             values.put(name, value, &Directory::default()).ok()?;
         }
-        let shorten = |own: Option<Duration>, limit: Duration| {
-            Some(own.map_or(limit, |own| limit.min(own / SHARE_OF_TIMEOUTS)))
-        };
-        values.statement_timeout = shorten(values.statement_timeout, STATEMENT_TIMEOUT);
-        values.timeouts.lock = shorten(values.timeouts.lock, LOCK_TIMEOUT);
+        let timeouts = [values.statement_timeout, values.timeouts.lock].into_iter().flatten();
+        let shares = timeouts.map(|own| own / SHARE_OF_TIMEOUTS);
+        values.statement_timeout = Some(shares.fold(TIMEOUT, Duration::min));
         Some(Self::from(Rc::new(values)))
     }
 }

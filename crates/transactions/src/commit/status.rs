@@ -142,7 +142,7 @@ impl Connection {
         let mut report = self.interruptible(node.inquire(xid, inquiry)).await??;
         if report == Report::Ended(Verdict::Aborted) && node.life.view().fences(xid.life()) {
             self.interruptible(Box::pin(node.honour_receipts(xid.life()))).await??;
-            report = Report::Ended(self.interruptible(node.read_outcome(xid)).await??);
+            report = self.interruptible(node.inquire(xid, inquiry)).await??;
         }
         Ok(match report {
             Report::Open { .. } => Status::InProgress,

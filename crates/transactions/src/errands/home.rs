@@ -84,7 +84,9 @@ impl Errand {
         if transaction.xid_if_assigned().is_none() {
             return Ok(());
         }
-        let stub = self.stub.ok_or(Error::Ended)?;
+        // The origin looks for the receipt as soon as this life is fenced, so no later one may commit.
+        let is_this_life = Arc::ptr_eq(transaction.node(), &self.node);
+        let stub = self.stub.filter(|_| is_this_life).ok_or(Error::Evicted)?;
         self.node.write_receipt(transaction, self.origin, stub, self.number, reply).await?;
         let mut committing = self.node.errands.home.committing.lock();
         if self.node.life.view().fences(self.origin)

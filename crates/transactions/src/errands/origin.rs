@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use baton_model::{HashMap, LifeId};
 use bytes::Bytes;
+use futures::future::try_join;
 
 use super::heat::HotLeaf;
 use super::{Delivery, Dispatch, Stub};
@@ -106,7 +107,10 @@ impl Connection {
         let deliver = async |stub| {
             let delivering = node
                 .deliver(home, Dispatch { leaf: leaf.id, is_edge: leaf.is_edge, stub, request });
-            node.life.until_ended(delivering).await?
+            // The home's round trip makes the reply true. This one keeps a node that can't reach
+            // storage from serving through the others, and costs no time.
+            let confirmed = try_join(delivering, node.pipeline.snapshot());
+            node.life.until_ended(confirmed).await?.map(|(delivery, _)| delivery)
         };
         if !writes {
             return Ok(deliver(None).await.unwrap_or(declined));
@@ -126,7 +130,7 @@ impl Connection {
         let stub = Stub { place, promised: promised.as_ref().map(|writer| writer.xid) };
         let delivery = deliver(Some(stub)).await.map_err(|error| {
             // Only a later life of some node can now say what became of a promised ID.
-            node.life.end(format_args!("it could not read a receipt: {error}"));
+            node.life.end(format_args!("it could not finish an errand: {error}"));
             OutcomeUnknown
         })?;
         match (promised, &delivery) {

@@ -94,8 +94,10 @@ impl Node {
     ) -> Result<Option<Bytes>> {
         let statement = self.own_statement();
         let get = async |tree, key: &[u8]| statement.get(tree, key, Sight::Latest).await;
-        let Some(tree) = get(RECEIPT_TREES, &home.0.to_be_bytes()).await? else { return Ok(None) };
-        let receipt = get(parse_tree(&tree.value)?, &key(self.id, place)).await;
+        let receipt = match get(RECEIPT_TREES, &home.0.to_be_bytes()).await? {
+            Some(tree) => get(parse_tree(&tree.value)?, &key(self.id, place)).await,
+            None => Ok(None),
+        };
         // A tree can be dropped under a life that has been evicted, and then its "no" is not true.
         self.pipeline.snapshot().await?;
         let Some(receipt) = receipt? else { return Ok(None) };

@@ -35,6 +35,11 @@ impl Attempt<'_> {
         leaf: &mut LeafMut<'_>,
         decide: &mut impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
     ) -> Result<Next, E> {
+        if self.request.expects != Expects::NoRow && self.transaction.connection().must_gather(leaf)
+        {
+            self.place = None;
+            return Ok(Next::Gather);
+        }
         let stored = smallvec::SmallVec::<[u8; 256]>::from_slice(
             leaf.get(self.request.key).unwrap_or_default(),
         );
@@ -82,17 +87,6 @@ impl Attempt<'_> {
         loop {
             if !is_duplicate && let Some(next) = self.contend(leaf, &mut cell, &litter)? {
                 return Ok(next);
-            }
-            if self.has_waited
-                && !self.is_urgent
-                && self.leaves().should_gather(
-                    self.node,
-                    self.transaction.connection().0.session.id,
-                    leaf.block().id(),
-                )
-            {
-                self.begin_turn();
-                return Ok(Next::Gather);
             }
             let body = live.map(|(index, _)| cell.full_body(index));
             let value = match (&body, &self.fetched) {
@@ -201,10 +195,7 @@ impl Attempt<'_> {
         let ends_row = cell.versions.first().is_some_and(|new| !new.kind.is_live());
         let has_overflow = cell.versions.iter().skip(1).any(|old| old.overflow().is_some());
         self.transaction.note_write(tree, key, leaf, ends_row || has_overflow);
-        self.leaves().keep(tree, leaf);
-        if self.request.expects != Expects::NoRow {
-            self.leaves().note_row_lock();
-        }
+        self.leaves().note_write(tree, key, leaf, self.request.expects == Expects::NoRow);
         self.claimed = false;
         self.begin_turn();
         Ok(Next::Done(Found::Row(())))

@@ -15,6 +15,7 @@ use futures::FutureExt;
 use crate::commit::knowledge::{Knowledge, LATEST};
 use crate::commit::writers::Phase;
 use crate::database::Node;
+use crate::gather::Gathering;
 use crate::locks::deadlock::{Awaited, Party};
 use crate::locks::gate::Place;
 use crate::locks::mode::{Mode, Modes};
@@ -104,7 +105,7 @@ pub enum Next {
     Store(Vec<u8>),
     Split(usize),
     ReadyHistory,
-    /// The row is free, but other leaves of the pipeline have gone meanwhile.
+    /// Some leaf or row of the pipeline is not at hand.
     Gather,
 }
 
@@ -118,7 +119,6 @@ pub struct Attempt<'a> {
     pub claimed: bool,
     /// It has already had to ask about this row once.
     pub has_asked: bool,
-    pub has_waited: bool,
     /// How many more rivals it may spin for before it sleeps.
     pub spins: u8,
     /// It was let through the row's gate along with the first.
@@ -162,7 +162,6 @@ impl Transaction {
             place: None,
             claimed: false,
             has_asked: false,
-            has_waited: false,
             spins: MAX_SPINS,
             let_through: false,
             leaf: None,
@@ -201,12 +200,14 @@ impl<'a> Attempt<'a> {
         let (node, connection) = (self.node, self.transaction.connection());
         let Request { tree, key, .. } = self.request;
         let known = self.leaf.or_else(|| self.leaves().likely_leaf(tree, key));
+        let hurries = self.leaves().gathering.as_ref().is_some_and(Gathering::is_in_the_way);
         let pinning = async {
             if let Some(id) = known
                 && let Some(leaf) = node.resume(id, tree, key).await
             {
                 return Ok(leaf);
             }
+            known.filter(|_| hurries).inspect(|&id| node.cache.hurry(id));
             node.forest().write(tree, key).await
         };
         let leaf = connection.interruptible(pinning).await??;
@@ -230,6 +231,7 @@ impl<'a> Attempt<'a> {
             self.setbacks += 1;
         }
         if matches!(next, Next::Queue | Next::Await(_)) {
+            self.leaves().loosen();
             connection.announce_wait(tree, key, self.request.mode, since);
         }
         match next {
@@ -282,15 +284,15 @@ impl<'a> Attempt<'a> {
                 connection.interruptible(forest.make_room(tree, key, len)).await??
             }
             Next::Gather => {
-                baton_host::rare!("gathered-again-after-a-wait");
                 self.withdraw().await?;
-                // It is only a hint, and may be for an index that has been dropped.
-                drop(connection.gather_again().await);
+                // It is only a guess, and may be for an index that has been dropped.
+                if connection.clear_obstacles().await.is_err() {
+                    self.leaves().gathering = None;
+                }
             }
             Next::ReadyHistory => connection.interruptible(node.ready_history()).await??,
         }
         self.knowledge.refresh(node);
-        self.has_waited = true;
         self.is_urgent = self.setbacks > SETBACKS && since.elapsed() > URGENT_AFTER;
         Ok(None)
     }

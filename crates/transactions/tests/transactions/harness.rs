@@ -84,7 +84,10 @@ impl Cluster {
     }
 
     pub async fn start_with(count: u16, cache: baton_cache::Config, config: Config) -> Self {
-        let bed = baton_testbed::Cluster::new(BLOCK_SIZE, cache);
+        Self::start_on(baton_testbed::Cluster::new(BLOCK_SIZE, cache), count, config).await
+    }
+
+    pub async fn start_on(bed: baton_testbed::Cluster, count: u16, config: Config) -> Self {
         let mut cluster = Self { bed, config, nodes: Vec::new(), tree: Tree::system(0) };
         for id in 1..=count {
             let node = cluster.start_node(id).await.expect("it opens");
