@@ -60,3 +60,17 @@ acknowledgement miss that commit, which excused a client's own next transaction.
 A limit on the rate of commits caught the starving writers, but on random SQL it measured the
 workload's own deadlocks. So once the faults heal, clients keep to contended payments that cannot
 deadlock, and the limit applies to those. Every run must also commit at least once in any 5 s after its faults heal.
+
+## Mirrors
+
+Odd seeds have three mirrors, so one run of consecutive seeds covers both kinds of storage, and a seed
+alone replays a failure. The same clients and checkers serve both.
+
+| Finding | Fix |
+| --- | --- |
+| A mirror locked its control record twice when it repaired a block, and hung (14 of the first 80 seeds) | One lock at a time. |
+| A read that had to copy its block to a second mirror called it damaged if the disks were full (2 of 600) | It waits for room. |
+| A node that followed a neighbour's log waited for ever for appends that only a dead mirror had, and held up the recovery (a story) | The read starts again when the log's end is decided. |
+| A trim that was in flight as a log ended made it seem to have a gap, so its blocks were refused (3 of 500) | A read says where its appends begin. |
+
+The last two lay between parts that each passed their own tests.

@@ -34,6 +34,9 @@ fn supervise(cluster: &Rc<Cluster>, start: impl FnOnce(&Rc<Cluster>) + 'static) 
 pub async fn storage(cluster: Rc<Cluster>, machine: Machine) {
     let block_size = cluster.scenario.block_size;
     let mut config = ServerConfig::tiny("/data", address_of(machine), secret(), block_size);
+    if cluster.scenario.short_append_queue {
+        config.queued_append_bytes = 1 << 10;
+    }
     if cluster.is_mirrored() {
         config.mirrors = cluster.storage_addresses();
     }

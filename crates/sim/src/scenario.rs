@@ -54,6 +54,8 @@ pub struct Scenario {
     /// Older snapshots may lose their row versions.
     pub snapshot_lifetime: Duration,
     pub clock_reserve: u64,
+    /// Storage keeps making its clients wait for room among the queued appends.
+    pub short_append_queue: bool,
     pub weather: Weather,
     pub faults: usize,
     /// The run goes on until this many writing transactions have been acknowledged.
@@ -82,6 +84,7 @@ impl Scenario {
         Self {
             storage_servers: if seed.is_multiple_of(2) { 1 } else { 3 },
             grows: seed % 14 == 7,
+            short_append_queue: !is_slow(&host) && seed.is_multiple_of(5),
             cache_overdraws: stack == Stack::Sql && overdraws,
             stack,
             host,
@@ -135,6 +138,7 @@ impl Scenario {
             faults: 0,
             commits: 0,
             clock_reserve: 512,
+            short_append_queue: false,
             snapshot_lifetime: Duration::from_secs(3600),
         }
     }

@@ -99,7 +99,7 @@ pub enum Protocol {
 
 pub struct Connection {
     stream: TcpStream,
-    protocol: Protocol,
+    pub protocol: Protocol,
     input: BytesMut,
     /// The name of each statement that the server has parsed.
     prepared: HashMap<String, String>,

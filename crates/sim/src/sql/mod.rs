@@ -40,6 +40,16 @@ pub async fn connect(cluster: &Rc<Cluster>, node: Option<usize>) -> Session {
     }
 }
 
+/// Like [`connect`], always with the protocol that has prepared statements.
+pub async fn connect_for_pipelines(cluster: &Rc<Cluster>, node: usize) -> Session {
+    loop {
+        let session = connect(cluster, Some(node)).await;
+        if session.prepares() {
+            return session;
+        }
+    }
+}
+
 /// Repeats `work` on new connections until it succeeds.
 async fn persist<T>(
     cluster: &Rc<Cluster>,

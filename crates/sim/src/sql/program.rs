@@ -74,6 +74,12 @@ impl Author<'_> {
             let isolation = pick(&[RepeatableRead, Serializable]);
             return Program { delivery: OneByOne, isolation, statements, dawdle, ..program };
         }
+        if kind == 30 && self.scenario.changes_schema {
+            // A prepared statement whose columns come and go.
+            let query = Query::new("SELECT * FROM registers WHERE key = $1");
+            let query = query.bind(self.scenario.pick_register());
+            return Program::autocommit(vec![Statement::new(query, Meaning::Nothing).or("0A000")]);
+        }
         // These must see each reply before they commit, or the history would not know what they did.
         let careful = match kind {
             14..24 => Some(self.constrained()),

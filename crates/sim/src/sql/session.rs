@@ -67,6 +67,10 @@ impl Session {
         self.connection.is_some()
     }
 
+    pub(super) fn prepares(&self) -> bool {
+        self.connection.as_ref().is_some_and(|open| open.protocol == Protocol::Prepared)
+    }
+
     pub fn node(&self) -> usize {
         self.node
     }

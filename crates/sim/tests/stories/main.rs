@@ -2,6 +2,7 @@
 //! heal, every node must commit, and all the checkers read the history.
 
 mod disk;
+mod errands;
 mod eviction;
 mod mirrors;
 mod outcomes;

@@ -59,6 +59,8 @@ pub struct ServerConfig {
     pub cache_bytes: usize,
     /// Memory for the newest appends, so that recovery need not read them from disk.
     pub log_memory: usize,
+    /// While this many bytes of appends wait for the disk, no more are read.
+    pub queued_append_bytes: usize,
     /// How many timestamps each save of the clock allows.
     pub clock_reserve: u64,
     /// The pause after each few blocks that a mirror reads back to find damage.
@@ -79,6 +81,7 @@ impl ServerConfig {
             segment_size: SEGMENT_SIZE,
             cache_bytes: 4 << 30,
             log_memory: 2 << 30,
+            queued_append_bytes: 64 << 20,
             clock_reserve: 1 << 24,
             scrub_pause: Duration::from_millis(50),
             hold_bytes: 4 << 30,

@@ -16,8 +16,6 @@ use crate::Error;
 use crate::protocol::{Answer, MAX_APPEND};
 use crate::server::clients::Replier;
 
-/// Past this many queued bytes, the server stops reading appends.
-const MAX_QUEUED: usize = 64 << 20;
 /// How many appends of one life, and how many bytes, may wait behind a gap.
 const MAX_EARLY: usize = 256;
 const MAX_EARLY_BYTES: usize = MAX_APPEND;
@@ -130,7 +128,7 @@ impl Logs {
     }
 
     async fn room(&self) -> MutexGuard<'_, State> {
-        let has_room = |state: &MutexGuard<State>| state.queued_bytes < MAX_QUEUED;
+        let has_room = |state: &MutexGuard<State>| state.queued_bytes < self.max_queued;
         until(&self.committed, || Some(self.state.lock()).filter(has_room)).await
     }
 }

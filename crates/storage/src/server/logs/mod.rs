@@ -32,6 +32,7 @@ use journal::{Append, Journal};
 
 pub struct Logs {
     journal: Journal,
+    max_queued: usize,
     fence: Fence,
     health: Arc<Health>,
     state: Mutex<State>,
@@ -98,6 +99,7 @@ impl Logs {
         state.match_intakes(&record.log_starts);
         Ok(Self {
             journal,
+            max_queued: config.queued_append_bytes,
             fence: fence.clone(),
             health: health.clone(),
             state: Mutex::new(state),

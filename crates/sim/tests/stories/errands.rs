@@ -1,0 +1,77 @@
+//! A pipeline commits at its hot leaf's home, and one of the two nodes dies before the answer arrives.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_sim::Stack;
+use baton_sim::history::{AttemptId, Outcome};
+use baton_sim::sql::{self, Session, Statement};
+
+use crate::stage::*;
+
+async fn pay(session: &mut Session) -> (AttemptId, bool) {
+    session.patience = Duration::from_secs(2);
+    let id = session.begin_attempt();
+    session.ask_next_xid(id).await.unwrap();
+    (id, session.send(id, &[Statement::write(id, 0, "")], true).await.is_ok())
+}
+
+/// Makes register 0 hot. Returns a session that sends its payments elsewhere, and where that is.
+async fn heat(stage: &Stage) -> (Session, usize) {
+    let mut sessions = Vec::new();
+    for node in 0..3 {
+        sessions.push(sql::connect_for_pipelines(stage, node).await);
+    }
+    let changes = Rc::new(RefCell::new(BTreeMap::<u64, usize>::new()));
+    let counts = changes.clone();
+    baton_simhost::on_observation(move |name, numbers| {
+        if name == "change" {
+            *counts.borrow_mut().entry(numbers[0]).or_default() += 1;
+        }
+    });
+    for turn in 0..120 {
+        assert!(pay(&mut sessions[turn % 3]).await.1);
+    }
+    let changes_on =
+        |&node: &usize| changes.borrow()[&stage.current(node).unwrap().0.id().0.into()];
+    let home = (0..3).max_by_key(changes_on).unwrap();
+    (sessions.swap_remove((home + 1) % 3), home)
+}
+
+/// Pays while the home's answer is held up, and kills the home or the origin meanwhile.
+async fn pay_through_a_death(stage: &Stage, home_dies: bool) -> (AttemptId, bool, usize) {
+    let (mut session, home) = heat(stage).await;
+    let (origin, third) = (session.node(), 3 - home - session.node());
+    let answers = stage.machine(home).link_to(stage.machine(origin));
+    answers.hold();
+    let strike = async {
+        millis(20).await;
+        stage.machine(if home_dies { home } else { origin }).kill();
+        answers.reset_connections();
+        answers.heal();
+    };
+    let ((id, acknowledged), ()) = futures::join!(pay(&mut session), strike);
+    (id, acknowledged, third)
+}
+
+#[test]
+fn an_origin_answers_its_client_from_a_dead_homes_receipt() {
+    let story = async |stage: &Stage| assert!(pay_through_a_death(stage, true).await.1);
+    tell(Stack::Sql, 3, story);
+    expose("errand-receipt-not-read", Stack::Sql, 3, story);
+}
+
+#[test]
+fn a_dead_origins_promised_id_counts_as_committed() {
+    let story = async |stage: &Stage| {
+        let (id, acknowledged, third) = pay_through_a_death(stage, false).await;
+        assert!(!acknowledged);
+        let mut asker = sql::connect(stage, Some(third)).await;
+        asker.patience = Duration::from_secs(2);
+        assert_eq!(asker.ask("baton_outcome", id).await, Some(Outcome::Committed));
+    };
+    tell(Stack::Sql, 3, story);
+    expose("errand-receipts-not-honoured", Stack::Sql, 3, story);
+}

@@ -1,0 +1,23 @@
+# What a dead node leaves behind
+
+## Problem
+
+A value in overflow and the cell that refers to it change in separate log records, and the list of values to free is in memory. So
+a crash leaked values until their table was dropped. Rows that the dead node had deleted stayed until a scan passed over them.
+The simulator shows how common that is: the vacuum finds about three lost values in each seed.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| A durable list of values in doubt | A reference is dropped under a leaf's pin, where nothing can wait for the list's block. Listing each value when it is superseded would add two tree writes to every update of a big row. |
+| The cell keeps dropped references until they are freed | It changes the hottest format, and they would still wait for a scan. |
+| Mark and sweep | It needs memory for every value, and cannot tell a lost value from one that is about to be stored. |
+| A label on each value, and a slow pass after a death | **Chosen.** It costs one small entry for each value, and nothing for other rows. The same pass removes the deleted rows. |
+
+The label names the row and the storing transaction, so each value is judged by itself. The pass also backs up a living sweeper,
+whose list of values used to grow without limit behind a long snapshot.
+
+Its price is that any death leads to a read of the whole database, at 8 MB a second or less: three days for 2 TB.
