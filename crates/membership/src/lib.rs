@@ -10,6 +10,7 @@ mod life;
 mod link;
 mod membership;
 mod operator;
+mod pace;
 mod port;
 mod protocol;
 mod unacked;

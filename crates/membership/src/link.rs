@@ -4,6 +4,7 @@
 //! The younger member dials. Each side counts the messages that it has delivered, and tells the
 //! other on connecting, and now and then after. A message is its channel (1 byte), its sender's view
 //! number (4, little-endian) and its body. An acknowledgement is the byte 255 and the count (8).
+//! A probe is the byte 254 and its sender's clock (8), which come back after the byte 253.
 //!
 //! A broken connection alone says nothing of the other member. The link counts as closed only once
 //! a new connection has failed too, which takes one round trip if the process is dead.
@@ -12,7 +13,7 @@ use std::cell::Cell;
 use std::pin::pin;
 use std::sync::Arc;
 
-use baton_host::{planted, rare};
+use baton_host::{Instant, planted, rare};
 use baton_model::{Member, ViewNumber};
 use baton_wire::{HANDSHAKE_TIME, Receiver, Sender, WireError};
 use futures::future::{Either, select};
@@ -21,12 +22,15 @@ use serde::Serialize;
 use tokio::sync::Notify;
 
 use crate::life::MessageHandlers;
+use crate::pace::Pace;
 use crate::port::{Purpose, call, probe};
 use crate::protocol::{Event, LinkState};
 use crate::unacked::Unacked;
 use crate::{Channel, Life};
 
 const ACKNOWLEDGEMENT: u8 = u8::MAX;
+const PROBE: u8 = 254;
+const ECHO: u8 = 253;
 /// A receiver acknowledges after this many bytes, without waiting for its timer.
 const ACKNOWLEDGE_AFTER: usize = 128 << 10;
 /// [`Link::drained`] waits until no more than this is unacknowledged.
@@ -218,18 +222,24 @@ impl Keeper {
     }
 
     async fn receive(&self, receiver: &mut Receiver, sender: &Sender) -> WireError {
-        let (mut adopted, mut unacknowledged) = (ViewNumber(0), 0);
+        let (mut adopted, mut unacknowledged, mut pace) = (ViewNumber(0), 0, Pace::default());
         loop {
             self.mute_periods.set(Some(0));
             let frame = match receiver.recv_encoded().await {
                 Ok(frame) => frame,
                 Err(error) => return error,
             };
-            if let [ACKNOWLEDGEMENT, count @ ..] = frame
-                && let Ok(count) = count.try_into()
+            if let &[kind @ ECHO..=ACKNOWLEDGEMENT, ref number @ ..] = frame
+                && let Ok(number) = number.try_into().map(u64::from_le_bytes)
             {
-                self.link.outgoing.lock().unacked.acknowledge(u64::from_le_bytes(count));
-                self.link.acknowledged.notify_waiters();
+                match kind {
+                    PROBE => sender.send(&(ECHO, number.to_le_bytes())),
+                    ECHO => sender.set_pace(pace.after(Instant::from_nanos(number).elapsed())),
+                    _ => {
+                        self.link.outgoing.lock().unacked.acknowledge(number);
+                        self.link.acknowledged.notify_waiters();
+                    }
+                }
                 continue;
             }
             let Some((&[channel, a, b, c, d], body)) = frame.split_first_chunk() else {
@@ -266,6 +276,7 @@ impl Keeper {
         loop {
             baton_host::sleep(timing.silence).await;
             self.acknowledge(sender);
+            sender.send(&(PROBE, baton_host::now().as_nanos().to_le_bytes()));
             self.mute_periods.update(|periods| periods.map(|periods| periods + 1));
             if self.mute_periods.get().is_some_and(|n| timing.silence * n > timing.mute_link()) {
                 return WireError::Timeout;

@@ -5,6 +5,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_host::TcpStream;
 use parking_lot::Mutex;
@@ -38,13 +39,22 @@ struct Outbox {
     /// delays only its own messages.
     flushes: u64,
     closed: bool,
+    /// The least time from one write to the next.
+    pace: Duration,
 }
 
 impl Sender {
     pub(crate) fn new(stream: TcpStream, guard: Guard) -> Self {
         let spare = Some(Vec::new());
-        let outbox =
-            Outbox { guard, waiting: Vec::new(), spare, backlog: 0, flushes: 0, closed: false };
+        let outbox = Outbox {
+            guard,
+            waiting: Vec::new(),
+            spare,
+            backlog: 0,
+            flushes: 0,
+            closed: false,
+            pace: Duration::ZERO,
+        };
         Self(Arc::new(Shared { stream, outbox: Mutex::new(outbox), written: Notify::new() }))
     }
 
@@ -69,6 +79,14 @@ impl Sender {
     /// Waits until the backlog is at most `limit`, or the connection has closed.
     pub async fn drained(&self, limit: usize) {
         baton_host::until_true(&self.0.written, || self.backlog() <= limit).await;
+    }
+
+    /// Has messages that follow a write within `pace` wait for the rest of it, and go together. It
+    /// does nothing within one machine, where no network is spared by it.
+    pub fn set_pace(&self, pace: Duration) {
+        if !self.0.stream.peer_addr().ip().is_loopback() {
+            self.0.outbox.lock().pace = pace;
+        }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -119,6 +137,11 @@ impl Sender {
         while self.exchange(&mut batch) {
             if self.write(&batch).await.is_err() {
                 return self.close();
+            }
+            let pace = self.0.outbox.lock().pace;
+            if !pace.is_zero() {
+                baton_host::rare!("wire-write-is-paced");
+                baton_host::sleep(pace).await;
             }
         }
     }
