@@ -196,6 +196,11 @@ impl Bucket {
         self.master.as_mut().map_or(0, |master| master.tabulate(&self.cx))
     }
 
+    /// Forgets the locks of dead holders whose logs are retired. Returns how many entries it visited.
+    pub fn sweep(&mut self) -> usize {
+        self.master.as_mut().map_or(0, |master| master.sweep(&self.cx))
+    }
+
     /// Pass one has read every log that is unretired in `view`, and found this for the bucket.
     pub fn scanned(&mut self, view: ViewNumber, scan: Result<BlockMap<History>, String>) {
         if let Some(master) = self.master.as_mut().filter(|_| view == self.cx.view()) {
@@ -221,9 +226,6 @@ impl Bucket {
 impl Bucket {
     /// Starts to store the blocks that are due. Returns where the log that is still needed starts.
     pub fn checkpoint(&mut self, policy: CheckpointPolicy) -> Lsn {
-        if let Some(master) = &mut self.master {
-            master.sweep(&self.cx);
-        }
         self.holder.checkpoint(&mut self.cx, policy)
     }
 

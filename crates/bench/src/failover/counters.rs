@@ -131,6 +131,11 @@ impl Recovery {
         Ok(Self { phases: Phase::NAMES.into_iter().zip(ends).filter_map(phase).collect(), counts })
     }
 
+    pub async fn is_under_way(servers: &Servers) -> Result<bool> {
+        let sql = "SELECT replay_ms FROM baton_recoveries ORDER BY view";
+        Ok(servers.on_any(0, async |server| server.row(sql).await).await?.text(0).is_none())
+    }
+
     pub fn compare_with(&mut self, before: &Census, victims: &[usize]) {
         let shares = victims.iter().filter_map(|&node| before.0.get(node));
         self.counts.victims_locks = Some(shares.map(|member| member.locks_mastered as f64).sum());

@@ -157,12 +157,11 @@ async fn episode(
     if fault == Fault::WipeMirror {
         std::fs::remove_dir_all(cluster.data_path(mirror))?;
     }
+    let undone = load.start.elapsed();
     let mut recovery = Recovery::default();
     if stays_down {
-        recovery = measurement.recovery(struck..load.start.elapsed()).await?;
+        recovery = measurement.recovery(struck..undone).await?;
     }
-
-    let undone = load.start.elapsed();
     targets.iter().for_each(|&target| cluster.wake(target));
     cluster.revive().await?;
     let deadline = Instant::now() + Duration::from_secs(60);
@@ -184,6 +183,12 @@ async fn episode(
         recovery = measurement.recovery(struck..settled).await?;
     }
     after_join(options, cluster, victims.iter().copied()).await?;
+    // The next fault would otherwise be a second death during this one's recovery.
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while Recovery::is_under_way(&load.shared.servers).await? {
+        ensure!(Instant::now() < deadline, "the recovery does not end");
+        load.run_for(Duration::from_millis(250)).await?;
+    }
     Ok(Episode {
         fault,
         victims,

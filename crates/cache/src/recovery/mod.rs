@@ -26,11 +26,11 @@ use tokio::sync::{Notify, mpsc};
 use self::logs::{Logs, read_by};
 use self::reports::{Phase, Reports};
 use crate::Cache;
-use crate::buckets::Counted;
+use crate::buckets::{Counted, Shard};
 
 /// About 0.2 ms of work, and the rest after it.
-const TABULATED_AT_ONCE: usize = 7000;
-const TABULATION_REST: Duration = Duration::from_millis(1);
+const TIDIED_AT_ONCE: usize = 7000;
+const TIDYING_REST: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -168,7 +168,7 @@ impl Cache {
             let ((), has_logs) =
                 join(cache.remaster(view), cache.scan_logs(view, &mut inbox)).await;
             baton_host::sleep(cache.0.config.grace).await;
-            cache.tabulate(view).await;
+            cache.tidy_directories(view).await;
             if has_logs {
                 cache.replay_logs(view, &mut inbox).await;
             }
@@ -199,16 +199,17 @@ impl Cache {
     }
 
     /// Everything is served by now, so this takes only a small part of a worker's time.
-    async fn tabulate(&self, view: &View) {
+    async fn tidy_directories(&self, view: &View) {
         let (reports, mut total, mut since_rest) = (&self.0.recovery.reports, 0, 0);
         for id in self.mastered(view) {
-            let (rebuilt, locks) =
-                self.latch(id, |shard| (shard.bucket.tabulate(), shard.bucket.locks_mastered()));
+            let (rebuilt, swept, locks) = self.latch(id, |Shard { bucket, .. }| {
+                (bucket.tabulate(), bucket.sweep(), bucket.locks_mastered())
+            });
             reports.lock().count_rebuilt(rebuilt);
-            (total, since_rest) = (total + locks, since_rest + rebuilt);
-            if since_rest >= TABULATED_AT_ONCE {
+            (total, since_rest) = (total + locks, since_rest + rebuilt + swept);
+            if since_rest >= TIDIED_AT_ONCE {
                 since_rest = 0;
-                baton_host::sleep(TABULATION_REST).await;
+                baton_host::sleep(TIDYING_REST).await;
             }
         }
         reports.lock().count_locks(total);

@@ -1,9 +1,7 @@
 //! Pass two in the background: getting the dead logs' changes into storage.
 //!
-//! Nobody waits for this, so it keeps storage's queues short, and rests as long as it has worked.
-//! The blocks that users ask for, and their commits, then never queue behind it.
-
-use std::time::Duration;
+//! Nobody waits for this, so it keeps storage's queues short. The blocks that users ask for, and
+//! their commits, then never queue behind it.
 
 use baton_host::until_true;
 use baton_model::{BlockId, BucketId, Version, View};
@@ -11,15 +9,14 @@ use baton_model::{BlockId, BucketId, Version, View};
 use crate::Cache;
 
 /// About how many blocks all masters together work on at a time.
-const WINDOW: usize = 128;
-const LONGEST_REST: Duration = Duration::from_millis(50);
+const WINDOW: usize = 192;
 
 impl Cache {
     pub(super) async fn settle(&self, view: &View) {
         let mut buckets = self.mastered(view).into_iter().peekable();
         let share = WINDOW.div_ceil(view.members.len());
         while buckets.peek().is_some() {
-            let (mut window, mut blocks, started) = (Vec::new(), Vec::new(), baton_host::now());
+            let (mut window, mut blocks) = (Vec::new(), Vec::new());
             while let Some(id) = buckets.next_if(|_| blocks.len() < share) {
                 self.latch(id, |shard| {
                     blocks.extend(shard.bucket.unsettled().into_iter().flatten())
@@ -29,11 +26,6 @@ impl Cache {
             self.start_settling(blocks).await;
             for id in window {
                 until_true(&self.0.recovery.progress, || self.is_settled(id)).await;
-            }
-            if buckets.peek().is_some() {
-                // Logs must not pile up when deaths follow each other.
-                let rest = started.elapsed().min(LONGEST_REST) / view.unretired.len() as u32;
-                baton_host::sleep(rest).await;
             }
         }
     }

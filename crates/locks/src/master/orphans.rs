@@ -151,11 +151,13 @@ impl Master {
     }
 
     /// Forgets dead holders' locks, once storage holds all that they changed (rule 13).
-    pub(crate) fn sweep(&mut self, cx: &Context) {
+    pub(crate) fn sweep(&mut self, cx: &Context) -> usize {
         let is_safe = cx.roster.view.unretired.is_empty() || planted!("rule-13-sweep-early");
-        if self.dead.unswept && is_safe && self.stage == Stage::Complete {
-            self.directory.sweep(&cx.roster, |block| self.work.contains_key(&block));
-            self.dead.unswept = false;
+        if !(self.dead.unswept && is_safe && self.stage == Stage::Complete) {
+            return 0;
         }
+        self.dead.unswept = false;
+        self.directory.sweep(&cx.roster, |block| self.work.contains_key(&block));
+        self.locks()
     }
 }

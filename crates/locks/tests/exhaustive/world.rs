@@ -205,7 +205,11 @@ impl World {
                 self.budget.checkpoints -= 1;
                 let log_end = Lsn(self.logs[&life].changes.len() as u64);
                 let policy = CheckpointPolicy { log_end, age: 0, log_before: Lsn(0) };
-                self.on(life, |node| _ = node.bucket.checkpoint(policy));
+                self.on(life, |node| {
+                    node.bucket.tabulate();
+                    node.bucket.sweep();
+                    node.bucket.checkpoint(policy);
+                });
             }
             Action::Evict(life) => {
                 self.budget.evictions -= 1;

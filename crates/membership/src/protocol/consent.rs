@@ -66,11 +66,14 @@ impl<'a> Poll<'a> {
 
         let bucket_locks = self.voices.iter().map(|voice| voice.bucket_locks).max().unwrap_or(0);
         let step = handover.locks.checked_div(bucket_locks).map_or(usize::MAX, |step| step.max(1));
-        // A crash's recovery is not made to wait for any other bucket.
-        let hands_over = !admit.is_empty() || handover.is_due && evict.is_empty();
+        // A newcomer gets nothing until it has had time to start, unless one step is all it takes. And
+        // a crash's recovery is not made to wait for any other bucket.
+        let share = view.buckets.len() / (staying.len() + admit.len()).max(1);
+        let hands_over =
+            if admit.is_empty() { handover.is_due && evict.is_empty() } else { step >= share };
         let hand_over = if hands_over { step } else { 0 };
 
-        let changes = hands_over || !(evict.is_empty() && retire.is_empty());
+        let changes = hands_over || !(evict.is_empty() && admit.is_empty() && retire.is_empty());
         let is_staying = |opinion: &Opinion| staying.contains(&(opinion.node, opinion.token));
         let has_heir = !admit.is_empty() || self.consenting(&evict).any(is_staying);
         (changes && has_heir && self.is_half(self.consenting(&evict))).then_some(Change {

@@ -263,7 +263,9 @@ impl Machine {
         let view = roster.view.clone();
         self.roster = roster;
         self.offer_at = None;
-        self.hand_over_at = (!is_even(&view)).then(|| self.now + self.timing.handover());
+        let admits = view.members.iter().any(|member| member.admitted == view.number);
+        let wait = if admits { self.timing.start_up() } else { self.timing.handover() };
+        self.hand_over_at = (!is_even(&view)).then_some(self.now + wait);
         self.detector.watch(self.now, &view);
         self.retire.retain(|&log| !view.has_retired(log));
         let seat = view.members.iter().find(|member| member.token == self.me.token);

@@ -48,6 +48,11 @@ impl Timing {
         self.silence + self.beat()
     }
 
+    /// How long a newcomer has to itself before it is handed its first buckets.
+    pub(crate) fn start_up(self) -> Duration {
+        self.silence
+    }
+
     /// The least time between two views that only hand buckets over.
     pub(crate) fn handover(self) -> Duration {
         self.beat() / 2
