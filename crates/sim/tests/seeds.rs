@@ -43,7 +43,9 @@ fn every_planted_bug_is_caught() {
             println!("{bug}: {stack:?} seed {seed}: {:?}", violation.checker);
             Some(())
         };
-        let caught = catch(Stack::Blocks, 200).or_else(|| catch(Stack::Sql, 100));
+        // Errands lie above the cache.
+        let block_seeds = if bug.starts_with("errand") { 0 } else { 200 };
+        let caught = catch(Stack::Blocks, block_seeds).or_else(|| catch(Stack::Sql, 100));
         assert!(caught.is_some(), "{bug} went unnoticed");
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_sim::Stack;
 use baton_sim::history::{AttemptId, Outcome};
-use baton_sim::sql::{self, Session, Statement};
+use baton_sim::sql::{self, Query, Session, Statement};
 
 use crate::stage::*;
 
@@ -74,4 +74,24 @@ fn a_dead_origins_promised_id_counts_as_committed() {
     };
     tell(Stack::Sql, 3, story);
     expose("errand-receipts-not-honoured", Stack::Sql, 3, story);
+}
+
+#[test]
+fn an_errand_that_has_been_called_aborted_does_not_commit_after_its_wait() {
+    let story = async |stage: &Stage| {
+        let (mut session, home) = heat(stage).await;
+        let (origin, mut holder) = (session.node(), sql::connect(stage, Some(home)).await);
+        let mut asker = sql::connect(stage, Some(home)).await;
+        let lock = [Statement::plain("BEGIN"), Statement::read(0, "FOR UPDATE")];
+        holder.send(holder.begin_attempt(), &lock, false).await.unwrap();
+        let strike = async {
+            millis(10).await;
+            stage.machine(origin).kill();
+        };
+        let ((id, _), ()) = futures::join!(pay(&mut session), strike);
+        assert_eq!(asker.ask("baton_outcome", id).await, Some(Outcome::Aborted));
+        holder.query(&Query::new("ROLLBACK"), &[]).await.unwrap();
+    };
+    tell(Stack::Sql, 3, story);
+    expose("errand-commits-for-a-dead-origin", Stack::Sql, 3, story);
 }
