@@ -13,7 +13,7 @@ fn replay_builds_on_the_newest_past_image_and_an_old_write_that_arrives_last_is_
         let key = mastered_by(stage, 3).await[0];
         put(stage, 0, key).await;
         let to_storage = stage.machine(0).link_to(stage.storage);
-        to_storage.hold_large_writes(stage.scenario.block_size);
+        to_storage.hold_large_writes(SMALLEST_BLOCK);
         let writer = stage.clone();
         let old_write = spawn_task(async move { checkpoint(&writer, 0).await });
         millis(5).await;

@@ -14,6 +14,8 @@ use baton_simhost::Machine;
 pub type Stage = Rc<Cluster>;
 
 const SEEDS: u64 = 3;
+/// In bytes on the wire, however well it compresses.
+pub const SMALLEST_BLOCK: usize = 512;
 
 pub fn tell(stack: Stack, nodes: usize, story: impl AsyncFn(&Stage) + Clone + 'static) {
     for seed in 0..SEEDS {

@@ -92,7 +92,7 @@ fn a_block_that_was_sent_for_a_dead_master_arrives_after_the_rebuild() {
     tell(Stack::Blocks, 4, async |stage| {
         let key = dirty_register(stage).await;
         let handoff = stage.machine(HOLDER).link_to(stage.machine(REQUESTER));
-        handoff.hold_large_writes(stage.scenario.block_size);
+        handoff.hold_large_writes(SMALLEST_BLOCK);
         let cluster = stage.clone();
         let request = spawn_task(async move { put(&cluster, REQUESTER, key).await });
         millis(5).await;
@@ -125,7 +125,7 @@ fn a_request_that_is_given_up_at_any_moment_strands_nothing() {
 async fn a_reader_starts_while_an_old_loan_is_on_its_way(stage: &Stage) {
     let key = dirty_register(stage).await;
     let loan = stage.machine(HOLDER).link_to(stage.machine(REQUESTER));
-    loan.hold_large_writes(stage.scenario.block_size);
+    loan.hold_large_writes(SMALLEST_BLOCK);
     let read = |cluster: Stage| spawn_task(async move { get(&cluster, REQUESTER, key).await });
     let early = read(stage.clone());
     millis(5).await;
