@@ -103,11 +103,6 @@ impl Link {
         world::with(World::retry_blocked_traffic);
     }
 
-    pub fn heal_both_ways(self) {
-        self.heal();
-        self.reverse().heal();
-    }
-
     /// Resets every connection between the two machines, losing the bytes on their way.
     pub fn reset_connections(self) {
         world::with(|world| world.reset_connections(self, 1));
