@@ -44,7 +44,7 @@ fn holds(start: impl World) {
     assert!(states > 1000);
 }
 
-/// More proposers and ticks with `BATON_MODEL_EXTRA=1`, which takes minutes.
+/// One more proposer or tick with `BATON_MODEL_EXTRA=1`, which takes much time and memory.
 fn extra() -> usize {
     std::env::var("BATON_MODEL_EXTRA").map_or(0, |extra| extra.parse().unwrap())
 }
@@ -56,9 +56,11 @@ fn rival_proposers_decide_one_view_and_one_end_of_the_log() {
 
 #[test]
 fn so_they_do_when_a_disk_is_lost() {
-    for wishes in &[[false, true], [true, false], [true, true]][..1 + 2 * extra()] {
-        holds(decrees::Set::new(wishes, true));
-    }
+    std::thread::scope(|threads| {
+        for wishes in [[true, false, true], [false, true, false], [true, true, false]] {
+            threads.spawn(move || holds(decrees::Set::new(&wishes[..2 + extra()], true)));
+        }
+    });
 }
 
 #[test]
