@@ -43,7 +43,7 @@ fn settle_tick(round: &mut Round, count: u32) -> Option<Ticks> {
             asked == seat && matches!(request, &Request::RaiseClock(to) if to >= end)
         };
         if !round.requests().any(raises) {
-            round.ask_after(Duration::from_millis(1), seat, Request::RaiseClock(end));
+            round.ask(seat, Request::RaiseClock(end));
         }
     }
     None
