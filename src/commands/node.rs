@@ -36,7 +36,7 @@ pub struct Options {
     #[arg(long, value_name = "N", value_parser = options::threads)]
     threads: Option<usize>,
     /// How long a node may be silent before it is evicted. Give all nodes the same
-    #[arg(long, value_name = "MS", default_value_t = 300)]
+    #[arg(long, value_name = "MS", default_value_t = 250)]
     #[arg(value_parser = clap::value_parser!(u64).range(60..=60_000))]
     silence_ms: u64,
     /// Require TLS of clients even though --sql is a loopback address

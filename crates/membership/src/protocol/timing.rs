@@ -10,7 +10,7 @@ pub struct Timing {
 
 impl Default for Timing {
     fn default() -> Self {
-        Self { silence: Duration::from_millis(300) }
+        Self { silence: Duration::from_millis(250) }
     }
 }
 

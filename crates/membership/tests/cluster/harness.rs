@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{now, sleep};
-use baton_membership::{Channel, Config, Life, Membership};
+use baton_membership::{Channel, Config, Life, Membership, Timing};
 use baton_model::{LifeId, NodeId, View, ViewNumber};
 use baton_simhost::Machine;
 use baton_storage::{Server, ServerConfig, Storage};
@@ -68,7 +68,9 @@ impl Cluster {
         let lives = self.lives.clone();
         lives.borrow_mut().remove(&machine);
         machine.start(2, async move {
-            let membership = Membership::start(Config { buckets: 60, ..config }).await.unwrap();
+            // The stories' limits are in terms of this silence.
+            let config = Config { buckets: 60, timing: Timing { silence: ms(300) }, ..config };
+            let membership = Membership::start(config).await.unwrap();
             loop {
                 let life = membership.join().await;
                 lives.borrow_mut().insert(machine, life.clone());
