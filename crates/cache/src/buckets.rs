@@ -4,6 +4,7 @@
 //! code takes two of these latches, or waits while it holds one.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::Waker;
 
 use baton_locks::{Bucket, Effect, Roster, Ticket};
@@ -15,7 +16,13 @@ use smallvec::SmallVec;
 
 use crate::{Cache, Linger};
 
-pub(crate) struct Buckets(Box<[Mutex<Shard>]>);
+pub(crate) struct Buckets {
+    shards: Box<[Mutex<Shard>]>,
+    /// A bucket adopts this before it does anything else, so a view takes effect all at once, while
+    /// the workers share the work of adopting it.
+    roster: Mutex<Arc<Roster>>,
+    view: AtomicU32,
+}
 
 pub(crate) struct Shard {
     pub bucket: Bucket,
@@ -40,26 +47,41 @@ impl Buckets {
             last_ticket: Ticket(0),
             counted: Counted::default(),
         };
-        Self((0..roster.view.buckets.len()).map(shard).map(Mutex::new).collect())
+        let shards = (0..roster.view.buckets.len()).map(shard).map(Mutex::new).collect();
+        Self { shards, roster: Mutex::new(roster.clone()), view: roster.view.number.0.into() }
+    }
+
+    pub(crate) fn publish(&self, roster: Roster) {
+        let number = roster.view.number;
+        *self.roster.lock() = Arc::new(roster);
+        self.view.store(number.0, Ordering::Release);
     }
 
     pub(crate) fn ids(&self) -> impl ExactSizeIterator<Item = BucketId> + Clone + use<> {
-        (0..self.0.len()).map(|id| BucketId(id as u16))
+        (0..self.shards.len()).map(|id| BucketId(id as u16))
     }
 }
 
 impl Cache {
     pub(crate) fn latch_block<T>(&self, block: BlockId, act: impl FnOnce(&mut Shard) -> T) -> T {
-        self.latch(block.bucket(self.0.buckets.0.len()), act)
+        self.latch(block.bucket(self.0.buckets.shards.len()), act)
     }
 
     pub(crate) fn latch<T>(&self, id: BucketId, act: impl FnOnce(&mut Shard) -> T) -> T {
-        let mut shard = self.0.buckets.0[usize::from(id.0)].lock();
-        let result = act(&mut shard);
+        let mut shard = self.0.buckets.shards[usize::from(id.0)].lock();
         let mut wakers = SmallVec::<[Waker; 4]>::new();
-        while let Some(effect) = shard.bucket.next_effect() {
-            wakers.extend(self.carry_out(&mut shard, effect));
+        let mut carry_out_all = |shard: &mut Shard| {
+            while let Some(effect) = shard.bucket.next_effect() {
+                wakers.extend(self.carry_out(shard, effect));
+            }
+        };
+        if shard.bucket.view().0 < self.0.buckets.view.load(Ordering::Acquire) {
+            let roster = self.0.buckets.roster.lock().clone();
+            shard.bucket.adopt(roster);
+            carry_out_all(&mut shard);
         }
+        let result = act(&mut shard);
+        carry_out_all(&mut shard);
         let bucket = &shard.bucket;
         let (frames, doomed, rebuilding) =
             (bucket.frames(), bucket.doomed(), bucket.is_rebuilding());
@@ -116,7 +138,7 @@ impl Cache {
 
     /// Once the life has ended, lets every waiter see that it has.
     pub(crate) fn wake_everyone(&self) {
-        for shard in &self.0.buckets.0 {
+        for shard in &self.0.buckets.shards {
             let wakers = std::mem::take(&mut shard.lock().wakers);
             wakers.into_values().for_each(Waker::wake);
         }

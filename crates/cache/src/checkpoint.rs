@@ -46,6 +46,8 @@ impl Cache {
         let (ids, start) = (self.0.buckets.ids(), baton_host::now());
         let (count, mut needed) = (ids.len(), self.0.log.end());
         for (done, id) in (1..).zip(ids) {
+            // Blocks that become dirty together would otherwise stay in step, and be written in waves.
+            let age = (age - 1).saturating_add(u32::from(id.0) % 3);
             let policy = CheckpointPolicy { log_end: self.0.log.end(), age, log_before };
             needed = needed.min(self.latch(id, |shard| shard.bucket.checkpoint(policy)));
             if done % count.div_ceil(STEPS) == 0 || done == count {

@@ -143,15 +143,8 @@ impl Cache {
     }
 
     fn adopt(&self, view: &Arc<View>) {
-        let roster = Arc::new(Roster::new(self.0.life.id(), view.clone()));
         let recovery = self.prepare_recovery(view);
-        for id in self.0.buckets.ids() {
-            self.latch(id, |shard| {
-                if shard.bucket.view() < view.number {
-                    shard.bucket.adopt(roster.clone());
-                }
-            });
-        }
+        self.0.buckets.publish(Roster::new(self.0.life.id(), view.clone()));
         self.recover(recovery);
     }
 

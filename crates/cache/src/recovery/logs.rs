@@ -64,7 +64,8 @@ impl Cache {
         let (followed, extent) =
             (self.0.recovery.logs.get(log), storage.log_extent(log).await.ok()?);
         // A bulk load's log is trimmed almost as soon as it is written, and is not worth the memory.
-        let is_too_long = extent.end.0 - extent.start.0 > 2 * config.log_bytes;
+        let is_too_long = extent.end.0 - extent.start.0
+            > (4 * config.log_bytes).min(config.capacity_bytes as u64 / 2);
         loop {
             let mut index = followed.growing.lock().await;
             if is_too_long || !self.0.life.view().has(log) {

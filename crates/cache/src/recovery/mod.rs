@@ -160,11 +160,12 @@ impl Cache {
         }
     }
 
-    /// Call this once every bucket has adopted the view.
+    /// Call this once the view is published to the buckets.
     pub(crate) fn recover(&self, mut inbox: Inbox) {
         let run = inbox.run.clone();
         self.spawn_in(&run.clone(), async move |cache: Self| {
             let view = &*run.view;
+            cache.visit_buckets().await;
             let ((), has_logs) =
                 join(cache.remaster(view), cache.scan_logs(view, &mut inbox)).await;
             baton_host::sleep(cache.0.config.grace).await;
@@ -173,6 +174,21 @@ impl Cache {
                 cache.replay_logs(view, &mut inbox).await;
             }
         });
+    }
+
+    /// Has every bucket adopt the view, and so send its report. All workers share the work.
+    async fn visit_buckets(&self) {
+        let (workers, (working, mut done)) = (baton_host::workers(), mpsc::channel::<()>(1));
+        for worker in 0..workers {
+            let (cache, working) = (self.clone(), working.clone());
+            self.0.life.spawn_on(worker, async move || {
+                let share = cache.0.buckets.ids().skip(worker).step_by(workers);
+                share.for_each(|id| cache.latch(id, |_| ()));
+                drop(working);
+            });
+        }
+        drop(working);
+        done.recv().await;
     }
 
     async fn remaster(&self, view: &View) {
@@ -205,7 +221,7 @@ impl Cache {
             let (rebuilt, swept, locks) = self.latch(id, |Shard { bucket, .. }| {
                 (bucket.tabulate(), bucket.sweep(), bucket.locks_mastered())
             });
-            reports.lock().count_rebuilt(rebuilt);
+            reports.lock().count_rebuilt(view.assignment(id).epoch, rebuilt);
             (total, since_rest) = (total + locks, since_rest + rebuilt + swept);
             if since_rest >= TIDIED_AT_ONCE {
                 since_rest = 0;

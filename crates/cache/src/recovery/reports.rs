@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use baton_host::Instant;
 use baton_locks::Event;
-use baton_model::{LifeId, View};
+use baton_model::{LifeId, View, ViewNumber};
 use baton_recovery::Replayed;
 
 use super::Recovery;
@@ -66,8 +66,9 @@ impl Reports {
         self.recent.back().is_some_and(|(started, _)| started.elapsed() < time)
     }
 
-    pub(super) fn count_rebuilt(&mut self, locks: usize) {
-        if let Some((_, report)) = self.recent.back_mut() {
+    /// Counts the locks of a bucket that moved in view `epoch`.
+    pub(super) fn count_rebuilt(&mut self, epoch: ViewNumber, locks: usize) {
+        if let Some((_, report)) = self.recent.iter_mut().rfind(|(_, it)| it.view <= epoch) {
             report.locks_touched += locks as u64;
         }
     }
