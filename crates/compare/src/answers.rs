@@ -7,7 +7,7 @@ use futures::future::{join, try_join, try_join_all};
 
 use crate::client::{Answer, Connection, Servers};
 use crate::differences::Differences;
-use crate::generate::episode;
+use crate::generate::{episode, schema_of};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -39,7 +39,7 @@ struct Tally {
 }
 
 async fn run_episode(options: &Options, seed: u64, tally: &RefCell<Tally>) -> anyhow::Result<()> {
-    let schema = format!("compare_{seed}");
+    let schema = schema_of(seed);
     let open = |server| Connection::open(server, &schema);
     let (baton, postgres) =
         try_join(open(&options.servers.baton), open(&options.servers.postgres)).await?;

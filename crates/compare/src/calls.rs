@@ -22,7 +22,7 @@ const SIGNATURES: &str = "
         array_to_string(proargtypes::regtype[], ',')
     FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace AND prokind IN ('f', 'a')
         AND provolatile <> 'v' AND pronargs > 0 AND oid NOT IN (SELECT aggfnoid FROM pg_aggregate WHERE aggkind <> 'n')
-        AND (proname !~ '^(pg_|has_|to_reg|current_|row_security)' OR proname ~ '^pg_(size|typeof)')
+        AND (proname !~ '^(pg_|has_|to_reg|current_|row_security|[a-z]*_to_xml|acldefault|obj_desc|format_type)' OR proname ~ '^pg_(size|typeof)')
         AND proname <> 'generate_series' AND (proname, pronargs) <> ('age', 1)
     UNION ALL
     SELECT CASE WHEN oprleft = 0 THEN '' ELSE '? ' END || oprname || ' ?',

@@ -4,8 +4,8 @@ use std::error::Error;
 use std::fmt;
 
 use anyhow::Context;
-use bytes::BytesMut;
-use futures::TryStreamExt;
+use bytes::{Bytes, BytesMut};
+use futures::{SinkExt, TryStreamExt};
 use tokio_postgres::config::Host;
 use tokio_postgres::types::{Format, FromSql, IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
@@ -96,7 +96,12 @@ pub struct Success {
 #[derive(Clone)]
 pub enum Answer {
     Success(Success),
-    Error { state: String, message: String },
+    Error { state: String, place: String, message: String },
+}
+
+/// The line and the column that an error's context names, without their text.
+fn place_in_file(context: &str) -> Option<&str> {
+    context.lines().find(|line| line.starts_with("COPY"))?.split(':').next()
 }
 
 impl PartialEq for Answer {
@@ -104,7 +109,10 @@ impl PartialEq for Answer {
     fn eq(&self, other: &Answer) -> bool {
         match (self, other) {
             (Answer::Success(a), Answer::Success(b)) => a == b,
-            (Answer::Error { state: a, .. }, Answer::Error { state: b, .. }) => a == b,
+            (
+                Answer::Error { state: a, place: x, .. },
+                Answer::Error { state: b, place: y, .. },
+            ) => (a, x) == (b, y),
             _ => false,
         }
     }
@@ -137,7 +145,7 @@ impl fmt::Display for Answer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Answer::Success(success) => write!(f, "{} rows", success.count),
-            Answer::Error { state, message } => write!(f, "ERROR {state} {message}"),
+            Answer::Error { state, place, message } => write!(f, "ERROR {state} {message} {place}"),
         }
     }
 }
@@ -216,11 +224,29 @@ impl Connection {
         Ok(success)
     }
 
+    async fn copy_in(&self, sql: &str, input: &str) -> Result<Success, tokio_postgres::Error> {
+        let mut sink = std::pin::pin!(self.0.copy_in(sql).await?);
+        sink.send(Bytes::from(input.to_owned())).await?;
+        Ok(Success { count: sink.finish().await?, ..Success::default() })
+    }
+
+    /// Gives one row, with the whole file.
+    async fn copy_out(&self, sql: &str) -> Result<Success, tokio_postgres::Error> {
+        let pieces: Vec<_> = self.0.copy_out(sql).await?.try_collect().await?;
+        let file = pieces.concat().escape_ascii().to_string();
+        Ok(Success { count: 1, rows: vec![vec![Some(file)]], ..Success::default() })
+    }
+
     /// Fails only if the server gives no answer.
     pub async fn ask(&self, statement: &Statement) -> anyhow::Result<Answer> {
-        let outcome = match &statement.parameters {
-            Some(values) => self.extended(&statement.sql, values).await,
-            None => self.simple(&statement.sql).await,
+        let sql = &statement.sql;
+        let outcome = match (&statement.parameters, &statement.input) {
+            (Some(values), _) => self.extended(sql, values).await,
+            (_, Some(input)) => self.copy_in(sql, input).await,
+            _ if sql.starts_with("COPY (") => self.copy_out(sql).await,
+            // Plans are each server's own.
+            _ if sql.starts_with("EXPLAIN") => self.simple(sql).await.map(|_| Success::default()),
+            _ => self.simple(sql).await,
         };
         match outcome {
             Ok(mut success) => {
@@ -232,6 +258,7 @@ impl Connection {
             Err(error) => match error.as_db_error() {
                 Some(said) => Ok(Answer::Error {
                     state: said.code().code().into(),
+                    place: said.where_().and_then(place_in_file).unwrap_or_default().into(),
                     message: said.message().into(),
                 }),
                 None => Err(error).with_context(|| format!("no answer to: {statement}")),

@@ -63,30 +63,6 @@ const NESTS: &[[&str; 4]] = &[
     ["SELECT 1 ", "/*", "", "*/"],
 ];
 
-/// Statements that ask for far more memory than a value may have.
-const GREEDY: &[&str] = &[
-    "SELECT repeat('ab', 2000000000)",
-    "SELECT lpad('a', 2000000000, 'b')",
-    "SELECT format('%2000000000s', 1)",
-    "SELECT repeat('[', 1000000)::jsonb",
-    "SELECT repeat('{\"a\":', 1000000)::json",
-    "SELECT 'a' ~ repeat('(', 10000)",
-    "SELECT 'a' ~ '((a{200}){200}){200}'",
-    "SELECT array_fill(1, ARRAY[2000000000])",
-    "SELECT string_to_array(repeat('a', 60000000), NULL)",
-    "SELECT 9e131071 ^ 99999",
-    "SELECT factorial(99999999)",
-    "SELECT string_agg(repeat('a', 1000000), '') FROM generate_series(1, 100000)",
-    "SELECT array_agg(repeat('a', 1000000) || n) FROM generate_series(1, 100000) n",
-    "SELECT ARRAY(SELECT repeat('a', 1000000) || n FROM generate_series(1, 100000) n)",
-    "WITH RECURSIVE r(x) AS (SELECT 'a' UNION ALL SELECT x || x FROM r) SELECT count(*) FROM r",
-    "WITH RECURSIVE r(x) AS (SELECT ARRAY[repeat('a', 1000000)] UNION ALL SELECT x || x FROM r) SELECT max(length(x::text)) FROM r",
-    "WITH RECURSIVE r(x) AS (SELECT ROW(1) UNION ALL SELECT ROW(x) FROM r) SELECT count(*) FROM r",
-    "WITH RECURSIVE r(x) AS (SELECT ROW(1) UNION ALL SELECT ROW(x, x) FROM r) SELECT max(length(x::text)) FROM r",
-    "WITH RECURSIVE r(x) AS (SELECT '1'::jsonb UNION ALL SELECT jsonb_build_array(x) FROM r) SELECT count(*) FROM r",
-    "SELECT repeat('a', 1000000) LIKE '%' || repeat('a', 500000) || 'b'",
-];
-
 #[derive(clap::Args)]
 pub struct Options {
     /// The URL of a Baton node, in a cluster that holds nothing of value.
@@ -211,8 +187,10 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             Some(path) if random.u32(..8) > 0 => script(&std::fs::read_to_string(path)?),
             _ => episode(seed),
         };
-        let statements: Vec<_> =
-            statements.iter().filter(|each| each.parameters.is_none()).collect();
+        let statements: Vec<_> = statements
+            .iter()
+            .filter(|each| each.parameters.is_none() && !each.sql.contains("COPY"))
+            .collect();
         for statement in &statements {
             if statement.changes_state {
                 session.send(statement.sql.clone()).await?;
@@ -229,9 +207,6 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             let sql = [*start, &open.repeat(depth), middle, &close.repeat(depth)].concat();
             session.send(sql).await.with_context(|| format!("at depth {depth}"))?;
         }
-    }
-    for sql in GREEDY {
-        session.send((*sql).into()).await?;
     }
     println!(
         "{} statements were answered, {} of them without an error",

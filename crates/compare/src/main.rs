@@ -10,6 +10,7 @@ mod client;
 mod differences;
 mod fuzz;
 mod generate;
+mod greed;
 mod races;
 mod schedule;
 mod suites;
@@ -30,6 +31,8 @@ enum Command {
     Suites(suites::Options),
     /// Sends damaged and oversized statements, and reports any that is not answered in good order.
     Fuzz(fuzz::Options),
+    /// Asks for far more memory than a node has, from many sessions at once.
+    Greed(greed::Options),
     /// Times each kind of statement on both servers.
     Timing(timing::Options),
 }
@@ -42,6 +45,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Races(options) => races::run(&options).await,
         Command::Suites(options) => suites::run(&options).await,
         Command::Fuzz(options) => fuzz::run(&options).await,
+        Command::Greed(options) => greed::run(&options).await,
         Command::Timing(options) => timing::run(&options).await,
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! Each statement locks one row of a table at most, since the order in which it would lock several
 //! is the planner's choice. With two sessions no wait has a rival, so PostgreSQL's outcome is certain.
+//!
+//! Two differences that `docs/sql.md` states are kept out. A session that has changed a primary key
+//! changes no more keys, and a parent's key is not freed and taken again while children are written.
 
 use std::cell::{Cell, RefCell};
 
@@ -40,7 +43,6 @@ const STATEMENTS: &[&str] = &[
     "INSERT INTO account VALUES (#, NULL, 1) ON CONFLICT (id) DO UPDATE SET balance = account.balance + 1 RETURNING *",
     "INSERT INTO account VALUES (9, #, 1) ON CONFLICT (code) DO UPDATE SET balance = account.balance + 1 RETURNING *",
     "DELETE FROM account WHERE id = 3; INSERT INTO account VALUES (3, 3, 50)",
-    "UPDATE account SET id = 8 WHERE id = 3; INSERT INTO account VALUES (3, NULL, 60)",
     "INSERT INTO entry VALUES (# + 1, #)",
     "UPDATE entry SET account = # WHERE id = # RETURNING *",
     "DELETE FROM entry WHERE id = # RETURNING *",
@@ -51,9 +53,9 @@ const CONTROLS: &[&str] = &[
     "SAVEPOINT point",
     "ROLLBACK TO point",
     "ROLLBACK TO point",
-    "LOCK account IN SHARE MODE",
-    "LOCK account IN EXCLUSIVE MODE NOWAIT",
-    "LOCK entry",
+    "LOCK account IN MODE",
+    "LOCK account IN MODE",
+    "LOCK entry IN SHARE ROW EXCLUSIVE MODE",
     "SELECT pg_advisory_xact_lock(SEED)",
     "SELECT pg_try_advisory_xact_lock_shared(SEED)",
 ];
@@ -82,6 +84,10 @@ fn race(seed: u64) -> Schedule {
         "ON DELETE SET NULL",
         "INITIALLY DEFERRED",
     ]);
+    // PostgreSQL 15 refuses a NOWAIT that would have to pass a waiter, and later versions don't.
+    let mode = pick(&["SHARE MODE", "EXCLUSIVE MODE NOWAIT"]);
+    let avoided =
+        pick(&["INSERT INTO account", "INTO entry|UPDATE entry", "DELETE FROM account|SET id"]);
     let setup = format!(
         "CREATE TABLE account (id int {key}, code int UNIQUE, balance int);
          CREATE TABLE entry (id int PRIMARY KEY, account int REFERENCES account (id) {action});
@@ -98,15 +104,28 @@ fn race(seed: u64) -> Schedule {
             add(session, "SAVEPOINT point".into());
         }
     }
-    for _ in 0..random.usize(3..10) {
+    let mut has_moved = [false; 2];
+    for _ in 0..random.usize(3..12) {
+        let session = random.usize(..2);
         let form = match random.u32(..if is_serializable { 16 } else { 20 }) {
             0..16 => STATEMENTS[random.usize(..STATEMENTS.len())].into(),
-            16..19 => CONTROLS[random.usize(..CONTROLS.len())].replace("SEED", &seed.to_string()),
+            16..19 => CONTROLS[random.usize(..CONTROLS.len())]
+                .replace("SEED", &seed.to_string())
+                .replace("IN MODE", &format!("IN {mode}")),
             _ => format!("COMMIT; {begin}; SAVEPOINT point"),
         };
+        let has = |parts: &str| parts.split('|').any(|part| form.contains(part));
+        // What the first two give depends on the other's locks, so no serial order explains it.
+        if is_serializable && has("NOWAIT|SKIP")
+            || has(avoided)
+            || has_moved[session] && has("SET id|DELETE FROM account|INTO account")
+        {
+            continue;
+        }
+        has_moved[session] |= key == "PRIMARY KEY" && has("SET id");
         let keyed = form.chars().map(|c| if c == '#' { random.char('1'..='4') } else { c });
         let sql = keyed.collect();
-        add(random.usize(..2), sql);
+        add(session, sql);
     }
     let first = random.usize(..2);
     for session in [first, 1 - first, first] {

@@ -22,7 +22,7 @@ static FORMS: LazyLock<Vec<Form>> = LazyLock::new(|| {
 
 impl Generator {
     /// `variable` is the type of the holes that say `T`.
-    fn fill(
+    pub(super) fn fill(
         &mut self,
         mut form: &'static str,
         variable: Type,

@@ -10,10 +10,12 @@
 //! 5. Floats are never summed, since the order of additions shows.
 
 mod change;
+mod copy;
 mod expression;
 mod from;
 mod literal;
 mod query;
+mod scenes;
 mod schema;
 
 use std::fmt;
@@ -39,6 +41,8 @@ pub struct Statement {
     pub sql: String,
     /// Present, even if empty, for a statement that is sent by the extended protocol.
     pub parameters: Option<Vec<String>>,
+    /// The file for a `COPY ... FROM STDIN`.
+    pub input: Option<String>,
     pub is_ordered: bool,
     /// If the servers disagree on this statement, what follows can't be compared.
     pub changes_state: bool,
@@ -46,20 +50,22 @@ pub struct Statement {
 
 impl Statement {
     pub fn plain(sql: String) -> Statement {
-        Statement { sql, parameters: None, is_ordered: false, changes_state: true }
+        Statement { sql, parameters: None, input: None, is_ordered: false, changes_state: true }
     }
 }
 
 impl fmt::Display for Statement {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.parameters {
-            Some(values) => write!(f, "{} -- prepared, with {values:?}", self.sql),
-            None => f.write_str(&self.sql),
+        match (&self.parameters, &self.input) {
+            (Some(values), _) => write!(f, "{} -- prepared, with {values:?}", self.sql),
+            (_, Some(input)) => write!(f, "{} -- with {input:?}", self.sql),
+            _ => f.write_str(&self.sql),
         }
     }
 }
 
 struct Generator {
+    seed: u64,
     random: fastrand::Rng,
     tables: Vec<Table>,
     /// A table of about a thousand rows, which is joined only by keys.
@@ -121,7 +127,7 @@ impl Generator {
         let (sql, is_ordered) = make(self);
         let changes_state = writes || self.in_transaction;
         let parameters = self.parameters.take();
-        self.statements.push(Statement { sql, parameters, is_ordered, changes_state });
+        self.statements.push(Statement { sql, parameters, input: None, is_ordered, changes_state });
     }
 
     fn read_or_write(&mut self, write_percent: u32) {
@@ -153,10 +159,16 @@ fn list(terms: &[Term]) -> String {
     terms.iter().map(|term| term.sql.as_str()).collect::<Vec<_>>().join(", ")
 }
 
+/// The schema that an episode expects to be in.
+pub fn schema_of(seed: u64) -> String {
+    format!("compare_{seed}")
+}
+
 /// Makes and fills some tables, works on them, and at last reads them whole.
 pub fn episode(seed: u64) -> Vec<Statement> {
     let mut generator = Generator {
         random: fastrand::Rng::with_seed(seed),
+        seed,
         tables: Vec::new(),
         large: None,
         views: Vec::new(),
@@ -172,12 +184,17 @@ pub fn episode(seed: u64) -> Vec<Statement> {
         match generator.random.u32(..400) {
             0..3 => generator.alter(),
             3..6 => generator.transaction(),
+            6..9 => generator.session_scene(),
+            9..11 => generator.migration(),
+            11..31 => generator.copy_out(),
+            31..41 => generator.copy_in(),
             _ => generator.read_or_write(22),
         }
     }
     for table in generator.tables.clone() {
         generator.command(format!("SELECT * FROM {}", table.name));
     }
+    generator.command(format!("DROP SCHEMA {} CASCADE", generator.other_schema()));
     generator.statements
 }
 

@@ -85,7 +85,7 @@ impl Generator {
         (sql, scope)
     }
 
-    fn typed_select(&mut self, types: &[Type], outer: &[Term]) -> String {
+    pub(super) fn typed_select(&mut self, types: &[Type], outer: &[Term]) -> String {
         let is_grouped = self.chance(25);
         let (rest, scope) = if is_grouped { self.grouped(outer) } else { self.filtered(outer) };
         let scope = [&scope, outer].concat();
@@ -100,7 +100,7 @@ impl Generator {
     }
 
     /// ORDER BY all of `count` outputs, and perhaps a limit.
-    fn ordering(&mut self, count: usize) -> String {
+    pub(super) fn ordering(&mut self, count: usize) -> String {
         let mut positions: Vec<_> = (1..=count).collect();
         self.random.shuffle(&mut positions);
         let keys: Vec<_> = positions.iter().map(|at| format!("{at}{}", self.direction())).collect();

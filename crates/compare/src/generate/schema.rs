@@ -135,6 +135,10 @@ impl Generator {
     pub(super) fn set_up(&mut self) {
         let zone = self.one_of("UTC|America/New_York|Asia/Kolkata");
         self.command(format!("SET TIME ZONE '{zone}'"));
+        self.command(format!(
+            "DROP SCHEMA IF EXISTS {0} CASCADE; CREATE SCHEMA {0}",
+            self.other_schema()
+        ));
         self.command("CREATE TYPE mood AS ENUM ('sad', 'ok', 'happy')");
         for table in 0..3 {
             self.create_table();
