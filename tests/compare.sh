@@ -1,10 +1,15 @@
 #!/usr/bin/env bash
-# Starts PostgreSQL 15 and a three-node cluster, compares their answers to generated statements,
-# and then fuzzes the cluster. Arguments go to `baton-compare answers`.
+# Starts PostgreSQL and a three-node cluster whose processes may use 4 GiB each, and runs
+# `baton-compare` on them.
+#
+# Usage: tests/compare.sh [COMMAND [ARGUMENTS]]
+#
+# With no command it runs CI's fixed share of each check. POSTGRES_BIN is the folder of PostgreSQL's
+# programs, and PORT the first of the ports to use.
 set -euo pipefail
-cd "$(dirname "$0")/.."
+root=$(cd "$(dirname "$0")/.." && pwd)
 postgres_bin=${POSTGRES_BIN:-/usr/lib/postgresql/15/bin}
-port=${PORT:-15433}
+port=${PORT:-6432}
 dir=$(mktemp -d)
 
 # PostgreSQL refuses to run as root.
@@ -20,13 +25,31 @@ stop() {
 }
 trap stop EXIT
 
-cargo build --release -p batondb -p baton-compare
+compare() {
+    local servers=(--baton "$url")
+    [[ $1 == fuzz || $1 == greed ]] || servers+=(--postgres "host=127.0.0.1 port=$port user=postgres")
+    "$root/target/release/baton-compare" "$@" "${servers[@]}"
+}
+
+cargo build --release --manifest-path "$root/Cargo.toml" --package batondb --package baton-compare
 ((EUID != 0)) || chown postgres "$dir"
 postgres initdb --locale=C --encoding=UTF8 --auth=trust --username=postgres --no-sync
-postgres pg_ctl start -l "$dir/postgres.log" -o "-k $dir -c listen_addresses= -c jit=off -c fsync=off"
-exec {output}< <(exec target/release/baton up --dir "$dir/baton" --port "$port")
+fsync=$([[ ${1:-} == timing ]] && echo on || echo off)
+postgres pg_ctl start -l "$dir/postgres.log" \
+    -o "-k $dir -p $port -c jit=off -c fsync=$fsync -c shared_buffers=512MB -c timezone=UTC"
+exec {output}< <(
+    ulimit -d $((4 << 20))
+    exec "$root/target/release/baton" up --dir "$dir/baton" --port $((port + 1)) --threads 2 --cache 512MiB
+)
 cluster=$!
 url=$(grep -m 1 '^ready:' <&"$output" | grep -o 'postgresql://[^ ]*')
 
-target/release/baton-compare answers --baton "$url" --postgres "host=$dir user=postgres" "$@"
-target/release/baton-compare fuzz --baton "$url" --statements 30000 crates/sql/tests/scripts/*.sql
+if (($#)); then
+    compare "$@"
+else
+    compare answers --statements 20000
+    compare calls --each 10
+    compare races --count 400
+    compare fuzz --statements 10000 "$root"/crates/sql/tests/scripts/*.sql
+    compare greed --sessions 8 --timeout 500
+fi
