@@ -1,31 +1,83 @@
-//! The process's heap: on huge pages, and faulted in ahead of need.
+//! The process's heap: counted, on huge pages, and faulted in ahead of need.
 //!
 //! The kernel frees a killed process's memory before it closes its sockets. On small pages that
 //! delays a failover by 120 ms for each gigabyte, and on huge pages by 8 ms. But the first touch of
 //! a huge page can take 10 ms in a virtual machine, and would stall every session of a worker.
 
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::time::Duration;
 
+use baton_model::heap;
+use mimalloc::MiMalloc;
 use rustix::mm::{Advice, madvise};
+use rustix::process::{Resource, getrlimit};
 
-/// It asks the kernel for transparent huge pages.
+/// mimalloc, which asks the kernel for transparent huge pages, with a count of what is in use.
+struct Counted;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Counted = Counted;
+
+/// Each thread reports in steps of this size, so that threads seldom touch the shared count.
+const COUNT_STEP: usize = 512 << 10;
+/// What a node may use beyond its cache before it refuses large work.
+const WORK_BYTES: usize = 2 << 30;
+
+#[inline]
+fn count(bytes: isize) {
+    thread_local!(static UNREPORTED: Cell<isize> = const { Cell::new(0) });
+    UNREPORTED.with(|unreported| {
+        unreported.update(|sum| sum + bytes);
+        if unreported.get().unsigned_abs() > COUNT_STEP {
+            heap::count(unreported.take());
+        }
+    });
+}
+
+// SAFETY: every call is passed on unchanged, and counting neither allocates nor unwinds.
+#[allow(unsafe_code)]
+unsafe impl GlobalAlloc for Counted {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count(layout.size().cast_signed());
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        count(layout.size().cast_signed());
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        count(size.cast_signed() - layout.size().cast_signed());
+        unsafe { MiMalloc.realloc(block, layout, size) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        count(-layout.size().cast_signed());
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+}
 
 const HUGE_PAGE: usize = 2 << 20;
 const MOST_AHEAD: usize = 64 << 20;
 const PERIOD: Duration = Duration::from_millis(25);
 
-/// The memory that this process may use: the machine's, or its container's if that is less.
+/// The memory that this process may use: the least of the machine's, its container's and `ulimit -d`.
 pub fn available() -> u64 {
     let info = rustix::system::sysinfo();
     let machine = info.totalram * u64::from(info.mem_unit);
     let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
-    container.and_then(|text| text.trim().parse().ok()).map_or(machine, |limit| machine.min(limit))
+    let limits =
+        [container.and_then(|text| text.trim().parse().ok()), getrlimit(Resource::Data).current];
+    limits.into_iter().flatten().fold(machine, u64::min)
 }
 
 /// Prepares the heap for a cache that will grow to `cache_bytes`. Call it before any thread starts.
 pub fn prepare(cache_bytes: usize) {
+    // The other half of what is left allows for fragmentation, and for work that is under way.
+    let spare = (available() as usize).saturating_sub(cache_bytes) / 2;
+    heap::set_limit(cache_bytes + spare.min(WORK_BYTES + cache_bytes / 4));
     keep_freed_memory();
     fault_in_ahead(cache_bytes);
 }

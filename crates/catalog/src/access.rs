@@ -9,7 +9,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
-use baton_values::{FIRST_USER_OID, Oid, Result, Type, sql_error};
+use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, SqlError, Type, sql_error};
 
 use crate::cache::Definitions;
 use crate::store::{self, Store};
@@ -182,6 +182,12 @@ impl Access {
             (Some(Named::Relation(relation)), _) => Ok(relation),
             (Some(Named::Index(..)), _) => {
                 Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"))
+            }
+            (None, _)
+                if Postgres::Relation
+                    .has(&format!("{}.{name}", schema.unwrap_or("pg_catalog"))) =>
+            {
+                Err(SqlError::unsupported(format_args!("the system table {name}")))
             }
             (None, None) => Err(sql_error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist")),
             (None, Some(schema)) => {

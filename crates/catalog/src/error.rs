@@ -5,7 +5,28 @@ use baton_values::{Result, SqlError, SqlState};
 
 #[cold]
 pub fn to_sql_error(error: Error) -> SqlError {
-    SqlError::new(SqlState::from_code(error.sqlstate()), error.to_string())
+    let state = match error {
+        Error::ConcurrentUpdate
+        | Error::ReadsChanged
+        | Error::SnapshotTooOld
+        | Error::AbortedByQuestion
+        | Error::TreeDropped
+        | Error::Evicted => SqlState::SERIALIZATION_FAILURE,
+        Error::Ended => SqlState::NO_ACTIVE_SQL_TRANSACTION,
+        Error::Deadlock => SqlState::DEADLOCK_DETECTED,
+        Error::LockNotAvailable | Error::LockTimeout => SqlState::LOCK_NOT_AVAILABLE,
+        Error::StatementTimeout | Error::Canceled => SqlState::QUERY_CANCELED,
+        Error::KeyTooLong { .. }
+        | Error::ValueTooLong { .. }
+        | Error::TooManyOwnVersions { .. } => SqlState::PROGRAM_LIMIT_EXCEEDED,
+        Error::SequenceExhausted => SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+        Error::FutureXid(_) => SqlState::INVALID_PARAMETER_VALUE,
+        Error::DiskFull => SqlState::DISK_FULL,
+        Error::Format(_) => SqlState::FEATURE_NOT_SUPPORTED,
+        Error::OutOfMemory => SqlState::OUT_OF_MEMORY,
+        Error::Damaged(_) => SqlState::DATA_CORRUPTED,
+    };
+    SqlError::new(state, error.to_string())
 }
 
 /// Lets `?` pass a transaction's error on: `statement.get(..).await.or_sql()?`.

@@ -1,5 +1,6 @@
-//! The vocabulary that Baton's crates share: IDs, pages and the view.
+//! The vocabulary that Baton's crates share: IDs, pages, the view and the size of the heap.
 
+pub mod heap;
 mod ids;
 mod maps;
 mod page;

@@ -162,7 +162,12 @@ impl Connection {
             if let Some(data) = decode::copy_data(&mut self.input) {
                 into.push_back(Request::CopyData(data));
             }
-            match decode::frame(&mut self.input, decode::session_limit) {
+            let frame = decode::frame(&mut self.input, decode::session_limit).and_then(|frame| {
+                // The buffer of an unfinished message doubles as it fills.
+                baton_values::check_room(if frame.is_some() { 0 } else { self.input.len() })?;
+                Ok(frame)
+            });
+            match frame {
                 Ok(None) => return,
                 Ok(Some((decode::TERMINATE, _))) => return self.ended = true,
                 Ok(Some((kind, body))) => decode::request(kind, body, into),

@@ -17,7 +17,8 @@ mod prepared;
 pub use bind::resolve_type;
 pub use environment::{Environment, SessionFunction};
 pub use exec::{
-    DeferredChecks, Execution, Loader, MemoryPool, check_foreign_key, hottest_leaf, prefetch,
+    DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, check_foreign_key, hottest_leaf,
+    prefetch, taking_turns,
 };
 pub use expression::{Expression, Purpose, TableExpressions};
 pub use prepared::{Column, Command, Prepared, prepare};

@@ -1,8 +1,8 @@
 //! Why an operation failed, sorted by what the client should do about it.
 
 use baton_cache::CacheError;
-use baton_model::Evicted;
-use baton_tree::TreeError;
+use baton_model::{Evicted, heap};
+use baton_tree::{OverflowId, TreeError};
 use serde::{Deserialize, Serialize};
 
 use crate::Xid;
@@ -46,6 +46,8 @@ pub enum Error {
     FutureXid(Xid),
     #[error("the storage service's disk is full")]
     DiskFull,
+    #[error("out of memory for reading a large row")]
+    OutOfMemory,
     #[error("the table or index was dropped")]
     TreeDropped,
     #[error("{0}")]
@@ -60,28 +62,9 @@ impl Error {
         Self::Damaged(format!("a stored {what} is malformed"))
     }
 
-    /// The code that PostgreSQL gives to the same failure.
-    pub fn sqlstate(&self) -> &'static str {
-        match self {
-            Self::ConcurrentUpdate
-            | Self::ReadsChanged
-            | Self::SnapshotTooOld
-            | Self::AbortedByQuestion
-            | Self::TreeDropped
-            | Self::Evicted => "40001",
-            Self::Ended => "25P01",
-            Self::Deadlock => "40P01",
-            Self::LockNotAvailable | Self::LockTimeout => "55P03",
-            Self::StatementTimeout | Self::Canceled => "57014",
-            Self::KeyTooLong { .. }
-            | Self::ValueTooLong { .. }
-            | Self::TooManyOwnVersions { .. } => "54000",
-            Self::SequenceExhausted => "2200H",
-            Self::FutureXid(_) => "22023",
-            Self::DiskFull => "53100",
-            Self::Damaged(_) => "XX001",
-            Self::Format(_) => "0A000",
-        }
+    /// A row that is read from overflow is copied about twice on its way.
+    pub(crate) fn unless_room_for(value: OverflowId) -> Result<()> {
+        heap::has_room(3 * value.value_len()).then_some(()).ok_or(Self::OutOfMemory)
     }
 }
 

@@ -134,6 +134,12 @@ impl Statement {
         Ok(Inserted::Duplicate(duplicate))
     }
 
+    /// Waits until no open transaction has written the row, and neither locks nor reads it.
+    pub async fn outwait_writer(&self, tree: Tree, key: &[u8]) -> Result<()> {
+        let request = Request::new(tree, key, Expects::NoRow, RowLock::Update);
+        self.transaction().write(request, |_| Ok(Edit::Leave)).await.map(drop)
+    }
+
     /// Waits for the row's lock, and does what `decide` says, in one visit to the leaf. `decide`
     /// may be called more than once, and its last answer counts. A delete or a move waits for
     /// [`RowLock::Update`] whatever the approach says.
@@ -148,6 +154,7 @@ impl Statement {
         let request = Request {
             wait,
             snapshot: self.snapshot_for_write(sight).await?,
+            holds_to_row: sight == Sight::ByKey,
             fresh_from: (sight != Sight::Latest).then_some(self.0.step),
             ..Request::new(tree, key, Expects::Row, lock)
         };

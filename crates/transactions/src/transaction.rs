@@ -9,7 +9,7 @@ use baton_tree::{LeafMut, Tree};
 
 use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::{Phase, Writer};
-use crate::database::Node;
+use crate::database::{Node, system};
 use crate::row::cell::{self, Step};
 use crate::row::own::{Boundaries, Shelf};
 use crate::row::tidy::Litter;
@@ -46,6 +46,8 @@ pub struct State {
 pub struct Savepoint {
     transaction: Transaction,
     step: Step,
+    /// Weak table locks with a higher number were taken after it.
+    serial: u64,
 }
 
 impl Drop for Savepoint {
@@ -208,7 +210,11 @@ impl Transaction {
 
     pub(crate) fn note_read(&self, sight: Sight, span: impl FnOnce() -> Span) {
         if self.isolation() == Isolation::Serializable && sight != Sight::Latest {
-            self.0.reads.borrow_mut().add(span(), self.node().config.max_spans);
+            let span = span();
+            // As in PostgreSQL, reading the catalog conflicts with nothing.
+            if span.tree != system::ROOT {
+                self.0.reads.borrow_mut().add(span, self.node().config.max_spans);
+            }
         }
     }
 
@@ -237,7 +243,9 @@ impl Transaction {
     }
 
     pub fn savepoint(&self) -> Savepoint {
-        Savepoint { transaction: self.clone(), step: self.0.boundaries.borrow_mut().open() }
+        let (step, serial) =
+            (self.0.boundaries.borrow_mut().open(), self.connection().next_serial());
+        Savepoint { transaction: self.clone(), step, serial }
     }
 
     /// Removes the writes and locks made since the savepoint, by logged changes (rule 22). The
@@ -252,7 +260,10 @@ impl Transaction {
         }
 
         self.check_running()?;
-        let (Some(writer), step) = (self.0.writer.get(), savepoint.step) else { return Ok(()) };
+        let (Some(writer), step) = (self.0.writer.get(), savepoint.step) else {
+            self.unlock_tables_since(savepoint.serial);
+            return Ok(());
+        };
         let unfinished = Unfinished(&self.0);
         // What failed the statement must not fail its rollback.
         self.connection().start_request(None);
@@ -261,6 +272,7 @@ impl Transaction {
             self.node().life.until_ended(Box::pin(self.remove_intents(writer.xid, step))).await??;
         }
         self.0.dropped_sequences.borrow_mut().retain(|&(dropped, _)| dropped < step);
+        self.unlock_tables_since(savepoint.serial);
         self.forget_schema_versions();
         writer.release_some();
         std::mem::forget(unfinished);

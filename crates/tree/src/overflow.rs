@@ -27,7 +27,7 @@ pub struct OverflowId {
 impl OverflowId {
     pub const ENCODED_LEN: usize = 12;
 
-    fn value_len(self) -> usize {
+    pub fn value_len(self) -> usize {
         self.len as usize
     }
 

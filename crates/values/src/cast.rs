@@ -137,7 +137,7 @@ impl Cast {
         }
         let local =
             |micros| if from == Timestamptz { cx.time_zone().to_local(micros) } else { micros };
-        Ok(match (&value, to) {
+        let converted = match (&value, to) {
             (&Value::Int(oid), Int4) if is_oid(from) => (oid as i32).into(),
             (&Value::Int(number), Int2 | Int4) => fit_integer(Some(number), to)?.into(),
             (&Value::Int(number), Numeric) => Value::Numeric(number.into()),
@@ -170,11 +170,19 @@ impl Cast {
                 parse_text(cx, to, &truth.to_string())?
             }
             (Value::Text(text), Int4) if from == Char => i32::from(char_to_byte(text) as i8).into(),
+            // Only a literal may give a relation by its number.
+            (Value::Text(text), RegClass) if from != Unknown => cx.object_oid(to, text)?.into(),
             (Value::Bpchar(text), Text | Varchar | Name) => parse_text(cx, to, unpadded(text))?,
             (Value::Text(text) | Value::Bpchar(text), _) => parse_text(cx, to, text)?,
-            (&Value::Date(date), Timestamp) => Value::Timestamp(timestamp::from_date(date)?),
-            (&Value::Date(date), Timestamptz) => {
-                Value::Timestamp(cx.time_zone().to_utc(timestamp::from_date(date)?)?)
+            (&Value::Date(date), Timestamp | Timestamptz) => {
+                // PostgreSQL compares such a date with a timestamp without this cast.
+                let midnight = timestamp::from_date(date)
+                    .map_err(|_| SqlError::unsupported("a date after 294276 as a timestamp"))?;
+                Value::Timestamp(if to == Timestamp {
+                    midnight
+                } else {
+                    cx.time_zone().to_utc(midnight)?
+                })
             }
             (&Value::Timestamp(micros), Timestamptz) => {
                 Value::Timestamp(cx.time_zone().to_utc(micros)?)
@@ -194,7 +202,8 @@ impl Cast {
                 array.map(|item| cast.apply(cx, item))?
             }
             _ => parse_text(cx, to, &to_text(cx, from, &value))?,
-        })
+        };
+        converted.afforded()
     }
 }
 

@@ -112,7 +112,8 @@ impl Function {
         if self.strict && args.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
-        (self.definition.body)(&Call { cx, args, types: &self.arg_types, result: self.result })
+        (self.definition.body)(&Call { cx, args, types: &self.arg_types, result: self.result })?
+            .afforded()
     }
 }
 

@@ -14,6 +14,7 @@ mod number;
 mod numeric;
 mod overload;
 mod pattern;
+mod postgres;
 mod quote;
 mod registry;
 mod state;
@@ -36,10 +37,11 @@ pub use function::{
     SetFunction, Volatility, function_kind,
 };
 pub use json::Jsonb;
-pub use limits::{MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE};
+pub use limits::{MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE, check_room, check_row};
 pub use number::parse_number_literal;
 pub use numeric::Numeric;
 pub use overload::{Overload, Signature, resolve_overload};
+pub use postgres::Postgres;
 pub use quote::{quote_ident, quote_literal};
 pub use state::SqlState;
 pub use time::{Interval, TimeZone, timestamp_from_unix_micros};

@@ -1,5 +1,7 @@
 //! Bounds on one value, so that no expression can exhaust a node's memory or stack.
 
+use baton_model::heap;
+
 use crate::{Result, Value, sql_error};
 
 /// The most bytes in a string or `bytea` that a function makes.
@@ -8,12 +10,39 @@ pub const MAX_ARRAY_ITEMS: usize = 4 << 20;
 /// How deep JSON may nest.
 pub const MAX_DEPTH: usize = 200;
 
+/// The most bytes in a row that is stored or sent.
+const MAX_ROW_SIZE: usize = 1 << 30;
+
+/// Fails if work that needs about `bytes` is large, and the node's memory is running out.
+#[inline]
+pub fn check_room(bytes: usize) -> Result<()> {
+    if heap::has_room(bytes) {
+        return Ok(());
+    }
+    Err(sql_error!(OUT_OF_MEMORY, "out of memory")
+        .with_detail(format!("This node has no room for {bytes} more bytes.")))
+}
+
+/// Checks a row before it is encoded. Its values may share their memory, and their copies won't.
+#[inline]
+pub fn check_row(row: &[Value]) -> Result<()> {
+    let bytes = row.iter().map(Value::memory_size).sum::<usize>();
+    if bytes > MAX_ROW_SIZE {
+        return Err(sql_error!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "a row may have at most {MAX_ROW_SIZE} bytes"
+        ));
+    }
+    // Text takes up to twice the room, and is copied once.
+    check_room(4 * bytes)
+}
+
 pub(crate) fn check_size(bytes: usize) -> Result<()> {
     if bytes > MAX_VALUE_SIZE {
         return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "requested length too large")
             .with_detail(format!("A value may have at most {MAX_VALUE_SIZE} bytes.")));
     }
-    Ok(())
+    check_room(bytes)
 }
 
 pub(crate) fn check_items(items: usize) -> Result<()> {
@@ -23,7 +52,7 @@ pub(crate) fn check_items(items: usize) -> Result<()> {
             "array size exceeds the maximum allowed ({MAX_ARRAY_ITEMS})"
         ));
     }
-    Ok(())
+    check_room(items * size_of::<Value>())
 }
 
 pub(crate) fn check_depth(depth: usize) -> Result<()> {
@@ -34,6 +63,25 @@ pub(crate) fn check_depth(depth: usize) -> Result<()> {
 }
 
 impl Value {
+    /// Whether a function of it may take long. This is quick to tell, and errs towards yes.
+    #[inline]
+    pub fn is_bulky(&self) -> bool {
+        const BYTES: usize = 4096;
+        match self {
+            Value::Text(text) | Value::Bpchar(text) => text.len() > BYTES,
+            Value::Bytea(bytes) => bytes.len() > BYTES,
+            Value::Numeric(number) => number.heap_size() > BYTES / 16,
+            Value::Jsonb(_) | Value::Array(_) | Value::Record(_) => true,
+            _ => false,
+        }
+    }
+
+    /// Refuses a large value that has been made when the node had no room for it.
+    #[inline]
+    pub(crate) fn afforded(self) -> Result<Value> {
+        if heap::is_full() { check_room(self.memory_size()).map(|()| self) } else { Ok(self) }
+    }
+
     /// Checks an array or record that has been put together from other values.
     ///
     /// Parts are shared, so a small value can stand for a huge text: `ROW(x, x)` doubles it, and

@@ -11,6 +11,7 @@ impl SqlState {
     pub const CONNECTION_FAILURE: Self = Self("08006");
     pub const PROTOCOL_VIOLATION: Self = Self("08P01");
     pub const FEATURE_NOT_SUPPORTED: Self = Self("0A000");
+    pub const INVALID_GRANT_OPERATION: Self = Self("0LP01");
     pub const CARDINALITY_VIOLATION: Self = Self("21000");
     pub const DATA_EXCEPTION: Self = Self("22000");
     pub const STRING_DATA_RIGHT_TRUNCATION: Self = Self("22001");
@@ -117,10 +118,6 @@ impl SqlState {
     pub const SNAPSHOT_TOO_OLD: Self = Self("72000");
     pub const INTERNAL_ERROR: Self = Self("XX000");
     pub const DATA_CORRUPTED: Self = Self("XX001");
-
-    pub const fn from_code(code: &'static str) -> Self {
-        Self(code)
-    }
 
     /// The five characters.
     pub const fn code(self) -> &'static str {

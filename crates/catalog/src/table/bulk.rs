@@ -75,11 +75,19 @@ impl Rows<'_> {
         let sorted: Vec<_> = order.iter().map(|bounds| entries.get(bounds)).collect();
         let tree = index.map_or(self.table.tree, |at| self.table.indexes[at].tree);
         let mut rest = &sorted[..];
-        let outcome = self.statement.insert_all(tree, &mut rest).await;
+        let outcome = loop {
+            match (self.statement.insert_all(tree, &mut rest).await, rest) {
+                (Ok(Inserted::Duplicate(_)), [(key, value), others @ ..]) => {
+                    match self.claim(tree, key, value).await {
+                        Ok(Inserted::Done) => rest = others,
+                        outcome => break outcome,
+                    }
+                }
+                (outcome, _) => break outcome.map_err(to_sql_error),
+            }
+        };
         let Some(&[row, ..]) = order.get(sorted.len() - rest.len()) else {
-            return outcome
-                .map(drop)
-                .map_err(|error| Refused { row: 0, error: to_sql_error(error) });
+            return outcome.map(drop).map_err(|error| Refused { row: 0, error });
         };
         let error = match outcome {
             Ok(Inserted::Done) => unreachable!("a row is left over"),
@@ -88,7 +96,7 @@ impl Rows<'_> {
                 &rows[row],
                 expressions,
             ),
-            Err(error) => to_sql_error(error),
+            Err(error) => error,
         };
         Err(Refused { row, error })
     }

@@ -111,11 +111,11 @@ impl<'a> Rows<'a> {
         found.map(|found| layout::decode(self.table, &found.value, wanted)).transpose()
     }
 
-    /// The keys of the next `count` rows, in their latest state.
-    pub async fn keys_after(&self, after: Option<&RowKey>, count: usize) -> Result<Vec<RowKey>> {
-        let from = after.map_or(Bound::Unbounded, |key| Bound::Excluded(key.to_vec()));
-        let (tree, to) = (self.table.tree, Bound::Unbounded);
-        let mut scan = self.statement.scan(tree, from, to, Direction::Forward, Sight::Latest);
+    /// The keys of the last `count` rows before a key, from the highest down, in their latest state.
+    pub async fn keys_before(&self, before: Option<&RowKey>, count: usize) -> Result<Vec<RowKey>> {
+        let to = before.map_or(Bound::Unbounded, |key| Bound::Excluded(key.to_vec()));
+        let (tree, from) = (self.table.tree, Bound::Unbounded);
+        let mut scan = self.statement.scan(tree, from, to, Direction::Backward, Sight::Latest);
         let mut keys = Vec::new();
         while keys.len() < count
             && let Some(entry) = scan.next().await.or_sql()?

@@ -3,7 +3,7 @@
 //! Defaults, NOT NULL, CHECK and foreign keys are the caller's business. After an error, part of
 //! a row may have been written, so the statement must be rolled back.
 
-use baton_transactions::{Approach, Change, Duplicate, Found, Inserted, Sight};
+use baton_transactions::{Approach, Change, Duplicate, Found, Inserted, Isolation, Sight, Tree};
 use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::layout::{self, Entry};
@@ -79,7 +79,7 @@ impl Rows<'_> {
                 false => layout::entry(table, at, &key, row, expressions)?,
             };
             let Some(entry) = entry else { continue };
-            let inserted = self.statement.insert(tree, &entry.key, &entry.value).await.or_sql()?;
+            let inserted = self.claim(tree, &entry.key, &entry.value).await?;
             let Inserted::Duplicate(Duplicate { value, already_written, after_snapshot }) =
                 inserted
             else {
@@ -93,6 +93,9 @@ impl Rows<'_> {
                 true => key.into(),
                 false => layout::read_entry(&entry.key, &value)?.0,
             };
+            // The row may be newer than its entry.
+            let after_snapshot =
+                after_snapshot || tree != table.tree && self.is_after_snapshot(&key).await?;
             return Ok(Some(Conflict { key, already_written, after_snapshot }));
         }
         if !claimed.iter().any(|(tree, _)| *tree == table.tree) {
@@ -104,6 +107,14 @@ impl Rows<'_> {
             }
         }
         Ok(None)
+    }
+
+    async fn is_after_snapshot(&self, key: &[u8]) -> Result<bool> {
+        if self.statement.transaction().isolation() == Isolation::ReadCommitted {
+            return Ok(false);
+        }
+        let row = self.statement.get(self.table.tree, key, Sight::Latest).await.or_sql()?;
+        Ok(row.and_then(|row| row.committed) > Some(self.statement.snapshot().await.or_sql()?))
     }
 
     /// Waits for a row's lock and does what `decide` says, in one visit to its leaf. `decide` gets
@@ -254,9 +265,22 @@ impl Rows<'_> {
         expressions: &dyn IndexExpressions,
     ) -> Result<()> {
         let tree = self.table.indexes[at].tree;
-        match self.statement.insert(tree, &entry.key, &entry.value).await.or_sql()? {
+        match self.claim(tree, &entry.key, &entry.value).await? {
             Inserted::Done => Ok(()),
             Inserted::Duplicate(_) => Err(self.duplicate(at, row, expressions)),
+        }
+    }
+
+    /// Inserts into one of the table's trees. The row that has the key in an index may be in the
+    /// middle of a transaction that will free it, so that is waited for, as in PostgreSQL.
+    pub(super) async fn claim(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<Inserted> {
+        match self.statement.insert(tree, key, value).await.or_sql()? {
+            Inserted::Duplicate(other) if tree != self.table.tree => {
+                let row = layout::read_entry(key, &other.value)?.0;
+                Box::pin(self.statement.outwait_writer(self.table.tree, &row)).await.or_sql()?;
+                Box::pin(self.statement.insert(tree, key, value)).await.or_sql()
+            }
+            inserted => Ok(inserted),
         }
     }
 

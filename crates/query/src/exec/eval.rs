@@ -7,7 +7,10 @@
 use std::borrow::Cow;
 use std::ptr;
 
-use baton_values::{Context, Result, SqlError, Value, Volatility, apply_typmod, slice, subscript};
+use super::turn;
+use baton_values::{
+    Context, Function, Result, SqlError, Value, Volatility, apply_typmod, slice, subscript,
+};
 use smallvec::SmallVec;
 
 use super::wait::Kept;
@@ -155,15 +158,16 @@ impl<'v> Inputs<'v> {
                 }
             }
             (Op::Call(function), [left, right]) if function.volatility != Volatility::Volatile => {
-                function.call(
-                    self.context,
-                    &[self.eval(left, progress)?, self.eval(right, progress)?],
-                )?
+                self.call(function, &[self.eval(left, progress)?, self.eval(right, progress)?])?
             }
             (Op::And | Op::Or, _) => {
                 junction(args.iter().map(|arg| self.eval(arg, progress)), matches!(op, Op::Or))?
             }
-            (Op::Cast(cast), [arg]) => cast.apply(self.context, self.eval(arg, progress)?)?,
+            (Op::Cast(cast), [arg]) => {
+                let value = self.eval(arg, progress)?;
+                turn::meet(std::slice::from_ref(&value))?;
+                cast.apply(self.context, value)?
+            }
             (Op::IsNull, [arg]) => Value::Bool(self.borrow(arg, progress)?.is_null()),
             (Op::Not, [arg]) => match self.eval(arg, progress)? {
                 Value::Bool(value) => Value::Bool(!value),
@@ -171,6 +175,13 @@ impl<'v> Inputs<'v> {
             },
             _ => return self.compute_other(expr, op, args, progress),
         })
+    }
+
+    #[inline]
+    fn call(&self, function: &Function, args: &[Value]) -> Result<Value> {
+        turn::meet(args)?;
+        let result = function.call(self.context, args)?;
+        turn::meet(std::slice::from_ref(&result)).map(|()| result)
     }
 
     #[inline(never)]
@@ -186,8 +197,7 @@ impl<'v> Inputs<'v> {
         }
         Ok(match op {
             Op::Call(function) => {
-                let value =
-                    function.call(self.context, &self.each::<SmallVec<[_; 4]>>(args, progress)?)?;
+                let value = self.call(function, &self.each::<SmallVec<[_; 4]>>(args, progress)?)?;
                 if function.volatility == Volatility::Volatile {
                     progress.known.push((expr, value.clone()));
                 }

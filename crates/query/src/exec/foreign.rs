@@ -78,7 +78,28 @@ pub struct DeferredChecks {
     modes: RefCell<Vec<(Option<Oid>, bool)>>,
 }
 
+/// How [`DeferredChecks`] stood at a savepoint.
+pub struct DeferredMark {
+    queued: usize,
+    modes: Vec<(Option<Oid>, bool)>,
+}
+
 impl DeferredChecks {
+    pub fn mark(&self) -> DeferredMark {
+        DeferredMark {
+            queued: self.queue.borrow().events.len(),
+            modes: self.modes.borrow().clone(),
+        }
+    }
+
+    pub fn roll_back_to(&self, mark: &DeferredMark) {
+        let Queue { events, memory } = &mut *self.queue.borrow_mut();
+        events
+            .drain(mark.queued.min(events.len())..)
+            .for_each(|event| memory.shrink(2 * row_size(&event.key)));
+        self.modes.borrow_mut().clone_from(&mark.modes);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queue.borrow().events.is_empty()
     }
@@ -184,16 +205,17 @@ impl Cx<'_> {
         }
         let Some(new) = new else { return Ok(()) };
         for foreign in table.foreign_keys.iter().filter(|key| !is_kept(&key.columns, Value::eq)) {
-            let (link, key) = (Link::new(env, table, foreign).await?, pick(new, &foreign.columns));
-            let is_settled = !link.needs_parent(&key)?
-                || !env.deferred_checks().defers(foreign)
-                    && link.lock_parent(self.statement(), &key, Side::Child).await?;
-            if !is_settled {
-                let (child, constraint) = (table.oid, foreign.oid);
-                references.push(
-                    env,
-                    Event { child, constraint, side: Side::Child, key, new_key: Vec::new() },
-                )?;
+            let (child, constraint, key) = (table.oid, foreign.oid, pick(new, &foreign.columns));
+            let event = Event { child, constraint, side: Side::Child, key, new_key: Vec::new() };
+            if env.deferred_checks().defers(foreign) && !event.key.iter().any(Value::is_null) {
+                env.deferred_checks().queue.borrow_mut().push(env, event)?;
+            } else if !event.key.iter().all(Value::is_null) {
+                let link = Link::new(env, table, foreign).await?;
+                if link.needs_parent(&event.key)?
+                    && !link.lock_parent(self.statement(), &event.key, Side::Child).await?
+                {
+                    references.push(env, event)?;
+                }
             }
         }
         Ok(())

@@ -49,7 +49,7 @@ impl Reservation {
                 + more;
         self.drawn += more;
         if self.drawn <= pool.size / 2 && total <= pool.size {
-            return Ok(());
+            return baton_values::check_room(self.drawn.min(16 * STEP));
         }
         let mebibytes = pool.size >> 20;
         Err(sql_error!(

@@ -22,6 +22,7 @@ mod scan;
 mod simple;
 mod sort;
 mod table;
+mod turn;
 mod wait;
 mod window;
 mod write;
@@ -37,10 +38,11 @@ use futures::FutureExt;
 
 pub(crate) use eval::eval_immutable;
 pub use execution::Execution;
-pub use foreign::{DeferredChecks, check_foreign_key};
+pub use foreign::{DeferredChecks, DeferredMark, check_foreign_key};
 pub use insert::Loader;
 pub use memory::MemoryPool;
 pub use prefetch::{hottest_leaf, prefetch};
+pub use turn::taking_turns;
 
 use crate::Environment;
 use crate::explain::Measurements;
@@ -228,7 +230,8 @@ impl<'a> Cx<'a> {
     #[inline]
     fn is_turn_over(self) -> bool {
         self.run.steps.update(|steps| steps + 1);
-        self.run.steps.get().is_multiple_of(STEPS_PER_LOOK) && self.is_turn_used_up()
+        (self.run.steps.get().is_multiple_of(STEPS_PER_LOOK) || turn::has_met_bulk())
+            && self.is_turn_used_up()
     }
 
     fn is_turn_used_up(self) -> bool {

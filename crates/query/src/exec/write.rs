@@ -4,8 +4,8 @@
 //! PostgreSQL, the newest version then takes its place if it still passes the statement's
 //! conditions, with the rows that it was joined to left as they are.
 
-use baton_catalog::{Edit, LockedRow, Modified, Rows, Wanted};
-use baton_transactions::{Approach, Isolation, RowLock, Sight, Wait};
+use baton_catalog::{Edit, LockedRow, Modified, Rows, Wanted, to_sql_error};
+use baton_transactions::{Approach, Error, Isolation, RowLock, Sight, Wait};
 use baton_values::{Result, Value};
 
 use super::Cx;
@@ -171,6 +171,13 @@ impl<'a> Cx<'a> {
         let Displaced(slots, values) = self.displace(&inputs[0]);
         self.load_locked(&change.old, locked);
         if self.recheck(&inputs[1]).await? {
+            // A foreign key's action sees the latest rows, and may not change one that is too new.
+            let (key, sight) = (self.get(change.old.key()), Sight::Snapshot);
+            if self.statement().transaction().isolation() != Isolation::ReadCommitted
+                && writer.rows.lock(key.as_bytes(), Approach { sight, ..approach }).await?.is_none()
+            {
+                return Err(to_sql_error(Error::ConcurrentUpdate));
+            }
             writer.emit(self.change_row(writer, change, Sight::Latest).await?).await?;
         }
         self.load(slots, values);

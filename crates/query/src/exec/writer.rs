@@ -62,6 +62,7 @@ impl<'a> Writer<'a> {
         for (column, value) in &self.rules.generated {
             row[*column] = eval_immutable(context, value, row)?;
         }
+        baton_values::check_row(row)?;
         if let Some((_, column)) =
             self.table.live_columns().find(|(at, column)| column.not_null && row[*at].is_null())
         {

@@ -3,7 +3,7 @@
 //! sqlparser bounds its own recursion, but it builds `1 + 1 + ...` and `a UNION b UNION ...` in
 //! loops, and dropping such a tree recurses. So depth is bounded here, on the tokens.
 
-use baton_values::{Result, SqlError, SqlState};
+use baton_values::{Result, SqlError, SqlState, check_room};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
@@ -11,8 +11,10 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 pub(super) const MAX_NESTING: usize = 200;
 /// Characters other than letters and digits in one text. There are at most twice as many tokens.
 const MAX_SEPARATORS: usize = 2_000_000;
-/// Tokens in one text. A list of single tokens takes about a kilobyte of tree for each.
+/// Tokens in one text.
 const MAX_TOKENS: usize = 600_000;
+/// As in a list of single tokens.
+const TREE_BYTES_PER_TOKEN: usize = 1024;
 /// Semicolons, SELECTs, VALUES and TABLEs in one text. Each stands for several kilobytes of tree.
 const MAX_STATEMENTS: usize = 30_000;
 /// Operators and keywords on any path from the tree's root to a leaf.
@@ -24,7 +26,7 @@ pub(super) fn check_text(sql: &str) -> Result<()> {
         let message = format!("statement has more than {MAX_SEPARATORS} spaces and symbols");
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
-    Ok(())
+    check_room(4 * sql.len() + sql.len().min(2 * MAX_SEPARATORS) * size_of::<TokenWithSpan>())
 }
 
 /// An upper bound on the depth of what stands between two brackets, or between CASE and END.
@@ -62,6 +64,7 @@ pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
         let message = format!("text has more than {MAX_TOKENS} tokens");
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
+    check_room(tokens.len() * TREE_BYTES_PER_TOKEN)?;
     let is_costly = |token: &&TokenWithSpan| match &token.token {
         Token::Word(word) => {
             matches!(word.keyword, Keyword::SELECT | Keyword::VALUES | Keyword::TABLE)

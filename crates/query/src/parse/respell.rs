@@ -19,6 +19,40 @@ pub(crate) const EXPRESSION_QUOTE: char = '[';
 /// The quoted field name that stands for the `*` of `(record).*`.
 pub(crate) const ALL_FIELDS: &str = "*";
 
+/// Words that PostgreSQL takes as names anywhere, and sqlparser reserves for other dialects.
+const FOREIGN_KEYWORDS: [K; 30] = [
+    K::ANTI,
+    K::ASOF,
+    K::CLUSTER,
+    K::CONNECT,
+    K::DIRECTORY,
+    K::DISTRIBUTE,
+    K::DIV,
+    K::FORMAT,
+    K::GLOB,
+    K::GLOBAL,
+    K::LOCAL,
+    K::MATCH,
+    K::MATCH_CONDITION,
+    K::MATCH_RECOGNIZE,
+    K::MEMBER,
+    K::MINUS,
+    K::OPEN,
+    K::OUTPUT,
+    K::PIVOT,
+    K::PREWHERE,
+    K::QUALIFY,
+    K::REGEXP,
+    K::REPLACE,
+    K::RLIKE,
+    K::SEMI,
+    K::SETTINGS,
+    K::SORT,
+    K::TOP,
+    K::UNPIVOT,
+    K::XOR,
+];
+
 /// Each respelling may scan or move the rest of the statement, so very many of them take long.
 const MAX_WORK: usize = 100_000_000;
 
@@ -84,12 +118,21 @@ impl Tokens {
             }
             _ => return Ok(()),
         }
+        if self.is_name(at)
+            && let Token::Word(word) = &mut self.0[at].token
+        {
+            word.keyword = K::NoKeyword;
+        }
         let word = Token::make_keyword;
         let before = at.wrapping_sub(1);
         let refused = match (self.keyword(at), self.keyword(at + 1)) {
             (K::ROWS, K::FROM) if *self.token(at + 2) == Token::LParen => "ROWS FROM",
             (K::WHERE, K::CURRENT) if self.keyword(at + 2) == K::OF => "WHERE CURRENT OF",
             (K::VARIADIC, _) => "VARIADIC",
+            (K::SEARCH, _) if self.keyword(at + 2) == K::FIRST => "SEARCH in a recursive query",
+            (K::CYCLE, _) if *self.token(before) == Token::RParen && self.sets_mark(at + 1) => {
+                "CYCLE in a recursive query"
+            }
             (K::ROW | K::PRECEDING | K::FOLLOWING, K::EXCLUDE) => "EXCLUDE in a window frame",
             _ => "",
         };
@@ -157,6 +200,33 @@ impl Tokens {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whether a word that sqlparser would take for a keyword is a name.
+    fn is_name(&self, at: usize) -> bool {
+        const FIELDS: [K; 6] = [K::YEAR, K::MONTH, K::DAY, K::HOUR, K::MINUTE, K::SECOND];
+        let is_called = *self.token(at + 1) == Token::LParen;
+        match self.keyword(at) {
+            K::TRIM | K::CUBE | K::ROLLUP | K::UNNEST | K::OPERATOR => !is_called,
+            K::INTERVAL => {
+                let is_literal = matches!(
+                    self.token(at + 1),
+                    Token::SingleQuotedString(_)
+                        | Token::EscapedStringLiteral(_)
+                        | Token::DollarQuotedString(_)
+                );
+                !is_called && !is_literal && !FIELDS.contains(&self.keyword(at + 1))
+            }
+            keyword => FOREIGN_KEYWORDS.contains(&keyword),
+        }
+    }
+
+    /// Whether a list of names and then SET come next.
+    fn sets_mark(&self, mut at: usize) -> bool {
+        while *self.token(at + 1) == Token::Comma {
+            at += 2;
+        }
+        self.keyword(at + 1) == K::SET
     }
 
     fn starts_query(&self, at: usize) -> bool {

@@ -8,6 +8,8 @@ use super::options::{Layout, Options};
 
 pub(super) const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 const MAX_RECORD_BYTES: usize = 64 << 20;
+/// More than any table has, so the rest of a line needn't be split.
+const MAX_FIELDS: usize = 2000;
 
 pub(super) struct Decoder<'o> {
     options: &'o Options,
@@ -65,6 +67,7 @@ impl<'o> Decoder<'o> {
                 "a COPY record may have at most {megabytes} MiB"
             ));
         }
+        baton_values::check_room(2 * (self.input.len() + data.len()))?;
         self.input.extend_from_slice(data);
         Ok(())
     }
@@ -78,14 +81,21 @@ impl<'o> Decoder<'o> {
     pub fn advance(&mut self, last: bool) -> Result<bool> {
         self.bytes.clear();
         self.fields.clear();
-        self.line = self.next_line;
+        if !self.ended {
+            self.line = self.next_line;
+        }
         if self.options.layout == Layout::Binary {
             return self.binary_record(last);
         }
+        let counted = if self.line_end == Some(b"\n") { b'\n' } else { b'\r' };
         let Some(line) = (!self.ended).then(|| self.next_line(last)).transpose()?.flatten() else {
             return Ok(false);
         };
-        self.next_line += 1;
+        // As in PostgreSQL, a record with quoted line breaks goes by the number of its last line.
+        if self.options.layout == Layout::Csv {
+            self.line += memchr::memchr_iter(counted, &self.input[line.clone()]).count() as u64;
+        }
+        self.next_line = self.line + 1;
         self.ended = &self.input[line.clone()] == b"\\.";
         match self.options.layout {
             _ if self.ended => return Ok(false),
@@ -117,7 +127,7 @@ impl<'o> Decoder<'o> {
             }
             let ending: &[u8] = match (byte, next) {
                 (b'\n', _) => b"\n",
-                (b'\r', Some(b'\n')) => b"\r\n",
+                (b'\r', Some(b'\n')) if self.line_end != Some(b"\r") => b"\r\n",
                 (b'\r', _) => b"\r",
                 (_, Some(next))
                     if layout == Layout::Text
@@ -163,7 +173,9 @@ impl<'o> Decoder<'o> {
             }
             let is_null = raw[..raw.len() - rest.len()] == *null.as_bytes();
             self.fields.push((!is_null).then_some(from..self.bytes.len()));
-            let Some((_, after)) = rest.split_first() else { return Ok(()) };
+            let Some(after) = rest.get(1..).filter(|_| self.fields.len() < MAX_FIELDS) else {
+                return Ok(());
+            };
             rest = after;
         }
     }
@@ -180,9 +192,6 @@ impl<'o> Decoder<'o> {
                 let Some(inside) = rest.strip_prefix(&[quote]) else { break };
                 (rest, quoted) = (unquote(inside, quote, escape, &mut self.bytes)?, true);
             }
-            if quoted {
-                self.next_line += memchr::memchr_iter(b'\n', &self.bytes[from..]).count() as u64;
-            }
             let forced = |flags: &[bool]| flags.get(self.fields.len()) == Some(&true);
             let may_be_null = match quoted {
                 true => forced(&self.options.force_null),
@@ -190,7 +199,9 @@ impl<'o> Decoder<'o> {
             };
             let is_null = may_be_null && self.bytes[from..] == *self.options.null.as_bytes();
             self.fields.push((!is_null).then_some(from..self.bytes.len()));
-            let Some((_, after)) = rest.split_first() else { return Ok(()) };
+            let Some(after) = rest.get(1..).filter(|_| self.fields.len() < MAX_FIELDS) else {
+                return Ok(());
+            };
             rest = after;
         }
     }

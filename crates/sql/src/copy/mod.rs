@@ -131,6 +131,7 @@ async fn copy_out(
         false => session.reply(Reply::CopyData(&[&std::mem::take(&mut opening), data].concat())),
     };
     while let Some(row) = rows.next().await? {
+        baton_values::check_row(row)?;
         send(session, encoder.row(&**env, &types, row));
         count += 1;
         session.flush_if_full().await?;
@@ -219,6 +220,9 @@ impl Import<'_> {
                 Header::Present => {}
             }
         }
+        if last && matches!(header, Header::Match) {
+            return Err(sql_error!(BAD_COPY_FILE_FORMAT, "the header line is missing"));
+        }
         Ok(None)
     }
 
@@ -230,11 +234,15 @@ impl Import<'_> {
 
     /// `None` if the `WHERE` leaves the record out.
     async fn values(&self, record: &Decoder<'_>) -> Result<Option<Vec<Value>>> {
-        self.require_width(record)?;
+        // In a text file, a bad value comes before the lack of a later one.
+        if self.options.layout == Layout::Binary || record.fields().len() > self.columns.len() {
+            self.require_width(record)?;
+        }
         let mut values = Vec::with_capacity(self.table.columns.len());
         for (field, &at) in record.fields().zip(self.columns) {
             values.push(field.map_or(Ok(Value::Null), |field| self.parse(at, field))?);
         }
+        self.require_width(record)?;
         if let Some(condition) = &self.condition {
             let mut row = vec![Value::Null; self.table.columns.len()];
             self.columns.iter().zip(&values).for_each(|(&at, value)| row[at] = value.clone());

@@ -22,7 +22,9 @@ use crate::syntax::{
 /// The weakest lock under which all of the changes are safe.
 pub(super) fn lock_for(changes: &[TableChange]) -> TableLock {
     let lock = |change: &TableChange| match change {
-        TableChange::ValidateConstraint(_) | TableChange::Tune => TableLock::ShareUpdateExclusive,
+        TableChange::ValidateConstraint(_)
+        | TableChange::Tune
+        | TableChange::Column(_, ColumnChange::Tune) => TableLock::ShareUpdateExclusive,
         TableChange::AddConstraint(Constraint { kind: ConstraintKind::Foreign { .. }, .. }) => {
             TableLock::ShareRowExclusive
         }
@@ -230,6 +232,7 @@ impl Draft<'_> {
             .and_then(|key| key.key_columns())
             .is_some_and(|key| key.contains(&at));
         match (change, &column.default) {
+            (ColumnChange::Tune, _) => {}
             (ColumnChange::Rename(to), _) => self.rename_column(at, to).await?,
             (ColumnChange::Type { ty, using }, _) => {
                 Box::pin(self.retype(at, ty, using.as_ref())).await?

@@ -108,7 +108,12 @@ impl Draft<'_> {
         Ok(Index { nulls_distinct, ..index })
     }
 
-    async fn add_key(&mut self, index: Index, named: bool, contents: Contents) -> Result<()> {
+    pub(super) async fn add_key(
+        &mut self,
+        index: Index,
+        named: bool,
+        contents: Contents,
+    ) -> Result<()> {
         if index.kind == IndexKind::PrimaryKey {
             self.prepare_primary_key(&index)?;
             self.table.indexes.push(index);
@@ -157,9 +162,13 @@ impl Draft<'_> {
         let at =
             at.ok_or_else(|| sql_error!(UNDEFINED_OBJECT, "index \"{index}\" does not exist"))?;
         let found = self.table.indexes[at].clone();
-        if found.kind != IndexKind::Unique
-            || !found.can_be_referenced()
-            || found.state != IndexState::Ready
+        if found.is_constraint() || found.state != IndexState::Ready {
+            return Err(sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "index \"{index}\" is not valid, or is a constraint's already"
+            ));
+        }
+        if !found.can_be_referenced()
             || found.parts.iter().any(|part| part.order != SortOrder::ASCENDING)
         {
             return Err(sql_error!(WRONG_OBJECT_TYPE, "index \"{index}\" can't serve as a key"));

@@ -129,7 +129,7 @@ fn apply(
     let privileges = grant.privileges.unwrap_or(all);
     if let Some((name, _)) = (privileges - all).iter_names().next() {
         let message = format!("invalid privilege type {name} for this object");
-        return Err(SqlError::new(SqlState::from_code("0LP01"), message));
+        return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
     }
     for &grantee in grantees {
         match (grant.revoke, grantee == owner) {

@@ -47,6 +47,12 @@ pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
     Backfill { env, table: draft.table.oid, index: oid }.run().await
 }
 
+/// What an expression adds to the name that is made up for its index.
+pub(super) fn label(expr: &Expr) -> Result<String> {
+    let Expr::Function(call) = expr else { return Ok("expr".to_owned()) };
+    Ok(parse::name_parts(&call.name)?.pop().unwrap_or_default())
+}
+
 impl Draft<'_> {
     async fn define_index(&self, create: &CreateIndex) -> Result<Index> {
         let (mut parts, mut labels, mut read) = (Vec::new(), Vec::new(), Vec::new());
@@ -55,11 +61,7 @@ impl Draft<'_> {
             let bound = self.bind(&expr, Purpose::IndexKey, None).await?;
             let (key, label) = match (&expr, &bound.columns()[..]) {
                 (Expr::Identifier(name), &[column]) => (Key::Column(column), parse::name(name)),
-                (Expr::Function(call), _) => {
-                    let label = parse::name_parts(&call.name)?.pop().unwrap_or_default();
-                    (Key::Expression { sql, ty: bound.ty() }, label)
-                }
-                _ => (Key::Expression { sql, ty: bound.ty() }, "expr".to_owned()),
+                _ => (Key::Expression { sql, ty: bound.ty() }, label(&expr)?),
             };
             parts.push(IndexPart { key, order: item.order });
             labels.push(label);
@@ -187,6 +189,8 @@ pub(super) async fn reindex(env: &Env, kind: Kind, name: &Name) -> Result<()> {
 /// that started before. So nobody adds an entry while there is a writer who would not remove it,
 /// and in the end each change of a row keeps that row's entry right. What is left are the rows that
 /// nobody has changed since. Each is entered under its own lock, so that it can't change meanwhile.
+///
+/// Keys mostly rise, so the batches go down from the highest, and don't chase the new rows.
 struct Backfill<'e> {
     env: &'e Env,
     table: Oid,
@@ -206,22 +210,27 @@ impl Backfill<'_> {
             draft.save().await?;
         }
         self.outwait_writers().await?;
-        let (mut after, mut tree) = (None, None);
+        let (mut before, mut tree) = (None, None);
         loop {
             let (table, at) = self.next_transaction(TableLock::RowShare).await?;
             // A rewrite of the table has filled the index, and changed the keys.
             if tree.replace(table.tree).is_some_and(|before| before != table.tree) {
                 break;
             }
-            let keys = Rows::new(&table, &env.statement())
-                .keys_after(after.as_ref(), BACKFILL_BATCH)
+            let mut keys = Rows::new(&table, &env.statement())
+                .keys_before(before.as_ref(), BACKFILL_BATCH)
                 .await?;
             let Some(last) = keys.last() else { break };
-            after = Some(last.clone());
+            before = Some(last.clone());
+            let is_last = keys.len() < BACKFILL_BATCH;
+            keys.reverse();
             // Waiting for one row while holding others could deadlock with a writer.
             for busy in self.enter(&table, at, keys, Wait::SkipLocked).await? {
                 let (table, at) = self.next_transaction(TableLock::RowShare).await?;
                 self.enter(&table, at, vec![busy], Wait::Block).await?;
+            }
+            if is_last {
+                break;
             }
         }
         let (table, at) = self.next_transaction(TableLock::ShareUpdateExclusive).await?;

@@ -13,6 +13,7 @@ mod directory;
 mod drop;
 mod grant;
 mod index;
+mod like;
 mod naming;
 mod rename;
 mod role;

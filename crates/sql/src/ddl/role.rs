@@ -131,7 +131,10 @@ pub(super) async fn set_memberships(
         let change = |directory: &mut Directory| {
             if grant && directory.is_member(group, member) {
                 let message = format!("role \"{group_name}\" would be a member of itself");
-                return Err(SqlError::new(baton_values::SqlState::from_code("0LP01"), message));
+                return Err(SqlError::new(
+                    baton_values::SqlState::INVALID_GRANT_OPERATION,
+                    message,
+                ));
             }
             let groups = &mut role_mut(directory, member)?.member_of;
             groups.retain(|other| *other != group);

@@ -262,6 +262,14 @@ fn expressions_of(table: &mut Table) -> impl Iterator<Item = &mut String> {
     defaults.chain(indexes).chain(table.checks.iter_mut().map(|check| &mut check.expression))
 }
 
+/// Keeps what a table's texts name from being dropped, once they have been copied from another's.
+pub(super) async fn pin_uses(env: &Env, table: &Table) -> Result<()> {
+    for sql in expressions_of(&mut table.clone()) {
+        qualify(env, &mut parse::expression(sql)?).await?;
+    }
+    Ok(())
+}
+
 pub(super) fn rewrite_expression(sql: &mut String, visit: &mut dyn FnMut(Use<'_>)) -> Result<()> {
     let mut expr = parse::expression(sql)?;
     each_use(&mut expr, visit);

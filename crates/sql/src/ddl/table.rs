@@ -25,11 +25,17 @@ pub(super) async fn create(env: &Env, create: &CreateTable) -> Result<Option<u64
     if let Some((names, query, with_data)) = &create.from_query {
         return draft.define_by(names, query, *with_data).await;
     }
-    for column in &create.columns {
-        draft.append_column(column).await?;
+    let (mut places, mut models) = (Vec::new(), Vec::new());
+    for place in 0..=create.columns.len() {
+        for like in create.likes.iter().filter(|like| like.place == place) {
+            models.push(draft.append_like(like).await?);
+        }
+        if let Some(column) = create.columns.get(place) {
+            places.push(draft.append_column(column).await?);
+        }
     }
     // A generated column may read any other, so it waits until all are there.
-    for (at, column) in create.columns.iter().enumerate() {
+    for (at, column) in places.into_iter().zip(&create.columns) {
         draft.set_generation(at, column).await?;
     }
     draft.check_generated_columns().await?;
@@ -40,6 +46,9 @@ pub(super) async fn create(env: &Env, create: &CreateTable) -> Result<Option<u64
         ConstraintKind::Foreign { .. } => 2,
         _ => 1,
     });
+    for model in &models {
+        Box::pin(draft.copy_constraints(model)).await?;
+    }
     for constraint in constraints {
         draft.add_constraint(constraint, super::constraint::Contents::New).await?;
     }

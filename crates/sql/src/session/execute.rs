@@ -98,8 +98,10 @@ impl Conversation<'_> {
                     Some(following) => following,
                     None => {
                         let env = self.start_statement().await?;
-                        let plan = plan_for(&env, query, prepared).await?;
+                        // A transaction's one snapshot comes before any wait for a table's lock.
                         let statement = env.statement();
+                        env.note_query(&statement).await?;
+                        let plan = plan_for(&env, query, prepared).await?;
                         (env, plan, statement)
                     }
                 };

@@ -45,7 +45,7 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
             guest.unwrap_or_else(|| Environment::new(&Session::guest(&engine).0, service.clone()));
         let lodge = lodge.clone();
         service.life.spawn(async move {
-            run(&guest, &lodge, errand).await;
+            baton_query::taking_turns(std::pin::pin!(run(&guest, &lodge, errand))).await;
             let guests = &mut lodge.borrow_mut().guests;
             if guests.len() < MAX_KEPT {
                 guests.push(guest);

@@ -109,7 +109,7 @@ impl Session {
     /// connection.
     pub async fn serve(self, client: &mut dyn Client) {
         let mut conversation = Conversation::new(self.0, client);
-        let Err(stop) = conversation.converse().await;
+        let Err(stop) = baton_query::taking_turns(std::pin::pin!(conversation.converse())).await;
         conversation.end(stop).await;
     }
 }

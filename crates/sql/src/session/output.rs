@@ -106,6 +106,7 @@ impl Conversation<'_> {
         row: &[Value],
         sink: &mut Sink,
     ) -> Result<()> {
+        baton_values::check_row(row)?;
         self.send_notices();
         self.scratch.clear();
         self.scratch.extend((row.len() as u16).to_be_bytes());

@@ -346,7 +346,8 @@ fn check_count(count: usize, things: &str) -> Result<()> {
         let message = format!("a session may have at most {MAX_NAMED} {things}");
         return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
     }
-    Ok(())
+    // Each is small, but together they are large work.
+    baton_values::check_room(count << 13)
 }
 
 fn no_portal(name: &[u8]) -> SqlError {

@@ -36,6 +36,7 @@ struct Open {
 struct Savepoint {
     name: String,
     mark: baton_transactions::Savepoint,
+    deferred: baton_query::DeferredMark,
     settings: Settings,
     epoch: u64,
 }
@@ -204,6 +205,7 @@ impl Conversation<'_> {
         let savepoint = Savepoint {
             name: name.to_owned(),
             mark: env.transaction().savepoint(),
+            deferred: env.deferred.mark(),
             settings: self.state.settings.borrow().clone(),
             epoch: self.block.epoch,
         };
@@ -227,12 +229,13 @@ impl Conversation<'_> {
         let env = self.env.clone().expect("an open transaction has a life");
         let savepoints = &mut self.block.open.as_mut().expect("a transaction is open").savepoints;
         savepoints.drain(at + 1..).rev().for_each(drop);
-        let Savepoint { mark, settings, epoch, .. } = &savepoints[at];
+        let Savepoint { mark, deferred, settings, epoch, .. } = &savepoints[at];
         self.portals.retain(|_, portal| portal.epoch < *epoch);
         self.cursors.retain(|_, cursor| cursor.epoch < *epoch);
         self.state.settings.replace(settings.clone());
         let rolled_back = env.transaction().rollback_to(mark).await;
         env.access.rolled_back();
+        env.deferred.roll_back_to(deferred);
         env.last_read.take();
         rolled_back.map_err(|error| {
             self.roll_back();

@@ -268,5 +268,8 @@ impl Settings {
 }
 
 fn unrecognized(name: &str) -> SqlError {
+    if baton_values::Postgres::Setting.has(&name.to_ascii_lowercase()) {
+        return SqlError::unsupported(format_args!("the setting \"{name}\""));
+    }
     sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
 }

@@ -23,8 +23,8 @@ pub use reader::{Name, read_name, read_name_list};
 pub use role::{Grant, GrantTarget, RoleOption};
 pub use schema::{Alteration, CommentTarget, CreateIndex, CreateView, Ddl, Kind, SequenceOption};
 pub use table::{
-    ColumnChange, ColumnDefinition, Constraint, ConstraintKind, CreateTable, Generation, Reference,
-    TableChange,
+    ColumnChange, ColumnDefinition, Constraint, ConstraintKind, CreateTable, Generation, Like,
+    Reference, TableChange,
 };
 
 #[derive(Debug)]
@@ -42,6 +42,17 @@ pub struct Query {
     pub tree: ast::Statement,
     /// It may turn a relation's name into its OID or back while it runs.
     pub mentions_regclass: bool,
+}
+
+impl Query {
+    /// Takes out the table of `SELECT ... INTO`, which is another spelling of `CREATE TABLE ... AS`.
+    fn take_into(&mut self) -> Result<Option<Name>> {
+        let ast::Statement::Query(query) = &mut self.tree else { return Ok(None) };
+        let ast::SetExpr::Select(select) = &mut *query.body else { return Ok(None) };
+        let Some(into) = select.into.take_if(|into| !into.temporary) else { return Ok(None) };
+        let name = into.targets.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
+        read_name(&name).map(Some)
+    }
 }
 
 /// Reads every statement of a text, leaving out empty ones.
@@ -74,7 +85,18 @@ impl Reader {
         const QUERIES: [&str; 7] =
             ["SELECT", "UPDATE", "INSERT", "DELETE", "WITH", "VALUES", "EXPLAIN"];
         if QUERIES.iter().any(|word| self.at(word)) || self.at_token(&Token::LParen) {
-            return Ok(Statement::Query(Box::new(self.plannable()?)));
+            let mut query = self.plannable()?;
+            return Ok(match query.take_into()? {
+                Some(name) => Statement::Ddl(Box::new(Ddl::CreateTable(CreateTable {
+                    name,
+                    if_not_exists: false,
+                    columns: Vec::new(),
+                    likes: Vec::new(),
+                    constraints: Vec::new(),
+                    from_query: Some((Vec::new(), query, true)),
+                }))),
+                None => Statement::Query(Box::new(query)),
+            });
         }
         if let Some(control) = self.control()? {
             return Ok(Statement::Control(control));

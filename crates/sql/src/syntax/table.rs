@@ -12,10 +12,20 @@ pub struct CreateTable {
     pub name: Name,
     pub if_not_exists: bool,
     pub columns: Vec<ColumnDefinition>,
+    pub likes: Vec<Like>,
     /// Those of the columns too, in the order written.
     pub constraints: Vec<Constraint>,
     /// `AS`: names for the first columns, the query, and whether to fill the table.
     pub from_query: Option<(Vec<String>, Query, bool)>,
+}
+
+/// `LIKE source`, which stands for the columns of another table.
+#[derive(Debug)]
+pub struct Like {
+    pub source: Name,
+    /// How many column definitions come before it.
+    pub place: usize,
+    pub including: Vec<&'static str>,
 }
 
 #[derive(Debug)]
@@ -99,6 +109,7 @@ pub enum ColumnChange {
     SetIdentity(Option<Identity>, Vec<SequenceOption>),
     DropIdentity { if_exists: bool },
     DropExpression { if_exists: bool },
+    Tune,
 }
 
 impl Reader {
@@ -106,15 +117,15 @@ impl Reader {
         let if_not_exists = self.take("IF NOT EXISTS");
         let name = self.name()?;
         self.refuse(&["OF", "PARTITION OF"])?;
-        let (mut columns, mut constraints) = (Vec::new(), Vec::new());
+        let (mut columns, mut likes, mut constraints) = (Vec::new(), Vec::new(), Vec::new());
         let only_names = matches!(self.peek(1), Token::Word(_))
             && matches!(self.peek(2), Token::Comma | Token::RParen);
         let defines = self.at_token(&Token::LParen) && !only_names;
         let names = if defines { Vec::new() } else { self.optional_columns()? };
         if defines {
             self.items(|this| {
-                this.refuse(&["LIKE"])?;
                 match this.table_constraint()? {
+                    None if this.take("LIKE") => likes.push(this.like(columns.len())?),
                     Some(constraint) => constraints.push(constraint),
                     None => columns.push(this.column_definition(&mut constraints)?),
                 }
@@ -132,7 +143,23 @@ impl Reader {
             let query = self.query()?;
             from_query = Some((names, query, self.take("WITH DATA") || !self.take("WITH NO DATA")));
         }
-        Ok(CreateTable { name, if_not_exists, columns, constraints, from_query })
+        Ok(CreateTable { name, if_not_exists, columns, likes, constraints, from_query })
+    }
+
+    fn like(&mut self, place: usize) -> Result<Like> {
+        const PARTS: &str = "COMMENTS COMPRESSION CONSTRAINTS DEFAULTS GENERATED IDENTITY INDEXES STATISTICS STORAGE";
+        let (source, mut including) = (self.name()?, Vec::new());
+        while let Some(includes) = self.choose(&[("INCLUDING", true), ("EXCLUDING", false)]) {
+            let parts: Vec<_> =
+                PARTS.split(' ').filter(|part| self.at("ALL") || self.at(part)).collect();
+            if parts.is_empty() {
+                return Err(self.unexpected());
+            }
+            self.skip();
+            including.retain(|part| !parts.contains(part));
+            including.extend(parts.into_iter().filter(|_| includes));
+        }
+        Ok(Like { source, place, including })
     }
 
     fn column_definition(&mut self, constraints: &mut Vec<Constraint>) -> Result<ColumnDefinition> {
@@ -335,10 +362,7 @@ impl Reader {
         if self.take("ALTER") {
             self.take("COLUMN");
             let name = self.identifier()?;
-            return Ok(match self.column_change()? {
-                Some(change) => TableChange::Column(name, change),
-                None => TableChange::Tune,
-            });
+            return Ok(TableChange::Column(name, self.column_change()?));
         }
         if (self.at("SET") || self.at("RESET")) && *self.peek(1) == Token::LParen {
             self.skip();
@@ -360,20 +384,16 @@ impl Reader {
         !self.take("COLUMN") && self.take("CONSTRAINT")
     }
 
-    /// `None` for tuning.
-    fn column_change(&mut self) -> Result<Option<ColumnChange>> {
+    fn column_change(&mut self) -> Result<ColumnChange> {
         if self.take("TYPE") || self.take("SET DATA TYPE") {
             let ty = self.data_type()?;
             self.collation()?;
-            return Ok(Some(ColumnChange::Type {
-                ty,
-                using: self.after("USING", Self::expression)?,
-            }));
+            return Ok(ColumnChange::Type { ty, using: self.after("USING", Self::expression)? });
         }
         if self.take("SET STATISTICS") || self.take("SET STORAGE") {
-            return self.value().map(|_| None);
+            return self.value().map(|_| ColumnChange::Tune);
         }
-        Ok(Some(if let Some(default) = self.after("SET DEFAULT", Self::expression)? {
+        Ok(if let Some(default) = self.after("SET DEFAULT", Self::expression)? {
             ColumnChange::Default(Some(default))
         } else if self.take("DROP DEFAULT") {
             ColumnChange::Default(None)
@@ -392,7 +412,7 @@ impl Reader {
             }
         } else {
             self.identity_changes()?
-        }))
+        })
     }
 
     fn identity_changes(&mut self) -> Result<ColumnChange> {

@@ -172,6 +172,11 @@ impl Listing {
     /// Reads a `regclass`.
     pub fn read(&self, access: &Access, text: &str) -> Result<Oid> {
         let name = read_name(text)?;
+        if let Some(schema) =
+            name.qualifier().filter(|it| access.directory().schema_named(it).is_none())
+        {
+            return Err(missing(Type::RegNamespace, schema));
+        }
         self.look_up(access, &name)?
             .ok_or_else(|| sql_error!(UNDEFINED_TABLE, "relation \"{name}\" does not exist"))
     }

@@ -108,3 +108,45 @@ SELECT nextval('t_id_seq');
 -- => ERROR:  42P01
 DROP TABLE pg_class;
 -- => ERROR:  42501
+
+-- Copies of a table's shape and of its rows.
+CREATE TABLE model (id int GENERATED ALWAYS AS IDENTITY (START 5) PRIMARY KEY, gone int, code text NOT NULL DEFAULT 'x' CHECK (code <> ''), twice int GENERATED ALWAYS AS (id * 2) STORED);
+ALTER TABLE model DROP gone;
+CREATE UNIQUE INDEX ON model (lower(code)) WHERE id > 0;
+CREATE TABLE bare (LIKE model, extra int);
+INSERT INTO bare VALUES (1, '', 1, 1), (1, '', 1, 1) RETURNING *;
+-- => 1||1|1
+-- => 1||1|1
+-- => INSERT 0 2
+INSERT INTO bare DEFAULT VALUES;
+-- => ERROR:  23502
+CREATE TABLE whole (extra int, LIKE model INCLUDING ALL);
+INSERT INTO whole DEFAULT VALUES RETURNING *;
+-- => NULL|5|x|10
+-- => INSERT 0 1
+INSERT INTO whole (code) VALUES ('X');
+-- => ERROR:  23505
+INSERT INTO whole (code) VALUES ('');
+-- => ERROR:  23514
+SELECT indexname FROM pg_indexes WHERE tablename = 'whole' ORDER BY 1;
+-- => whole_lower_idx
+-- => whole_pkey
+CREATE TABLE twice (code text, LIKE model);
+-- => ERROR:  42701
+SELECT id, code INTO "Picked" FROM whole;
+-- => SELECT 1
+TABLE "Picked";
+-- => 5|x
+ALTER TABLE whole ALTER missing SET STATISTICS 10;
+-- => ERROR:  42703
+ALTER TABLE whole ADD UNIQUE USING INDEX whole_pkey;
+-- => ERROR:  55000
+
+-- Words that other dialects reserve.
+CREATE TABLE settings (top int, interval interval, trim int, replace int, format interval day);
+INSERT INTO settings VALUES (1, '2 days', 3, 4);
+-- => INSERT 0 1
+UPDATE settings SET replace = top + trim, interval = interval + interval '1 day';
+-- => UPDATE 1
+SELECT top, interval, replace FROM settings format WHERE interval > '1 hour'::interval ORDER BY interval;
+-- => 1|3 days|4

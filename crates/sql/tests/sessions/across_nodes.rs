@@ -145,7 +145,7 @@ fn an_index_built_concurrently_misses_no_write() {
             let mut blocker = nodes[2].connect().await;
             blocker.run("BEGIN; SELECT FROM t WHERE k = 1501 FOR UPDATE").await;
             // This writer knows nothing of the index.
-            b.run("BEGIN; INSERT INTO t VALUES (0, 0)").await;
+            b.run("BEGIN; INSERT INTO t VALUES (0, 0), (5000, 5000)").await;
             a.start_waiting("CREATE UNIQUE INDEX CONCURRENTLY by_v ON t (v)").await;
             b.run("COMMIT").await;
             let built = Cell::new(false);

@@ -50,7 +50,11 @@ fn an_error_names_its_line_and_column_and_loads_nothing() {
         session.run("CREATE TABLE t (k int PRIMARY KEY, v varchar(3))").await;
         for (options, data, error) in [
             ("", &b"1\ta\nx\tb\n"[..], "22P02 <COPY t, line 2, column k: \"x\">"),
-            ("CSV", b"1,\"a\nb\"\n2,long\n", "22001 <COPY t, line 3, column v: \"long\">"),
+            ("CSV", b"1,\"a\nb\"\n2,long\n", "22001 <COPY t, line 2, column v: \"long\">"),
+            ("CSV", b"1,a\n2,\"\nlong\"\n", "22001 <COPY t, line 3, column v: \"\nlong\">"),
+            ("CSV", b"x\n", "22P02 <COPY t, line 1, column k: \"x\">"),
+            ("CSV", "\u{feff}1,a\n".as_bytes(), "22P02 <COPY t, line 1, column k: \"\u{feff}1\">"),
+            ("(HEADER match)", b"", "22P04 <COPY t, line 1>"),
             ("CSV", b"1,a\n1,b\n", "23505 <COPY t, line 2>"),
             ("CSV", b"1,a\n2\n", "22P04 <COPY t, line 2>"),
             ("CSV", b"1,a,b\n", "22P04 <COPY t, line 1>"),

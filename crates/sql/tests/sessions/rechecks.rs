@@ -159,3 +159,83 @@ fn an_upsert_updates_a_row_that_is_newer_than_its_snapshot() {
                   ON CONFLICT (id) DO UPDATE SET v = t.v + 1 RETURNING id, v";
     check_later_row(upsert, &["INSERT INTO t VALUES (7, 'g', 70)"], "1|12, 7|71, INSERT 0 2");
 }
+
+#[test]
+fn a_row_that_takes_the_key_during_a_wait_is_another_row() {
+    let replace = "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'a', 50)";
+    check(replace, "UPDATE t SET v = v + 1 WHERE id = 1", "UPDATE 0");
+    check(replace, "DELETE FROM t WHERE id = 1", "DELETE 0");
+}
+
+#[test]
+fn a_duplicate_waits_for_whoever_is_changing_its_row() {
+    baton_simhost::run(1, async {
+        let [mut a, mut b, _] = sessions().await;
+        for insert in
+            ["VALUES (7, 'a')", "SELECT n, chr(89 + n) FROM generate_series(8, 9) n LIMIT 1"]
+        {
+            a.run("BEGIN; UPDATE t SET v = 0 WHERE code = 'a'").await;
+            b.start_waiting(&format!("INSERT INTO t {insert}")).await;
+            a.run("DELETE FROM t WHERE code = 'a'; COMMIT").await;
+            assert_eq!(b.answer().await, "INSERT 0 1");
+        }
+    });
+}
+
+#[test]
+fn a_cascade_fails_on_a_child_that_is_newer_than_the_snapshot() {
+    baton_simhost::run(1, async {
+        let [mut a, mut b, _] = sessions().await;
+        a.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+        b.run("INSERT INTO child VALUES (1)").await;
+        a.run("DELETE FROM t WHERE id = 2").await;
+        assert_eq!(a.ask("DELETE FROM t WHERE id = 1").await, "ERROR:  40001");
+    });
+}
+
+#[test]
+fn a_savepoint_takes_back_table_locks_and_deferred_checks() {
+    baton_simhost::run(1, async {
+        let [mut a, mut b, _] = sessions().await;
+        a.run("ALTER TABLE child ALTER CONSTRAINT child_t_fkey INITIALLY DEFERRED").await;
+        a.run("BEGIN; TABLE u; SAVEPOINT s; INSERT INTO child VALUES (1); ROLLBACK TO s").await;
+        assert_eq!(b.ask("BEGIN; LOCK u NOWAIT").await, "BEGIN, ERROR:  55P03");
+        b.run("ROLLBACK; BEGIN; LOCK child, t NOWAIT").await;
+        a.run("COMMIT").await;
+    });
+}
+
+#[test]
+fn another_sessions_ddl_fails_no_serializable_transaction() {
+    baton_simhost::run(1, async {
+        let [mut a, mut b, _] = sessions().await;
+        a.run(&format!("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 't'::regclass; {RAISE}")).await;
+        b.run("CREATE TABLE other ()").await;
+        a.run("COMMIT").await;
+    });
+}
+
+#[test]
+fn a_concurrent_index_build_ends_while_rows_keep_coming() {
+    baton_simhost::run(1, async {
+        let [mut a, mut b, _] = sessions().await;
+        a.run("CREATE TABLE log (id bigserial PRIMARY KEY, v int)").await;
+        let is_built = std::cell::Cell::new(false);
+        let inserts = async {
+            for _ in 0..2000 {
+                if is_built.get() {
+                    return;
+                }
+                a.run("INSERT INTO log (v) VALUES (1)").await;
+            }
+            panic!("the build is still going");
+        };
+        let build = async {
+            b.run("CREATE INDEX CONCURRENTLY ON log (v)").await;
+            is_built.set(true);
+        };
+        futures::join!(inserts, build);
+        let indexed = "SELECT (SELECT count(*) FROM log WHERE v = 1) = count(*) FROM log";
+        assert_eq!(a.ask(indexed).await, "t, SELECT 1");
+    });
+}

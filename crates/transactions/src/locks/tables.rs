@@ -95,8 +95,7 @@ impl Drop for Tentative<'_> {
 
 impl Transaction {
     /// Locks `table`, which is any number that the caller chooses. The three weakest modes send no
-    /// messages, and last to the end of the transaction even if a savepoint is rolled back. Lock
-    /// tables before the statement's first read.
+    /// messages. Lock tables before the statement's first read.
     pub async fn lock_table(
         &self,
         table: u64,
@@ -252,6 +251,10 @@ impl Transaction {
     pub fn forget_schema_version(&self, table: u64) {
         let mut uses = self.connection().0.session.tables.lock();
         uses.iter_mut().filter(|used| used.table == table).for_each(|used| used.version = None);
+    }
+
+    pub(crate) fn unlock_tables_since(&self, serial: u64) {
+        self.connection().0.session.tables.update(|uses| uses.retain(|used| used.serial < serial));
     }
 
     pub(crate) fn forget_schema_versions(&self) {

@@ -55,6 +55,7 @@ impl<'a> Picked<'a> {
         match self.body {
             Body::Whole(value) => Ok(value),
             Body::Overflow(id) => {
+                Error::unless_room_for(id)?;
                 let value = Box::pin(node.forest().read_overflow(tree, id)).await?;
                 value.map(Cow::Owned).ok_or(Error::SnapshotTooOld)
             }

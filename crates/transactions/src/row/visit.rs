@@ -179,6 +179,11 @@ impl Attempt<'_> {
                 }
             }
             Edit::Write(kind, value) => {
+                // As in PostgreSQL, an update under the strongest lock counts as one of the key.
+                let is_strongest =
+                    |held: &Locker| held.xid == locker.xid && held.mode == RowLock::Update.into();
+                let rekeys = kind == Kind::Update && cell.lockers.iter().any(is_strongest);
+                let kind = if rekeys { Kind::Rekey } else { kind };
                 shelved = self.add_version(&mut cell, &mut litter, locker, kind, value)?;
             }
             Edit::Restore(version) => {

@@ -13,6 +13,7 @@ use baton_tree::{LeafMut, OverflowId, Tree};
 use futures::FutureExt;
 
 use crate::commit::knowledge::{Knowledge, LATEST};
+use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::Phase;
 use crate::database::Node;
 use crate::gather::Gathering;
@@ -49,6 +50,9 @@ pub struct Request<'k> {
     pub wait: Wait,
     /// If given, the row must be the one that this snapshot shows, or an update of it.
     pub snapshot: Option<Timestamp>,
+    /// Without a snapshot, it takes one before it waits, and so won't mistake a row that gets the
+    /// key meanwhile for the one that it found.
+    pub holds_to_row: bool,
     /// If given, a row that the transaction wrote at this step or later is left alone.
     pub fresh_from: Option<Step>,
     /// Others' locks in these modes don't count, because they are waiting for this transaction.
@@ -57,8 +61,18 @@ pub struct Request<'k> {
 
 impl<'k> Request<'k> {
     pub fn new(tree: Tree, key: &'k [u8], expects: Expects, mode: impl Into<Mode>) -> Self {
-        let (wait, snapshot, fresh_from, overrides) = Default::default();
-        Self { tree, key, expects, mode: mode.into(), wait, snapshot, fresh_from, overrides }
+        let (wait, snapshot, holds_to_row, fresh_from, overrides) = Default::default();
+        Self {
+            tree,
+            key,
+            expects,
+            mode: mode.into(),
+            wait,
+            snapshot,
+            holds_to_row,
+            fresh_from,
+            overrides,
+        }
     }
 }
 
@@ -130,6 +144,8 @@ pub struct Attempt<'a> {
     /// Values that it has put in overflow, and that no cell refers to yet.
     pub stored: Vec<(OverflowId, Vec<u8>)>,
     awaited: Awaited,
+    /// The one that it took for [`Request::holds_to_row`].
+    snapshot: Option<Arc<Snapshot>>,
     /// When a visit first failed to finish, and how many have for reasons other than the queue.
     since: Option<Instant>,
     setbacks: u32,
@@ -169,6 +185,7 @@ impl Transaction {
             missing: None,
             stored: Vec::new(),
             awaited: Awaited::default(),
+            snapshot: None,
             since: None,
             setbacks: 0,
             is_urgent: false,
@@ -234,6 +251,14 @@ impl<'a> Attempt<'a> {
             self.leaves().loosen();
             connection.announce_wait(tree, key, self.request.mode, since);
         }
+        if matches!(next, Next::Queue | Next::Await(_))
+            && self.request.holds_to_row
+            && self.request.snapshot.is_none()
+            && !self.leaves().is_dashing()
+        {
+            let snapshot = self.snapshot.insert(connection.take_snapshot().await?);
+            self.request.snapshot = Some(snapshot.0);
+        }
         match next {
             Next::Done(found) => return self.withdraw().await.map(|()| Some(found)),
             Next::Trace(versions) => {
@@ -269,6 +294,7 @@ impl<'a> Attempt<'a> {
                 }
             }
             Next::Fetch(id) => {
+                Error::unless_room_for(id)?;
                 // If it has been freed, the row has changed, and the next visit will see that.
                 let value = connection.interruptible(forest.read_overflow(tree, id)).await??;
                 if value.is_none() && self.missing.replace(id) == Some(id) {

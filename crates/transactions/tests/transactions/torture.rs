@@ -145,7 +145,19 @@ fn start_clients(node: &Node, trees: Trees, history: &Shared) {
                 };
                 match result {
                     Err(Error::Evicted) => return,
-                    Err(error) => assert!(error.sqlstate().starts_with("40"), "{error}"),
+                    Err(error) => assert!(
+                        matches!(
+                            error,
+                            Error::ConcurrentUpdate
+                                | Error::ReadsChanged
+                                | Error::SnapshotTooOld
+                                | Error::AbortedByQuestion
+                                | Error::TreeDropped
+                                | Error::Evicted
+                                | Error::Deadlock
+                        ),
+                        "{error}"
+                    ),
                     Ok(()) => {}
                 }
                 sleep(random::millis(0..12)).await;

@@ -87,6 +87,7 @@ fn clocks(r: &mut Registry) {
 
 fn at_time_zone(c: &Call<'_>) -> Result<Value> {
     let zone = match &c.args[0] {
+        _ if !timestamp::is_finite(c.micros(1)) => TimeZone::UTC,
         Value::Interval(offset)
             if offset.months != 0
                 || offset.days != 0
@@ -98,7 +99,6 @@ fn at_time_zone(c: &Call<'_>) -> Result<Value> {
             ));
         }
         Value::Interval(offset) => TimeZone::fixed((offset.micros / SECOND) as i32),
-        _ if !timestamp::is_finite(c.micros(1)) => TimeZone::UTC,
         name => TimeZone::find(name.as_str())?,
     };
     let moment = c.micros(1);
@@ -117,10 +117,11 @@ fn date_bin(c: &Call<'_>) -> Result<Value> {
     if stride.months != 0 {
         return Err(SqlError::unsupported("binning timestamps into months or years"));
     }
-    if stride.span() <= 0 || !timestamp::is_finite(origin) {
+    if !(1..=i64::MAX.into()).contains(&stride.span()) || !timestamp::is_finite(origin) {
         return Err(time_out_of_range("stride or origin"));
     }
-    let excess = (i128::from(moment) - i128::from(origin)).rem_euclid(stride.span());
+    let distance = moment.checked_sub(origin).ok_or_else(|| time_out_of_range("interval"))?;
+    let excess = i128::from(distance).rem_euclid(stride.span());
     timestamp::checked(i128::from(moment) - excess).map(Value::Timestamp)
 }
 
@@ -180,7 +181,8 @@ fn parts(r: &mut Registry) {
         .stable();
     }
     r.add("date_trunc", &[Text, Timestamptz, Text], Timestamptz, |c| {
-        let zone = TimeZone::find(c.str(2))?;
+        let is_finite = timestamp::is_finite(c.micros(1));
+        let zone = if is_finite { TimeZone::find(c.str(2))? } else { TimeZone::UTC };
         fields::truncate_timestamp(c.str(0), c.result, c.micros(1), &zone).map(Value::Timestamp)
     })
     .stable();
@@ -219,13 +221,14 @@ fn make_time(c: &Call<'_>, first: usize) -> Result<i64> {
 }
 
 fn make_timestamp(c: &Call<'_>) -> Result<Value> {
+    let local = timestamp::join(make_days(c)?, make_time(c, 3)?)?;
     let zone = match c.optional(6) {
         Some(name) if name.as_str().starts_with(['+', '-']) => TimeZone::east(name.as_str())?,
         Some(name) => TimeZone::find(name.as_str())?,
         None if c.result == Timestamptz => c.cx.time_zone(),
         None => TimeZone::UTC,
     };
-    zone.to_utc(timestamp::join(make_days(c)?, make_time(c, 3)?)?).map(Value::Timestamp)
+    zone.to_utc(local).map(Value::Timestamp)
 }
 
 fn make_interval(c: &Call<'_>) -> Result<Interval> {
@@ -234,7 +237,9 @@ fn make_interval(c: &Call<'_>) -> Result<Interval> {
     let micros = float_to_integer(c.optional(6).map_or(0.0, Value::as_float) * 1e6);
     let micros = micros.ok_or_else(|| time_out_of_range("interval"))?;
     let time = i128::from(hours * 60 + minutes) * i128::from(MINUTE) + i128::from(micros);
+    // PostgreSQL 15 lets these fields wrap around.
     Interval::checked(years * 12 + months, weeks * 7 + days, time)
+        .map_err(|_| SqlError::unsupported("an interval whose fields overflow"))
 }
 
 fn from_epoch(seconds: f64) -> Result<i64> {

@@ -30,6 +30,9 @@ fn casts(r: &mut Registry) {
 
 pub fn register(r: &mut Registry) {
     casts(r);
+    r.lacks("timestamptz", &[Type::Date, Type::Time]);
+    r.lacks("timestamptz", &[Type::Timestamptz, Int4]);
+    r.lacks("length", &[Type::Bytea, Type::Name]);
     r.add("pg_typeof", &[Any], RegType, |c| Ok(c.types[0].oid())).takes_nulls().stable();
     for (name, null) in [("num_nulls", true), ("num_nonnulls", false)] {
         r.add(name, &[Any], Int4, move |c| {

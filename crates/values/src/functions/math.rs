@@ -25,15 +25,13 @@ fn float_power(base: f64, exponent: f64) -> Result<f64> {
 
 fn floats(r: &mut Registry) {
     type Plain = fn(f64) -> f64;
-    let total: [(_, Plain); 13] = [
+    let total: [(_, Plain); 11] = [
         ("round", f64::round_ties_even),
         ("trunc", f64::trunc),
         ("floor", f64::floor),
         ("ceil", f64::ceil),
         ("ceiling", f64::ceil),
         ("sign", |x| float_sign(x).into()),
-        ("cbrt", f64::cbrt),
-        ("||/", f64::cbrt),
         ("atan", f64::atan),
         ("sinh", f64::sinh),
         ("cosh", f64::cosh),
@@ -128,7 +126,11 @@ fn width_bucket(c: &Call<'_>) -> Result<i64> {
         _ if from.cmp(operand) == direction => Some(-1),
         _ if to.cmp(operand) != direction => Some(count),
         Value::Float(x) => {
-            Some((count as f64 * (x - c.float(1)) / (c.float(2) - c.float(1))) as i64)
+            let place = count as f64 * (x - c.float(1)) / (c.float(2) - c.float(1));
+            if !place.is_finite() {
+                return Err(SqlError::unsupported("buckets of so wide a range"));
+            }
+            Some(place as i64)
         }
         _ => {
             let scaled = x.subtract(low)?.multiply(&count.into())?;

@@ -8,6 +8,7 @@ mod catalog;
 mod comparison;
 mod datetime;
 mod generic;
+mod hash;
 mod json_access;
 mod json_build;
 mod json_edit;
@@ -31,6 +32,7 @@ pub fn register(registry: &mut Registry) {
     comparison::register(registry);
     datetime::register(registry);
     generic::register(registry);
+    hash::register(registry);
     json_access::register(registry);
     json_build::register(registry);
     json_edit::register(registry);

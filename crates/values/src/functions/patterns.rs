@@ -1,30 +1,38 @@
 //! The operators and functions of LIKE, SIMILAR TO and regular expressions.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use super::strings::{characters, length};
 use crate::Type::{Bool, Bpchar, Bytea, Int4, Name, Text};
 use crate::limits::{check_items, check_size};
 use crate::pattern::like::{self, Mode};
-use crate::pattern::regex::{Match, Options, Regex};
+use crate::pattern::regex::{Options, Regex};
 use crate::registry::{Call, Registry};
-use crate::{MAX_ARRAY_ITEMS, Result, Type, Value, sql_error};
+use crate::{MAX_ARRAY_ITEMS, Result, SqlError, Type, Value, sql_error};
 
-/// The pattern in argument 1 with the flags in argument `flags`, and whether those include `g`.
-fn compile_global(c: &Call<'_>, flags: usize) -> Result<(Rc<Regex>, bool)> {
+/// The flags in argument `flags`, and whether those include `g`.
+fn options(c: &Call<'_>, flags: usize) -> Result<(Options, bool)> {
     let flags = c.optional(flags).map_or("", Value::as_str);
     let mut letters = flags.chars().filter(|letter| *letter != 'g');
-    let options = letters.try_fold(Options::default(), |options, letter| {
-        options.with(letter).ok_or_else(|| {
+    let options = letters.try_fold(Options::default(), |options, letter| match letter {
+        'b' | 'e' => Err(SqlError::unsupported("a basic or extended regular expression")),
+        _ => options.with(letter).ok_or_else(|| {
             sql_error!(INVALID_PARAMETER_VALUE, "invalid regular expression option: \"{letter}\"")
-        })
+        }),
     });
-    Ok((Regex::new(c.str(1), options?)?, flags.contains('g')))
+    Ok((options?, flags.contains('g')))
+}
+
+/// The pattern in argument 1, and whether its flags include `g`.
+fn compile_global(c: &Call<'_>, flags: usize) -> Result<(Rc<Regex>, bool)> {
+    let (options, global) = options(c, flags)?;
+    Ok((Regex::new(c.str(1), options)?, global))
 }
 
 fn compile(c: &Call<'_>, flags: usize) -> Result<Rc<Regex>> {
-    match compile_global(c, flags)? {
-        (regex, false) => Ok(regex),
+    match options(c, flags)? {
+        (options, false) => Regex::new(c.str(1), options),
         _ => Err(sql_error!(
             INVALID_PARAMETER_VALUE,
             "this function does not support the \"global\" option"
@@ -40,33 +48,42 @@ fn at_least(c: &Call<'_>, index: usize, least: i64) -> Result<usize> {
     }
 }
 
-/// The matches from the character that argument `start` names.
+/// The matches from the character numbered `start`.
 fn matches_from<'a>(
-    c: &Call<'a>,
+    text: &'a str,
     regex: &'a Regex,
     start: usize,
-) -> Result<impl Iterator<Item = Match> + 'a> {
-    let (text, skipped) = (c.str(0), at_least(c, start, 1)? as i64 - 1);
+) -> impl Iterator<Item = Result<Range<usize>>> + 'a {
+    let skipped = start as i64 - 1;
     let within = skipped == 0 || skipped <= length(text);
-    Ok(regex.find_all(text, characters(text, 0..skipped).len()).filter(move |_| within))
+    regex.find_all(text, characters(text, 0..skipped).len()).filter(move |_| within)
 }
 
-/// The groups of a match, or all of it if the pattern has none.
-fn groups(text: &str, found: &Match) -> Value {
-    let numbers = usize::from(found.0.len() > 1)..found.0.len();
-    Value::array(numbers.map(|number| found.group(text, number).into()).collect())
+/// For each match, its groups, or all of it if the pattern has none.
+fn groups<'a>(text: &'a str, regex: &'a Regex) -> impl Iterator<Item = Result<Vec<Value>>> + 'a {
+    regex.find_all(text, 0).map(move |whole| {
+        let found = regex.dissect(text, whole?)?;
+        let numbers = usize::from(found.0.len() > 1)..found.0.len();
+        Ok(numbers.map(|number| found.group(text, number).into()).collect())
+    })
 }
 
-fn first_group(text: &str, pattern: &str) -> Result<Value> {
-    let found = Regex::new(pattern, Options::default())?.find_all(text, 0).next();
-    Ok(found.and_then(|found| found.group(text, usize::from(found.0.len() > 1))).into())
+fn first_group(text: &str, pattern: &str) -> Result<Option<Value>> {
+    let found = groups(text, &*Regex::new(pattern, Options::default())?).next().transpose()?;
+    Ok(found.map(|mut groups| groups.swap_remove(0)))
 }
 
-fn replace(c: &Call<'_>, matches: impl Iterator<Item = Match>) -> Result<String> {
+fn replace(
+    c: &Call<'_>,
+    regex: &Regex,
+    matches: impl Iterator<Item = Result<Range<usize>>>,
+) -> Result<String> {
     let (text, mut result, mut copied) = (c.str(0), String::new(), 0);
-    for found in matches {
-        result.push_str(&text[copied..found.whole().start]);
-        copied = found.whole().end;
+    for whole in matches {
+        let whole = whole?;
+        result.push_str(&text[copied..whole.start]);
+        copied = whole.end;
+        let found = regex.dissect(text, whole)?;
         let mut rest = c.str(2);
         while let Some((plain, escape)) = rest.split_once('\\') {
             let (part, length) = match escape.bytes().next() {
@@ -88,7 +105,7 @@ fn split(c: &Call<'_>) -> Result<Vec<Value>> {
     let (text, mut pieces, mut start, mut previous_end) = (c.str(0), Vec::new(), 0, 0);
     for found in compile(c, 2)?.find_all(text, 0) {
         // An empty match does not split at either end, or right after another match.
-        let whole = found.whole();
+        let whole = found?;
         if whole.start < text.len() && whole.end > previous_end {
             pieces.push(Value::text(&text[start..whole.start]));
             check_items(pieces.len())?;
@@ -101,13 +118,14 @@ fn split(c: &Call<'_>) -> Result<Vec<Value>> {
 }
 
 /// The place of a group in the nth match, for `regexp_substr` and `regexp_instr`.
-fn nth_group(c: &Call<'_>, flags: usize) -> Result<Option<std::ops::Range<usize>>> {
-    let (skipped, group, regex) =
-        (at_least(c, 3, 1)? - 1, at_least(c, flags + 1, 0)?, compile(c, flags)?);
-    let found = matches_from(c, &regex, 2)?.nth(skipped);
-    Ok(found.and_then(|found| {
-        found.0.get(if found.0.len() == 1 && group == 1 { 0 } else { group })?.clone()
-    }))
+fn nth_group(c: &Call<'_>, flags: usize) -> Result<Option<Range<usize>>> {
+    let (start, nth, group) = (at_least(c, 2, 1)?, at_least(c, 3, 1)?, at_least(c, flags + 1, 0)?);
+    let regex = compile(c, flags)?;
+    let found = matches_from(c.str(0), &regex, start).take(nth).enumerate().last();
+    let Some((at, whole)) = found else { return Ok(None) };
+    let found = regex.dissect(c.str(0), whole?)?.0;
+    let group = if found.len() == 1 && group == 1 { 0 } else { group };
+    Ok(found.get(group).filter(|_| at + 1 == nth).cloned().flatten())
 }
 
 fn operators(r: &mut Registry) {
@@ -134,6 +152,7 @@ fn operators(r: &mut Registry) {
         }
     }
     r.add("like_escape", &[Text; 2], Text, |c| like::with_backslash(c.str(0), c.str(1)));
+    r.lacks("like_escape", &[Bytea; 2]);
     r.add("similar_to_escape", &[Text], Text, |c| like::similar_to_regex(c.str(0), "\\"));
     r.add("similar_to_escape", &[Text; 2], Text, |c| like::similar_to_regex(c.str(0), c.str(1)));
 }
@@ -142,7 +161,11 @@ fn replacing(r: &mut Registry) {
     for count in [3, 4] {
         r.add("regexp_replace", &[Text; 4][..count], Text, |c| {
             let (regex, global) = compile_global(c, 3)?;
-            replace(c, regex.find_all(c.str(0), 0).take(if global { usize::MAX } else { 1 }))
+            replace(
+                c,
+                &regex,
+                regex.find_all(c.str(0), 0).take(if global { usize::MAX } else { 1 }),
+            )
         });
     }
     for count in 4..=6 {
@@ -151,7 +174,8 @@ fn replacing(r: &mut Registry) {
                 0 if count > 4 => (0, usize::MAX),
                 nth => (nth.saturating_sub(1), 1),
             };
-            replace(c, matches_from(c, &compile_global(c, 5)?.0, 3)?.skip(skipped).take(taken))
+            let (start, regex) = (at_least(c, 3, 1)?, compile_global(c, 5)?.0);
+            replace(c, &regex, matches_from(c.str(0), &regex, start).skip(skipped).take(taken))
         });
     }
 }
@@ -166,13 +190,12 @@ pub fn register(r: &mut Registry) {
     for params in [&[Text; 2][..], &[Text; 3]] {
         r.add("regexp_like", params, Bool, |c| Ok(compile(c, 2)?.is_match(c.str(0))));
         r.add("regexp_match", params, Type::TEXT_ARRAY, |c| {
-            Ok(compile(c, 2)?.find_all(c.str(0), 0).next().map(|found| groups(c.str(0), &found)))
+            Ok(groups(c.str(0), &*compile(c, 2)?).next().transpose()?.map(Value::array))
         });
         r.add_set("regexp_matches", params, Type::TEXT_ARRAY, |c| {
             let (regex, global) = compile_global(c, 2)?;
-            let found =
-                regex.find_all(c.str(0), 0).take(if global { MAX_ARRAY_ITEMS + 1 } else { 1 });
-            let rows: Vec<_> = found.map(|found| Ok(groups(c.str(0), &found))).collect();
+            let found = groups(c.str(0), &regex).take(if global { MAX_ARRAY_ITEMS + 1 } else { 1 });
+            let rows: Vec<_> = found.map(|found| found.map(Value::array)).collect();
             check_items(rows.len()).map(|()| rows)
         });
         r.add("regexp_split_to_array", params, Type::TEXT_ARRAY, |c| split(c).map(Value::array));
@@ -180,7 +203,9 @@ pub fn register(r: &mut Registry) {
     }
     for count in 2..=4 {
         r.add("regexp_count", &[Text, Text, Int4, Text][..count], Int4, |c| {
-            Ok(matches_from(c, &*compile(c, 3)?, 2)?.count() as i64)
+            let (start, regex) = (at_least(c, 2, 1)?, compile(c, 3)?);
+            matches_from(c.str(0), &regex, start)
+                .try_fold(0, |count, found| found.map(|_| count + 1_i64))
         });
     }
     for count in 2..=6 {

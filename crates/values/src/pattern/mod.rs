@@ -1,5 +1,6 @@
 //! Pattern matching: LIKE, SIMILAR TO and regular expressions.
 
+mod dissect;
 pub mod like;
 pub mod regex;
 mod translate;

@@ -4,11 +4,11 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use regex_automata::nfa::thompson::pikevm::{Cache, PikeVM};
-use regex_automata::{Anchored, Input, MatchKind, meta};
+use regex_automata::{Input, meta};
 
+use super::dissect::{Automata, Dissection};
 pub use super::translate::Options;
-use super::translate::{invalid, translate};
+use super::translate::{Translation, too_complex, translate};
 use crate::Result;
 
 const MAX_PATTERN_LENGTH: usize = 32 << 10;
@@ -26,20 +26,15 @@ pub struct Regex {
     source: (String, Options),
     /// Finds quickly whether there is a match, and where it starts.
     finder: meta::Regex,
-    /// Finds where it ends, and its groups.
-    measurer: PikeVM,
-    scratch: RefCell<Cache>,
-    shortest: bool,
+    translation: Translation,
+    /// These find where it ends, and its groups.
+    automata: RefCell<Automata>,
 }
 
 /// Where the whole match and each group are, in bytes.
 pub struct Match(pub Vec<Option<Range<usize>>>);
 
 impl Match {
-    pub fn whole(&self) -> Range<usize> {
-        self.0[0].clone().expect("a match has a place")
-    }
-
     pub fn group<'t>(&self, text: &'t str, number: usize) -> Option<&'t str> {
         Some(&text[self.0.get(number)?.clone()?])
     }
@@ -47,7 +42,6 @@ impl Match {
 
 impl Regex {
     fn compile(pattern: &str, options: Options) -> Result<Regex> {
-        let too_complex = || invalid("regular expression is too complex");
         if pattern.len() > MAX_PATTERN_LENGTH {
             return Err(too_complex());
         }
@@ -55,16 +49,10 @@ impl Regex {
         let finder = meta::Builder::new()
             .configure(meta::Config::new().nfa_size_limit(Some(MAX_PROGRAM_SIZE)))
             .build(&translation.pattern);
-        let finder = finder
-            .ok()
-            .filter(|finder| finder.captures_len() <= MAX_GROUPS + 1)
-            .ok_or_else(too_complex)?;
-        let measurer = PikeVM::builder()
-            .configure(PikeVM::config().match_kind(MatchKind::All))
-            .build(&translation.pattern)
-            .map_err(|_| too_complex())?;
-        let (source, scratch) = ((pattern.to_owned(), options), measurer.create_cache().into());
-        Ok(Regex { source, finder, measurer, scratch, shortest: translation.shortest })
+        let finder =
+            finder.ok().filter(|_| translation.groups <= MAX_GROUPS).ok_or_else(too_complex)?;
+        let source = (pattern.to_owned(), options);
+        Ok(Regex { source, finder, translation, automata: RefCell::default() })
     }
 
     pub fn new(pattern: &str, options: Options) -> Result<Rc<Regex>> {
@@ -85,28 +73,48 @@ impl Regex {
         self.finder.is_match(text)
     }
 
-    fn find_at(&self, text: &str, from: usize) -> Option<Match> {
-        let start = self.finder.find(Input::new(text).range(from..))?.start();
-        let input = Input::new(text).range(start..).anchored(Anchored::Yes).earliest(self.shortest);
-        let mut captures = self.measurer.create_captures();
-        self.measurer.search(&mut self.scratch.borrow_mut(), &input, &mut captures);
-        assert!(captures.is_match(), "both engines run one pattern");
-        Some(Match(captures.iter().map(|span| span.map(|span| span.range())).collect()))
+    fn with_dissection<T>(&self, text: &str, work: impl FnOnce(Dissection<'_>) -> T) -> T {
+        let (pattern, automata) = (&self.translation.pattern, &mut *self.automata.borrow_mut());
+        work(Dissection { pattern, automata, text, groups: Vec::new() })
+    }
+
+    fn match_at(&self, text: &str, start: usize) -> Result<Range<usize>> {
+        let (whole, mut end) = ((0..self.translation.pattern.len(), (1, Some(1))), start);
+        self.with_dissection(text, |mut dissection| {
+            dissection.scan(&whole, start..text.len(), |found| {
+                end = found;
+                !self.translation.shortest
+            })
+        })?;
+        Ok(start..end)
+    }
+
+    /// Finds the groups of a match.
+    pub fn dissect(&self, text: &str, whole: Range<usize>) -> Result<Match> {
+        self.with_dissection(text, |mut dissection| {
+            dissection.groups = vec![None; self.translation.groups + 1];
+            dissection.groups[0] = Some(whole.clone());
+            if self.translation.groups > 0 {
+                dissection.branches(&self.translation.branches, whole)?;
+            }
+            Ok(Match(dissection.groups))
+        })
     }
 
     /// The matches from byte `from` on. After an empty one, the search moves on by a character.
-    pub fn find_all<'a>(&'a self, text: &'a str, from: usize) -> impl Iterator<Item = Match> + 'a {
+    pub fn find_all<'a>(
+        &'a self,
+        text: &'a str,
+        from: usize,
+    ) -> impl Iterator<Item = Result<Range<usize>>> + 'a {
+        self.automata.borrow_mut().steps = 0;
         let mut from = Some(from);
         std::iter::from_fn(move || {
-            let found = self.find_at(text, from.take()?)?;
-            let whole = found.whole();
-            let skipped = text[whole.end..].chars().next().map(char::len_utf8);
-            from = if whole.is_empty() {
-                skipped.map(|skip| whole.end + skip)
-            } else {
-                Some(whole.end)
-            };
-            Some(found)
+            let start = self.finder.find(Input::new(text).range(from.take()?..))?.start();
+            Some(self.match_at(text, start).inspect(|whole| {
+                let next = text[whole.end..].chars().next().map(|c| whole.end + c.len_utf8());
+                from = if whole.is_empty() { next } else { Some(whole.end) };
+            }))
         })
     }
 }

@@ -4,6 +4,7 @@
 //! refused. Under the C collation, classes and case cover ASCII only.
 
 use std::fmt::Write;
+use std::ops::Range;
 
 use crate::{Result, SqlError, split_while, sql_error};
 
@@ -46,6 +47,57 @@ pub struct Translation {
     /// Whether the whole match is as short as can be, rather than as long. The first quantifier
     /// decides that, unless there are alternatives around it.
     pub shortest: bool,
+    pub branches: Vec<Branch>,
+    pub groups: usize,
+}
+
+/// An alternative. This and the other spans are of the translated pattern.
+pub struct Branch {
+    pub span: Range<usize>,
+    pub pieces: Vec<Piece>,
+}
+
+/// An atom with its quantifier, or a run of them that capture nothing and agree in preference.
+pub struct Piece {
+    pub span: Range<usize>,
+    pub repeats: (u32, Option<u32>),
+    /// Whether it prefers short matches, if it has a preference.
+    pub shortest: Option<bool>,
+    /// Whether some part of it prefers long matches, and whether some part prefers short ones.
+    preferences: [bool; 2],
+    pub captures: bool,
+    pub group: Option<Group>,
+}
+
+pub struct Group {
+    pub span: Range<usize>,
+    pub number: Option<usize>,
+    pub shortest: Option<bool>,
+    pub branches: Vec<Branch>,
+}
+
+impl Piece {
+    /// Takes in the next piece, if where one ends and the other begins can't matter.
+    fn absorb(&mut self, next: &Piece) -> bool {
+        let preferences = [0, 1].map(|at| self.preferences[at] || next.preferences[at]);
+        let is_plain = !self.captures && !next.captures && preferences != [true; 2];
+        if is_plain {
+            (self.span.end, self.preferences) = (next.span.end, preferences);
+            self.shortest = self.shortest.or(next.shortest);
+        }
+        is_plain
+    }
+}
+
+fn preference(branches: &[Branch]) -> Option<bool> {
+    match branches {
+        [only] => only.pieces.iter().find_map(|piece| piece.shortest),
+        _ => Some(false),
+    }
+}
+
+pub fn too_complex() -> SqlError {
+    invalid("regular expression is too complex")
 }
 
 pub fn invalid(why: &str) -> SqlError {
@@ -62,6 +114,7 @@ struct Translator<'a> {
     rest: &'a str,
     options: Options,
     out: String,
+    groups: usize,
 }
 
 impl Translator<'_> {
@@ -192,48 +245,60 @@ impl Translator<'_> {
         matches!(self.rest.as_bytes(), [b'{', b'0'..=b'9', ..])
     }
 
-    /// Copies the quantifier that comes next, if any, and says whether it prefers short matches.
-    fn quantifier(&mut self) -> Result<Option<bool>> {
+    /// Copies the quantifier that comes next, if any, and applies it to `piece`.
+    fn quantifier(&mut self, piece: &mut Piece) -> Result<()> {
         self.skip_layout();
         let start = self.rest;
         let mut has_preference = true;
-        if self.at_bound() && self.eat("{") {
+        let signs = [("*", (0, None)), ("+", (1, None)), ("?", (0, Some(1)))];
+        piece.repeats = if self.at_bound() && self.eat("{") {
             let least = self.number(10, 9).unwrap_or(0);
             has_preference = self.eat(",");
-            let most = self.number(10, 9).unwrap_or(least);
-            if most > MAX_REPEAT || most < least || !self.eat("}") {
+            let most = if has_preference { self.number(10, 9) } else { Some(least) };
+            if !(least..=MAX_REPEAT).contains(&most.unwrap_or(least)) || !self.eat("}") {
                 return Err(invalid("invalid repetition count(s)"));
             }
-        } else if !["*", "+", "?"].into_iter().any(|sign| self.eat(sign)) {
-            return Ok(None);
-        }
+            (least, most)
+        } else {
+            let Some(sign) = signs.into_iter().find(|sign| self.eat(sign.0)) else { return Ok(()) };
+            sign.1
+        };
         let shortest = self.eat("?");
         self.out.push_str(&start[..start.len() - self.rest.len()]);
-        Ok(has_preference.then_some(shortest))
+        if has_preference {
+            (piece.shortest, piece.preferences[usize::from(shortest)]) = (Some(shortest), true);
+        }
+        Ok(())
     }
 
-    fn group(&mut self, depth: usize) -> Result<Option<bool>> {
+    fn group(&mut self, depth: usize) -> Result<Group> {
         if ["?=", "?!", "?<=", "?<!"].into_iter().any(|look| self.eat(look)) {
             return Err(SqlError::unsupported("look-around in a regular expression"));
         }
         if depth > 50 {
-            return Err(invalid("regular expression is too complex"));
+            return Err(too_complex());
         }
-        let opening = if self.eat("?:") { "(?:" } else { "(" };
-        self.out.push_str(opening);
-        let preference = self.alternatives(depth + 1)?;
+        let (start, captures) = (self.out.len(), !self.eat("?:"));
+        self.groups += usize::from(captures);
+        let number = captures.then_some(self.groups);
+        self.out.push_str("(?:");
+        let branches = self.alternatives(depth + 1)?;
         self.out.push(')');
-        self.eat(")").then_some(preference).ok_or_else(|| invalid("parentheses () not balanced"))
+        if !self.eat(")") {
+            return Err(invalid("parentheses () not balanced"));
+        }
+        Ok(Group { span: start..self.out.len(), number, shortest: preference(&branches), branches })
     }
 
     /// Translates one atom with its quantifier.
-    fn piece(&mut self, depth: usize) -> Result<Option<bool>> {
-        let multiline = self.options.anchor_at_newline;
-        let mut preference = None;
+    fn piece(&mut self, depth: usize) -> Result<Piece> {
+        let (multiline, start, groups) =
+            (self.options.anchor_at_newline, self.out.len(), self.groups);
+        let mut group = None;
         let atom = match (self.at_bound(), self.next().expect("the caller saw a character")) {
             (true, _) | (_, '*' | '+' | '?') => return Err(invalid("quantifier operand invalid")),
             (_, '(') => {
-                preference = self.group(depth)?;
+                group = Some(self.group(depth)?);
                 None
             }
             (_, '[') => self.brackets().map(|()| None)?,
@@ -245,36 +310,50 @@ impl Translator<'_> {
             (_, c) => Some(Escape::Character(c)),
         };
         match atom {
-            Some(Escape::Anchor(anchor)) => {
-                self.out.push_str(anchor);
-                return Ok(None);
-            }
+            Some(Escape::Anchor(anchor)) => self.out.push_str(anchor),
             Some(Escape::Character(c)) => self.character(c),
             Some(Escape::Class(class)) => self.out.extend(["[", class, "]"]),
             None => {}
         }
-        Ok(self.quantifier()?.or(preference))
+        let shortest = group.as_ref().and_then(|group| group.shortest);
+        let inner = group.iter().flat_map(|group| &group.branches).flat_map(|each| &each.pieces);
+        let preferences = [false, true].map(|short| {
+            shortest == Some(short)
+                || inner.clone().any(|piece| piece.preferences[usize::from(short)])
+        });
+        let (captures, repeats) = (self.groups > groups, (1, Some(1)));
+        let mut piece =
+            Piece { span: start..start, repeats, shortest, preferences, captures, group };
+        if !matches!(atom, Some(Escape::Anchor(_))) {
+            self.quantifier(&mut piece)?;
+        }
+        piece.span.end = self.out.len();
+        Ok(piece)
     }
 
-    fn alternatives(&mut self, depth: usize) -> Result<Option<bool>> {
-        let mut preference = None;
+    fn alternatives(&mut self, depth: usize) -> Result<Vec<Branch>> {
+        let mut branches = Vec::new();
         loop {
+            let (start, mut pieces) = (self.out.len(), Vec::<Piece>::new());
             self.skip_layout();
-            if self.rest.is_empty() || self.rest.starts_with(')') {
-                return Ok(preference);
+            while !self.rest.is_empty() && !self.rest.starts_with([')', '|']) {
+                let piece = self.piece(depth)?;
+                if !pieces.last_mut().is_some_and(|last| last.absorb(&piece)) {
+                    pieces.push(piece);
+                }
+                self.skip_layout();
             }
-            if self.eat("|") {
-                self.out.push('|');
-                preference = Some(false);
-            } else {
-                preference = preference.or(self.piece(depth)?);
+            branches.push(Branch { span: start..self.out.len(), pieces });
+            if !self.eat("|") {
+                return Ok(branches);
             }
+            self.out.push('|');
         }
     }
 }
 
 pub fn translate(pattern: &str, options: Options) -> Result<Translation> {
-    let mut translator = Translator { rest: pattern, options, out: String::new() };
+    let mut translator = Translator { rest: pattern, options, out: String::new(), groups: 0 };
     if !options.literal && translator.eat("***=") {
         translator.options.literal = true;
     } else if let Some((letters, rest)) =
@@ -286,14 +365,15 @@ pub fn translate(pattern: &str, options: Options) -> Result<Translation> {
         translator.options = options.ok_or_else(|| invalid("invalid embedded option"))?;
         translator.rest = rest;
     }
-    let mut shortest = false;
+    let mut branches = Vec::new();
     if translator.options.literal {
         translator.rest.chars().for_each(|c| translator.character(c));
     } else {
-        shortest = translator.alternatives(0)?.unwrap_or(false);
+        branches = translator.alternatives(0)?;
         if !translator.rest.is_empty() {
             return Err(invalid("parentheses () not balanced"));
         }
     }
-    Ok(Translation { pattern: translator.out, shortest })
+    let shortest = preference(&branches) == Some(true);
+    Ok(Translation { pattern: translator.out, shortest, branches, groups: translator.groups })
 }

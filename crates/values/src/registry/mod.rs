@@ -13,7 +13,7 @@ use baton_model::HashMap;
 use crate::overload::{self, Syntax};
 use crate::{
     Accumulator, Aggregate, Array, Cast, Comparison, Context, Interval, Jsonb, Numeric, Overload,
-    Result, Rows, Signature, Type, Value, Volatility, functions,
+    Result, Rows, Signature, SqlError, Type, Value, Volatility, functions,
 };
 
 pub static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
@@ -26,17 +26,6 @@ pub static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
     functions::register(&mut registry);
     registry
 });
-
-/// Functions in PostgreSQL's manual that Baton lacks, which are not the caller's mistake.
-const MISSING: &str = "\
-    acosd acosh array_to_tsvector asind asinh atan2d atand atanh bit_count convert cosd cotd \
-    daterange inet_client_addr int4range int8range is_normalized isempty json_populate_record \
-    json_populate_recordset json_to_record json_to_recordset jsonb_path_exists jsonb_path_match \
-    jsonb_path_query jsonb_path_query_array jsonb_path_query_first jsonb_populate_record \
-    jsonb_populate_recordset jsonb_set_lax jsonb_to_record jsonb_to_recordset normalize numrange \
-    parse_ident pg_column_size pg_notify pg_size_bytes phraseto_tsquery plainto_tsquery point \
-    range_agg setseed setweight sind tand timeofday to_ascii to_tsquery to_tsvector ts_headline \
-    ts_rank tsrange tstzrange unistr websearch_to_tsquery xmlagg xpath";
 
 pub type ScalarBody = Box<dyn Fn(&Call<'_>) -> Result<Value> + Send + Sync>;
 pub type SetBody = Box<dyn Fn(&Call<'_>) -> Result<Rows> + Send + Sync>;
@@ -184,8 +173,12 @@ impl<B> Table<B> {
 
     pub fn resolve(&self, name: &str, args: &[Type]) -> Result<(&Definition<B>, Overload)> {
         let overloads = self.by_name.get(name).map_or(&[][..], Vec::as_slice);
-        if overloads.is_empty() && MISSING.split(' ').any(|missing| missing == name) {
-            return Err(crate::SqlError::unsupported(format!("function {name}")));
+        if overloads.is_empty()
+            && crate::function_kind(name).is_none()
+            && crate::Postgres::Function.has(name)
+        {
+            let kind = if self.syntax == Syntax::Function { "function" } else { "operator" };
+            return Err(SqlError::unsupported(format!("the {kind} {name}")));
         }
         let signatures = overloads.iter().map(|overload| Signature {
             params: &overload.params,
@@ -216,6 +209,14 @@ impl Registry {
         let is_function = name.starts_with(|c: char| c.is_ascii_alphabetic());
         let table = if is_function { &mut self.scalars } else { &mut self.operators };
         table.add(name, params, result, Box::new(move |call| body(call).map(Into::into)))
+    }
+
+    /// Names an overload that Baton lacks, of a function that it has.
+    pub fn lacks(&mut self, name: &'static str, params: &[Type]) {
+        let refuse = move |c: &Call<'_>| -> Result<Value> {
+            Err(SqlError::unsupported(format!("{name} of {}", c.types[0])))
+        };
+        self.add(name, params, params[0], refuse).takes_nulls();
     }
 
     pub fn add_set<I: IntoIterator<Item = Result<Value>, IntoIter: 'static>>(

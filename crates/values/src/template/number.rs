@@ -67,9 +67,8 @@ impl Template {
     /// What goes in each digit's place, with `None` where nothing is shown.
     fn digits(&self, text: &str) -> Vec<Option<char>> {
         let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-        if whole.len() > self.before || whole == "Infinity" {
-            let decimals = if text == "Infinity" { self.after } else { fraction.len() };
-            return vec![Some('#'); self.before + decimals];
+        if whole.len() > self.before {
+            return vec![Some('#'); self.before + fraction.len()];
         }
         let (first_zero, zeros_end) = self.zeros.unwrap_or((usize::MAX, 0));
         let mut shown = format!("{whole:0>0$}{fraction}", self.before);
@@ -107,6 +106,13 @@ fn rounded(ty: Type, value: &Value, decimals: usize) -> Result<String> {
 pub fn format(ty: Type, value: &Value, template: &str) -> Result<String> {
     let template = Template::new(template)?;
     let text = rounded(ty, value, template.after)?;
+    let decimals = text.split_once('.').map_or(0, |parts| parts.1.len());
+    let ends_in_digit = template.tokens.last().is_some_and(is_digit);
+    if text.ends_with(char::is_alphabetic)
+        || (1..template.after).contains(&decimals) && !ends_in_digit
+    {
+        return Err(SqlError::unsupported(format!("showing {text} by this template")));
+    }
     let (negative, text) = text.strip_prefix('-').map_or((false, &text[..]), |rest| (true, rest));
     let blank = if template.has("FM") { "" } else { " " };
     let sign = |minus: &'static str, plus: &'static str| if negative { minus } else { plus };
@@ -126,7 +132,7 @@ pub fn format(ty: Type, value: &Value, template: &str) -> Result<String> {
         None => (sign("-", blank), ""),
     };
     // When a float has no decimals to give, PostgreSQL ends the text at the point.
-    let is_cut_short = !text.contains('.') && text != "Infinity";
+    let is_cut_short = !text.contains('.');
     let (mut digits, mut out, mut started) =
         (template.digits(text).into_iter(), String::new(), false);
     let mut in_fraction = false;
@@ -202,6 +208,6 @@ pub fn parse(text: &str, template: &str) -> Result<Option<Numeric>> {
         }
     }
     let number = Numeric::parse(&number)?;
-    let number = number.fit((template.before + template.after) as i32, number.scale())?;
+    let number = number.fit(template.before as i32 + number.scale(), number.scale())?;
     Ok(Some(if negative { number.negate() } else { number }))
 }

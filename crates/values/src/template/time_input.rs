@@ -202,6 +202,9 @@ impl Reader<'_> {
             return Ok(self.get("J") - JULIAN_EPOCH);
         }
         if has(&["IW", "IDDD"]) {
+            if self.get("ID") > 7 {
+                return Err(SqlError::unsupported("reading a day of the week above 7"));
+            }
             let day = if has(&["D"]) { (self.get("D") + 5) % 7 + 1 } else { or_first("ID") };
             let first = calendar::monday(calendar::new_year(year) + 3);
             return Ok(first + 7 * (or_first("IW") - 1) + day - 1 + or_first("IDDD") - 1);

@@ -37,6 +37,11 @@ impl Parts {
         let day_of_year = self
             .days
             .map_or((year * 12 + month) * 30 + day, |days| days - calendar::new_year(year) + 1);
+        // PostgreSQL counts these for an interval as if it were a date.
+        if self.days.is_none() && matches!(name, "IYYY" | "IYY" | "IY" | "I" | "IW" | "IDDD" | "J")
+        {
+            return Err(crate::SqlError::unsupported(format!("\"{name}\" of an interval")));
+        }
         let iso_day = || self.days().map(|days| calendar::weekday(days - 1) + 1);
         let fraction = |digits: usize| (micros % SECOND / 10i64.pow(6 - digits as u32), digits);
         Ok(Some(match name {

@@ -2,8 +2,8 @@
 
 use super::calendar::{self, Date, JULIAN_EPOCH};
 use super::{DAY, Interval, SECOND, TimeZone};
-use crate::Result;
 use crate::error::time_out_of_range;
+use crate::{Result, SqlError};
 
 /// 4714-11-24 BC.
 const FIRST_DAY: i64 = -JULIAN_EPOCH;
@@ -81,14 +81,16 @@ pub fn difference(later: i64, earlier: i64) -> Result<Interval> {
             "cannot subtract infinite timestamps"
         ));
     }
-    let micros = later.checked_sub(earlier).ok_or_else(|| time_out_of_range("interval"))?;
+    let micros = later
+        .checked_sub(earlier)
+        .ok_or_else(|| SqlError::unsupported("a difference of over 292,000 years"))?;
     Interval::from_micros(micros).justify_hours()
 }
 
 /// The difference of two local times in years, months and days, as people count an age.
 pub fn age(later: i64, earlier: i64) -> Result<Interval> {
     if !is_finite(later) || !is_finite(earlier) {
-        return Err(time_out_of_range("timestamp"));
+        return Err(SqlError::unsupported("the age of an infinite timestamp"));
     }
     if later < earlier {
         return age(earlier, later)?.negate();

@@ -1,0 +1,136 @@
+//! `CREATE TABLE ... (LIKE source)`. Stored expressions name columns, so they are copied as they are.
+
+use std::sync::Arc;
+
+use baton_catalog::{
+    Check, Column, ColumnDefault, Index, IndexKind, IndexPart, IndexState, Key, Privileges,
+    Relation, Table,
+};
+use baton_query::parse;
+use baton_transactions::{TableLock, Wait};
+use baton_values::{Result, SqlError, Value};
+
+use super::constraint::Contents;
+use super::{Draft, column, column_position, index, stored};
+use crate::syntax::{Like, SequenceOption};
+
+pub(super) struct Model<'l> {
+    like: &'l Like,
+    table: Arc<Table>,
+}
+
+impl Model<'_> {
+    fn gives(&self, part: &str) -> bool {
+        self.like.including.contains(&part)
+    }
+
+    fn comment(&self, comment: &Option<String>) -> Option<String> {
+        comment.clone().filter(|_| self.gives("COMMENTS"))
+    }
+}
+
+impl Draft<'_> {
+    pub(super) async fn append_like<'l>(&mut self, like: &'l Like) -> Result<Model<'l>> {
+        let (env, name) = (self.env, &like.source);
+        let source =
+            env.access.relation(name.qualifier(), &name.name, TableLock::AccessShare).await?;
+        env.access.require(env.access.role(), Privileges::SELECT, &source)?;
+        let Relation::Table(table) = source else {
+            return Err(SqlError::unsupported("LIKE of what is no table"));
+        };
+        let model = Model { like, table };
+        for (_, old) in model.table.live_columns() {
+            let comment = model.comment(&old.comment);
+            let new = Column { default: None, missing: Value::Null, comment, ..old.clone() };
+            column::admit_type(env, &new).await?;
+            column::push(&mut self.table.columns, new)?;
+            let at = self.table.columns.len() - 1;
+            match old.default {
+                Some(ColumnDefault::Sequence { sequence, identity: identity @ Some(_) }) => {
+                    if model.gives("IDENTITY") {
+                        let options = self.options_of(sequence).await?;
+                        self.give_sequence(at, identity, &options).await?;
+                    }
+                }
+                _ if model.gives(if old.is_generated() { "GENERATED" } else { "DEFAULTS" }) => {
+                    self.table.columns[at].default.clone_from(&old.default);
+                }
+                _ => {}
+            }
+        }
+        Ok(model)
+    }
+
+    async fn options_of(&self, sequence: u32) -> Result<Vec<SequenceOption>> {
+        use SequenceOption::{Cache, Cycle, Increment, Max, Min, Start};
+        let found = self.env.access.by_oid(sequence, TableLock::AccessShare, Wait::Block).await?;
+        let Some(Relation::Sequence(it)) = found else {
+            unreachable!("an identity column keeps its sequence from being dropped")
+        };
+        let range =
+            [Min(Some(it.min)), Max(Some(it.max)), Start(it.start), Increment(it.increment)];
+        Ok(range.into_iter().chain([Cycle(it.cycle)]).chain(it.cache.map(Cache)).collect())
+    }
+
+    /// Adds the model's checks and indexes, if they were asked for.
+    pub(super) async fn copy_constraints(&mut self, model: &Model<'_>) -> Result<()> {
+        for old in model.table.checks.iter().filter(|_| model.gives("CONSTRAINTS")) {
+            self.require_free_constraint_name(&old.name)?;
+            let (oid, columns_used) =
+                (self.env.access.new_oid().await?, self.places_of(model, &old.columns_used)?);
+            self.table.checks.push(Check { oid, columns_used, validated: true, ..old.clone() });
+        }
+        let mut indexes: Vec<_> =
+            model.table.indexes.iter().filter(|_| model.gives("INDEXES")).collect();
+        indexes.sort_by_key(|index| index.kind != IndexKind::PrimaryKey);
+        for old in indexes {
+            let index = self.copy_index(model, old).await?;
+            self.add_key(index, true, Contents::New).await?;
+        }
+        stored::pin_uses(self.env, &self.table).await
+    }
+
+    async fn copy_index(&self, model: &Model<'_>, old: &Index) -> Result<Index> {
+        let (mut parts, mut labels) = (Vec::new(), Vec::new());
+        for IndexPart { key, order } in &old.parts {
+            let (key, label) = match key {
+                Key::Column(at) => (
+                    Key::Column(self.places_of(model, &[*at])?[0]),
+                    model.table.columns[*at].name.clone(),
+                ),
+                Key::Expression { sql, .. } => {
+                    (key.clone(), index::label(&parse::expression(sql)?)?)
+                }
+            };
+            parts.push(IndexPart { key, order: *order });
+            labels.push(label);
+        }
+        let include = self.places_of(model, &old.include)?;
+        labels.extend(self.column_names(&include));
+        let name = match old.kind {
+            IndexKind::PrimaryKey => self.unused_name(&[], "pkey").await?,
+            IndexKind::UniqueConstraint => self.unused_name(&labels, "key").await?,
+            IndexKind::Plain | IndexKind::Unique => self.unused_name(&labels, "idx").await?,
+        };
+        Ok(Index {
+            oid: self.env.access.new_oid().await?,
+            name,
+            tree: self.table.tree,
+            parts,
+            include,
+            state: IndexState::Ready,
+            complete_since: None,
+            columns_used: self.places_of(model, &old.columns_used)?,
+            comment: model.comment(&old.comment),
+            ..old.clone()
+        })
+    }
+
+    /// Where some of the model's columns are in this table.
+    fn places_of(&self, model: &Model<'_>, columns: &[usize]) -> Result<Vec<usize>> {
+        columns
+            .iter()
+            .map(|at| column_position(&self.table, &model.table.columns[*at].name))
+            .collect()
+    }
+}
