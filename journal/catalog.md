@@ -42,3 +42,10 @@ It first went quadratic in two places. With 1,500 tables, each with a serial, an
 sqlparser serves many dialects, so its `CREATE TABLE` has dozens of fields that Baton would have to prove unused, and it
 rejects forms that dumps and pgbench send. A reader of our own, over its tokens and with its expression parser, produces
 types that hold only what is carried out. A clause that no reader takes is an error by construction.
+
+# Adding a primary key rewrites the table
+
+`pg_dump` creates each table without its key, loads it, and then adds the key. If that only built an index, every restored table
+would keep hidden row IDs, and each look-up by key would visit two trees for good. PostgreSQL also reads and sorts the whole table
+under `ACCESS EXCLUSIVE` here, so the rewrite costs a factor and not a kind; `docs/comparison.md` has its time. A migration that can't
+afford either builds the index concurrently and adds the key `USING INDEX`, which rewrites nothing.

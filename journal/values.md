@@ -29,7 +29,17 @@ the catalog; the cost is a limit of 40 insertions into one gap.
 | Regular expressions | `regex-automata`, behind a translation | A match can't be cancelled, so it must take linear time. That rules out back references. The library prefers the first alternative where POSIX wants the longest match, so a second, anchored search finds the end. |
 | Floats | `ryu` | The standard library was tried first: it printed `2097152.25::real` with its last digit rounded up, where PostgreSQL rounds to even. |
 
-The functions were checked against PostgreSQL 15.18 on 62,798 random calls, made from the signatures
-in its `pg_proc` and `pg_operator`. After the fixes, 348 differed. Those are overloads that Baton
-lacks, templates that it refuses, and the kinds listed under "Differences" in `docs/types.md`. The
-recorded cases in the tests are a sample of the calls that agree.
+# Dividing a match among groups
+
+The library gives groups the first division that works, and POSIX gives each the longest from the left. They differ on patterns
+as plain as `(a|ab)(.*)`, which is a wrong answer with no error. Refusing every pattern that might be ambiguous would have refused
+most patterns with alternatives. So each part of a pattern now gets a lazy automaton that lists where it can end, and the match is
+divided by PostgreSQL's rules. That can be quadratic, so it has a budget of steps.
+
+# Random calls
+
+Calls made from the signatures in PostgreSQL's `pg_proc`, `pg_operator` and `pg_cast` first differed in 348 of 62,798 cases, and
+the program that made them was not kept. Written again as `baton-compare calls`, over all signatures and not just Baton's own, it
+found 21,630 differences in 53,070 calls. Nearly all were `42883` for a function that PostgreSQL has, which tells a client that its
+SQL is wrong. A hand-kept list of missing functions had 60 names; the generated list has all 2,700. The 61 wrong values were groups,
+`cbrt`, descriptions of built-in types, and corners of templates.
