@@ -185,12 +185,17 @@ async fn live(
             if matches!(opened, Err(baton_transactions::Error::Evicted)) {
                 life.end_as_fenced();
             }
-            opened.map_err(|error| (error.sqlstate(), error.to_string()))?;
-            attachment.serve().await.map_err(|error| (error.state.code(), error.to_string()))
+            opened.map_err(|error| {
+                (matches!(error, baton_transactions::Error::Format(_)), error.to_string())
+            })?;
+            attachment
+                .serve()
+                .await
+                .map_err(|error| (error.state.code() == UNKNOWN_FORMAT, error.to_string()))
         };
         match life.until_ended(open).await {
             Ok(Ok(())) => tracing::info!(life = %life.id(), "serving clients"),
-            Ok(Err((UNKNOWN_FORMAT, error))) => {
+            Ok(Err((is_format, error))) if is_format => {
                 life.leave().await;
                 return StartError::Format(error);
             }

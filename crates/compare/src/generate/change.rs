@@ -23,7 +23,7 @@ fn bounded(sql: &str, ty: Type) -> String {
 }
 
 impl Generator {
-    pub(super) fn fresh_id(&mut self, table: usize) -> i32 {
+    fn fresh_id(&mut self, table: usize) -> i32 {
         self.tables[table].next_id += 1;
         self.tables[table].next_id - 1
     }

@@ -24,9 +24,8 @@ impl Generator {
     }
 
     pub(super) fn copy_in(&mut self) {
-        let place = self.random.usize(..self.tables.len());
         let choices = self.pick(&[TEXT, TEXT, CSV, CSV_IN]);
-        let (table, options) = (self.tables[place].clone(), self.one_of(choices));
+        let (table, options) = (self.any_table(), self.one_of(choices));
         let (has, is_csv) = (|option: &str| options.contains(option), choices != TEXT);
         let [delimiter, null] = if is_csv { [",", ""] } else { ["\t", "\\N"] };
         let delimiter = if has(";") { ";" } else { delimiter };
@@ -45,7 +44,9 @@ impl Generator {
         let names = table.columns.iter().map(|column| column.name.clone());
         let mut lines = Vec::from_iter(has("HEADER").then(|| names.collect::<Vec<_>>()));
         for _ in 0..self.random.usize(1..4) {
-            let keys = [self.fresh_id(place).to_string(), null.into(), null.into()];
+            // Far from all other keys, since a file with two faults may get either error.
+            self.names += 1;
+            let keys = [(5000 + self.names).to_string(), null.into(), null.into()];
             let rest = table.columns[FIXED..].iter().map(|column| match self.chance(10) {
                 true if !column.is_constrained => null.into(),
                 _ => field(self.text_of(column.ty)),

@@ -54,6 +54,7 @@ use relay::{Relay, Stream};
 const STEPS_PER_TURN: u32 = 1024;
 /// Costly steps end a turn sooner. The clock is read once in this many steps.
 const STEPS_PER_LOOK: u32 = 32;
+const SHORT_TURNS: usize = 2;
 const TIME_PER_TURN: Duration = Duration::from_micros(500);
 
 /// One run of a statement.
@@ -73,6 +74,7 @@ pub(crate) struct Run<'a> {
     steps: Cell<u32>,
     /// When the clock was first read in this turn.
     turn_start: Cell<Option<baton_host::Instant>>,
+    turns: Cell<usize>,
     /// How many times a `With` has started.
     starts: Cell<i64>,
     measurements: Option<Measurements>,
@@ -100,6 +102,7 @@ impl<'a> Run<'a> {
             relay: Relay::default(),
             steps: Cell::new(0),
             turn_start: Cell::new(None),
+            turns: Cell::new(0),
             starts: Cell::new(0),
             measurements: None,
         }
@@ -244,6 +247,11 @@ impl<'a> Cx<'a> {
     async fn end_turn(self) -> Result<()> {
         self.run.steps.set(0);
         self.run.turn_start.set(None);
+        self.run.turns.update(|turns| turns + 1);
+        // Not all that a statement keeps is in the pool, so a long one counts as large work.
+        if self.run.turns.get() > SHORT_TURNS {
+            baton_values::check_room(1 << 20)?;
+        }
         baton_host::yield_now().await;
         self.statement().transaction().connection().check().or_sql()
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use baton_values::{Result, SqlError, sql_error};
 
-use super::options::{Layout, Options};
+use super::options::{Header, Layout, Options};
 
 pub(super) const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 const MAX_RECORD_BYTES: usize = 64 << 20;
@@ -21,6 +21,8 @@ pub(super) struct Decoder<'o> {
     in_quotes: bool,
     /// Set by the first line. Every other must end alike.
     line_end: Option<&'static [u8]>,
+    /// The next line is a header that nobody reads, so it need not be well formed.
+    skips_header: bool,
     saw_binary_header: bool,
     /// The data's own end marker has been read.
     ended: bool,
@@ -45,6 +47,7 @@ impl<'o> Decoder<'o> {
             scanned: 0,
             in_quotes: false,
             line_end: None,
+            skips_header: matches!(options.header, Header::Present),
             saw_binary_header: false,
             ended: false,
             bytes: Vec::new(),
@@ -99,6 +102,7 @@ impl<'o> Decoder<'o> {
         self.ended = &self.input[line.clone()] == b"\\.";
         match self.options.layout {
             _ if self.ended => return Ok(false),
+            _ if std::mem::take(&mut self.skips_header) => {}
             Layout::Csv => self.split_csv(line)?,
             _ => self.split_text(line)?,
         }
