@@ -234,12 +234,15 @@ fn make_timestamp(c: &Call<'_>) -> Result<Value> {
 fn make_interval(c: &Call<'_>) -> Result<Interval> {
     let [years, months, weeks, days, hours, minutes] =
         std::array::from_fn(|index| c.optional(index).map_or(0, Value::as_int));
-    let micros = float_to_integer(c.optional(6).map_or(0.0, Value::as_float) * 1e6);
-    let micros = micros.ok_or_else(|| time_out_of_range("interval"))?;
+    let seconds = c.optional(6).map_or(0.0, Value::as_float);
+    if !seconds.is_finite() {
+        return Err(time_out_of_range("interval"));
+    }
+    // PostgreSQL 15 lets the fields wrap around.
+    let overflow = || SqlError::unsupported("an interval whose fields overflow");
+    let micros = float_to_integer(seconds * 1e6).ok_or_else(overflow)?;
     let time = i128::from(hours * 60 + minutes) * i128::from(MINUTE) + i128::from(micros);
-    // PostgreSQL 15 lets these fields wrap around.
-    Interval::checked(years * 12 + months, weeks * 7 + days, time)
-        .map_err(|_| SqlError::unsupported("an interval whose fields overflow"))
+    Interval::checked(years * 12 + months, weeks * 7 + days, time).map_err(|_| overflow())
 }
 
 fn from_epoch(seconds: f64) -> Result<i64> {

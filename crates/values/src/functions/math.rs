@@ -127,7 +127,7 @@ fn width_bucket(c: &Call<'_>) -> Result<i64> {
         _ if to.cmp(operand) != direction => Some(count),
         Value::Float(x) => {
             let place = count as f64 * (x - c.float(1)) / (c.float(2) - c.float(1));
-            if !place.is_finite() {
+            if place.is_nan() || place >= f64::from(i32::MAX) {
                 return Err(SqlError::unsupported("buckets of so wide a range"));
             }
             Some(place as i64)
