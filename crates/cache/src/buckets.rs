@@ -76,6 +76,8 @@ impl Cache {
             }
         };
         if shard.bucket.view().0 < self.0.buckets.view.load(Ordering::Acquire) {
+            // A bucket that has never been latched still holds the report for its first view.
+            carry_out_all(&mut shard);
             let roster = self.0.buckets.roster.lock().clone();
             shard.bucket.adopt(roster);
             carry_out_all(&mut shard);
