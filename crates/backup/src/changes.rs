@@ -20,7 +20,6 @@ const LEAST_READ: u64 = 32 << 10;
 const MOST_READ: u64 = 4 << 20;
 
 /// The changes of one run, in the order in which they came.
-#[derive(Default)]
 pub struct Unsorted {
     encoded: Vec<u8>,
     /// Each change's block and version, and where it starts and ends in `encoded`.
@@ -28,6 +27,10 @@ pub struct Unsorted {
 }
 
 impl Unsorted {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { encoded: Vec::with_capacity(bytes), index: Vec::new() }
+    }
+
     pub fn add(&mut self, append: &[u8]) -> Result<(), BadRecord> {
         let all = Append::decode(append)?.changes;
         let (mut rest, end) = (all, self.encoded.len() + all.len());
@@ -40,8 +43,9 @@ impl Unsorted {
         Ok(())
     }
 
+    /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.encoded.len()
+        self.encoded.len() + size_of_val(&self.index[..])
     }
 
     /// Sorts the changes into the object `name`.

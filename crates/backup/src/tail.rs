@@ -43,7 +43,9 @@ impl<'a> Tail<'a> {
         id: &'a str,
         sizes: Sizes,
     ) -> Result<Self> {
-        let (wanted, (unsorted, uploading, uploaded)) = (follower.begin().await?, <_>::default());
+        let (wanted, unsorted) =
+            (follower.begin().await?, Unsorted::with_capacity(sizes.run_bytes));
+        let (uploading, uploaded) = Default::default();
         Ok(Self { follower, store, id, sizes, wanted, unsorted, uploading, uploaded })
     }
 
@@ -133,7 +135,8 @@ impl<'a> Tail<'a> {
 
     fn upload(&mut self) {
         let name = changes_name(self.id, self.uploaded.len() + self.uploading.len());
-        let (unsorted, frame_bytes) = (std::mem::take(&mut self.unsorted), self.sizes.frame_bytes);
+        let Sizes { run_bytes, frame_bytes, .. } = self.sizes;
+        let unsorted = std::mem::replace(&mut self.unsorted, Unsorted::with_capacity(run_bytes));
         let (store, label) = (self.store.clone(), name.clone());
         let run = baton_host::blocking(move || unsorted.into_run(&label, frame_bytes));
         self.uploading.push_back(spawn_task(async move { store.put(&name, run.await).await }));
