@@ -10,7 +10,9 @@ pub enum Error {
     NoCredentials,
     #[error("AWS_ENDPOINT_URL must be an https:// URL, or an http:// one on this machine")]
     BadEndpoint,
-    #[error("cannot use {place}: {cause}")]
+    #[error(
+        "cannot use {place}: {cause}; check its name, and that you can reach it and may use it"
+    )]
     Store { place: String, cause: String },
     #[error("{0} is not empty; give each backup a place of its own")]
     NotEmpty(String),

@@ -12,7 +12,7 @@ use object_store::aws::AmazonS3Builder;
 use object_store::limit::LimitStore;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore};
+use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use url::{Host, Url};
 
 use crate::{Error, Result, Store};
@@ -20,6 +20,9 @@ use crate::{Error, Result, Store};
 const MAX_REQUESTS: usize = 64;
 /// Enough for the largest object at half a megabyte a second.
 const REQUEST_TIME: Duration = Duration::from_secs(300);
+/// How long a request that fails is retried: hours of work should not be lost to a short outage.
+const OUTAGE: Duration = Duration::from_secs(240);
+const FIRST_OUTAGE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
@@ -69,8 +72,14 @@ impl Location {
         match self {
             Self::Folder(path) => self.open_folder(path),
             Self::Bucket { name, prefix } => {
-                let bucket = bucket(name)?.build().map_err(|cause| self.failed(cause))?;
-                Ok(self.store(PrefixStore::new(bucket, prefix.clone())))
+                let open = |retry_timeout| {
+                    let retry =
+                        RetryConfig { retry_timeout, max_retries: usize::MAX, ..<_>::default() };
+                    let bucket = bucket(name)?.with_retry(retry).build();
+                    let bucket = bucket.map_err(|cause| self.failed(cause))?;
+                    Ok::<_, Error>(PrefixStore::new(bucket, prefix.clone()))
+                };
+                Ok(self.store(open(OUTAGE)?).probed_through(open(FIRST_OUTAGE)?))
             }
         }
     }

@@ -14,12 +14,18 @@ use crate::{Error, Result};
 pub struct Store {
     place: String,
     objects: Arc<dyn ObjectStore>,
+    /// The same, for the first requests. It gives up sooner, since a failure then is likely a mistake.
+    probe: Arc<dyn ObjectStore>,
 }
 
 impl Store {
     /// `place` names `objects` in errors.
     pub fn new(place: String, objects: Arc<dyn ObjectStore>) -> Self {
-        Self { place, objects }
+        Self { place, probe: objects.clone(), objects }
+    }
+
+    pub(crate) fn probed_through(self, probe: impl ObjectStore) -> Self {
+        Self { probe: Arc::new(probe), ..self }
     }
 
     pub(crate) fn place(&self) -> String {
@@ -27,7 +33,7 @@ impl Store {
     }
 
     pub(crate) async fn is_empty(&self) -> Result<bool> {
-        let first = self.objects.list(None).next().await.transpose();
+        let first = self.probe.list(None).next().await.transpose();
         Ok(first.map_err(|error| self.failed(error))?.is_none())
     }
 
@@ -46,7 +52,7 @@ impl Store {
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        match async { self.objects.get(&name.into()).await?.bytes().await }.await {
+        match async { self.probe.get(&name.into()).await?.bytes().await }.await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             result => result.map(Some).map_err(|error| self.failed(error)),
         }
@@ -65,6 +71,8 @@ impl Store {
             cause = deeper;
         }
         let cause = cause.to_string().split_whitespace().collect::<Vec<_>>().join(" ");
+        let code = cause.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
+        let cause = code.map_or(cause.clone(), |(code, _)| format!("the store answered {code}"));
         Error::Store { place: self.place(), cause }
     }
 }
