@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use baton_cache::Config;
 use baton_model::{BlockId, Version};
-use baton_simhost::{run, times_reached};
+use baton_simhost::{Machine, run, times_reached};
 use baton_testbed::BUCKETS;
 
 use crate::{Node, add, increment, lazy_cluster, on, recovered, stored_version};
@@ -119,4 +120,25 @@ fn work_on_other_blocks_goes_on_while_a_node_is_silent() {
         };
         assert_eq!(futures::future::join(add(&nodes[0], theirs), bystander).await.0, 2);
     });
+}
+
+#[test]
+fn a_life_may_lose_buckets_before_it_has_started() {
+    for seed in 0..10 {
+        run(seed, async {
+            let (cluster, nodes) = lazy_cluster(1).await;
+            let (machine, storage) = (Machine::new("late"), cluster.storage_address());
+            machine.start(2, std::future::pending());
+            let peer = machine.address(1).to_string();
+            let joining =
+                async move { baton_testbed::join(2, &storage, &peer, Config::default()).await };
+            let (life, _cache) = machine.call(joining).await.unwrap();
+            let third = cluster.start_node(3, |_, _| ()).await;
+            baton_host::sleep(Duration::from_millis(50)).await;
+            machine.call(async move { life.start() }).await.unwrap();
+            for block in (0..200).map(BlockId) {
+                assert_eq!([add(&nodes[0], block).await, add(&third, block).await], [1, 2]);
+            }
+        });
+    }
 }
