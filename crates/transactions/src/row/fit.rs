@@ -82,8 +82,9 @@ impl Attempt<'_> {
                 (!self.node.spill(self.request.tree, cell, newest)).then_some(Next::ReadyHistory)
             );
         }
-        let parties = cell.writers().chain(cell.lockers.iter().map(|locker| locker.xid));
-        if let Some(xid) = { parties }.find(|&xid| matches!(self.look(xid), Standing::Queued(..))) {
+        if let Some(xid) =
+            cell.parties().find(|&xid| matches!(self.look(xid), Standing::Queued(..)))
+        {
             return Ok(Some(Next::AwaitRecord(xid)));
         }
         let worth_moving =

@@ -10,7 +10,8 @@ use baton_tree::{Tree, TreeId};
 use parking_lot::Mutex;
 
 use crate::database::Node;
-use crate::row::cell::{Cell, Input, Kind, Spill, put_bytes};
+use crate::row::cell::{Cell, Kind, Spill};
+use crate::row::fields::{Input, put_bytes};
 use crate::scratch::{self, Purpose};
 use crate::{Error, Result};
 

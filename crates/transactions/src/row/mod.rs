@@ -2,6 +2,7 @@
 
 mod bulk;
 pub mod cell;
+mod fields;
 pub mod fit;
 pub mod history;
 pub mod own;
