@@ -9,7 +9,7 @@ use std::task::Waker;
 
 use baton_locks::{Bucket, Effect, Roster, Ticket};
 use baton_membership::Channel;
-use baton_model::{BlockId, BucketId, HashMap, Page};
+use baton_model::{BlockId, BucketId, Damage, HashMap, Page};
 use baton_storage::Error;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -130,11 +130,11 @@ impl Cache {
     }
 
     /// `None` if this life is fenced, which will wake every waiter anyway.
-    pub(crate) async fn read_stored(&self, block: BlockId) -> Option<Result<Page, String>> {
+    pub(crate) async fn read_stored(&self, block: BlockId) -> Option<Result<Page, Damage>> {
         self.0.counters.blocks_read.add(1);
         match self.0.life.storage().read_block(block).await {
             Err(Error::Fenced) => None,
-            result => Some(result.map_err(|error| error.to_string())),
+            result => Some(result.map_err(Damage::of)),
         }
     }
 

@@ -25,7 +25,7 @@ pub use baton_locks::Mode;
 use baton_locks::{Envelope, Roster};
 use baton_log::Log;
 use baton_membership::{Channel, Life};
-use baton_model::{BLOCK_HEADER, Evicted, LifeId, Lsn, View};
+use baton_model::{BLOCK_HEADER, Damage, Evicted, LifeId, Lsn, View};
 pub use block::{Block, BlockMut, Linger};
 use buckets::Buckets;
 use eviction::Occupancy;
@@ -41,7 +41,7 @@ pub enum CacheError {
     Evicted(#[from] Evicted),
     /// A block, or a log that the block needs, could not be read or failed its checksum.
     #[error("{0}")]
-    Damaged(String),
+    Damaged(Damage),
     #[error("the storage service's disk is full")]
     DiskFull,
 }

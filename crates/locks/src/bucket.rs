@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use baton_host::{planted, rare};
-use baton_model::{BlockId, BlockMap, BucketId, LifeId, Lsn, Page, Version, ViewNumber};
+use baton_model::{BlockId, BlockMap, BucketId, Damage, LifeId, Lsn, Page, Version, ViewNumber};
 use baton_recovery::{History, Replayed};
 
 use crate::effect::Context;
@@ -127,7 +127,7 @@ impl Bucket {
         block: BlockId,
         ticket: Ticket,
         log_end: Lsn,
-    ) -> Poll<Result<Option<Copy>, String>> {
+    ) -> Poll<Result<Option<Copy>, Damage>> {
         self.holder.claim(&mut self.cx, block, ticket, log_end)
     }
 
@@ -158,7 +158,7 @@ impl Bucket {
 
 /// The ends of effects.
 impl Bucket {
-    pub fn loaded(&mut self, block: BlockId, result: Result<Page, String>) {
+    pub fn loaded(&mut self, block: BlockId, result: Result<Page, Damage>) {
         self.holder.loaded(&mut self.cx, block, result);
     }
 
@@ -177,7 +177,7 @@ impl Bucket {
     }
 
     /// Ends a replay that began in `view`.
-    pub fn replayed(&mut self, block: BlockId, view: ViewNumber, result: Result<Replayed, String>) {
+    pub fn replayed(&mut self, block: BlockId, view: ViewNumber, result: Result<Replayed, Damage>) {
         if let Some(master) = self.master.as_mut().filter(|_| view == self.cx.view()) {
             master.replayed(&mut self.cx, block, result);
         }
@@ -202,7 +202,7 @@ impl Bucket {
     }
 
     /// Pass one has read every log that is unretired in `view`, and found this for the bucket.
-    pub fn scanned(&mut self, view: ViewNumber, scan: Result<BlockMap<History>, String>) {
+    pub fn scanned(&mut self, view: ViewNumber, scan: Result<BlockMap<History>, Damage>) {
         if let Some(master) = self.master.as_mut().filter(|_| view == self.cx.view()) {
             master.scanned(&mut self.cx, scan);
         }

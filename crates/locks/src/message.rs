@@ -1,6 +1,6 @@
 //! What masters and holders say to each other.
 
-use baton_model::{BlockId, BucketId, Page, Version, ViewNumber};
+use baton_model::{BlockId, BucketId, Damage, Page, Version, ViewNumber};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -134,7 +134,7 @@ pub(crate) enum ToHolder {
     /// A copy without a lock, good only for readers that were waiting when the request was sent.
     Lend(Page),
     /// The block can't be rebuilt, for this reason.
-    Refuse(String),
+    Refuse(Damage),
     Order(Order),
     /// See that storage holds this version or a later one, and answer `Stored`.
     Write(Version),

@@ -6,6 +6,8 @@ mod maps;
 mod page;
 mod view;
 
+use serde::{Deserialize, Serialize};
+
 pub use ids::{BlockId, BucketId, LifeId, Lsn, NodeId, Slot, Timestamp, Version, ViewNumber};
 pub use maps::{BlockMap, HashMap, HashSet};
 pub use page::{BLOCK_HEADER, DamagedBlock, Page, checksum};
@@ -15,3 +17,15 @@ pub use view::{Assignment, MAX_MEMBERS, Member, View};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this node is no longer a member of the cluster")]
 pub struct Evicted;
+
+/// Why a block cannot be had: its stored copy, or a log that it needs, is unsound. It travels from
+/// the node that met the cause to the one that asked for the block, which can only report it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
+#[error("{0}")]
+pub struct Damage(String);
+
+impl Damage {
+    pub fn of(cause: impl ToString) -> Self {
+        Self(cause.to_string())
+    }
+}

@@ -16,7 +16,7 @@ mod index;
 mod readers;
 mod replay;
 
-use baton_model::{BlockId, LifeId, Version};
+use baton_model::{BlockId, Damage, LifeId, Version};
 use bytes::Bytes;
 pub use index::LogIndex;
 pub use readers::reader;
@@ -29,11 +29,11 @@ pub enum Message {
     /// Blocks of the receiver's buckets that this log changes, each with its last version there.
     Found(LifeId, Vec<(BlockId, Version)>),
     /// The sender has sent all that it found in one log, or could not read it.
-    Scanned(Result<(), String>),
+    Scanned(Result<(), Damage>),
     /// To a log's reader: send this block's changes after this version.
     Wanted { ticket: u64, log: LifeId, block: BlockId, after: Version },
     /// Some of the changes that were wanted, encoded, in no order.
-    Changes { ticket: u64, changes: Result<Bytes, String>, is_last: bool },
+    Changes { ticket: u64, changes: Result<Bytes, Damage>, is_last: bool },
     /// To the oldest member: storage holds every dead change in the sender's buckets.
     Settled,
 }

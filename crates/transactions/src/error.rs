@@ -78,7 +78,7 @@ impl From<CacheError> for Error {
     fn from(error: CacheError) -> Self {
         match error {
             CacheError::Evicted(_) => Self::Evicted,
-            CacheError::Damaged(cause) => Self::Damaged(cause),
+            CacheError::Damaged(cause) => Self::Damaged(cause.to_string()),
             CacheError::DiskFull => Self::DiskFull,
         }
     }

@@ -59,7 +59,7 @@ enum Stop {
 impl<E: Into<TreeError>> From<E> for Stop {
     fn from(error: E) -> Self {
         match error.into() {
-            TreeError::Cache(CacheError::Damaged(cause)) => Self::Unsound(cause),
+            TreeError::Cache(CacheError::Damaged(cause)) => Self::Unsound(cause.to_string()),
             error => Self::Failed(error),
         }
     }

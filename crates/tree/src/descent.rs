@@ -11,7 +11,7 @@ use std::ops::Deref;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use baton_cache::{BlockMut, CacheError};
-use baton_model::BlockId;
+use baton_model::{BlockId, Damage};
 
 use crate::node::{Node, Place, Target};
 use crate::split::Link;
@@ -214,7 +214,7 @@ impl Forest {
             };
             if repeats == 8 {
                 let cause = format!("block {id} is not the node that block {} names", source.0);
-                return Err(CacheError::Damaged(cause).into());
+                return Err(CacheError::Damaged(Damage::of(cause)).into());
             }
             last_failure = Some(((source, id), repeats));
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::rare;
-use baton_model::{HashMap, LifeId, Lsn, View};
+use baton_model::{Damage, HashMap, LifeId, Lsn, View};
 use baton_recovery::{LogIndex, reader};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -87,7 +87,7 @@ impl Cache {
         &self,
         log: LifeId,
         followed: &'a Followed,
-    ) -> Result<&'a LogIndex, String> {
+    ) -> Result<&'a LogIndex, Damage> {
         let finish = async || {
             let (storage, mut index) = (self.0.life.storage(), followed.growing.lock().await);
             let extent = unless_outdated(storage.log_extent(log).await).await?;
@@ -111,10 +111,13 @@ impl Cache {
                     rare!("a dead log turns out to be trimmed further");
                     index.trim(first);
                 }
-                index.add(&appends).map_err(|error| error.to_string())?;
+                index.add(&appends).map_err(Damage::of)?;
             }
             if index.end() != extent.end {
-                return Err(format!("the log of life {log} has a gap at {}", index.end()));
+                return Err(Damage::of(format!(
+                    "the log of life {log} has a gap at {}",
+                    index.end()
+                )));
             }
             Ok(std::mem::take(&mut *index))
         };
@@ -128,10 +131,10 @@ fn parts(Range { start, end }: Range<Lsn>, bytes: u64) -> impl Iterator<Item = R
 
 /// A fence or a retired log means that a newer view is on its way, which will end this run. Only
 /// other errors may be passed on, since they fail the requests that wait for the log.
-async fn unless_outdated<T>(result: Result<T, baton_storage::Error>) -> Result<T, String> {
+async fn unless_outdated<T>(result: Result<T, baton_storage::Error>) -> Result<T, Damage> {
     use baton_storage::Error::{Fenced, LogRetired};
     match result {
         Err(Fenced | LogRetired(_)) => std::future::pending().await,
-        result => result.map_err(|error| error.to_string()),
+        result => result.map_err(Damage::of),
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use baton_host::{planted, rare, until_true};
 use baton_membership::Channel;
-use baton_model::{BucketId, HashMap, LifeId, View, ViewNumber};
+use baton_model::{BucketId, Damage, HashMap, LifeId, View, ViewNumber};
 use baton_recovery::Message;
 use bytes::Bytes;
 use futures::future::{join, select};
@@ -53,7 +53,7 @@ struct Run {
     ended: Notify,
 }
 
-type Changes = mpsc::UnboundedSender<Result<Bytes, String>>;
+type Changes = mpsc::UnboundedSender<Result<Bytes, Damage>>;
 
 impl Run {
     fn expect_changes(&self, changes: Changes) -> u64 {
@@ -209,7 +209,7 @@ impl Cache {
         let scanned = self.scan(view, inbox).await;
         match &scanned {
             Ok(()) => self.0.recovery.reports.lock().end(view, Phase::Scan),
-            Err(cause) => tracing::error!(cause, "a dead node's log cannot be read"),
+            Err(cause) => tracing::error!(%cause, "a dead node's log cannot be read"),
         }
         scanned.is_ok()
     }

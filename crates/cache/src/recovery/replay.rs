@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_host::rare;
 use baton_locks::Replay;
-use baton_model::{BlockId, LifeId, Version};
+use baton_model::{BlockId, Damage, LifeId, Version};
 use baton_recovery::{Message, Replayed, Replaying, reader};
 use tokio::sync::mpsc;
 
@@ -30,13 +30,13 @@ impl Cache {
             };
             match &result {
                 Ok(replayed) => cache.0.recovery.note_replay(replayed),
-                Err(cause) => tracing::error!(%block, cause, "a block cannot be recovered"),
+                Err(cause) => tracing::error!(%block, %cause, "a block cannot be recovered"),
             }
             cache.latch_block(block, |shard| shard.bucket.replayed(block, view, result));
         });
     }
 
-    async fn replay(&self, run: &Run, block: BlockId, base: Replaying) -> Result<Replayed, String> {
+    async fn replay(&self, run: &Run, block: BlockId, base: Replaying) -> Result<Replayed, Damage> {
         let ((logs, after), mut changes) = (base.wants(), Vec::new());
         // Storage held all of a retired log before the block was read from there.
         let logs = Vec::from_iter(logs.iter().filter(|log| run.view.unretired.contains(log)));
@@ -50,7 +50,7 @@ impl Cache {
         while let Some(part) = answers.recv().await {
             changes.extend_from_slice(&part?);
         }
-        base.finish(&changes).map_err(|error| error.to_string())
+        base.finish(&changes).map_err(Damage::of)
     }
 
     /// The reader's answer to [`Message::Wanted`].

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{BlockMap, LifeId, View};
+use baton_model::{BlockMap, Damage, LifeId, View};
 use baton_recovery::{History, Message};
 
 use super::Inbox;
@@ -33,7 +33,7 @@ impl Cache {
     }
 
     /// The master's part.
-    pub(super) async fn scan(&self, view: &View, inbox: &mut Inbox) -> Result<(), String> {
+    pub(super) async fn scan(&self, view: &View, inbox: &mut Inbox) -> Result<(), Damage> {
         let mut found = vec![BlockMap::<History>::default(); view.buckets.len()];
         let (mut awaited, mut result) = (view.unretired.len(), Ok(()));
         while awaited > 0 {

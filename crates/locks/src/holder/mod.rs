@@ -5,7 +5,7 @@ mod transfer;
 mod upkeep;
 mod waiters;
 
-use baton_model::{BlockId, BlockMap, Lsn, Page, Version};
+use baton_model::{BlockId, BlockMap, Damage, Lsn, Page, Version};
 
 use self::frame::{Content, Frame, Usage};
 pub use self::frame::{Copy, Miss, Stay};
@@ -126,7 +126,7 @@ impl Holder {
         &mut self,
         cx: &mut Context,
         block: BlockId,
-        result: Result<Page, String>,
+        result: Result<Page, Damage>,
     ) {
         let frame = self.frame(block);
         assert!(frame.mode.is_some(), "block {block} lost its lock while it was read");

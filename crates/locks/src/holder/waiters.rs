@@ -6,7 +6,7 @@
 use std::task::Poll;
 
 use baton_host::planted;
-use baton_model::{BlockId, Lsn, Page};
+use baton_model::{BlockId, Damage, Lsn, Page};
 
 use super::Holder;
 use super::frame::{Copy, Frame, Miss, Traffic};
@@ -49,7 +49,7 @@ enum State {
     Turn {
         woken: bool,
     },
-    Ended(Result<Option<Copy>, String>),
+    Ended(Result<Option<Copy>, Damage>),
 }
 
 impl Waiter {
@@ -99,9 +99,9 @@ impl Traffic {
         }
     }
 
-    pub(super) fn fail(&mut self, cx: &mut Context, cause: &str) {
+    pub(super) fn fail(&mut self, cx: &mut Context, cause: &Damage) {
         for waiter in self.waiters.iter_mut().filter(|waiter| waiter.is_waiting()) {
-            waiter.wake(cx, State::Ended(Err(cause.to_owned())));
+            waiter.wake(cx, State::Ended(Err(cause.clone())));
         }
     }
 }
@@ -167,7 +167,7 @@ impl Holder {
         block: BlockId,
         ticket: Ticket,
         log_end: Lsn,
-    ) -> Poll<Result<Option<Copy>, String>> {
+    ) -> Poll<Result<Option<Copy>, Damage>> {
         let frame = self.frames.get_mut(&block).expect("a waiter keeps its frame");
         let at = frame.traffic().waiters.iter().position(|waiter| waiter.ticket == Some(ticket));
         let at = at.expect("the ticket is waiting");

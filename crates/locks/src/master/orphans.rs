@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use baton_host::{planted, rare};
-use baton_model::{BlockId, BlockMap, LifeId, Lsn, Page, Version, View};
+use baton_model::{BlockId, BlockMap, Damage, LifeId, Lsn, Page, Version, View};
 use baton_recovery::{History, Replayed};
 
 use super::{Job, Master, Stage, Step};
@@ -18,7 +18,7 @@ use crate::message::{Cargo, Grant, ToHolder};
 pub(super) struct DeadLogs {
     lives: Arc<[LifeId]>,
     /// `None` until pass one ends. A block leaves the map once storage is known to hold its changes.
-    scan: Option<Result<BlockMap<History>, String>>,
+    scan: Option<Result<BlockMap<History>, Damage>>,
     /// Whether a life has died since the directory was last swept.
     unswept: bool,
 }
@@ -57,7 +57,7 @@ impl DeadLogs {
 }
 
 impl Master {
-    pub(crate) fn scanned(&mut self, cx: &mut Context, scan: Result<BlockMap<History>, String>) {
+    pub(crate) fn scanned(&mut self, cx: &mut Context, scan: Result<BlockMap<History>, Damage>) {
         if !matches!(self.dead.scan, Some(Ok(_))) {
             self.dead.scan = Some(scan);
             self.resume(cx);
@@ -123,7 +123,7 @@ impl Master {
         &mut self,
         cx: &mut Context,
         block: BlockId,
-        result: Result<Replayed, String>,
+        result: Result<Replayed, Damage>,
     ) {
         assert_eq!(*self.step(block), Step::Replaying);
         match result {
@@ -144,7 +144,7 @@ impl Master {
         self.advance(cx, block);
     }
 
-    fn refuse(&mut self, cx: &mut Context, block: BlockId, cause: String) {
+    fn refuse(&mut self, cx: &mut Context, block: BlockId, cause: Damage) {
         if let Job::Serve(requester, _) = self.finish_job(block) {
             cx.tell(requester, block, ToHolder::Refuse(cause));
         }
