@@ -105,6 +105,7 @@ pub(crate) struct Machine {
     timing: Timing,
     buckets: usize,
     handover_locks: usize,
+    full_remaster: bool,
     bucket_locks: usize,
     /// When to hand more buckets to a member that is short of its share, if one is.
     hand_over_at: Option<Duration>,
@@ -139,6 +140,7 @@ impl Machine {
             timing,
             buckets,
             handover_locks,
+            full_remaster: config.full_remaster,
             bucket_locks: 0,
             hand_over_at: None,
             host_time: now,
@@ -386,7 +388,10 @@ impl Machine {
                 rare!("membership-handover-in-steps");
             }
             self.offer_at = Some(self.now + self.timing.beat());
-            let next = change.apply(&self.roster.view, self.buckets);
+            let mut next = change.apply(&self.roster.view, self.buckets);
+            if self.full_remaster && !change.evict.is_empty() {
+                next.buckets.iter_mut().for_each(|bucket| bucket.epoch = next.number);
+            }
             out.push(Effect::Swap { next, joiners: self.roster.joiners.clone() });
         }
     }
