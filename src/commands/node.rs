@@ -85,17 +85,6 @@ fn configure(options: Options) -> Result<Config> {
     config.http = options.http;
     config.first_password = options::variable(options::PASSWORD);
     config.cache.capacity_bytes = options.cache.unwrap_or_else(|| memory::available() / 4) as usize;
-    match options::variable("BATON_VARIANT").as_deref() {
-        Some("full-remaster") => {
-            (config.membership.full_remaster, config.cache.freezes) = (true, true);
-        }
-        Some("unfollowed") => config.cache.follows = false,
-        Some("short-checkpoints") => {
-            config.cache.follows = false;
-            (config.cache.horizon, config.cache.log_bytes) = (Duration::from_secs(1), 8 << 20);
-        }
-        _ => {}
-    }
     config.clients.tls = tls;
     config.clients.allow_plain = options.allow_plain;
     Ok(config)

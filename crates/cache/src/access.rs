@@ -167,7 +167,6 @@ impl Cache {
     }
 
     async fn wait(&self, id: BlockId, want: Want, room: Room) -> Result<Option<Copy>, CacheError> {
-        self.0.life.until_ended(self.0.recovery.thaw()).await?;
         if room == Room::Needed {
             self.make_room(id).await?;
         }

@@ -61,10 +61,6 @@ pub struct Config {
     /// How long the chores of a recovery that nobody waits for are put off, so that the backlog
     /// drains first.
     pub grace: Duration,
-    /// Whether no lock is asked for until every member has ended a full remaster and the scan.
-    pub freezes: bool,
-    /// Whether a log's reader follows it while it grows.
-    pub follows: bool,
     /// How much of another life's log is read at a time.
     pub read_bytes: u64,
 }
@@ -78,8 +74,6 @@ impl Default for Config {
             horizon: Duration::from_secs(12),
             log_bytes: 64 << 20,
             grace: Duration::from_millis(500),
-            freezes: false,
-            follows: true,
             read_bytes: 256 << 10,
         }
     }
@@ -95,8 +89,6 @@ impl Config {
             horizon: Duration::from_millis(400),
             log_bytes: 32 << 10,
             grace: Duration::from_millis(5),
-            freezes: false,
-            follows: true,
             read_bytes: 1 << 10,
         }
     }

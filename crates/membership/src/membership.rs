@@ -34,25 +34,13 @@ pub struct Config {
     pub buckets: usize,
     /// About how many locks one view may move to a newcomer.
     pub handover_locks: usize,
-    /// Whether an eviction has every bucket rebuilt, and not just the dead node's.
-    pub full_remaster: bool,
 }
 
 impl Config {
     pub fn new(node: NodeId, storage: &str, peer: &str, secret: Secret) -> Self {
         let (storage, peer) = (storage.into(), peer.into());
         let (sql, timing) = Default::default();
-        Self {
-            node,
-            storage,
-            peer,
-            sql,
-            secret,
-            timing,
-            buckets: 4096,
-            handover_locks: 128 << 10,
-            full_remaster: false,
-        }
+        Self { node, storage, peer, sql, secret, timing, buckets: 4096, handover_locks: 128 << 10 }
     }
 }
 

@@ -36,6 +36,4 @@ pub enum Message {
     Changes { ticket: u64, changes: Result<Bytes, Damage>, is_last: bool },
     /// To the oldest member: storage holds every dead change in the sender's buckets.
     Settled,
-    /// The sender has rebuilt its buckets and ended the scan.
-    Ready,
 }

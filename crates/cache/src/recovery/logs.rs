@@ -53,9 +53,7 @@ impl Cache {
             // A log that a death has brought here can wait, but one that is being followed must not.
             let is_new = |log: &LifeId| !logs.0.lock().contains_key(log);
             let is_busy = self.0.recovery.reports.lock().is_within(self.0.config.grace);
-            let living = mine
-                .into_iter()
-                .filter(|log| self.0.config.follows && view.has(*log) && !(is_busy && is_new(log)));
+            let living = mine.into_iter().filter(|log| view.has(*log) && !(is_busy && is_new(log)));
             futures::future::join_all(living.map(|log| self.catch_up(log))).await;
         }
     }

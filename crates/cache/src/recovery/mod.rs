@@ -36,8 +36,6 @@ const TIDYING_REST: Duration = Duration::from_millis(1);
 pub(crate) struct Recovery {
     current: Mutex<Option<Arc<Run>>>,
     logs: Logs,
-    frozen: AtomicBool,
-    thawed: Notify,
     /// How many of this node's buckets await reports.
     rebuilding: AtomicUsize,
     /// A bucket has been rebuilt, or has settled.
@@ -71,14 +69,12 @@ pub(crate) struct Inbox {
     messages: mpsc::UnboundedReceiver<Message>,
     /// How many members have said [`Message::Settled`], which may come at any time.
     settled: usize,
-    ready: usize,
 }
 
 impl Inbox {
     async fn next(&mut self) -> Message {
         let next = self.messages.recv().await.expect("the run holds a sender");
         self.settled += usize::from(matches!(next, Message::Settled));
-        self.ready += usize::from(matches!(next, Message::Ready));
         next
     }
 }
@@ -90,10 +86,6 @@ impl Recovery {
         } else if was.rebuilding && !now.rebuilding && self.rebuilding.fetch_sub(1, SeqCst) == 1 {
             self.progress.notify_waiters();
         }
-    }
-
-    pub(crate) async fn thaw(&self) {
-        until_true(&self.thawed, || !self.frozen.load(SeqCst)).await;
     }
 
     fn run_of(&self, view: ViewNumber) -> Option<Arc<Run>> {
@@ -112,9 +104,6 @@ impl Cache {
             last.ended.notify_waiters();
         }
         self.0.recovery.reports.lock().begin(view);
-        if self.0.config.freezes && view.buckets.iter().all(|bucket| bucket.epoch == view.number) {
-            self.0.recovery.frozen.store(true, SeqCst);
-        }
         // Reading needs no bucket, so it runs on other workers while this one adopts the view.
         let logs = read_by(self.0.life.id(), view, view.unretired.iter().copied());
         for (log, worker) in logs.into_iter().zip((0..baton_host::workers()).rev().cycle()) {
@@ -125,7 +114,7 @@ impl Cache {
                 });
             });
         }
-        Inbox { run, messages, settled: 0, ready: 0 }
+        Inbox { run, messages, settled: 0 }
     }
 
     /// Runs a task on this worker, until the run is over.
@@ -179,14 +168,6 @@ impl Cache {
             cache.visit_buckets().await;
             let ((), has_logs) =
                 join(cache.remaster(view), cache.scan_logs(view, &mut inbox)).await;
-            if cache.0.config.freezes {
-                view.lives().for_each(|life| cache.tell(life, view.number, Message::Ready));
-                while inbox.ready < view.members.len() {
-                    inbox.next().await;
-                }
-                cache.0.recovery.frozen.store(false, SeqCst);
-                cache.0.recovery.thawed.notify_waiters();
-            }
             baton_host::sleep(cache.0.config.grace).await;
             cache.tidy_directories(view).await;
             if has_logs {

@@ -105,7 +105,6 @@ pub(crate) struct Machine {
     timing: Timing,
     buckets: usize,
     handover_locks: usize,
-    full_remaster: bool,
     bucket_locks: usize,
     /// When to hand more buckets to a member that is short of its share, if one is.
     hand_over_at: Option<Duration>,
@@ -140,7 +139,6 @@ impl Machine {
             timing,
             buckets,
             handover_locks,
-            full_remaster: config.full_remaster,
             bucket_locks: 0,
             hand_over_at: None,
             host_time: now,
@@ -388,10 +386,7 @@ impl Machine {
                 rare!("membership-handover-in-steps");
             }
             self.offer_at = Some(self.now + self.timing.beat());
-            let mut next = change.apply(&self.roster.view, self.buckets);
-            if self.full_remaster && !change.evict.is_empty() {
-                next.buckets.iter_mut().for_each(|bucket| bucket.epoch = next.number);
-            }
+            let next = change.apply(&self.roster.view, self.buckets);
             out.push(Effect::Swap { next, joiners: self.roster.joiners.clone() });
         }
     }
