@@ -32,7 +32,7 @@ could otherwise add up to a group that looks whole.
 ## Two control files, written in turn
 
 With two alternating slots, damage to the newer slot would bring back an older view, and with it a
-fenced life. Writing both every time costs a second sync, and a change of view takes about 2.5 ms.
+fenced life. Writing both every time costs a second sync, and a change of view takes about 3 ms.
 The view is not in the journal, so that it can change while the journal has no room.
 
 ## A staging file for blocks
@@ -43,9 +43,25 @@ The view is not in the journal, so that it can change while the journal has no r
 | Copy on write, with a map | The map of 2 TB is gigabytes, to be saved or rebuilt at each start. |
 | Staging, then in place (chosen) | Each block is written twice, but one of those writes is sequential. |
 
-Staging a batch of 128 blocks takes about 2 ms, and placing them at random 4 to 6 ms. Eight writing
-threads were no faster than four. A fence waits only for
-the staging.
+At first one thread staged a batch of 128 blocks, in about 2 ms, and then placed it, in 4 to 6 ms. More
+writing threads did not help, because the disk's queue drained twice for each batch. Now the staging file
+has four slots, and a second thread places all that are full with one sync (`c22e501`). A fence waits only
+for the staging.
+
+Reads had the same flaw: a semaphore let the next one start only after two threads had woken. Now 32 threads
+take them from one queue (`9117f77`).
+
+On an otherwise idle 8-core machine, two runs of each, with an eighth of the blocks cached:
+
+| | Before (`1bc28a7`) | After | The bare disk |
+| --- | --- | --- | --- |
+| Random block writes | 80 and 105 MB/s | 155 and 185 MB/s | 230 MB/s from 8 threads, 310 from 16 |
+| Random reads, 256 at once | 25,000 and 35,000 a second | 61,000 and 65,000 | 62,000 from 32 threads |
+| p99 of a 1 KiB append, 16 nodes, alone | 2 ms | 2 to 3 ms | |
+| The same, beside writes flat out | 2 ms | 3 ms | |
+
+The writes still go to disk twice, so they stay below the bare figure. Sixteen placing threads would put twice
+as much in front of each log sync, and were not tried.
 
 Rule 2 needs the stored version before each write. Reading it from disk would double the I/O, so the
 server remembers versions, and knows which places past a file's old end it has written.
@@ -55,9 +71,3 @@ server remembers versions, and knows which places past a file's old end it has w
 Comparing counters is not enough: an older copy that serves one new client soon passes what an old
 client saw. So the folder keeps where each run of the server began, and a client names the run in
 which it saw its furthest point.
-
-## Mirrors
-
-Every request can be repeated, names its log position or block version, and needs no state on the
-connection. That is what sending it to several servers needs. The view and the clock would need
-agreement among them, which is not built.

@@ -6,7 +6,7 @@
 //! - a majority has counted past it, so every later tick will be past it.
 //!
 //! The middle one of three readings is both at once. With only two, the higher is used after the
-//! other mirror has been raised to it. So a dead or slow mirror costs a round trip, and no timeout.
+//! other mirror has been raised to it. So a dead mirror costs a round trip, and no timeout.
 //! The idea is from Li and others, "Timestamp as a Service, not an Oracle" (VLDB 2024).
 
 use std::ops::Range;

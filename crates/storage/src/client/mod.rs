@@ -1,5 +1,6 @@
 //! The client. It reconnects and resends by itself, so an outage of storage is only a delay.
 
+mod clock;
 mod follower;
 mod inspect;
 mod lane;

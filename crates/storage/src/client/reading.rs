@@ -1,6 +1,6 @@
-//! The two reads that may have to write: a tick, and a read of a block.
+//! Reading a block from the mirrors.
 //!
-//! Each takes the lowest value that a majority has not passed, and returns it only once a majority
+//! A read takes the lowest version that a majority has not passed, and returns it only once a majority
 //! has reached it. So no later read goes back, and a block that is read is durable (rule 3).
 
 use std::time::Duration;
@@ -9,45 +9,14 @@ use baton_host::{planted, rare};
 use baton_model::{BlockId, Page, Version};
 
 use super::round::{Fan, Round};
+use crate::Error;
 use crate::protocol::{Answer, Request};
 use crate::seats::MAX_MIRRORS;
-use crate::ticks::{Reading, Step, Tally};
-use crate::{Error, Ticks};
+use crate::ticks::Reading;
 
 /// How long the mirror that was asked for a page may lag the others before they are asked for it.
 const PATIENCE: Duration = Duration::from_millis(2);
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
-
-/// The requests are sent when called.
-pub fn tick(fan: &Fan, count: u32) -> impl Future<Output = Result<Ticks, Error>> + Send + use<> {
-    let mut round = fan.ask_all(Request::Tick(count));
-    async move { round.until(|round| settle_tick(round, count)).await }
-}
-
-fn settle_tick(round: &mut Round, count: u32) -> Option<Ticks> {
-    let mut tally = Tally::new(count);
-    for (seat, request, answer) in round.exchanges() {
-        match (request, answer) {
-            (&Request::RaiseClock(to), Answer::Done) => tally.raised(seat, to),
-            (_, &Answer::Reading(value)) => tally.read(seat, value),
-            (_, other) => other.mismatched(),
-        }
-    }
-    let (end, is_short) = match tally.step(round.quorum()) {
-        Step::Wait => return None,
-        Step::Use(ticks) => return Some(ticks),
-        Step::Raise(end, is_short) => (end, is_short),
-    };
-    for seat in (0..MAX_MIRRORS).filter(|&seat| is_short[seat]) {
-        let raises = |(asked, request): (usize, &Request)| {
-            asked == seat && matches!(request, &Request::RaiseClock(to) if to >= end)
-        };
-        if !round.requests().any(raises) {
-            round.ask(seat, Request::RaiseClock(end));
-        }
-    }
-    None
-}
 
 /// Asks the fastest mirror for the page, and the others only for their versions.
 pub async fn block(fan: &Fan, id: BlockId, block_size: usize) -> Result<Page, Error> {

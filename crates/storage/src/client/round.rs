@@ -131,6 +131,10 @@ enum State {
 }
 
 impl Round {
+    pub fn fan(&self) -> &Fan {
+        &self.fan
+    }
+
     pub fn quorum(&self) -> usize {
         quorum(self.fan.link().mirrors())
     }

@@ -15,6 +15,7 @@ use futures::future::{Either, select, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
+use super::clock::Clock;
 use super::lane::Lane;
 use super::link::Link;
 use super::reading;
@@ -38,7 +39,7 @@ struct Fans {
     link: Arc<Link>,
     life: LifeId,
     block_size: usize,
-    ticks: Vec<Fan>,
+    ticks: Vec<Clock>,
     reads: Vec<Fan>,
     appends: Fan,
     writes: Fan,
@@ -50,14 +51,14 @@ impl Session {
     pub(super) fn open(link: &Arc<Link>, life: LifeId) -> Self {
         let last_worker = baton_host::workers() - 1;
         let on = |worker, purpose| Fan::open(Some(worker), link, purpose);
-        let on_each = |purpose| (0..=last_worker).map(|worker| on(worker, purpose)).collect();
+        let on_each = |purpose| (0..=last_worker).map(move |worker| on(worker, purpose));
         let block_size = link.known().block_size;
         Self(Arc::new(Fans {
             link: link.clone(),
             life,
             block_size,
-            ticks: on_each(Purpose::Commits(life)),
-            reads: on_each(Purpose::Bulk(life)),
+            ticks: on_each(Purpose::Commits(life)).map(Clock::new).collect(),
+            reads: on_each(Purpose::Bulk(life)).collect(),
             appends: on(0, Purpose::Commits(life)),
             writes: on(last_worker, Purpose::Bulk(life)),
             write_window: Semaphore::new(WINDOW),
@@ -86,7 +87,7 @@ impl Session {
     /// Returns `count` timestamps, all higher than any issued before this call. The request is sent
     /// when called.
     pub fn tick(&self, count: u32) -> impl Future<Output = Result<Ticks, Error>> + Send + use<> {
-        reading::tick(&self.0.ticks[baton_host::worker()], count)
+        self.0.ticks[baton_host::worker()].tick(count)
     }
 
     /// Adds `bytes` to this life's log, whole or not at all, and resolves once they are durable.
@@ -221,7 +222,8 @@ impl Session {
 impl Fans {
     fn close(&self) {
         let Self { ticks, reads, appends, writes, recovery, .. } = self;
-        let fans = ticks.iter().chain(reads).chain([appends, writes, recovery]);
+        let fans =
+            ticks.iter().map(|clock| &clock.fan).chain(reads).chain([appends, writes, recovery]);
         fans.flat_map(Fan::lanes).for_each(Lane::close);
     }
 }

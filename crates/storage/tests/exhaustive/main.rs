@@ -65,8 +65,10 @@ fn so_they_do_when_a_disk_is_lost() {
 
 #[test]
 fn ticks_are_unique_and_never_go_back() {
-    holds(clock::Set::new(3 + extra(), false));
-    holds(clock::Set::new(2 + extra(), true));
+    holds(clock::Set::new(3 + extra(), 1, false));
+    for laggard in [0, 1] {
+        holds(clock::Set::new(2 + extra(), laggard, true));
+    }
 }
 
 #[test]
@@ -80,9 +82,9 @@ fn each_rule_is_needed() {
         assert_eq!(explore(decrees::Set::new(&[true, false], false), Some(bug)), Err(property));
     }
     let bug = Some("mirrors-tick-without-raising");
-    assert_eq!(explore(clock::Set::new(2, false), bug), Err("a tick never goes back"));
+    assert_eq!(explore(clock::Set::new(2, 0, false), bug), Err("a tick never goes back"));
     for bug in ["mirrors-count-a-former-incarnation", "mirrors-forget-votes-and-clock"] {
         assert!(explore(decrees::Set::new(&[true, false], true), Some(bug)).is_err(), "{bug}");
-        assert!(explore(clock::Set::new(2, true), Some(bug)).is_err(), "{bug}");
+        assert!(explore(clock::Set::new(2, 0, true), Some(bug)).is_err(), "{bug}");
     }
 }

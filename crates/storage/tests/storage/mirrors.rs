@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_model::BlockId;
 use baton_simhost::{Delay, DiskImage, Machine};
-use baton_storage::{Error, MirrorState};
+use baton_storage::{Error, MirrorState, Session};
 
 use crate::load::{Load, passes};
 use crate::rig::{BLOCK_SIZE, Rig, Set, admit, flush_staging, in_sync, page, pause, states};
@@ -38,6 +38,31 @@ fn nobody_waits_for_one_mirror_that_is_dead_frozen_cut_off_or_slow() {
             });
         }
     }
+}
+
+#[test]
+fn a_slow_mirror_costs_a_tick_no_second_round_trip() {
+    baton_simhost::run(1, async {
+        let (Set([a, b, slow]), storage) = Set::start().await;
+        let sessions = [admit(&storage).await, admit(&storage).await, admit(&storage).await];
+        // The two others then see the sessions' ticks in different orders.
+        for (rig, delay) in [(a, (1000, 1900)), (b, (1000, 1900)), (slow, (50_000, 50_000))] {
+            Machine::current().link_to(rig.machine).set_delay(Delay::micros(delay.0, delay.1));
+            rig.machine.link_to(Machine::current()).set_delay(Delay::micros(10, 10));
+        }
+        let ticks = async |session: &Session| {
+            let mut slow_ticks = 0;
+            for turn in 0..1200 {
+                let began = baton_host::now();
+                session.tick(1).await.unwrap();
+                slow_ticks += u32::from(turn >= 200 && began.elapsed() > Duration::from_millis(3));
+            }
+            slow_ticks
+        };
+        let slow_ticks = futures::future::join_all(sessions.iter().map(ticks)).await;
+        // The network itself holds up 3% of ticks. A second round trip would hold up a quarter.
+        assert!(slow_ticks.iter().all(|&count| count < 60), "{slow_ticks:?}");
+    });
 }
 
 #[test]
