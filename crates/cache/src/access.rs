@@ -121,12 +121,17 @@ impl Cache {
         });
     }
 
-    /// Starts to fetch a block for writing, ahead of the other nodes that are waiting for it.
-    pub fn hurry(&self, id: BlockId) {
+    /// As [`Self::write`], but ahead of the other nodes that are waiting for the block, whether it
+    /// is here or not. So it never queues behind the caller's own [`crate::Linger`].
+    pub async fn write_first(&self, id: BlockId) -> Result<BlockMut, CacheError> {
+        if let Some(block) = self.resume(id).await {
+            return Ok(block);
+        }
         self.latch_block(id, |shard| {
             shard.bucket.wait(id, Want::Write, None);
             shard.bucket.hurry(id);
         });
+        self.write(id).await
     }
 
     async fn read_as(&self, id: BlockId, want: Want) -> Result<Block, CacheError> {

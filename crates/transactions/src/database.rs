@@ -69,6 +69,8 @@ pub struct Config {
     /// How often a node fetches a leaf within `heat_period` before it sends errands to it instead.
     pub misses_before_errands: u8,
     pub heat_period: Duration,
+    /// About how many errands may be under way for one leaf, from all members together.
+    pub errands_under_way: u32,
 }
 
 impl Default for Config {
@@ -84,6 +86,7 @@ impl Default for Config {
             keys_before_portions: 64,
             vacuum_delay: Duration::from_secs(120),
             misses_before_errands: 3,
+            errands_under_way: 256,
             heat_period: Duration::from_secs(8),
         }
     }
@@ -101,6 +104,7 @@ impl Config {
             keys_before_portions: 2,
             vacuum_delay: Duration::from_millis(500),
             misses_before_errands: 1,
+            errands_under_way: 4,
             heat_period: Duration::from_millis(500),
             ..Self::default()
         }
@@ -191,7 +195,7 @@ impl Database {
             cache: cache.clone(),
             asked: Asked::default(),
             counters: Statistics::default(),
-            errands: Errands::default(),
+            errands: Errands::new(config.errands_under_way),
             gates: Gates::default(),
             history: History::default(),
             horizon: Horizon::default(),

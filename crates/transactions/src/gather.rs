@@ -25,20 +25,21 @@ use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
 use crate::row::cell;
 use crate::spans::Key;
-use crate::{Connection, Result, Statement, Xid};
+use crate::{Connection, Error, Result, Statement, Xid};
 
 /// A longer pipeline is prefetched but not gathered.
 const MAX_GATHERED: usize = 8;
 const BATON: BlockId = BlockId(FOREIGN_BLOCKS.start);
 /// The baton and its leaves may keep another node waiting 2^this times as long as a written leaf.
-const PATIENCE: u8 = 5;
+const PATIENCE: u8 = 6;
 /// A pipeline that has had the baton this often, or met this many obstacles of any kind, queues like
 /// any other transaction.
 const MAX_BATONS: u8 = 3;
 const MAX_OBSTACLES: u8 = 64;
 /// How long a pipeline waits for one holder of a row before it takes its other locks all the same.
 const GIVE_WAY: Duration = Duration::from_millis(50);
-/// The same for a holder that is dashing too, which at worst is waiting for a leaf.
+/// The same for a holder that is dashing too, which at worst is waiting for a leaf. With the baton,
+/// a pipeline gives way only to those, and queues behind the others at once.
 const GIVE_WAY_TO_DASH: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -53,8 +54,8 @@ pub struct Gathering {
     baton: Option<(Linger, Instant)>,
     batons: u8,
     obstacles: u8,
-    /// A transaction that it has given way to for long enough.
-    slow: Option<Xid>,
+    /// The transactions that it would rather queue behind than give way to.
+    slow: Vec<Xid>,
 }
 
 #[derive(Clone)]
@@ -88,7 +89,8 @@ impl Gathering {
     }
 
     fn goes_on(&self) -> bool {
-        !self.is_in_the_way() && self.batons < MAX_BATONS && self.obstacles < MAX_OBSTACLES
+        let may_wait = self.batons < MAX_BATONS || self.has_baton();
+        !self.has_locked && may_wait && self.obstacles < MAX_OBSTACLES
     }
 
     pub fn leaf_of(&self, tree: Tree, key: &[u8]) -> Option<BlockId> {
@@ -169,7 +171,7 @@ impl Connection {
             }
             let leaf = pinned.into_iter().chain(others.iter().map(|other| &other.1)).find(is_its);
             let rival = self.rival(leaf.expect("it is pinned"), &wanted.key);
-            if let Some(xid) = rival.filter(|&xid| Some(xid) != gathering.slow) {
+            if let Some(xid) = rival.filter(|&xid| !gathering.slow.contains(&xid)) {
                 return Some(Obstacle::Rival(xid));
             }
         }
@@ -187,15 +189,18 @@ impl Connection {
     pub(crate) async fn clear_obstacles(&self) -> Result<()> {
         while let Some(obstacle) = self.find_obstacle(None) {
             self.gathering(|gathering| gathering.obstacles += 1);
+            let has_baton = self.gathering(|gathering| gathering.has_baton());
             match obstacle {
                 // It may only have been pinned by another thread.
-                Obstacle::Missing(wanted) if self.keep_if_here(&wanted, 0).await? => {}
-                Obstacle::Missing(wanted) => self.wait_out(self.fetch_again(&wanted, 0)).await?,
-                Obstacle::Rival(xid) => {
-                    if let Some(limit) = self.ask_about(xid).await? {
-                        self.wait_out(self.give_way_to(xid, limit)).await?;
-                    }
-                }
+                Obstacle::Missing(wanted) if self.keep_if_here(&wanted).await? => {}
+                Obstacle::Missing(_) if has_baton => self.fetch_all().await?,
+                Obstacle::Missing(wanted) => self.wait_out(self.fetch_again(&wanted)).await?,
+                Obstacle::Rival(xid) => match self.ask_about(xid).await? {
+                    None => {}
+                    Some(GIVE_WAY) if has_baton => self.gathering(|it| it.slow.push(xid)),
+                    Some(limit) if has_baton => self.give_way_to(xid, limit).await?,
+                    Some(limit) => self.wait_out(self.give_way_to(xid, limit)).await?,
+                },
             }
         }
         Ok(())
@@ -206,52 +211,54 @@ impl Connection {
         self.0.leaves.borrow_mut().loosen();
         match self.gathering(|gathering| std::mem::replace(&mut gathering.has_waited, true)) {
             false => obstacle.await,
-            true => self.gather_with_baton().await,
+            true => self.take_baton().await,
         }
     }
 
-    async fn gather_with_baton(&self) -> Result<()> {
+    async fn take_baton(&self) -> Result<()> {
         rare!("pipeline-takes-the-baton");
         let node = self.node();
         node.counters.batons.add_one();
         self.gathering(|gathering| gathering.baton = None);
         let baton = self.interruptible(node.cache.write(BATON)).await??.linger_for(PATIENCE);
-        let wanted = self.gathering(|gathering| {
+        self.gathering(|gathering| {
             gathering.baton = Some((baton, baton_host::now()));
             (gathering.batons, gathering.has_waited) = (gathering.batons + 1, false);
-            gathering.wanted.clone()
         });
-        let fetch = async |wanted: &Wanted| {
-            if self.keep_if_here(wanted, PATIENCE).await? {
-                return Ok(());
-            }
-            node.cache.hurry(wanted.leaf);
-            self.fetch_again(wanted, PATIENCE).await
+        Ok(())
+    }
+
+    /// With the baton: keeps each leaf while the rest come.
+    async fn fetch_all(&self) -> Result<()> {
+        let wanted = self.gathering(|gathering| gathering.wanted.clone());
+        let fetch = async |Wanted { tree, key, .. }: &Wanted| {
+            let leaf = self.interruptible(self.node().forest().write_first(*tree, key)).await??;
+            self.keep_fetched(*tree, key, &leaf, PATIENCE);
+            Ok::<_, Error>(())
         };
-        try_join_all(wanted.iter().map(fetch)).await?;
-        // Asking now, while it holds no row, spares it a wait at a gate later.
-        let rivals = wanted.iter().filter_map(|Wanted { leaf, tree, key }| {
-            self.rival(&node.forest().try_write(*tree, *leaf, key)?, key)
-        });
-        try_join_all(rivals.map(|xid| self.ask_about(xid))).await.map(drop)
+        self.0.leaves.borrow_mut().loosen();
+        try_join_all(wanted.iter().map(fetch)).await.map(drop)
     }
 
-    async fn keep_if_here(&self, wanted: &Wanted, patience: u8) -> Result<bool> {
-        let resuming = self.node().resume(wanted.leaf, wanted.tree, &wanted.key);
-        let leaf = self.interruptible(resuming).await?;
-        Ok(leaf.map(|it| self.0.leaves.borrow_mut().keep_for(wanted.tree, &it, patience)).is_some())
+    async fn keep_if_here(&self, Wanted { leaf, tree, key }: &Wanted) -> Result<bool> {
+        let leaf = self.interruptible(self.node().resume(*leaf, *tree, key)).await?;
+        Ok(leaf.map(|leaf| self.0.leaves.borrow_mut().keep(*tree, &leaf)).is_some())
     }
 
-    async fn fetch_again(&self, Wanted { tree, key, .. }: &Wanted, patience: u8) -> Result<()> {
+    async fn fetch_again(&self, Wanted { tree, key, .. }: &Wanted) -> Result<()> {
         rare!("gathered-leaf-slips-away");
         self.node().counters.refetches.add_one();
         let leaf = self.interruptible(self.node().forest().write(*tree, key)).await??;
-        self.0.leaves.borrow_mut().keep_for(*tree, &leaf, patience);
+        self.keep_fetched(*tree, key, &leaf, 0);
+        Ok(())
+    }
+
+    fn keep_fetched(&self, tree: Tree, key: &Key, leaf: &LeafMut<'_>, patience: u8) {
+        self.0.leaves.borrow_mut().keep_for(tree, leaf, patience);
         self.gathering(|gathering| {
-            let moved = gathering.wanted.iter_mut().filter(|it| (it.tree, &it.key) == (*tree, key));
+            let moved = gathering.wanted.iter_mut().filter(|it| (it.tree, &it.key) == (tree, key));
             moved.for_each(|wanted| wanted.leaf = leaf.block().id());
         });
-        Ok(())
     }
 
     /// How long to give way to a rival, or `None` if it has let go.
@@ -271,10 +278,11 @@ impl Connection {
 
     /// Waits a while for a row's holder, with no lock taken.
     async fn give_way_to(&self, xid: Xid, limit: Duration) -> Result<()> {
+        self.0.leaves.borrow_mut().loosen();
         let limit = self.0.timeouts.get().lock.map_or(limit, |lock| lock.min(limit));
         let waiting = baton_host::timeout(limit, self.node().released(xid, 0));
         if self.interruptible(waiting).await?.is_err() {
-            self.gathering(|gathering| gathering.slow = Some(xid));
+            self.gathering(|gathering| gathering.slow.push(xid));
         }
         Ok(())
     }

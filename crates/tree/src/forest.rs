@@ -98,6 +98,12 @@ impl Forest {
         Ok(LeafMut { forest: self, tree, node: self.pin(tree, 0, key).await? })
     }
 
+    /// The same, ahead of other nodes. See [`Cache::write_first`].
+    pub async fn write_first(&self, tree: Tree, key: &[u8]) -> Result<LeafMut<'_>> {
+        let pin = async |id| self.cache().write_first(id).await;
+        Ok(LeafMut { forest: self, tree, node: self.find(tree, 0, Target::At(key), pin).await? })
+    }
+
     /// Pins a remembered leaf, if that takes no wait and it still covers `key`.
     pub fn try_write(&self, tree: Tree, leaf: BlockId, key: &[u8]) -> Option<LeafMut<'_>> {
         self.as_leaf(tree, self.cache().try_write(leaf)?, key)

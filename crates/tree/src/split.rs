@@ -81,7 +81,7 @@ impl Forest {
 
     /// Pins a node that the caller may be keeping here, and so must not queue for.
     async fn pin_again(&self, tree: Tree, level: u8, key: &[u8]) -> Result<Node<BlockMut>> {
-        let pin = async |id| match self.cache().try_write(id) {
+        let pin = async |id| match self.cache().resume(id).await {
             Some(block) => Ok(block),
             None => self.cache().write(id).await,
         };

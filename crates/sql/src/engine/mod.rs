@@ -3,6 +3,7 @@
 mod peers;
 mod registry;
 mod statistics;
+mod turnstile;
 
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -24,6 +25,7 @@ use tokio::sync::watch;
 pub(crate) use peers::{Answer, Peers, Question};
 pub(crate) use registry::{Activity, Handle, Phase, Registry, SHOWN_QUERY_BYTES, Signal, Which};
 pub use statistics::Statistics;
+pub(crate) use turnstile::Turnstile;
 
 use crate::session::{PlanCache, receive_errands};
 use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
@@ -59,6 +61,7 @@ pub struct Engine {
 #[repr(align(128))]
 pub(crate) struct Worker {
     pub plans: Mutex<PlanCache>,
+    pub turnstile: Arc<Turnstile>,
     pub statistics: Mutex<Statistics>,
 }
 

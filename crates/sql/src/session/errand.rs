@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_query::Command;
-use baton_transactions::{Delivery, HotLeaf};
+use baton_transactions::{Delivery, Error, HotLeaf};
 use baton_values::Type;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -237,9 +237,9 @@ impl Conversation<'_> {
                 if let &[step] = &reason[..] {
                     pipeline[usize::from(step)].prepared.source.ground();
                 }
-                // A cancel that came meanwhile would be forgotten as the first statement starts.
+                // A cancel or a timeout that came meanwhile would be forgotten as the first statement starts.
                 match env.connection.check() {
-                    Err(error @ baton_transactions::Error::Canceled) => {
+                    Err(error @ (Error::Canceled | Error::StatementTimeout)) => {
                         if pipeline[0].control().is_some() {
                             self.block.status = TransactionStatus::InTransaction;
                         }

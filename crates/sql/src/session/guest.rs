@@ -18,7 +18,7 @@ use super::errand::{Order, Output, Raw, Step};
 use super::output::Sink;
 use super::portal::{Prepared, decode};
 use super::{Conversation, Outcome, Session, Stop};
-use crate::engine::{Engine, Service};
+use crate::engine::{Engine, Service, Turnstile};
 use crate::environment::Environment;
 use crate::settings::Settings;
 use crate::{Client, Disconnected, Reply, Request, TransactionStatus};
@@ -38,8 +38,11 @@ struct Lodge {
 /// Serves this worker's share of the errands, for as long as the life lasts.
 pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) {
     let lodge = Rc::new(RefCell::new(Lodge::default()));
+    // Guests don't queue behind this node's own clients, or a busy home would hold up all nodes.
+    let turnstile = Arc::new(Turnstile::default());
     loop {
         let errand = service.database.next_errand().await;
+        turnstile.pass().await;
         let guest = lodge.borrow_mut().guests.pop();
         let guest =
             guest.unwrap_or_else(|| Environment::new(&Session::guest(&engine).0, service.clone()));

@@ -359,7 +359,11 @@ impl<'c> Conversation<'c> {
                 _ => Poll::Pending,
             }
         })
-        .await
+        .await?;
+        if self.block.is_idle() {
+            self.state.engine.worker().turnstile.pass().await;
+        }
+        Ok(())
     }
 
     fn is_dismissed(&self) -> bool {

@@ -25,7 +25,6 @@ const ENTRIES: usize = 1 << 13;
 pub struct HotLeaf {
     uses: u32,
     pub(super) id: BlockId,
-    pub(super) is_edge: bool,
 }
 
 /// Each leaf has one place, which it shares with others. Races lose a count now and then.
@@ -101,7 +100,7 @@ impl Database {
         let leaf = self.forest().guess_leaf(tree, key)?;
         let mode = if for_write { Mode::Exclusive } else { Mode::Shared };
         let uses = self.count_use(leaf, leaf, mode)?;
-        Some(HotLeaf { uses, id: leaf, is_edge: false })
+        Some(HotLeaf { uses, id: leaf })
     }
 
     /// The same for a new key, which counts only if it goes to the tree's edge.
@@ -109,7 +108,7 @@ impl Database {
         let leaf = self.forest().guess_leaf(tree, key);
         let leaf = leaf.filter(|_| leaf == self.forest().guess_last_leaf(tree))?;
         let uses = self.count_use(tree.root, leaf, Mode::Exclusive)?;
-        Some(HotLeaf { uses, id: tree.root, is_edge: true })
+        Some(HotLeaf { uses, id: tree.root })
     }
 
     /// Counts a use of `leaf` under the address `id`, and returns the uses if it is contended.

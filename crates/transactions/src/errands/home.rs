@@ -45,11 +45,8 @@ pub struct Errand {
 impl Node {
     pub(crate) fn receive_errand(&self, origin: LifeId, number: u64, dispatch: Dispatch) {
         self.note_contended(dispatch.leaf);
-        // One worker takes all of a leaf's errands, which then never wait for each other's pins.
-        // Those of an edge share no row, and are too many for one worker.
         let workers = baton_host::workers_for_clients();
-        let choice = if dispatch.is_edge { number } else { dispatch.leaf.0 };
-        let worker = workers.start + choice as usize % workers.len();
+        let worker = workers.start + number as usize % workers.len();
         let inbox = &self.errands.home.inboxes[worker];
         let arrival = (origin, number, dispatch);
         if inbox.update(|inbox| inbox.as_mut().map(|inbox| inbox.push_back(arrival))).is_none() {

@@ -7,12 +7,14 @@
 //! without reading them.
 //!
 //! - `heat`: which leaves are contended, and where their homes are.
+//! - `lanes`: how many may be under way.
 //! - `origin`: sending an errand, and learning what became of it.
 //! - `home`: receiving one, and answering.
 //! - `receipts`: the rows that tell of an errand's commit once either party is dead.
 
 pub mod heat;
 pub mod home;
+mod lanes;
 pub mod origin;
 pub mod receipts;
 
@@ -26,7 +28,6 @@ use crate::Xid;
 pub struct Dispatch {
     /// The leaf that it was sent for.
     leaf: BlockId,
-    is_edge: bool,
     /// `None` if it only reads.
     stub: Option<Stub>,
     request: Bytes,
@@ -52,10 +53,17 @@ pub enum Delivery {
     Declined(Bytes),
 }
 
-#[derive(Default)]
 pub struct Errands {
     heat: heat::Table,
+    lanes: lanes::Lanes,
     places: origin::Places,
     pub(crate) home: home::Home,
     receipts: receipts::Receipts,
+}
+
+impl Errands {
+    pub fn new(under_way: u32) -> Self {
+        let (heat, places, home, receipts) = Default::default();
+        Self { heat, lanes: lanes::Lanes::new(under_way), places, home, receipts }
+    }
 }

@@ -17,7 +17,7 @@ use crate::database::Node;
 use crate::peers::{Answer, Message};
 use crate::spans::Writes;
 use crate::watched::Watched;
-use crate::{Connection, Result};
+use crate::{Connection, Error, Result};
 
 /// The places for receipts that this life has at each home.
 #[derive(Default)]
@@ -94,8 +94,8 @@ impl Connection {
         self.0.advisory.borrow().is_empty()
     }
 
-    /// Has the leaf's home run a transaction for this connection, which has none open. Nothing
-    /// interrupts the wait, and the future must be run to its end.
+    /// Has the leaf's home run a transaction for this connection, which has none open. Once it has
+    /// been sent nothing interrupts the wait, and the future must be run to its end.
     pub async fn send_errand(
         &self,
         leaf: HotLeaf,
@@ -104,13 +104,19 @@ impl Connection {
         writes: bool,
     ) -> Result<Delivery, OutcomeUnknown> {
         let (node, declined) = (self.node(), Delivery::Declined(Bytes::new()));
+        let members = node.config.errands_under_way.min(node.life.view().members.len() as u32);
+        let entering = self.interruptible(node.errands.lanes.enter(leaf.id, writes, members));
+        let Ok(Some(turn)) = entering.await else { return Ok(declined) };
         let deliver = async |stub| {
-            let delivering = node
-                .deliver(home, Dispatch { leaf: leaf.id, is_edge: leaf.is_edge, stub, request });
+            let delivering = node.deliver(home, Dispatch { leaf: leaf.id, stub, request });
             // The home's round trip makes the reply true. This one keeps a node that can't reach
             // storage from serving through the others, and costs no time.
             let confirmed = try_join(delivering, node.pipeline.snapshot());
-            node.life.until_ended(confirmed).await?.map(|(delivery, _)| delivery)
+            let (delivery, _) = node.life.until_ended(confirmed).await??;
+            if !matches!(delivery, Delivery::Declined(_)) {
+                turn.note_served();
+            }
+            Ok::<_, Error>(delivery)
         };
         if !writes {
             return Ok(deliver(None).await.unwrap_or(declined));

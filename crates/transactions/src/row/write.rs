@@ -224,8 +224,10 @@ impl<'a> Attempt<'a> {
             {
                 return Ok(leaf);
             }
-            known.filter(|_| hurries).inspect(|&id| node.cache.hurry(id));
-            node.forest().write(tree, key).await
+            match hurries {
+                true => Box::pin(node.forest().write_first(tree, key)).await,
+                false => node.forest().write(tree, key).await,
+            }
         };
         let leaf = connection.interruptible(pinning).await??;
         self.leaf = Some(leaf.block().id());

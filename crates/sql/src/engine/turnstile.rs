@@ -1,0 +1,36 @@
+//! Lets only a few new transactions start in each turn of a worker's loop.
+//!
+//! A block's hop between nodes takes several turns. If every ready client began its work at once, a
+//! turn on a busy worker would last tens of milliseconds, and every node would wait that long for
+//! the blocks that are here. So work that is under way goes first, and overload queues here.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use tokio::sync::Semaphore;
+
+const PER_TURN: usize = 4;
+
+pub(crate) struct Turnstile {
+    room: Semaphore,
+    passed: AtomicUsize,
+}
+
+impl Default for Turnstile {
+    fn default() -> Self {
+        Self { room: Semaphore::new(PER_TURN), passed: AtomicUsize::new(0) }
+    }
+}
+
+impl Turnstile {
+    pub async fn pass(self: &Arc<Self>) {
+        self.room.acquire().await.expect("it is never closed").forget();
+        if self.passed.fetch_add(1, Ordering::Relaxed) == 0 {
+            let this = self.clone();
+            // This runs behind all the tasks that are ready now.
+            baton_host::spawn(async move {
+                this.room.add_permits(this.passed.swap(0, Ordering::Relaxed));
+            });
+        }
+    }
+}
