@@ -1,7 +1,8 @@
 //! A loop that has just had work keeps looking for more for a moment, before it sleeps.
 //!
 //! A transaction passes through about ten threads, and waking one costs more than the message that
-//! wakes it. A loop that is still looking needs no waking. An idle process soon sleeps.
+//! wakes it. A loop that is still looking needs no waking. It looks only while two
+//! looks in three would find work, so a lightly loaded process wastes little.
 //!
 //! Between looks it offers its core to other threads. One that takes the offer may keep the core for
 //! milliseconds, whereas a sleeper would be woken ahead of it. So on a crowded machine it sleeps.
@@ -15,17 +16,18 @@ use futures::future::LocalBoxFuture;
 
 /// A little more than a round trip to another process.
 const VIGIL: Duration = Duration::from_micros(200);
+const MOST_HOPE: u8 = 32;
 /// After losing its core for longer than this, a loop keeps no vigil for some times as long.
 const LONG_LOSS: Duration = Duration::from_millis(1);
 const CROWDED_FOR: u32 = 20;
 const LONGEST_CROWDED: Duration = Duration::from_secs(1);
 
-thread_local!(static HAS_WORKED: Cell<bool> = const { Cell::new(false) });
+thread_local!(static WORK_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) });
 
 /// Makes each turn of a task count as work.
 pub async fn noticed(mut task: LocalBoxFuture<'static, ()>) {
     poll_fn(|cx| {
-        HAS_WORKED.set(true);
+        WORK_BEGAN.set(WORK_BEGAN.get().or_else(|| Some(Instant::now())));
         task.as_mut().poll(cx)
     })
     .await;
@@ -34,7 +36,7 @@ pub async fn noticed(mut task: LocalBoxFuture<'static, ()>) {
 /// Runs `tasks`, which is the whole of a loop.
 pub async fn keep<T>(tasks: impl Future<Output = T>) -> T {
     let (mut tasks, now) = (pin!(tasks), Instant::now());
-    let mut vigil = Vigil { ends: now, crowded_until: now };
+    let mut vigil = Vigil { last_work: now, hope: 0, crowded_until: now };
     poll_fn(|cx| {
         let ended = tasks.as_mut().poll(cx);
         if vigil.goes_on() {
@@ -47,22 +49,32 @@ pub async fn keep<T>(tasks: impl Future<Output = T>) -> T {
 }
 
 struct Vigil {
-    ends: Instant,
+    last_work: Instant,
+    /// Rises when work comes within a vigil's time, and falls twice as fast when it doesn't.
+    hope: u8,
     crowded_until: Instant,
 }
 
 impl Vigil {
     fn goes_on(&mut self) -> bool {
         let now = Instant::now();
-        if HAS_WORKED.take() && now >= self.crowded_until {
-            self.ends = now + VIGIL;
-        } else if now < self.ends {
+        let work_began = WORK_BEGAN.take();
+        if let Some(began) = work_began {
+            self.hope = match began - self.last_work < VIGIL {
+                true => MOST_HOPE.min(self.hope + 1),
+                false => self.hope.saturating_sub(2),
+            };
+            self.last_work = now;
+        }
+        let is_worthwhile = self.hope > MOST_HOPE / 2 && now >= self.crowded_until;
+        let goes_on = is_worthwhile && now - self.last_work < VIGIL;
+        if goes_on && work_began.is_none() {
             std::thread::yield_now();
             let lost = now.elapsed();
             if lost > LONG_LOSS {
                 self.crowded_until = now + (lost * CROWDED_FOR).min(LONGEST_CROWDED);
             }
         }
-        now < self.ends
+        goes_on
     }
 }
