@@ -1,8 +1,8 @@
 //! A loop that has just had work keeps looking for more for a moment, before it sleeps.
 //!
 //! A transaction passes through about ten threads, and waking one costs more than the message that
-//! wakes it. A loop that is still looking needs no waking. It looks only while two
-//! looks in three would find work, so a lightly loaded process wastes little.
+//! wakes it. A loop that is still looking needs no waking. It looks only while that
+//! finds work more often than not, so a lightly loaded process wastes little.
 //!
 //! Between looks it offers its core to other threads. One that takes the offer may keep the core for
 //! milliseconds, whereas a sleeper would be woken ahead of it. So on a crowded machine it sleeps.
@@ -50,7 +50,7 @@ pub async fn keep<T>(tasks: impl Future<Output = T>) -> T {
 
 struct Vigil {
     last_work: Instant,
-    /// Rises when work comes within a vigil's time, and falls twice as fast when it doesn't.
+    /// Rises when work comes within a vigil's time, and falls when it doesn't.
     hope: u8,
     crowded_until: Instant,
 }
@@ -62,7 +62,7 @@ impl Vigil {
         if let Some(began) = work_began {
             self.hope = match began - self.last_work < VIGIL {
                 true => MOST_HOPE.min(self.hope + 1),
-                false => self.hope.saturating_sub(2),
+                false => self.hope.saturating_sub(1),
             };
             self.last_work = now;
         }
