@@ -86,7 +86,7 @@ impl<B: Deref<Target = [u8]>> Node<B> {
         self.entry(index).1
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn entry(&self, index: usize) -> (&[u8], &[u8]) {
         assert!(index < self.len(), "entry {index} of {}", self.len());
         let cell = &self.0[self.cell(FENCES + index)];

@@ -13,6 +13,7 @@ use crate::node::{Node, Place, Target};
 use crate::{Forest, Leaf, Result, Tree};
 
 const MAX_READ_AHEAD: usize = 64;
+const CACHE_LINE: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -87,6 +88,11 @@ impl Scan {
         }
         self.read_ahead();
         let leaf = self.read().await?;
+        if self.leaves_read > 0 {
+            // Touching every cache line at once is far quicker than missing each in its turn.
+            let lines = leaf.block().iter().step_by(CACHE_LINE);
+            std::hint::black_box(lines.fold(0, |all, byte| all | byte));
+        }
         self.leaves_read += 1;
         let end = self.end.as_deref();
         let entries = leaf.position(&self.start)..end.map_or(leaf.len(), |end| leaf.position(end));

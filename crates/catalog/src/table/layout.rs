@@ -50,7 +50,7 @@ pub(super) fn decode(table: &Table, bytes: &[u8], wanted: Wanted) -> Result<Vec<
 }
 
 /// Sets the wanted columns of `row`, and leaves the others alone.
-#[inline]
+#[inline(always)]
 pub(super) fn decode_into(
     table: &Table,
     bytes: &[u8],

@@ -136,7 +136,7 @@ impl Scan {
 
     /// [`Self::next_into`] at a small part of its cost, if the next row is at hand. Returns its key,
     /// which [`Self::key`] will not have. After `None`, the scan has not moved.
-    #[inline]
+    #[inline(always)]
     pub fn next_at_hand(&mut self, row: &mut [Value]) -> Result<Option<&[u8]>> {
         if self.lookups.is_some() {
             return Ok(None);

@@ -34,7 +34,7 @@ impl<'a> Cx<'a> {
     }
 
     /// For conditions that are known not to wait.
-    #[inline]
+    #[inline(always)]
     pub(super) fn holds_now(self, conditions: &[Expr]) -> Result<bool> {
         for condition in conditions {
             if !self.eval_now(condition)?.is_true() {

@@ -174,7 +174,7 @@ impl Reader {
     }
 
     /// The common case of [`Self::pick`]: the newest version is stamped, and old enough.
-    #[inline]
+    #[inline(always)]
     pub fn pick_settled(&mut self, stored: &[u8]) -> Option<Settled> {
         let settled = Settled::knowing(stored, self.last_commit);
         let settled = settled.filter(|settled| settled.at <= self.viewpoint.as_of)?;

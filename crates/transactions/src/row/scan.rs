@@ -77,7 +77,7 @@ impl Statement {
 impl Scan {
     /// [`Self::next`] at a small part of its cost, if the next entry is a settled row in the leaf in
     /// hand. Otherwise `None`, and the scan has not moved.
-    #[inline]
+    #[inline(always)]
     pub fn next_at_hand(&mut self) -> Option<Entry<'_>> {
         let mut rest = self.entries.clone();
         let index = self.direction.take(&mut rest)?;

@@ -163,6 +163,12 @@ fn read_integer(payload: &[u8]) -> Option<i64> {
     (payload.len() <= 8).then_some(number)
 }
 
+#[inline(always)]
+fn read_small_numeric(payload: &[u8]) -> Option<Numeric> {
+    let (scale, coefficient) = payload.split_first()?;
+    Some(Numeric::new(read_integer(coefficient)?.into(), (*scale).into()))
+}
+
 #[inline]
 fn read_text(payload: &[u8]) -> Option<Text> {
     std::str::from_utf8(payload).ok().map(Text::from)
@@ -179,7 +185,7 @@ impl<'a> Fields<'a> {
     }
 
     /// The next field's kind and payload.
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<(u8, &'a [u8])> {
         let tag = *self.0.split_off_first()?;
         let mut length = usize::from(tag % LENGTHS);
@@ -234,10 +240,7 @@ fn read_value(kind: u8, payload: &[u8], room: usize) -> Option<Value> {
         NULL => Value::Null,
         BOOL => Value::Bool(!payload.is_empty()),
         INT => Value::Int(read_integer(payload)?),
-        SMALL_NUMERIC => {
-            let (scale, coefficient) = payload.split_first()?;
-            Numeric::new(read_integer(coefficient)?.into(), (*scale).into()).into()
-        }
+        SMALL_NUMERIC => read_small_numeric(payload)?.into(),
         TEXT => Value::Text(read_text(payload)?),
         BPCHAR => Value::Bpchar(read_text(payload)?),
         TIMESTAMP => Value::Timestamp(read_integer(payload)?),
@@ -287,7 +290,7 @@ fn damaged() -> SqlError {
 
 /// Sets `out[i]` for each stored column `i < out.len()` for which `wanted(i)`, leaving the rest.
 /// Returns how many of `out`'s columns the row has: those beyond were added after it was written.
-#[inline]
+#[inline(always)]
 pub fn decode_row(
     bytes: &[u8],
     wanted: impl Fn(usize) -> bool,
@@ -304,6 +307,9 @@ pub fn decode_row(
             // A scan meets the same kinds row after row, and this spares building a whole value.
             Value::Int(number) if kind == INT => {
                 *number = read_integer(payload).ok_or_else(damaged)?;
+            }
+            Value::Numeric(number) if kind == SMALL_NUMERIC => {
+                *number = read_small_numeric(payload).ok_or_else(damaged)?;
             }
             _ => *slot = read_value(kind, payload, MAX_DEPTH).ok_or_else(damaged)?,
         }
