@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use baton_cache::{BlockMut, Cache, Config};
 use baton_host::{random_u64, spawn_on, timeout, yield_now};
-use baton_model::BlockId;
+use baton_membership::{Membership, Timing};
+use baton_model::{BlockId, NodeId};
+use baton_testbed::BUCKETS;
 use tokio::sync::oneshot;
 
 use crate::{BLOCK_SIZE, counter, increment};
@@ -45,8 +47,13 @@ fn threads_of_two_nodes_lose_no_change() {
         let storage = baton_testbed::storage(&path, "127.0.0.1:0", BLOCK_SIZE).await;
         let mut caches = Vec::new();
         for id in 1..=2 {
-            let config = Config::tiny(BLOCK_SIZE, 30);
-            let (life, cache) = baton_testbed::join(id, &storage, "127.0.0.1:0", config).await;
+            let secret = baton_testbed::secret();
+            let config = baton_membership::Config::new(NodeId(id), &storage, "127.0.0.1:0", secret);
+            // A busy machine must not pass for a fault.
+            let timing = Timing { silence: Duration::from_secs(5) };
+            let config = baton_membership::Config { timing, buckets: BUCKETS, ..config };
+            let life = Membership::start(config).await.unwrap().join().await;
+            let cache = Cache::start(&life, Config::tiny(BLOCK_SIZE, 30));
             life.start();
             caches.push(cache);
         }
