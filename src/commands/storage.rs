@@ -29,8 +29,12 @@ pub struct Options {
     threads: Option<usize>,
 }
 
+pub fn default_cache() -> u64 {
+    (memory::available() / 8).min(6 << 30)
+}
+
 pub fn run(options: Options) -> Result<()> {
-    let bytes = options.cache.unwrap_or_else(|| (memory::available() / 8).min(6 << 30)) as usize;
+    let bytes = options.cache.unwrap_or_else(default_cache) as usize;
     let config = ServerConfig {
         mirrors: options.mirrors,
         sole_survivor: options.sole_survivor,

@@ -142,6 +142,7 @@ impl Plan {
             Process::start(name, log, &arguments, &environment)
         };
         let mut processes = Vec::new();
+        let share = (super::storage::default_cache() / self.storage.len() as u64).max(8 << 20);
         for (number, address) in (1..).zip(&self.storage) {
             // The first keeps its name, so that a database with one server can grow.
             let name = if number == 1 { "storage".into() } else { format!("storage {number}") };
@@ -149,7 +150,7 @@ impl Plan {
                 1 => String::new(),
                 _ => format!(" --mirrors {storage}"),
             };
-            let words = format!("storage --listen {address}{mirrors} --dir");
+            let words = format!("storage --listen {address}{mirrors} --cache {share} --dir");
             let data = match number {
                 1 => self.folder.database(),
                 _ => self.folder.path(&name.replace(' ', "")),

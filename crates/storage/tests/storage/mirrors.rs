@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use baton_model::BlockId;
+use baton_model::{BlockId, Lsn};
 use baton_simhost::{Delay, DiskImage, Machine};
 use baton_storage::{Error, MirrorState, Session};
 
 use crate::load::{Load, passes};
-use crate::rig::{BLOCK_SIZE, Rig, Set, admit, flush_staging, in_sync, page, pause, states};
+use crate::rig::{
+    BLOCK_SIZE, Rig, Set, admit, flush_staging, in_sync, next_view, page, pause, states,
+};
 
 /// Far below every timeout, so that nothing can have waited for the faulty mirror.
 const NO_WAIT: Duration = Duration::from_millis(100);
@@ -83,6 +85,34 @@ fn one_mirror_confirms_nothing_until_another_is_back() {
         assert!(load.operations() > before + 100);
         assert_eq!(storage.trouble(), None);
         load.finish().await;
+    });
+}
+
+#[test]
+fn a_life_that_one_mirror_sealed_in_vain_is_served_there_again() {
+    baton_simhost::run(1, async {
+        let (Set([a, b, c]), storage) = Set::start().await;
+        let session = admit(&storage).await;
+        let life = session.life();
+        // Only a hears of the wish to evict the life, and it can tell nobody.
+        [b.machine, c.machine].iter().for_each(|&other| a.machine.link_to(other).cut_both_ways());
+        let local = a.clone();
+        let _hopeless = a.machine.call(async move {
+            let storage = local.connect().await;
+            storage
+                .swap_view(next_view(&storage.roster().view, |view| view.members.clear()), &[])
+                .await
+        });
+        pause(100).await;
+        admit(&storage).await;
+        assert!(storage.roster().view.has(life));
+
+        b.machine.kill();
+        let mut append = Box::pin(session.append(Lsn(0), "held up".into()));
+        assert!(baton_host::timeout(Duration::from_millis(500), &mut append).await.is_err());
+        baton_simhost::heal_network();
+        assert_eq!(append.await, Ok(()));
+        assert_eq!(baton_simhost::times_reached("storage-unseals-a-life"), 1);
     });
 }
 
@@ -227,7 +257,7 @@ fn a_block_that_is_damaged_on_two_mirrors_is_reported() {
         session.write_blocks(vec![page(1, 9)]).await.unwrap();
         flush_staging(&session, 2).await;
         pause(1000).await;
-        session.trim(baton_model::Lsn(0)).await.unwrap();
+        session.trim(Lsn(0)).await.unwrap();
         for rig in &set.0[..2] {
             rig.flip_bit_in("blocks", page(1, 9).body());
             rig.restart();
