@@ -57,8 +57,8 @@ public final class Pay {
       String xid = null;
       try (Connection db = connect()) {
         db.setAutoCommit(false);
-        run(db, "INSERT INTO ledger VALUES (?, ?, ?)", payer, payee, amount);
-        String change = "UPDATE accounts SET balance = balance + ? WHERE id = ?";
+        run(db, "INSERT INTO payments VALUES (?, ?, ?)", payer, payee, amount);
+        String change = "UPDATE wallets SET balance = balance + ? WHERE id = ?";
         run(db, change, -amount, payer);
         run(db, change, amount, payee);
         xid = run(db, "SELECT pg_current_xact_id()::text");

@@ -59,8 +59,8 @@ def pay(payer: int, payee: int, amount: int) -> None:
         try:
             with session() as db:
                 db.execute("BEGIN")
-                db.execute("INSERT INTO ledger VALUES (%s, %s, %s)", [payer, payee, amount])
-                change = "UPDATE accounts SET balance = balance + %s WHERE id = %s"
+                db.execute("INSERT INTO payments VALUES (%s, %s, %s)", [payer, payee, amount])
+                change = "UPDATE wallets SET balance = balance + %s WHERE id = %s"
                 db.execute(change, [-amount, payer])
                 db.execute(change, [amount, payee])
                 [(xid,)] = db.execute("SELECT pg_current_xact_id()::text").fetchall()

@@ -60,9 +60,9 @@ async fn pay(cluster: &Config, payer: i64, payee: i64, amount: i64) -> Result<()
         let mut xid: Option<String> = None;
         let transfer = async |db: &Client| {
             db.batch_execute("BEGIN").await?;
-            db.execute("INSERT INTO ledger VALUES ($1, $2, $3)", &[&payer, &payee, &amount])
+            db.execute("INSERT INTO payments VALUES ($1, $2, $3)", &[&payer, &payee, &amount])
                 .await?;
-            let change = "UPDATE accounts SET balance = balance + $1 WHERE id = $2";
+            let change = "UPDATE wallets SET balance = balance + $1 WHERE id = $2";
             db.execute(change, &[&-amount, &payer]).await?;
             db.execute(change, &[&amount, &payee]).await?;
             xid = db.query_one("SELECT pg_current_xact_id()::text", &[]).await?.get(0);

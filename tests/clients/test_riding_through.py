@@ -107,7 +107,7 @@ def pay(program: list[str], nodes: list[Node]) -> str:
 
 
 def check_paid_once(bank: list[Node], trap: Trap, payment: Callable[[], str]) -> None:
-    bank[0].psql("DELETE FROM ledger; UPDATE accounts SET balance = 2000 - 1000 * id")
+    bank[0].psql("DELETE FROM payments; UPDATE wallets SET balance = 2000 - 1000 * id")
     try:
         said = payment()
     finally:
@@ -116,7 +116,7 @@ def check_paid_once(bank: list[Node], trap: Trap, payment: Callable[[], str]) ->
     # A frozen node has now woken, and has done whatever it was going to do.
     eventually(lambda: bank[0].answers("SELECT count(*) FROM baton_nodes", "3"))
     eventually(lambda: all(node.answers("SELECT 1", "1") for node in bank))
-    books = "TABLE ledger; SELECT balance FROM accounts ORDER BY id"
+    books = "TABLE payments; SELECT balance FROM wallets ORDER BY id"
     assert [node.psql(books) for node in bank] == ["1|2|25\n975\n25\n"] * len(bank)
 
 
