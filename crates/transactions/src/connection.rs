@@ -14,10 +14,10 @@ use baton_host::Instant;
 
 use crate::commit::pipeline::{Dependency, Snapshot};
 use crate::commit::writers::{Phase, Writer};
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
-use crate::session::{Canceller, Session, SessionId};
+use crate::session::{ConnectionHandle, Session, SessionId};
 use crate::{AdvisoryKey, AdvisoryMode, Database, Error, Isolation, Result, Transaction, Xid};
 
 /// How many operations a connection runs before it lets its worker's other tasks have a turn.
@@ -99,7 +99,7 @@ impl Connection {
         &self.0.database
     }
 
-    pub(crate) fn node(&self) -> &Arc<Node> {
+    pub(crate) fn node(&self) -> &Arc<NodeState> {
         &self.0.database.0
     }
 
@@ -125,8 +125,8 @@ impl Connection {
         self.0.timeouts.set(timeouts);
     }
 
-    pub fn canceller(&self) -> Canceller {
-        Canceller(self.0.session.clone())
+    pub fn handle(&self) -> ConnectionHandle {
+        ConnectionHandle(self.0.session.clone())
     }
 
     /// Call this before any reply that shows data or an error about data, even after a rollback

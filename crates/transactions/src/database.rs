@@ -111,7 +111,8 @@ impl Config {
     }
 }
 
-pub struct Node {
+/// What all of one life's connections share.
+pub struct NodeState {
     pub id: LifeId,
     pub life: Arc<Life>,
     pub cache: Cache,
@@ -135,7 +136,7 @@ pub struct Node {
     row_serials: Mutex<(Range, Portions)>,
 }
 
-impl Node {
+impl NodeState {
     pub fn forest(&self) -> &Forest {
         self.forest.get().expect("the database is open")
     }
@@ -183,13 +184,13 @@ impl Node {
 
 /// One life's transactions. Clones share it.
 #[derive(Clone)]
-pub struct Database(pub(crate) Arc<Node>);
+pub struct Database(pub(crate) Arc<NodeState>);
 
 impl Database {
     /// Call this before the life starts, and [`Self::open`] after.
     pub fn start(life: &Arc<Life>, cache: &Cache, config: Config) -> Self {
         assert!(cache.body_size() >= MIN_BODY_SIZE, "blocks must have at least 512 bytes");
-        let node = Arc::new(Node {
+        let node = Arc::new(NodeState {
             id: life.id(),
             life: life.clone(),
             cache: cache.clone(),

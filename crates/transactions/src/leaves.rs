@@ -4,7 +4,7 @@ use baton_cache::Linger;
 use baton_model::BlockId;
 use baton_tree::{LeafMut, Tree};
 
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::gather::Gathering;
 
 const MAX_KEPT: usize = 16;
@@ -66,7 +66,7 @@ impl Leaves {
     }
 }
 
-impl Node {
+impl NodeState {
     /// Pins a block if it is here and is the leaf of `key`, even if another node has asked for it.
     pub async fn resume(&self, id: BlockId, tree: Tree, key: &[u8]) -> Option<LeafMut<'_>> {
         self.forest().as_leaf(tree, self.cache.resume(id).await?, key)

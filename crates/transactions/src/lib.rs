@@ -53,7 +53,7 @@ pub use locks::tables::SchemaVersion;
 pub use observe::{HotRow, Lock, LockWait, Lockable};
 pub use row::scan::{Entry, Scan};
 pub use sequences::{Sequence, SequenceState};
-pub use session::Canceller;
+pub use session::ConnectionHandle;
 pub use statement::Statement;
 pub use statistics::Statistics;
 pub use terms::*;

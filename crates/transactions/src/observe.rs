@@ -17,7 +17,7 @@ use crate::locks::deadlock::Party;
 use crate::locks::mode::Mode;
 use crate::peers::{Answer, Question};
 use crate::row::cell::Cell;
-use crate::{AdvisoryKey, Canceller, Connection, Database, Result, Transaction, Xid};
+use crate::{AdvisoryKey, Connection, ConnectionHandle, Database, Result, Transaction, Xid};
 
 const SAMPLE: u64 = 16;
 
@@ -105,7 +105,7 @@ impl LockWait {
     }
 }
 
-impl Canceller {
+impl ConnectionHandle {
     /// Names the connection within the cluster.
     pub fn connection(&self) -> u64 {
         self.0.id.0
@@ -147,7 +147,7 @@ impl Connection {
         self.node().row_heat.count((tree.id, key), || (tree.id, key.into()), events);
     }
 
-    /// The [`Canceller::connection`] that a wait is for, unless that has let go by now.
+    /// The [`ConnectionHandle::connection`] that a wait is for, unless that has let go by now.
     pub async fn blocker(&self, wait: &LockWait) -> Result<Option<u64>> {
         let answer = self.node().ask(wait.party.life(), Question::Behind(wait.party));
         Ok(match self.interruptible(answer).await?? {

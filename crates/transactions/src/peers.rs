@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::commit::status::{Inquiry, Report};
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::errands::{Delivery, Dispatch};
 use crate::locks::deadlock::{Edge, Party};
 use crate::locks::mode::Mode;
@@ -75,7 +75,7 @@ impl Drop for Pending<'_> {
     }
 }
 
-impl Node {
+impl NodeState {
     pub fn tell(&self, to: LifeId, message: &Message) {
         self.life.send(to, Channel::Transactions, message);
     }

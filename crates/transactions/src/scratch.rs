@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::commit::outcomes;
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::row::history;
 use crate::watched::Watched;
 use crate::{Error, Result};
@@ -108,7 +108,7 @@ impl Scratch {
     }
 }
 
-impl Node {
+impl NodeState {
     /// Keeps spare scratch blocks locked here, for as long as the life lasts.
     pub async fn stock_scratch(&self) -> Result<()> {
         let scratch = &self.scratch;

@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use parking_lot::RwLock;
 
 use crate::database::system::SEQUENCES;
-use crate::database::{Config, Node};
+use crate::database::{Config, NodeState};
 use crate::peers::Question;
 use crate::portions::{Portions, Range};
 use crate::watched::Watched;
@@ -130,7 +130,7 @@ impl Stock {
     }
 }
 
-impl Node {
+impl NodeState {
     /// Changes a sequence's stored state, and returns once the change is durable.
     async fn update_sequence<T>(
         &self,

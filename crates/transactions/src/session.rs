@@ -56,11 +56,11 @@ impl Sessions {
     }
 }
 
-/// Cancels what a connection is doing, from any thread.
+/// Shows or cancels what a connection is doing, from any thread.
 #[derive(Clone)]
-pub struct Canceller(pub(crate) Arc<Session>);
+pub struct ConnectionHandle(pub(crate) Arc<Session>);
 
-impl Canceller {
+impl ConnectionHandle {
     pub fn cancel(&self) {
         self.0.canceled.store(true, Ordering::Release);
         self.0.interrupted.notify_waiters();

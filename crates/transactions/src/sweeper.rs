@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::commit::knowledge::{Knowledge, LATEST};
-use crate::database::{Config, Node, system};
+use crate::database::{Config, NodeState, system};
 use crate::row::cell::Cell;
 use crate::row::tidy::{Litter, revision};
 use crate::spans::{Span, Spans, Writes};
@@ -124,7 +124,7 @@ impl Sweeper {
     }
 }
 
-impl Node {
+impl NodeState {
     /// A chore that fails is left to the vacuum, and only the end of the life stops the sweeper.
     pub fn carry_on(&self, result: Result<()>) -> Result<()> {
         match result {

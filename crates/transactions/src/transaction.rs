@@ -9,7 +9,7 @@ use baton_tree::{LeafMut, Tree};
 
 use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::{Phase, Writer};
-use crate::database::{Node, system};
+use crate::database::{NodeState, system};
 use crate::row::cell::{self, Step};
 use crate::row::own::{Boundaries, Shelf};
 use crate::row::tidy::Litter;
@@ -129,7 +129,7 @@ impl Transaction {
         &self.0.connection
     }
 
-    pub(crate) fn node(&self) -> &Arc<Node> {
+    pub(crate) fn node(&self) -> &Arc<NodeState> {
         self.0.connection.node()
     }
 

@@ -11,7 +11,7 @@ use baton_tree::{Run, Tree};
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::database::system::OWNED_TREES;
 use crate::row::cell::{Author, Body, Kind, Step, Version};
 use crate::row::fit::{MAX_VALUE, max_inline};
@@ -108,7 +108,7 @@ impl Loader {
     }
 }
 
-impl Node {
+impl NodeState {
     /// Drops those of some trees that are not owned. Their creators must have ended.
     pub async fn drop_unowned(self: &Arc<Self>, trees: &[Tree]) -> Result<()> {
         for &tree in trees {

@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
-use crate::database::{Node, system};
+use crate::database::{NodeState, system};
 use crate::row::cell::Cell;
 use crate::spans::Span;
 use crate::{Error, Result, Transaction, Xid};
@@ -60,7 +60,7 @@ impl Transaction {
     }
 }
 
-impl Node {
+impl NodeState {
     pub async fn vacuum_when_asked(&self) -> Result<()> {
         loop {
             self.vacuum.wanted.notified().await;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use baton_model::NodeId;
-use baton_transactions::{Canceller, Lock, LockWait};
+use baton_transactions::{ConnectionHandle, Lock, LockWait};
 use baton_values::Oid;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -53,7 +53,7 @@ pub(crate) struct Handle {
     pub key: CancelKey,
     /// Woken by a signal, and by the end of a life.
     pub waker: AtomicWaker,
-    pub canceller: Mutex<Option<Canceller>>,
+    pub canceller: Mutex<Option<ConnectionHandle>>,
     pub activity: Mutex<Activity>,
     signal: AtomicU8,
 }

@@ -116,7 +116,7 @@ impl Environment {
     pub fn new(session: &Rc<SessionState>, service: Arc<Service>) -> Rc<Self> {
         let connection = service.database.connect();
         connection.set_user(session.handle.activity.lock().role);
-        *session.handle.canceller.lock() = Some(connection.canceller());
+        *session.handle.canceller.lock() = Some(connection.handle());
         let (deferred, consulted, queried, last_read, applied, listing) = Default::default();
         Rc::new(Self {
             session: session.clone(),

@@ -24,7 +24,7 @@ pub struct Cluster(baton_testbed::Cluster);
 pub struct Node {
     pub machine: Machine,
     pub engine: Arc<Engine>,
-    life: Arc<Mutex<Option<Arc<Life>>>>,
+    life: Arc<Mutex<Option<(Arc<Life>, Database)>>>,
 }
 
 impl Cluster {
@@ -66,7 +66,7 @@ impl Node {
         let database = Database::start(&life, &cache, baton_transactions::Config::default());
         let attached = self.engine.attach(&life, &cache, &database);
         life.start();
-        *self.life.lock() = Some(life.clone());
+        *self.life.lock() = Some((life.clone(), database.clone()));
         if database.open().await.is_ok() {
             attached.serve().await.expect("the catalog opens");
         }
@@ -74,8 +74,13 @@ impl Node {
     }
 
     pub async fn end_life(&self) {
-        let life = self.life.lock().clone().expect("the node has a life");
+        let (life, _) = self.life.lock().clone().expect("the node has a life");
         self.machine.call(async move { life.end("a test ended it") }).await;
+    }
+
+    /// How many errands its present life has sent.
+    pub fn errands(&self) -> u64 {
+        self.life.lock().as_ref().expect("the node has a life").1.statistics().errands
     }
 
     pub async fn check_indexes(&self) -> Vec<String> {

@@ -3,6 +3,7 @@
 mod across_nodes;
 mod concurrent_ddl;
 mod copy;
+mod errands;
 mod harness;
 mod lives;
 mod observing;

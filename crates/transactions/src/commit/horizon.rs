@@ -10,7 +10,7 @@ use baton_model::{HashMap, LifeId, Timestamp};
 use parking_lot::Mutex;
 
 use crate::Result;
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::peers::Message;
 
 #[derive(Default)]
@@ -29,7 +29,7 @@ impl Horizon {
     }
 }
 
-impl Node {
+impl NodeState {
     /// Gossips and advances the horizon until the life ends. An idle cluster falls silent.
     pub async fn advance_horizon(&self) -> Result<()> {
         let mut told = None;

@@ -10,7 +10,7 @@ use crate::commit::outcomes::Verdict;
 use crate::commit::pipeline::{Dependency, Ticket};
 use crate::commit::status::{Inquiry, Report};
 use crate::commit::writers::Phase;
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::{Result, Xid};
 
 /// Stands for "now" where a snapshot's timestamp is expected.
@@ -68,7 +68,7 @@ impl From<Report> for Standing {
     }
 }
 
-impl Node {
+impl NodeState {
     /// What this node's memory tells a reader at `as_of`.
     pub fn standing(&self, xid: Xid, as_of: Timestamp) -> Standing {
         match self.writers.phase(xid) {
@@ -95,7 +95,7 @@ impl Knowledge {
         Self { as_of, known: HashMap::default(), commits: 0 }
     }
 
-    pub fn look(&mut self, node: &Node, own: Option<Xid>, xid: Xid) -> Standing {
+    pub fn look(&mut self, node: &NodeState, own: Option<Xid>, xid: Xid) -> Standing {
         if own == Some(xid) {
             return Standing::Own;
         }
@@ -121,7 +121,7 @@ impl Knowledge {
     }
 
     /// Finds out about all of those at once.
-    pub async fn learn(&mut self, node: &Node) -> Result<()> {
+    pub async fn learn(&mut self, node: &NodeState) -> Result<()> {
         let inquiry = Inquiry::AsOf(self.as_of);
         let ask = async |xid| Ok::<_, crate::Error>((xid, node.inquire(xid, inquiry).await?));
         for (xid, report) in try_join_all(self.unknown().map(ask)).await? {
@@ -140,7 +140,7 @@ impl Knowledge {
     }
 
     /// Forgets what is free to look up again and may have changed.
-    pub fn refresh(&mut self, node: &Node) {
+    pub fn refresh(&mut self, node: &NodeState) {
         self.known.retain(|xid, standing| match standing {
             Standing::Unknown | Standing::Queued(..) => false,
             Standing::Open => xid.life() != node.id,

@@ -13,7 +13,7 @@ use baton_cache::{BlockMut, Mode};
 use baton_model::{BlockId, LifeId, Lsn, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::scratch::{self, Purpose, get_u64, patiently, put_u64};
 use crate::{Result, Xid};
 
@@ -74,7 +74,7 @@ impl Place {
     }
 }
 
-impl Node {
+impl NodeState {
     /// Reads the outcome of a transaction that can no longer commit: one of this life's that has
     /// ended, or one of a fenced life.
     pub async fn read_outcome(&self, xid: Xid) -> Result<Verdict> {
@@ -115,7 +115,7 @@ impl Node {
 
 /// Writes this life's commit records. There is one, and only the commit pipeline uses it.
 pub struct Recorder<'n> {
-    node: &'n Node,
+    node: &'n NodeState,
     /// The timestamp block and highest timestamp of each open group, by its first ID.
     open: BTreeMap<Xid, (BlockId, Timestamp)>,
     /// The outcome blocks below this number have been asked for.
@@ -123,7 +123,7 @@ pub struct Recorder<'n> {
 }
 
 impl<'n> Recorder<'n> {
-    pub fn new(node: &'n Node) -> Self {
+    pub fn new(node: &'n NodeState) -> Self {
         let mut recorder = Self { node, open: BTreeMap::new(), asked: 0 };
         recorder.lock_ahead(0);
         recorder

@@ -25,7 +25,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::commit::knowledge::LATEST;
 use crate::commit::outcomes::{Recorder, Verdict};
 use crate::commit::writers::{Phase, Writer};
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::spans::Writes;
 use crate::watched::Watched;
 use crate::{CommitError, Error, Result};
@@ -168,7 +168,7 @@ impl Pipeline {
     }
 }
 
-impl Node {
+impl NodeState {
     /// Commits a transaction, and returns once that is durable. Nothing can interrupt it.
     pub async fn commit(&self, writer: Arc<Writer>, writes: Writes) -> Result<(), CommitError> {
         let (xid, pipeline) = (writer.xid, &self.pipeline);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::outcomes::Verdict;
 use crate::commit::writers::{Phase, Progress};
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::peers::{Answer, Question};
 use crate::{Connection, Error, Result, Xid};
 
@@ -66,7 +66,7 @@ impl Inquiry {
     }
 }
 
-impl Node {
+impl NodeState {
     pub async fn inquire(&self, xid: Xid, inquiry: Inquiry) -> Result<Report> {
         let report = match self.ask(xid.life(), Question::Status(xid, inquiry)).await? {
             Some(Answer::Status(report)) => report,

@@ -16,7 +16,7 @@ use baton_model::{BlockId, LifeId};
 use baton_tree::Tree;
 
 use crate::Database;
-use crate::database::Node;
+use crate::database::NodeState;
 
 const ENTRIES: usize = 1 << 13;
 
@@ -61,7 +61,7 @@ impl Entry {
     }
 }
 
-impl Node {
+impl NodeState {
     /// Changes the leaf's entry and returns it, unless a busier leaf has the place.
     fn change_heat(&self, leaf: BlockId, change: impl FnOnce(&mut Entry)) -> Option<Entry> {
         let (table, length) = (&self.errands.heat, self.config.heat_period.as_millis() as u64);

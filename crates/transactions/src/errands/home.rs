@@ -10,7 +10,7 @@ use baton_model::{HashMap, LifeId};
 use bytes::Bytes;
 
 use super::{Delivery, Dispatch, Stub};
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::peers::{Answer, Message};
 use crate::watched::Watched;
 use crate::{Database, Error, Result, Transaction};
@@ -34,7 +34,7 @@ type Arrival = (LifeId, u64, Dispatch);
 
 /// An errand at its home. One that is dropped unanswered must be followed by the end of the life.
 pub struct Errand {
-    node: Arc<Node>,
+    node: Arc<NodeState>,
     origin: LifeId,
     number: u64,
     stub: Option<Stub>,
@@ -42,7 +42,7 @@ pub struct Errand {
     pub request: Bytes,
 }
 
-impl Node {
+impl NodeState {
     pub(crate) fn receive_errand(&self, origin: LifeId, number: u64, dispatch: Dispatch) {
         self.note_contended(dispatch.leaf);
         let workers = baton_host::workers_for_clients();

@@ -13,7 +13,7 @@ use futures::future::try_join;
 use super::heat::HotLeaf;
 use super::{Delivery, Dispatch, Stub};
 use crate::commit::writers::{Phase, Writer};
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::peers::{Answer, Message};
 use crate::spans::Writes;
 use crate::watched::Watched;
@@ -33,7 +33,7 @@ struct AtHome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OutcomeUnknown;
 
-impl Node {
+impl NodeState {
     /// `None` if the home is dead, so that none is taken after [`Self::finish_errands_to`].
     fn take_place(&self, home: LifeId) -> Option<u32> {
         let mut places = self.errands.places.0.lock();

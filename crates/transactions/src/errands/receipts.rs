@@ -19,7 +19,7 @@ use futures::future::try_join_all;
 use tokio::sync::{Mutex, OnceCell};
 
 use super::Stub;
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::database::system::RECEIPT_TREES;
 use crate::peers::Question;
 use crate::{
@@ -57,7 +57,7 @@ async fn commit(statement: &Statement) -> Result<()> {
     })
 }
 
-impl Node {
+impl NodeState {
     /// One in a transaction of the node's own.
     pub(crate) fn own_statement(self: &Arc<Self>) -> Statement {
         Database(self.clone()).connect().begin(Isolation::ReadCommitted).statement()

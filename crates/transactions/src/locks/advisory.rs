@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::writers::Writer;
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::database::system::ADVISORY_LOCKS;
 use crate::row::write::{Edit, Expects, Request};
 use crate::spans::Span;
@@ -49,7 +49,7 @@ pub struct Held {
 }
 
 impl Held {
-    pub fn release(self, node: &Node, key: AdvisoryKey) {
+    pub fn release(self, node: &NodeState, key: AdvisoryKey) {
         node.writers.abort(&self.writer);
         node.sweeper.sweep_soon([Span::point(ADVISORY_LOCKS, &key.encode())]);
     }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::status::{Inquiry, Report};
 use crate::commit::writers::{Phase, Progress};
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::locks::tables::User;
 use crate::peers::{Answer, Question};
 use crate::session::{Session, SessionId};
@@ -77,7 +77,7 @@ impl Drop for Waiting<'_> {
     }
 }
 
-impl Node {
+impl NodeState {
     /// Waits until a transaction has let go, or its count of releases is not `seen`.
     pub async fn released(&self, xid: Xid, seen: u64) -> Result<Report> {
         let Some(writer) = self.writers.get(xid) else {

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::knowledge::Standing;
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::database::system::TABLE_LOCKS;
 use crate::locks::deadlock::{Awaited, Party};
 use crate::locks::mode::{Mode, Modes};
@@ -49,7 +49,7 @@ pub struct User {
     serial: u64,
 }
 
-impl Node {
+impl NodeState {
     pub fn users(&self, table: u64, mode: Mode) -> Vec<User> {
         let mut users = Vec::new();
         for session in self.sessions.all() {

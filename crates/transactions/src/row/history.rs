@@ -9,7 +9,7 @@ use baton_model::{BlockId, Timestamp};
 use baton_tree::{Tree, TreeId};
 use parking_lot::Mutex;
 
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::row::cell::{Cell, Kind, Spill};
 use crate::row::fields::{Input, put_bytes};
 use crate::scratch::{self, Purpose};
@@ -28,7 +28,7 @@ struct Filling {
     expiry: Timestamp,
 }
 
-impl Node {
+impl NodeState {
     /// Moves the versions below `last_kept`, which is stamped, to a version block. It never waits.
     /// If it returns false, call [`Self::ready_history`] and try again.
     pub fn spill(&self, tree: Tree, cell: &mut Cell<'_>, last_kept: usize) -> bool {
@@ -128,7 +128,7 @@ fn next_chunk<'a>(input: &mut Input<'a>) -> Option<(Tree, &'a [u8])> {
 
 /// Frees the values in overflow that an expired scratch block refers to. The life that spilled them
 /// has done so, unless it died first.
-pub fn free_overflows(node: &Node, block: &[u8]) -> Result<()> {
+pub fn free_overflows(node: &NodeState, block: &[u8]) -> Result<()> {
     if Purpose::Versions.is(block) {
         let mut input = Input(&block[scratch::HEADER..]);
         while let Some((tree, stored)) = next_chunk(&mut input) {

@@ -10,7 +10,7 @@ use futures::FutureExt;
 
 use crate::commit::knowledge::{Knowledge, LATEST, Standing};
 use crate::commit::pipeline::Dependency;
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::row::cell::{Author, Body, Cell, Kind, Settled, Spill, Step};
 use crate::row::history::chunk_at;
 use crate::{Error, Result, Row, Transaction, Xid};
@@ -51,7 +51,7 @@ impl<'a> Picked<'a> {
         Picked { kind: version.kind, at: version.stamp(), body }
     }
 
-    pub async fn value(self, node: &Node, tree: Tree) -> Result<Cow<'a, [u8]>> {
+    pub async fn value(self, node: &NodeState, tree: Tree) -> Result<Cow<'a, [u8]>> {
         match self.body {
             Body::Whole(value) => Ok(value),
             Body::Overflow(id) => {
@@ -272,7 +272,7 @@ impl Reader {
     }
 }
 
-impl Node {
+impl NodeState {
     /// Shows `is_last` each spilled version, the newest first, until it returns true.
     pub async fn walk_history(
         &self,

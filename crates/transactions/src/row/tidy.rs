@@ -6,7 +6,7 @@ use baton_model::Timestamp;
 use baton_tree::{LeafMut, OverflowId, Tree};
 
 use crate::commit::knowledge::Standing;
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::row::cell::{Author, Cell, Settled};
 use crate::spans::Span;
 use crate::{Result, Xid};
@@ -75,7 +75,7 @@ impl Cell<'_> {
     }
 }
 
-impl Node {
+impl NodeState {
     /// Stores a cell's new form, or removes the key if that is empty. False if there is no room.
     pub fn store(
         &self,

@@ -15,7 +15,7 @@ use futures::FutureExt;
 use crate::commit::knowledge::{Knowledge, LATEST};
 use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::Phase;
-use crate::database::Node;
+use crate::database::NodeState;
 use crate::gather::Gathering;
 use crate::locks::deadlock::{Awaited, Party};
 use crate::locks::gate::Place;
@@ -125,7 +125,7 @@ pub enum Next {
 
 pub struct Attempt<'a> {
     pub transaction: &'a Transaction,
-    pub node: &'a Arc<Node>,
+    pub node: &'a Arc<NodeState>,
     pub request: Request<'a>,
     pub knowledge: Knowledge,
     pub place: Option<Place<'a>>,

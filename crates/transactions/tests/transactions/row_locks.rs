@@ -223,7 +223,7 @@ fn every_wait_ends_on_a_cancel_or_a_timeout() {
         assert_eq!(holder.add(1, 1).await, WRITTEN);
         let waiting = waiter.add(1, 1).blocks().await;
         let behind = last.add(1, 1).blocks().await;
-        waiter.connection.canceller().cancel();
+        waiter.connection.handle().cancel();
         assert_eq!(waiting.await, Err(Error::Canceled));
         waiter.rollback();
         let limited = waiter.run(async |statement, tree| {

@@ -1,0 +1,144 @@
+//! A pipeline that runs on another node gives its client just what it would have got from its own.
+
+use baton_sql::Request;
+
+use crate::harness::*;
+
+const PAY: &str = "UPDATE account SET balance = balance - $1 WHERE id = 1 RETURNING *";
+
+struct Stage {
+    /// A session of the node that is not the row's home.
+    origin: Connection,
+    origin_node: Node,
+    /// A superuser's session at the row's home.
+    home: Connection,
+}
+
+fn call(statement: &str, params: &[&str]) -> [Request; 3] {
+    [bind("", statement, params), Request::DescribePortal(bytes("")), execute("", 0)]
+}
+
+async fn pay(session: &mut Connection, amount: &str) -> Vec<String> {
+    session.exchange(call("pay", &[amount]).into_iter().chain([Request::Sync])).await
+}
+
+impl Stage {
+    async fn new() -> Self {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let mut sessions = [nodes[0].connect().await, nodes[1].connect().await];
+        let schema = "
+            CREATE TABLE account (id int PRIMARY KEY, balance int CHECK (balance >= 0));
+            CREATE TABLE entry (id bigserial PRIMARY KEY, at timestamptz);
+            INSERT INTO account VALUES (1, 100)";
+        sessions[0].run(schema).await;
+        for session in &mut sessions {
+            session.exchange([parse("pay", PAY), Request::Sync]).await;
+        }
+        for turn in 0..20 {
+            pay(&mut sessions[turn % 2], "0").await;
+        }
+        let origin = nodes.iter().position(|node| node.errands() > 0).expect("one sends errands");
+        let origin_node = nodes[origin].clone();
+        sessions.swap(0, origin);
+        let [origin, home] = sessions;
+        Self { origin, origin_node, home }
+    }
+
+    /// Runs unnamed statements after a payment of nothing, and checks that an errand was sent.
+    async fn beside_a_payment(&mut self, statements: &[&str]) -> String {
+        for sql in statements {
+            self.origin.exchange([parse("", sql), Request::Sync]).await;
+        }
+        let before = self.origin_node.errands();
+        self.origin.send(call("pay", &["0"]).into_iter().chain(pipeline(statements)));
+        let answer = self.origin.answer().await;
+        assert_eq!(self.origin_node.errands(), before + 1, "{statements:?}");
+        answer.trim_start_matches("1|100, UPDATE 1, ").to_owned()
+    }
+}
+
+fn story(tell: impl AsyncFnOnce(Stage) + 'static) {
+    baton_simhost::run(1, async move { tell(Stage::new().await).await });
+}
+
+#[test]
+fn the_replies_are_those_of_the_home_itself() {
+    story(async |mut stage| {
+        for amount in ["0", "1000", "many"] {
+            assert_eq!(pay(&mut stage.origin, amount).await, pay(&mut stage.home, amount).await);
+        }
+        for (name, sql) in [("begin", "BEGIN"), ("commit", "COMMIT")] {
+            for session in [&mut stage.origin, &mut stage.home] {
+                session.exchange([parse(name, sql), Request::Sync]).await;
+            }
+        }
+        for (amount, ending) in [("0", "<ready>"), ("1000", "<ready failed>")] {
+            let block = || {
+                let calls = [call("begin", &[]), call("pay", &[amount]), call("commit", &[])];
+                calls.into_iter().flatten().chain([Request::Sync])
+            };
+            let before = stage.origin_node.errands();
+            let replies = stage.origin.exchange(block()).await;
+            assert_eq!(replies, stage.home.exchange(block()).await);
+            assert_eq!(replies.last().unwrap(), ending);
+            assert_eq!(stage.origin_node.errands(), before + 1);
+        }
+    });
+}
+
+#[test]
+fn the_sessions_settings_and_sequences_follow_it() {
+    story(async |mut stage| {
+        stage.origin.run("SET TIME ZONE 'Asia/Tokyo'").await;
+        let insert = "INSERT INTO entry (at) SELECT to_timestamp(balance) FROM account RETURNING *";
+        let answer = stage.beside_a_payment(&[insert]).await;
+        let (id, rest) = answer.split_once('|').unwrap();
+        assert_eq!(rest, "1970-01-01 09:01:40+09, INSERT 0 1");
+        assert_eq!(stage.origin.ask("SELECT lastval()").await, format!("{id}, SELECT 1"));
+    });
+}
+
+#[test]
+fn what_only_its_own_node_knows_is_answered_there() {
+    story(async |mut stage| {
+        let own = stage.origin.ask("SELECT baton_node_id()").await;
+        assert_eq!(stage.beside_a_payment(&["SELECT baton_node_id()"]).await, own);
+    });
+}
+
+#[test]
+fn it_has_the_privileges_of_its_sender() {
+    story(async |mut stage| {
+        stage.home.run("CREATE ROLE clerk; GRANT SELECT, UPDATE ON account TO clerk").await;
+        stage.origin.run("SET ROLE clerk").await;
+        assert_eq!(stage.beside_a_payment(&["SELECT current_user"]).await, "clerk, SELECT 1");
+        stage.home.run("REVOKE UPDATE ON account FROM clerk").await;
+        assert!(pay(&mut stage.origin, "1").await.contains(&"ERROR:  42501".into()));
+        assert_eq!(stage.home.ask("SELECT balance FROM account").await, "100, SELECT 1");
+    });
+}
+
+#[test]
+fn a_statement_whose_columns_have_changed_is_refused() {
+    story(async |mut stage| {
+        stage.home.run("ALTER TABLE account ADD note text").await;
+        for _ in 0..2 {
+            assert!(pay(&mut stage.origin, "1").await.contains(&"ERROR:  0A000".into()));
+        }
+        assert_eq!(stage.home.ask("SELECT balance FROM account").await, "100, SELECT 1");
+    });
+}
+
+#[test]
+fn a_long_wait_ends_on_its_own_node() {
+    story(async |mut stage| {
+        stage.home.run("BEGIN; UPDATE account SET balance = 50 WHERE id = 1").await;
+        stage.origin.send(call("pay", &["1"]).into_iter().chain([Request::Sync]));
+        baton_host::sleep(std::time::Duration::from_secs(3)).await;
+        let waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        assert_eq!(stage.home.ask(waiting).await, "1, SELECT 1");
+        stage.home.run("COMMIT").await;
+        assert_eq!(stage.origin.answer().await, "1|49, UPDATE 1");
+    });
+}
