@@ -25,6 +25,6 @@ a few milliseconds. One sick node must not evict healthy ones, and a split must 
   waited for ever. Random faults found this at one seed in 600. A joiner now asks again whenever the
   roster doesn't list it.
 
-**Left as it is.** With two members, one node's word is half, so a reset connection evicts one of
-them. Asking storage first would put a wait on the path of every real crash, and the eviction is
-safe.
+**A reset connection.** With two members, one node's word is half, so a reset once evicted one of
+them. Asking storage first would put a wait on the path of every real crash. Now a link counts as
+closed only when a new connection fails too. A dead process refuses it within one round trip.
