@@ -80,7 +80,7 @@ of clients queued for one block. A post also pinned the child, which kept a busy
 ## Second: errands
 
 With Zipf keys, the k-th leaf has to leave its home only when a transaction also needs a hotter one. At 60,000 a second that is at most about 25 times a second for
-any k, where the hottest leaf is used 1,800 times. With errands all but switched off, the baton's row above fell from 47,000 to 20,000.
+any k, where the hottest leaf is used 1,800 times. With an early form of the baton, all but switching errands off took 2,000 connections from 47,000 a second to 20,000.
 
 The hazard was rule 19. These were weighed for learning the outcome when one party dies:
 
