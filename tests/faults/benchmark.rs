@@ -26,3 +26,16 @@ fn the_books_are_correct_after_a_kill_a_freeze_and_a_cold_start() {
     assert_eq!(faults[0]["phases"][0]["name"], "detect and fence");
     assert!(read("failover.svg").contains("detect and fence"));
 }
+
+#[test]
+fn the_books_are_correct_after_a_kill_with_everything_encrypted() {
+    let _turn = ONE_AT_A_TIME.lock();
+    let folder = tempfile::tempdir().unwrap();
+    let arguments = "bench failover --accounts 2000 --rate 200 --connections 30 --cache 16MiB \
+                     --node-threads 1 --warmup 0 --repeat 1 --down 0.5";
+    let mut command = Command::new(env!("CARGO_BIN_EXE_baton"));
+    command.args(arguments.split_whitespace()).env("BATON_ENCRYPT_LOOPBACK", "1");
+    let output = command.current_dir(&folder).output().unwrap();
+    let is_correct = String::from_utf8_lossy(&output.stdout).contains("\nbooks: correct\n");
+    assert!(output.status.success() && is_correct, "{output:?}");
+}

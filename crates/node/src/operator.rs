@@ -24,8 +24,21 @@ enum Question {
 pub enum OperatorError {
     #[error(transparent)]
     Wire(#[from] WireError),
-    #[error("{0}")]
-    Refused(String),
+    #[error(transparent)]
+    Unfinished(#[from] Unfinished),
+}
+
+/// Why a node could not finish a check.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Unfinished {
+    #[error("it is not serving")]
+    NotServing,
+    #[error("it was evicted during the check")]
+    Evicted,
+    #[error("it could not read the trees: {0}")]
+    Trees(String),
+    #[error("it could not read the indexes: {0}")]
+    Indexes(String),
 }
 
 /// The result of a check of the trees, the free space and the indexes.
@@ -40,7 +53,7 @@ pub struct Findings {
 
 /// Has the node whose peer port is `peer` check the whole database.
 pub async fn check(peer: &str, secret: &Secret) -> Result<Findings, OperatorError> {
-    ask::<Result<_, String>>(peer, secret, Question::Check).await?.map_err(OperatorError::Refused)
+    Ok(ask::<Result<_, Unfinished>>(peer, secret, Question::Check).await??)
 }
 
 pub(crate) async fn report(peer: &str, secret: &Secret) -> Result<Report, WireError> {
@@ -74,14 +87,15 @@ async fn answer(state: Arc<State>, sender: Sender, mut receiver: Receiver) {
     sender.drained(0).await;
 }
 
-async fn check_here(state: &State) -> Result<Findings, String> {
-    let parts = state.current().filter(|_| state.is_serving()).ok_or("it is not serving")?;
-    let trees = parts.database.forest().check().await.map_err(|error| error.to_string())?;
+async fn check_here(state: &State) -> Result<Findings, Unfinished> {
+    let parts = state.current().filter(|_| state.is_serving()).ok_or(Unfinished::NotServing)?;
+    let trees = parts.database.forest().check().await;
+    let trees = trees.map_err(|error| Unfinished::Trees(error.to_string()))?;
     let mut problems: Vec<_> = trees.problems.iter().map(ToString::to_string).collect();
-    problems
-        .extend(baton_sql::check_indexes(&state.engine).await.map_err(|error| error.to_string())?);
+    let of_indexes = baton_sql::check_indexes(&state.engine).await;
+    problems.extend(of_indexes.map_err(|error| Unfinished::Indexes(error.to_string()))?);
     if parts.life.is_ended() {
-        return Err("it was evicted during the check".into());
+        return Err(Unfinished::Evicted);
     }
     problems.truncate(MOST_PROBLEMS);
     let (tree_blocks, free_blocks) = (trees.leaves + trees.inner_blocks, trees.free_blocks);

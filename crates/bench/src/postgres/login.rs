@@ -68,7 +68,12 @@ impl Servers {
         let uses_tls = self.uses_tls.load(Relaxed);
         match self.log_in(host, uses_tls).await {
             Err(refusal) if !uses_tls && self.may_use_tls && refusal.has_code(&["28000"]) => {
-                let connection = self.log_in(host, true).await.map_err(|_| refusal)?;
+                // A node that is only starting, or has just died, is worth another try.
+                let telling = |second: Failure| match second {
+                    Failure::Unexpected(_) => refusal,
+                    second => second,
+                };
+                let connection = self.log_in(host, true).await.map_err(telling)?;
                 self.uses_tls.store(true, Relaxed);
                 Ok(connection)
             }
