@@ -73,8 +73,12 @@ impl Reports {
         }
     }
 
+    /// Also speaks for the recoveries that a later view ended before they were counted.
     pub(super) fn count_locks(&mut self, locks: usize) {
-        if let Some((_, report)) = self.recent.back_mut() {
+        for (age, (_, report)) in self.recent.iter_mut().rev().enumerate() {
+            if age > 0 && report.locks_total > 0 {
+                return;
+            }
             report.locks_total = locks as u64;
         }
     }
