@@ -1,6 +1,7 @@
 //! A transaction's private state, from its beginning through savepoints to its end.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use baton_tree::{LeafMut, Tree};
 use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::{Phase, Writer};
 use crate::database::{NodeState, system};
+use crate::locks::advisory::{AdvisoryKey, AdvisoryMode, Held};
 use crate::row::cell::{self, Step};
 use crate::row::own::{Boundaries, Shelf};
 use crate::row::tidy::Litter;
@@ -40,13 +42,15 @@ pub struct State {
     pub trees: RefCell<Vec<Tree>>,
     pub loaded: RefCell<Vec<Tree>>,
     dropped_sequences: RefCell<Vec<(Step, u64)>>,
+    /// The advisory locks that it took before it wrote, each with a number of its connection's.
+    pub advisory: RefCell<BTreeMap<(AdvisoryKey, AdvisoryMode), (u64, Held)>>,
 }
 
 /// Dropping it releases it.
 pub struct Savepoint {
     transaction: Transaction,
     step: Step,
-    /// Weak table locks with a higher number were taken after it.
+    /// Weak table locks and held advisory locks with a higher number were taken after it.
     serial: u64,
 }
 
@@ -57,6 +61,13 @@ impl Drop for Savepoint {
 }
 
 impl State {
+    fn unlock_keys_since(&self, serial: u64) {
+        let mut locks = self.advisory.borrow_mut();
+        for ((key, _), (_, held)) in locks.extract_if(.., |_, (taken, _)| *taken >= serial) {
+            held.release(self.connection.node(), key);
+        }
+    }
+
     /// Lets go of everything. It aborts the transaction unless that has a place in the log.
     fn end(&self) {
         if self.ended.replace(true) {
@@ -77,6 +88,7 @@ impl State {
             self.trees.take().into_iter().for_each(|tree| node.sweeper.check_tree(tree));
         }
         self.snapshot.take();
+        self.unlock_keys_since(0);
         connection
             .session
             .tables
@@ -107,6 +119,7 @@ impl Transaction {
             trees: RefCell::default(),
             loaded: RefCell::default(),
             dropped_sequences: RefCell::default(),
+            advisory: RefCell::default(),
         }))
     }
 
@@ -262,6 +275,7 @@ impl Transaction {
         self.check_running()?;
         let (Some(writer), step) = (self.0.writer.get(), savepoint.step) else {
             self.unlock_tables_since(savepoint.serial);
+            self.0.unlock_keys_since(savepoint.serial);
             return Ok(());
         };
         let unfinished = Unfinished(&self.0);
@@ -273,6 +287,7 @@ impl Transaction {
         }
         self.0.dropped_sequences.borrow_mut().retain(|&(dropped, _)| dropped < step);
         self.unlock_tables_since(savepoint.serial);
+        self.0.unlock_keys_since(savepoint.serial);
         self.forget_schema_versions();
         writer.release_some();
         std::mem::forget(unfinished);

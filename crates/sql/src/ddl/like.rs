@@ -45,17 +45,17 @@ impl Draft<'_> {
             column::admit_type(env, &new).await?;
             column::push(&mut self.table.columns, new)?;
             let at = self.table.columns.len() - 1;
-            match old.default {
+            let part = match old.identity() {
+                Some(_) => "IDENTITY",
+                None if old.is_generated() => "GENERATED",
+                None => "DEFAULTS",
+            };
+            match old.default.clone().filter(|_| model.gives(part)) {
                 Some(ColumnDefault::Sequence { sequence, identity: identity @ Some(_) }) => {
-                    if model.gives("IDENTITY") {
-                        let options = self.options_of(sequence).await?;
-                        self.give_sequence(at, identity, &options).await?;
-                    }
+                    let options = self.options_of(sequence).await?;
+                    self.give_sequence(at, identity, &options).await?;
                 }
-                _ if model.gives(if old.is_generated() { "GENERATED" } else { "DEFAULTS" }) => {
-                    self.table.columns[at].default.clone_from(&old.default);
-                }
-                _ => {}
+                default => self.table.columns[at].default = default,
             }
         }
         Ok(model)

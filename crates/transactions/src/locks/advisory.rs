@@ -1,7 +1,8 @@
 //! Advisory locks, as lockers in the cells of a system tree.
 //!
 //! A session-level lock belongs to a transaction of its own that never commits. Unlocking aborts
-//! that transaction, which needs no block, and so does the death of its node.
+//! that transaction, which needs no block, and so does the death of its node. A transaction that has not
+//! written takes its locks in the same way, so that if it never does, its commit needs no flush.
 
 use std::sync::Arc;
 
@@ -42,7 +43,7 @@ impl AdvisoryKey {
     }
 }
 
-/// A session-level lock, and how many times it has been taken.
+/// A lock with a transaction of its own, and how many times it has been taken.
 pub struct Held {
     writer: Arc<Writer>,
     count: u64,
@@ -63,6 +64,20 @@ impl Transaction {
         mode: AdvisoryMode,
         wait: Wait,
     ) -> Result<bool> {
+        self.check_running()?;
+        if self.xid_if_assigned().is_some() {
+            return self.lock_key(key, mode, wait).await;
+        }
+        self.connection().note_data();
+        if self.0.advisory.borrow().contains_key(&(key, mode)) {
+            return Ok(true);
+        }
+        let Some(held) = self.connection().hold(key, mode, wait).await? else { return Ok(false) };
+        self.0.advisory.borrow_mut().insert((key, mode), (self.connection().next_serial(), held));
+        Ok(true)
+    }
+
+    async fn lock_key(&self, key: AdvisoryKey, mode: AdvisoryMode, wait: Wait) -> Result<bool> {
         let lock = match mode {
             AdvisoryMode::Shared => RowLock::Share,
             AdvisoryMode::Exclusive => RowLock::Update,
@@ -88,13 +103,15 @@ impl Connection {
             held.count += 1;
             return Ok(true);
         }
+        let Some(held) = self.hold(key, mode, wait).await? else { return Ok(false) };
+        self.0.advisory.borrow_mut().insert((key, mode), held);
+        Ok(true)
+    }
+
+    async fn hold(&self, key: AdvisoryKey, mode: AdvisoryMode, wait: Wait) -> Result<Option<Held>> {
         let holder = Transaction::holder(self.clone());
-        let is_locked = holder.advisory_lock(key, mode, wait).await?;
-        if is_locked {
-            let held = Held { writer: holder.into_writer(), count: 1 };
-            self.0.advisory.borrow_mut().insert((key, mode), held);
-        }
-        Ok(is_locked)
+        let is_locked = holder.lock_key(key, mode, wait).await?;
+        Ok(is_locked.then(|| Held { writer: holder.into_writer(), count: 1 }))
     }
 
     /// False if the connection doesn't hold that lock.
