@@ -53,7 +53,7 @@ impl Cache {
             if done % count.div_ceil(STEPS) == 0 || done == count {
                 baton_host::sleep_until(start + period * done as u32 / count as u32).await;
             }
-            self.0.writes.short().await;
+            self.room_to_write().await;
         }
         needed
     }

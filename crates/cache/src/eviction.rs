@@ -49,6 +49,10 @@ impl Occupancy {
         self.doomed.load(SeqCst) > 0
     }
 
+    pub(crate) fn doomed(&self) -> usize {
+        self.doomed.load(SeqCst)
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.frames() >= self.ceiling
     }

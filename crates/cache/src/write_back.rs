@@ -28,12 +28,6 @@ struct State {
 }
 
 impl WriteQueue {
-    /// Background work waits here before it adds to the queue, which is what bounds it.
-    pub(crate) async fn short(&self) {
-        let is_short = || self.state.lock().pages.len() < BATCH * WRITERS;
-        baton_host::until_true(&self.shorter, is_short).await;
-    }
-
     /// `None` tells the writer to stop.
     fn next_batch(&self) -> Option<(Vec<Page>, Lsn)> {
         let mut state = self.state.lock();
@@ -46,6 +40,17 @@ impl WriteQueue {
 }
 
 impl Cache {
+    /// Background work waits here before it adds to the queue, which is what bounds it.
+    ///
+    /// Eviction does not wait, and keeps the queue long for as long as storage is the bottleneck. So
+    /// background work gets as much of the queue again. Otherwise checkpoints would starve,
+    /// and the log would never be trimmed.
+    pub(crate) async fn room_to_write(&self) {
+        let queue = &self.0.writes;
+        let limit = || BATCH * WRITERS + 2 * self.0.occupancy.doomed();
+        baton_host::until_true(&queue.shorter, || queue.state.lock().pages.len() < limit()).await;
+    }
+
     pub(crate) fn write_back(&self, page: Page, lsn: Lsn) {
         let mut state = self.0.writes.state.lock();
         state.pages.push_back((page, lsn));

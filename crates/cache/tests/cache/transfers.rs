@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use baton_cache::Config;
+use baton_cache::{Cache, Config};
 use baton_model::{BlockId, Version};
 use baton_simhost::run;
+use futures::{StreamExt, stream};
 
 use crate::{BLOCK_SIZE, add, counter, increment, lazy_cluster, on, read, start, stored_version};
 
@@ -156,5 +157,23 @@ fn the_cache_the_locks_and_the_log_stay_bounded() {
                 on(node, async move |_| life.storage().log_extent(life.id()).await).await.unwrap();
             assert!(log.end.0 - log.start.0 < log.end.0 / 2, "the log is {log:?}");
         }
+    });
+}
+
+#[test]
+fn the_log_is_trimmed_while_eviction_keeps_storage_busy() {
+    const BLOCKS: u64 = 80_000;
+    let disk_delay = baton_simhost::Delay::micros(5_000, 10_000);
+    let slow_disk = baton_simhost::Config { disk_delay, ..baton_simhost::Config::new(1) };
+    baton_simhost::run_with(slow_disk, async {
+        let (_cluster, nodes) = start(Config::tiny(BLOCK_SIZE, 8_000), 1).await;
+        let life = nodes[0].life.clone();
+        let load = async move |cache: Cache| {
+            let fill = async |id| _ = increment(&mut cache.write(BlockId(id)).await.unwrap());
+            stream::iter(0..BLOCKS).for_each_concurrent(512, fill).await;
+            life.storage().log_extent(life.id()).await.unwrap()
+        };
+        let log = on(&nodes[0], load).await;
+        assert!(log.start.0 > log.end.0 / 2, "after ten caches' worth, the log is {log:?}");
     });
 }
