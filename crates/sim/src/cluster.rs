@@ -44,6 +44,8 @@ pub struct Cluster {
     pub(crate) disk_has_failed: Cell<bool>,
     /// Bits have flipped in a mirror's blocks, and it has not been seen without damage since.
     pub may_be_rotten: Cell<bool>,
+    /// The mirror that has been given an older folder, until it is whole again.
+    pub(crate) rolled_back: Cell<Option<Machine>>,
     history: RefCell<History>,
     observer: OnceCell<Storage>,
 }
@@ -79,6 +81,7 @@ impl Cluster {
             storage: mirrors[0],
             mirrors: RefCell::new(mirrors),
             may_be_rotten: Cell::new(false),
+            rolled_back: Cell::new(None),
             nodes: (1..=scenario.nodes).map(|id| NodeMachine::new(&format!("node{id}"))).collect(),
             twin: NodeMachine::new("twin"),
             scenario,

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use baton_model::HashMap;
+use baton_simhost::Machine;
 
 use super::{Checker, Verdict, require};
 use crate::cluster::Cluster;
@@ -41,8 +42,11 @@ struct Copies {
 }
 
 impl Copies {
-    fn reach(&mut self, folder: u64, point: u64, quorum: usize) {
-        self.each.insert(folder, point);
+    /// A folder that a fault has rolled back keeps the credit for what it had synced, as a wiped one
+    /// does. That is the loss of one disk out of a majority, which the others make good.
+    fn reach(&mut self, folder: u64, point: u64, quorum: usize, was_rolled_back: bool) {
+        let reached = self.each.entry(folder).or_default();
+        *reached = if was_rolled_back { point.max(*reached) } else { point };
         let mut points: Vec<_> = self.each.values().copied().collect();
         points.sort_unstable();
         self.on_majority =
@@ -90,6 +94,8 @@ impl View {
 #[derive(Default)]
 struct Rules {
     mirrors: usize,
+    /// Whether a fault has given an older folder to the machine that is being observed.
+    speaker_was_rolled_back: bool,
     view: View,
     next_view: View,
     logs: HashMap<u64, Log>,
@@ -100,6 +106,7 @@ pub(crate) fn watch(cluster: &Rc<Cluster>) {
     let (cluster, mut rules) = (cluster.clone(), Rules::default());
     baton_simhost::on_observation(move |name, numbers| {
         tracing::trace!(name, ?numbers);
+        rules.speaker_was_rolled_back = cluster.rolled_back.get() == Some(Machine::current());
         if let Err(violation) = rules.observe(name, numbers) {
             cluster.report(violation);
         }
@@ -115,8 +122,8 @@ impl Rules {
             ("mirrors", &[count]) => self.mirrors = self.mirrors.max(count as usize),
             ("life-served", &[life, folder]) => self.serve(life, folder)?,
             ("log-durable", &[life, end, folder]) => {
-                let quorum = self.quorum();
-                self.logs.entry(life).or_default().durable.reach(folder, end, quorum);
+                let (quorum, log) = (self.quorum(), self.logs.entry(life).or_default());
+                log.durable.reach(folder, end, quorum, self.speaker_was_rolled_back);
             }
             ("log-confirmed", &[life, end]) => self.confirm(life, end)?,
             ("log-trimmed", &[life, end]) => self.forget_log(life, end, Checker::Rule(9))?,
@@ -239,7 +246,7 @@ impl Rules {
     fn store(&mut self, id: u64, version: u64, folder: u64, run: u64) -> Verdict {
         self.has_left(id, version)?;
         let (quorum, block) = (self.quorum(), self.blocks.entry(id).or_default());
-        block.stored.reach(folder, version, quorum);
+        block.stored.reach(folder, version, quorum, self.speaker_was_rolled_back);
         // Between two runs, a mirror's folder may have been replaced by an older copy.
         let last = block.last_write.insert(folder, (run, version));
         let before =

@@ -72,11 +72,13 @@ impl Injector {
                 self.cluster.pace.rush(self.rush).await;
                 sleep(self.a_while()).await;
                 replace_disk(mirror, older);
+                self.cluster.rolled_back.set(Some(mirror));
                 self.last().await;
                 self.cluster.start_storage();
             };
             futures::join!(restore, self.suffer(draw([OF_NODES])));
             self.cluster.mirrors_whole().await;
+            self.cluster.rolled_back.set(None);
         };
         self.harm_a_disk("roll_back_mirror", roll_back).await;
     }
