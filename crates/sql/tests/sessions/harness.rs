@@ -20,11 +20,13 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 pub struct Cluster(baton_testbed::Cluster);
 
+type Lived = (Arc<Life>, Database);
+
 #[derive(Clone)]
 pub struct Node {
     pub machine: Machine,
     pub engine: Arc<Engine>,
-    life: Arc<Mutex<Option<(Arc<Life>, Database)>>>,
+    life: Arc<Mutex<Option<Lived>>>,
 }
 
 impl Cluster {
