@@ -166,8 +166,8 @@ impl Forest {
         target: Target<'_>,
         get: impl AsyncFn(BlockId) -> Result<B, CacheError>,
     ) -> Result<Node<B>> {
-        let mut last_failure = None;
-        loop {
+        let (mut last_failure, mut last_turn, mut most_steps) = (None, None, MOST_FETCHES);
+        'descend: loop {
             let root = Node(self.cache().read_shared(tree.root).await?);
             if !root.is_in(tree.id) {
                 return Err(TreeError::Dropped(tree.id));
@@ -176,7 +176,7 @@ impl Forest {
             // The pointer just followed, as the block that held it and that block's version.
             let mut source = (tree.root, root.0.version());
             drop(root);
-            let mut start = None;
+            let (mut start, mut steps) = (None, 0);
             loop {
                 let sibling = if at > level {
                     let node = Node(self.cache().read_shared(id).await?);
@@ -204,6 +204,15 @@ impl Forest {
                 baton_host::rare!("tree-parent-lacks-a-child");
                 id = sibling.child;
                 self.repair_later(sibling);
+                // A node that is loading makes leaves faster than another can follow, and only their
+                // parent can catch up. If that has got no further, the next walk is longer.
+                steps += 1;
+                if steps == most_steps {
+                    if last_turn.replace(start) == Some(start) {
+                        most_steps *= 2;
+                    }
+                    continue 'descend;
+                }
             }
             baton_host::rare!("tree-descent-overtaken");
             // A merge that overtakes a descent changes the parent. To fail in the same way again

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
 
 use baton_tree::{Direction, Forest, Tree};
 use tokio::sync::oneshot;
@@ -108,4 +109,36 @@ fn on_simulated_threads() {
     for seed in 0..10 {
         baton_simhost::run(seed, churn("/data".into(), seed, 2000));
     }
+}
+
+#[test]
+fn a_writer_at_the_edge_does_not_wait_for_another_nodes_load_to_end() {
+    const TREE: Tree = Tree::system(0);
+    const ROWS: u32 = 40_000;
+    baton_simhost::run(1, async {
+        let cluster = baton_testbed::Cluster::new(512, baton_cache::Config::default());
+        let loader = cluster.start_node(1, |_, _| ()).await;
+        let writer = cluster.start_node(2, |_, _| ()).await;
+        let (loaded, cache) = (Arc::new(AtomicU32::new(0)), loader.cache.clone());
+        let progress = loaded.clone();
+        let load = loader.machine.call(async move {
+            let forest = open(&cache, 0).await;
+            for key in 0..ROWS {
+                forest.put(TREE, &key.to_be_bytes(), &[7; 150]).await.unwrap();
+                if progress.fetch_add(1, Ordering::Relaxed) % 64 == 0 {
+                    baton_host::sleep(Duration::from_micros(500)).await;
+                }
+            }
+        });
+        let write = writer.machine.call(async move {
+            let forest = open(&writer.cache, 1).await;
+            while loaded.load(Ordering::Relaxed) < ROWS / 10 {
+                baton_host::sleep(Duration::from_millis(1)).await;
+            }
+            forest.put(TREE, &u32::MAX.to_be_bytes(), b"last").await.unwrap();
+            loaded.load(Ordering::Relaxed)
+        });
+        let loaded_by_then = futures::join!(load, write).1.unwrap();
+        assert!(loaded_by_then < ROWS / 2, "it waited for {loaded_by_then} rows");
+    });
 }
