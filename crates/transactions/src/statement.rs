@@ -134,10 +134,18 @@ impl Statement {
         Ok(Inserted::Duplicate(duplicate))
     }
 
-    /// Waits until no open transaction has written the row, and neither locks nor reads it.
-    pub async fn outwait_writer(&self, tree: Tree, key: &[u8]) -> Result<()> {
+    /// Waits until no open transaction has written the row, and neither locks nor reads it. Says
+    /// whether it has been changed since the transaction's snapshot, if that has one.
+    pub async fn outwait_writer(&self, tree: Tree, key: &[u8]) -> Result<bool> {
         let request = Request::new(tree, key, Expects::NoRow, RowLock::Update);
-        self.transaction().write(request, |_| Ok(Edit::Leave)).await.map(drop)
+        let (snapshot, mut is_newer) = (self.transaction().snapshot_if_taken(), false);
+        let decide = |base: Option<Base<'_>>| {
+            let origin = base.map(|base| base.origin).zip(snapshot);
+            is_newer = matches!(origin, Some((Origin::Committed(at), taken)) if at > taken);
+            Ok::<_, Error>(Edit::Leave)
+        };
+        self.transaction().write(request, decide).await?;
+        Ok(is_newer)
     }
 
     /// Waits for the row's lock, and does what `decide` says, in one visit to the leaf. `decide`

@@ -3,7 +3,7 @@
 //! Defaults, NOT NULL, CHECK and foreign keys are the caller's business. After an error, part of
 //! a row may have been written, so the statement must be rolled back.
 
-use baton_transactions::{Approach, Change, Duplicate, Found, Inserted, Isolation, Sight, Tree};
+use baton_transactions::{Approach, Change, Duplicate, Found, Inserted, Sight, Tree};
 use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::layout::{self, Entry};
@@ -93,9 +93,6 @@ impl Rows<'_> {
                 true => key.into(),
                 false => layout::read_entry(&entry.key, &value)?.0,
             };
-            // The row may be newer than its entry.
-            let after_snapshot =
-                after_snapshot || tree != table.tree && self.is_after_snapshot(&key).await?;
             return Ok(Some(Conflict { key, already_written, after_snapshot }));
         }
         if !claimed.iter().any(|(tree, _)| *tree == table.tree) {
@@ -107,14 +104,6 @@ impl Rows<'_> {
             }
         }
         Ok(None)
-    }
-
-    async fn is_after_snapshot(&self, key: &[u8]) -> Result<bool> {
-        if self.statement.transaction().isolation() == Isolation::ReadCommitted {
-            return Ok(false);
-        }
-        let row = self.statement.get(self.table.tree, key, Sight::Latest).await.or_sql()?;
-        Ok(row.and_then(|row| row.committed) > Some(self.statement.snapshot().await.or_sql()?))
     }
 
     /// Waits for a row's lock and does what `decide` says, in one visit to its leaf. `decide` gets
@@ -277,8 +266,15 @@ impl Rows<'_> {
         match self.statement.insert(tree, key, value).await.or_sql()? {
             Inserted::Duplicate(other) if tree != self.table.tree => {
                 let row = layout::read_entry(key, &other.value)?.0;
-                Box::pin(self.statement.outwait_writer(self.table.tree, &row)).await.or_sql()?;
-                Box::pin(self.statement.insert(tree, key, value)).await.or_sql()
+                let is_newer = Box::pin(self.statement.outwait_writer(self.table.tree, &row))
+                    .await
+                    .or_sql()?;
+                let mut inserted =
+                    Box::pin(self.statement.insert(tree, key, value)).await.or_sql()?;
+                if let Inserted::Duplicate(other) = &mut inserted {
+                    other.after_snapshot |= is_newer && !other.already_written;
+                }
+                Ok(inserted)
             }
             inserted => Ok(inserted),
         }

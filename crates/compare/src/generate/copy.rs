@@ -64,5 +64,7 @@ impl Generator {
         }
         let sql = format!("COPY {} FROM STDIN{options}", table.name);
         self.statements.push(Statement { input: Some(data), ..Statement::plain(sql) });
+        // This shows what was loaded, and keeps joins from growing to millions of rows.
+        self.command(format!("DELETE FROM {} WHERE id >= 5000 RETURNING *", table.name));
     }
 }

@@ -257,7 +257,7 @@ impl Import<'_> {
         let (column, binary) = (&self.table.columns[at], self.options.layout == Layout::Binary);
         let value = match binary {
             true => parse_binary(self.env, column.ty, field),
-            false => check_utf8(field).and_then(|text| parse_text(self.env, column.ty, text)),
+            false => parse_text(self.env, column.ty, check_utf8(field)?),
         };
         let context = baton_values::CastContext::Assignment;
         value

@@ -27,6 +27,24 @@ impl Draft<'_> {
         contents: Contents,
     ) -> Result<()> {
         let name = constraint.name.as_deref();
+        // PostgreSQL looks at a key's or a check's columns before its name.
+        match &constraint.kind {
+            ConstraintKind::Key { columns, primary, .. } => {
+                positions(&self.table, columns)?;
+                if *primary {
+                    self.require_no_primary_key()?;
+                }
+                if let Some(name) =
+                    name.filter(|name| self.table.indexes.iter().any(|it| it.name == *name))
+                {
+                    return Err(super::name_taken(name));
+                }
+            }
+            ConstraintKind::Check(condition) if name.is_some() => {
+                self.bind(&self.store(condition).await?.1, Purpose::Check, None).await?;
+            }
+            _ => {}
+        }
         name.map_or(Ok(()), |name| self.require_free_constraint_name(name))?;
         let validated = contents == Contents::New || !constraint.not_valid;
         let added = match &constraint.kind {
@@ -133,12 +151,17 @@ impl Draft<'_> {
         self.add_index(index).await
     }
 
-    fn prepare_primary_key(&mut self, index: &Index) -> Result<()> {
+    fn require_no_primary_key(&self) -> Result<()> {
         if self.table.primary_key().is_some() {
             let message =
                 format!("multiple primary keys for table \"{}\" are not allowed", self.table.name);
             return Err(sql_error!(INVALID_TABLE_DEFINITION, "{message}"));
         }
+        Ok(())
+    }
+
+    fn prepare_primary_key(&mut self, index: &Index) -> Result<()> {
+        self.require_no_primary_key()?;
         for column in index.parts.iter().filter_map(IndexPart::column) {
             self.table.columns[column].not_null = true;
         }

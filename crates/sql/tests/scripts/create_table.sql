@@ -150,3 +150,14 @@ UPDATE settings SET replace = top + trim, interval = interval + interval '1 day'
 -- => UPDATE 1
 SELECT top, interval, replace FROM settings format WHERE interval > '1 hour'::interval ORDER BY interval;
 -- => 1|3 days|4
+
+-- A constraint with two faults.
+CREATE TABLE named (k int PRIMARY KEY, v int CONSTRAINT x UNIQUE);
+ALTER TABLE named ADD CONSTRAINT x UNIQUE (missing);
+-- => ERROR:  42703
+ALTER TABLE named ADD CONSTRAINT x CHECK (missing > 0);
+-- => ERROR:  42703
+ALTER TABLE named ADD CONSTRAINT x PRIMARY KEY (v);
+-- => ERROR:  42P16
+ALTER TABLE named ADD CONSTRAINT x UNIQUE (k);
+-- => ERROR:  42P07

@@ -60,7 +60,7 @@ fn an_error_names_its_line_and_column_and_loads_nothing() {
             ("CSV", b"1,a,b\n", "22P04 <COPY t, line 1>"),
             ("CSV", b"1,a\n2,b\r\n", "22P04 <COPY t, line 2>"),
             ("CSV", b"1,\"a\n", "22P04 <COPY t, line 1>"),
-            ("CSV", b"1,\xe9\n", "22021 <COPY t, line 1, column v: \"\u{fffd}\">"),
+            ("CSV", b"1,\xe9\n", "22021 <COPY t, line 1>"),
             ("BINARY", b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\0", "22P04 <COPY t, line 1>"),
         ] {
             assert_eq!(load(session, options, data, 4).await, format!("ERROR:  {error}"));

@@ -239,3 +239,15 @@ fn a_concurrent_index_build_ends_while_rows_keep_coming() {
         assert_eq!(a.ask(indexed).await, "t, SELECT 1");
     });
 }
+
+#[test]
+fn an_upsert_fails_on_a_row_that_is_newer_than_its_entry_and_the_snapshot() {
+    baton_simhost::run(1, async {
+        let [mut a, _, mut beside] = sessions().await;
+        a.run(&format!("BEGIN; {RAISE}")).await;
+        beside.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+        beside.start_waiting("INSERT INTO t VALUES (7, 'a') ON CONFLICT DO NOTHING").await;
+        a.run("COMMIT").await;
+        assert_eq!(beside.answer().await, "ERROR:  40001");
+    });
+}
