@@ -17,44 +17,7 @@ use rustix::process::{Resource, getrlimit};
 struct Counted;
 
 #[global_allocator]
-static ALLOCATOR: Recent = Recent;
-
-/// Hands out a thread's last freed allocation of each size first, which is still in its cache.
-struct Recent;
-
-thread_local!(static BINS: [std::cell::Cell<(*mut u8, usize)>; 257] = const { [const { std::cell::Cell::new((std::ptr::null_mut(), 0)) }; 257] });
-
-fn class(layout: std::alloc::Layout) -> usize {
-    if layout.align() <= 16 && layout.size() <= 8192 { layout.size().div_ceil(32) } else { 0 }
-}
-
-#[allow(unsafe_code)]
-unsafe impl std::alloc::GlobalAlloc for Recent {
-    unsafe fn alloc(&self, layout: std::alloc::Layout) -> *mut u8 {
-        let class = class(layout);
-        if class == 0 {
-            return unsafe { mimalloc::MiMalloc.alloc(layout) };
-        }
-        BINS.with(|bins| match bins[class].get() {
-            (_, 0) => unsafe { libmimalloc_sys::mi_malloc(class * 32).cast() },
-            (top, count) => {
-                bins[class].set((unsafe { *top.cast() }, count - 1));
-                top
-            }
-        })
-    }
-
-    unsafe fn dealloc(&self, ptr: *mut u8, layout: std::alloc::Layout) {
-        let class = class(layout);
-        BINS.with(|bins| match bins[class].get() {
-            (top, count) if class != 0 && count < 128 => {
-                unsafe { *ptr.cast() = top };
-                bins[class].set((ptr, count + 1))
-            }
-            _ => unsafe { libmimalloc_sys::mi_free(ptr.cast()) },
-        })
-    }
-}
+static ALLOCATOR: Counted = Counted;
 
 /// Each thread reports in steps of this size, so that threads seldom touch the shared count.
 const COUNT_STEP: usize = 512 << 10;

@@ -138,7 +138,7 @@ impl Connection {
         self.0.operations.set(0);
         let node = self.node();
         if self.0.proof.get().owed && !baton_host::planted!("rule-17-reply-without-round-trip") {
-            node.life.until_ended(node.snapshot()).await??;
+            node.life.until_ended(node.pipeline.snapshot()).await??;
             self.note_round_trip();
         }
         let dependency = self.0.dependency.get();
@@ -179,7 +179,7 @@ impl Connection {
     }
 
     pub(crate) async fn take_snapshot(&self) -> Result<Arc<Snapshot>> {
-        let snapshot = self.interruptible(self.node().snapshot()).await??;
+        let snapshot = self.interruptible(self.node().pipeline.snapshot()).await??;
         self.note_round_trip();
         Ok(snapshot)
     }

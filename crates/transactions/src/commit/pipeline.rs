@@ -90,8 +90,6 @@ struct Queue {
     floor: Option<Timestamp>,
 }
 
-type Desk = (bool, Vec<oneshot::Sender<Arc<Snapshot>>>);
-
 struct Flush {
     end: Lsn,
     commits: Vec<Commit>,
@@ -103,8 +101,6 @@ pub struct Pipeline {
     work: Notify,
     flushes: Watched<VecDeque<Flush>>,
     durable: Watched<Ticket>,
-    /// For each worker: whether its tick is under way, and who waits for the next.
-    desks: std::sync::OnceLock<Vec<Mutex<Desk>>>,
 }
 
 impl Pipeline {
@@ -173,36 +169,6 @@ impl Pipeline {
 }
 
 impl NodeState {
-    /// A snapshot from this worker's own tick. For timing only: it does not wait for the timestamps
-    /// of commits whose tick is under way.
-    pub async fn snapshot(self: &Arc<Self>) -> Result<Arc<Snapshot>> {
-        let (sender, receiver) = oneshot::channel();
-        let new_desks = || (0..baton_host::workers()).map(|_| Mutex::default()).collect();
-        let was_busy = {
-            let mut desk = self.pipeline.desks.get_or_init(new_desks)[baton_host::worker()].lock();
-            desk.1.push(sender);
-            std::mem::replace(&mut desk.0, true)
-        };
-        if !was_busy {
-            let node = self.clone();
-            self.life.spawn(async move {
-                let desk = &node.pipeline.desks.get().expect("they are made")[baton_host::worker()];
-                loop {
-                    let waiting = std::mem::take(&mut desk.lock().1);
-                    if waiting.is_empty() {
-                        return desk.lock().0 = false;
-                    }
-                    let Ok(ticks) = node.tick(1).await else { return };
-                    let snapshot = Arc::new(Snapshot(ticks.highest().expect("one was asked for")));
-                    let held = (baton_host::now(), Arc::downgrade(&snapshot));
-                    node.pipeline.queue.lock().snapshots.push(held);
-                    waiting.into_iter().for_each(|sender| drop(sender.send(snapshot.clone())));
-                }
-            });
-        }
-        receiver.await.map_err(|_| Error::Evicted)
-    }
-
     /// Commits a transaction, and returns once that is durable. Nothing can interrupt it.
     pub async fn commit(&self, writer: Arc<Writer>, writes: Writes) -> Result<(), CommitError> {
         let (xid, pipeline) = (writer.xid, &self.pipeline);
