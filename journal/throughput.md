@@ -39,8 +39,4 @@ fixes for hot rows, so the gains are not that change's alone.
 Only Ferrowing with 512 clients and hot transfers moved by more than a few percent. The 16-node case
 was not part of this comparison.
 
-## What remains
-
-The top wait is now for the hottest account's leaf, which lingers about 12 ms a visit while pipelines
-gather their other leaves. Ferrowing with 64 clients and select-only are both slower than on
-PostgreSQL; [the performance page](../docs/performance.md) has those figures.
+The later steps are in [hot rows](hot-rows.md) and [where a transaction's time goes](processor-time.md).
