@@ -75,8 +75,8 @@ pub fn available() -> u64 {
 
 /// Prepares the heap for a cache that will grow to `cache_bytes`. Call it before any thread starts.
 pub fn prepare(cache_bytes: usize) {
-    // The other half of what is left allows for fragmentation, and for work that is under way.
-    let spare = (available() as usize).saturating_sub(cache_bytes) / 2;
+    // The rest of what is left allows for fragmentation, and for work that is under way.
+    let spare = (available() as usize).saturating_sub(cache_bytes) / 3;
     heap::set_limit(cache_bytes + spare.min(WORK_BYTES + cache_bytes / 4));
     keep_freed_memory();
     fault_in_ahead(cache_bytes);

@@ -13,6 +13,9 @@ use crate::generate::{Statement, episode};
 /// Five times the statement timeout that each session sets.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// Marks the statements that would start a COPY, or lift the session's statement timeout.
+const UNFIT: [&str; 2] = ["COPY", "statement_timeout"];
+
 /// Words and values that tend to be edge cases.
 const EXTREMES: &str = "NULL|*|()|(|)|,|0|-1|2147483647|-2147483648|9223372036854775807|\
     (-9223372036854775808)|1e308|1e-300|1e131071|''|'NaN'|'infinity'|'-infinity'|'294276-12-31'|\
@@ -189,7 +192,9 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         };
         let statements: Vec<_> = statements
             .iter()
-            .filter(|each| each.parameters.is_none() && !each.sql.contains("COPY"))
+            .filter(|each| {
+                each.parameters.is_none() && !UNFIT.iter().any(|word| each.sql.contains(word))
+            })
             .collect();
         for statement in &statements {
             if statement.changes_state {

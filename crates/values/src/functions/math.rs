@@ -134,7 +134,9 @@ fn width_bucket(c: &Call<'_>) -> Result<i64> {
         }
         _ => {
             let scaled = x.subtract(low)?.multiply(&count.into())?;
-            let whole = scaled.divide_to(&high.subtract(low)?, 0, Rounding::Down)?;
+            // PostgreSQL 15 rounds the quotient as `/` does before it takes the whole part.
+            let whole =
+                scaled.divide(&high.subtract(low)?)?.divide_to(&Numeric::ONE, 0, Rounding::Down)?;
             whole.to_i128().map(|whole| whole as i64)
         }
     };

@@ -157,6 +157,15 @@ impl Numeric {
         ln(self)?.divide_to(&ln(base)?, scale, Rounding::Nearest)
     }
 
+    /// The power of ten from which PostgreSQL picks a power's scale. It rounds to eight digits on the
+    /// way, which decides the matter when the result is itself a power of ten.
+    fn power_magnitude(&self, exponent: &Numeric) -> Result<i32> {
+        let base = self.abs();
+        let scale = (8 - base.ln_magnitude()?).clamp(0, MAX_INEXACT_SCALE);
+        let ln = rounded(base.ln_at(scale + GUARD_DIGITS), scale + GUARD_DIGITS, scale)?;
+        Ok((ln.multiply(exponent)?.round(scale)?.to_f64() * LOG10_E).clamp(-1e6, 1e6) as i32)
+    }
+
     pub fn power(&self, exponent: &Numeric) -> Result<Numeric> {
         if self.is_nan() || exponent.is_nan() {
             let one = exponent.is_zero() || *self == Numeric::ONE;
@@ -177,7 +186,9 @@ impl Numeric {
         let magnitude = (estimate * LOG10_E).clamp(-1e6, 1e6) as i32;
         let scale = match whole {
             Some(_) => inexact_scale(0, self.scale()),
-            None => inexact_scale(magnitude, self.scale().max(exponent.scale())),
+            None => {
+                inexact_scale(self.power_magnitude(exponent)?, self.scale().max(exponent.scale()))
+            }
         };
         if magnitude < -scale - 2 {
             return Numeric::ZERO.round(scale);
