@@ -32,7 +32,8 @@ whichever comes first. Waiting 1 ms for the third before raising (`88a8d1e`) sav
 The guess that a slow mirror would then cost nothing was wrong. With 50 ms added to one mirror's network, 96 clients
 on separate machines fell from about 8,700 transactions a second to 7,850, because every unequal pair of readings now
 took the second round trip. So a mirror that keeps answering last is raised far ahead, once, and counts as past every
-reading until the others catch up. In the simulator that took the ticks with two round trips from a quarter to none.
+reading until the others catch up. In the simulator that took the share of slow ticks from a quarter to the network's own
+3%. It has not been measured again on separate machines.
 A dead mirror can't be raised, so there the second trip remains.
 
 Timestamps must be unique, and two mirrors can give the same reading to different nodes. So a timestamp is three
@@ -74,4 +75,4 @@ before copying only by luck. Both have stories.
 
 [docs/storage.md](../docs/storage.md#what-mirrors-cost) has the current figures. Sending blocks to only two mirrors, and
 letting the third copy them, would spare a third of a node's writes. It was not built, because three mirrors already
-kept 99% of one server's throughput at `9117f77`.
+kept 99% of one server's throughput at `9117f77`, when hot rows were the limit. With those faster, the share is 86%.
