@@ -16,6 +16,10 @@ innocent nodes were evicted too.
 
 Only large work is refused, so a node that is full of greedy statements still commits payments.
 
+The count is of live bytes, and the allocator holds more. The limit was first half of the memory that the cache leaves. Under a 4 GiB
+cap that passed one run of `greed`, and in the next (`afb27af`) the parser's 172 MB list found no room and the node aborted. A third
+has passed two full runs and CI's share (`54604a4`). That is a margin and not a proof.
+
 ## Time
 
 A worker can't be preempted, and expressions are computed without yielding. Moving large calls to other threads would need the

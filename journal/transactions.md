@@ -44,3 +44,9 @@ for its neighbours too. Advisory locks and the ownership of trees are cells for 
 
 A statement must not see its own writes, and a savepoint must bring back earlier ones. Keeping all of them in the cell has no bound, and keeping all in
 memory limits a transaction that updates a big table twice. So the cell keeps two, and only those that a live savepoint or cursor needs beyond that go to memory.
+
+# Advisory locks before a write
+
+`pg_advisory_xact_lock` gave its transaction an ID, so the commit was logged and flushed, and the statement alone took 4.5 times as
+long as in PostgreSQL. Ending such a transaction by an abort would have needed to know that nobody had been told its ID. Instead the
+lock is held as a session's is, by a transaction of its own, until the real one ends (`afb27af`). The ratio is now 1.0 to 1.3.
