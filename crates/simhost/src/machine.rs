@@ -1,6 +1,5 @@
 //! A machine: an address, a disk, and at most one process at a time.
 
-use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -22,8 +21,6 @@ pub struct MachineState {
     pub process: Option<ProcessId>,
     pub disk: DiskState,
     pub clock_lead: Duration,
-    /// The machines that its latest process has tried to connect to.
-    pub dialed: BTreeSet<Machine>,
 }
 
 impl Machine {
@@ -36,7 +33,6 @@ impl Machine {
                 process: None,
                 disk: DiskState::default(),
                 clock_lead: Duration::ZERO,
-                dialed: BTreeSet::new(),
             });
             world.network.add_machine();
             Self(world.machines.len() - 1)
@@ -67,7 +63,6 @@ impl Machine {
             let process = world.scheduler.add_process(self, workers);
             let state = &mut world.machines[self.0];
             (state.process, state.powered) = (Some(process), true);
-            state.dialed.clear();
             world.retry_blocked_traffic();
             let main = async move {
                 main.await;
@@ -94,11 +89,6 @@ impl Machine {
 
     pub fn is_running(self) -> bool {
         world::with(|world| world.machines[self.0].process.is_some())
-    }
-
-    /// Whether its latest process has tried to connect to `other`, and so knows that address.
-    pub fn has_dialed(self, other: Self) -> bool {
-        world::with(|world| world.machines[self.0].dialed.contains(&other))
     }
 
     /// Like `kill -9`: the sockets close, and unsynced writes stay in the page cache.

@@ -59,23 +59,8 @@ impl Injector {
             old.kill();
             let disk = if one_in(2) { old.disk().image() } else { DiskImage::default() };
             replace_disk(self.cluster.reseat(old), disk);
-            self.restart_stranded_nodes(old);
         };
         self.harm_a_disk("move_mirror", move_away).await;
-    }
-
-    /// A node that was frozen or cut off while the set changed may know no address but the one that
-    /// is gone. Its operator must restart it with the new ones. All others must follow by themselves.
-    fn restart_stranded_nodes(&self, gone: Machine) {
-        for (node, machine) in self.cluster.machines().into_iter().enumerate() {
-            let knows_another =
-                self.cluster.mirrors().into_iter().any(|one| machine.has_dialed(one));
-            if machine.is_running() && machine.has_dialed(gone) && !knows_another {
-                tracing::info!(node = machine.name(), "knows no mirror, and is restarted");
-                machine.kill();
-                self.cluster.start_node(node);
-            }
-        }
     }
 
     /// A mirror comes back with an older copy of its folder. Only the two others together can tell,

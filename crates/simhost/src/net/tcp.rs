@@ -244,8 +244,6 @@ pub async fn connect(address: SocketAddr) -> io::Result<Arc<dyn Stream>> {
     let socket = world::with(|world| {
         let target = world.machine_at(address.ip()).filter(|_| !world.is_ghost());
         let target = target.ok_or(ErrorKind::HostUnreachable)?;
-        let machine = world.machine();
-        world.machines[machine.0].dialed.insert(target);
         let id = EndId(world.network.ends.len());
         let caller = End::new(world.machine(), 32_768 | (id.0 / 2) as u16);
         world.network.ends.extend([caller, End::new(target, address.port())]);
