@@ -23,10 +23,9 @@ fn up(dir: &Path, nodes: u16) -> (Process, String) {
 }
 
 fn up_with(options: &str, dir: &Path, nodes: u16) -> (Process, String) {
-    let words = format!(
-        "up --nodes {nodes} --port {} --cache 16MiB --threads 1{options}",
-        free_ports(nodes)
-    );
+    // Mirrors take three ports in a row, at an offset from the first.
+    let port = free_ports(nodes.max(3));
+    let words = format!("up --nodes {nodes} --port {port} --cache 16MiB --threads 1{options}");
     let mut process = Process::start(in_folder(&words, dir).stdout(Stdio::piped()));
     let mut lines = BufReader::new(process.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     let url = lines.find_map(|line| line.strip_prefix("ready: ").map(String::from));
