@@ -119,6 +119,14 @@ impl Attempt {
     }
 }
 
+/// Values that a client drew and was shown, from a sequence that is ordered and one that is cached.
+#[derive(Clone, Debug)]
+pub struct Serial {
+    pub ordered: u64,
+    pub cached: u64,
+    pub during: Range<Instant>,
+}
+
 /// A time for which a client heard nothing from a node.
 #[derive(Clone, Debug)]
 pub struct Silence {
@@ -143,8 +151,7 @@ pub struct FinalState {
 #[derive(Clone, Debug, Default)]
 pub struct History {
     pub attempts: Vec<Attempt>,
-    /// Every value that a sequence showed to a client.
-    pub serials: Vec<u64>,
+    pub serials: Vec<Serial>,
     pub silences: Vec<Silence>,
     pub outages: Vec<Outage>,
     /// Times for which two of three mirrors were out.

@@ -43,8 +43,9 @@ fn every_planted_bug_is_caught() {
             println!("{bug}: {stack:?} seed {seed}: {:?}", violation.checker);
             Some(())
         };
-        // Errands lie above the cache.
-        let block_seeds = if bug.starts_with("errand") { 0 } else { 200 };
+        // Errands and sequences lie above the cache.
+        let is_above = bug.starts_with("errand") || bug.starts_with("sequence");
+        let block_seeds = if is_above { 0 } else { 200 };
         let caught = catch(Stack::Blocks, block_seeds).or_else(|| catch(Stack::Sql, 100));
         assert!(caught.is_some(), "{bug} went unnoticed");
     }

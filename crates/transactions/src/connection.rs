@@ -60,6 +60,8 @@ pub struct State {
     pub buffer: RefCell<Vec<u8>>,
     /// Numbers its waits and its uses of tables.
     pub serial: Cell<u64>,
+    /// How many values the present request has drawn from ordered sequences.
+    pub draws: Cell<u32>,
     deadline: Cell<Option<Instant>>,
     proof: Cell<Proof>,
     dependency: Cell<Dependency>,
@@ -88,6 +90,7 @@ impl Connection {
             leaves: RefCell::default(),
             buffer: RefCell::default(),
             serial: Cell::new(0),
+            draws: Cell::new(0),
             deadline: Cell::new(None),
             proof: Cell::default(),
             dependency: Cell::default(),
@@ -117,6 +120,7 @@ impl Connection {
     /// Call this as each client statement starts. It forgets an earlier cancel.
     pub fn start_request(&self, statement_timeout: Option<Duration>) {
         self.0.session.canceled.store(false, Ordering::Release);
+        self.0.draws.set(0);
         self.0.deadline.set(statement_timeout.map(|limit| baton_host::now() + limit));
         self.require_new_proof();
     }

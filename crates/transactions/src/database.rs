@@ -17,10 +17,10 @@ use crate::errands::Errands;
 use crate::locks::gate::Gates;
 use crate::observe::RowHeat;
 use crate::peers::Asked;
-use crate::portions::{Portions, Range};
 use crate::row::history::History;
 use crate::scratch::Scratch;
 use crate::sequences::Sequences;
+use crate::sequences::portions::{Portions, Range};
 use crate::session::Sessions;
 use crate::statistics::{Counter, Statistics};
 use crate::sweeper::Sweeper;
@@ -62,6 +62,8 @@ pub struct Config {
     pub max_values_to_free: usize,
     /// The most values that a node draws from a sequence at once.
     pub max_sequence_range: u64,
+    /// How many times in a row a node draws from an ordered sequence before it is lent the values.
+    pub draws_before_loan: u32,
     /// How many rising keys a worker takes in a crowd before it takes portions of its own.
     pub keys_before_portions: u32,
     /// How long the vacuum lets the cluster settle before it starts.
@@ -83,6 +85,7 @@ impl Default for Config {
             max_spans: 1 << 14,
             max_values_to_free: 1 << 18,
             max_sequence_range: 1 << 16,
+            draws_before_loan: 16,
             keys_before_portions: 64,
             vacuum_delay: Duration::from_secs(120),
             misses_before_errands: 3,
@@ -101,6 +104,7 @@ impl Config {
             max_spans: 8,
             max_values_to_free: 32,
             max_sequence_range: 8,
+            draws_before_loan: 2,
             keys_before_portions: 2,
             vacuum_delay: Duration::from_millis(500),
             misses_before_errands: 1,
@@ -148,6 +152,7 @@ impl NodeState {
 
     fn adopt(&self, view: &Arc<View>) {
         self.asked.give_up_on_fenced(view);
+        self.sequences.ordered.adopt(view);
         if let Some(forest) = self.forest.get() {
             forest.view_changed(view);
         }

@@ -22,7 +22,6 @@ mod leaves;
 mod locks;
 mod observe;
 mod peers;
-mod portions;
 mod row;
 mod scratch;
 mod sequences;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use baton_membership::Channel;
 use baton_model::{HashMap, LifeId, Timestamp, View};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -16,8 +17,9 @@ use crate::errands::{Delivery, Dispatch};
 use crate::locks::deadlock::{Edge, Party};
 use crate::locks::mode::Mode;
 use crate::locks::tables::User;
+use crate::sequences::ordered;
 use crate::session::SessionId;
-use crate::{Error, Result, Xid};
+use crate::{Error, Result, Sequence, Xid};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Question {
@@ -30,6 +32,9 @@ pub enum Question {
     /// Answer when this use of a table has ended.
     Outwait(User),
     ForgetSequence(u64),
+    Sequence(Sequence, ordered::Request),
+    /// Like any answer, this one shows that the asker's view has been adopted (rule 6).
+    HasView,
     /// Answer when you can commit no more errands of this dead life.
     FinishErrandsFrom(LifeId),
     /// Answer when you need none of this dead life's receipts.
@@ -43,6 +48,7 @@ pub enum Answer {
     Behind(Option<SessionId>),
     Users(Vec<User>),
     Errand(Delivery),
+    Sequence(ordered::Reply),
     Done,
 }
 
@@ -83,11 +89,16 @@ impl NodeState {
     /// Asks any life, this one included. `None` if it has been fenced.
     pub async fn ask(&self, to: LifeId, question: Question) -> Result<Option<Answer>> {
         if to == self.id {
-            return self.answer(question).await.map(Some);
+            return self.answer(to, question).await.map(Some);
         }
         let number = self.unique_number();
         self.counters.questions.add_one();
         self.call(to, number, &Message::Question(number, question)).await
+    }
+
+    /// Asks every member, this one included, and waits until each has answered or been fenced.
+    pub async fn ask_all(&self, question: Question) -> Result<()> {
+        try_join_all(self.life.view().lives().map(|life| self.ask(life, question))).await.map(drop)
     }
 
     /// Sends another life a message that it answers under `number`.
@@ -110,7 +121,7 @@ impl NodeState {
         }
     }
 
-    async fn answer(&self, question: Question) -> Result<Answer> {
+    async fn answer(&self, from: LifeId, question: Question) -> Result<Answer> {
         Ok(match question {
             Question::Status(xid, inquiry) => Answer::Status(self.report(xid, inquiry).await?),
             Question::Behind(party) => Answer::Behind(self.session_behind(party)),
@@ -124,6 +135,10 @@ impl NodeState {
                 self.sequences.forget(id);
                 Answer::Done
             }
+            Question::Sequence(sequence, request) => {
+                Answer::Sequence(Box::pin(self.serve_sequence(from, &sequence, request)).await?)
+            }
+            Question::HasView => Answer::Done,
             Question::FinishErrandsFrom(origin) => {
                 self.finish_errands_from(origin).await;
                 Answer::Done
@@ -140,7 +155,7 @@ impl NodeState {
             Ok(Message::Question(id, question)) => {
                 let node = self.clone();
                 self.life.spawn(async move {
-                    node.tell(from, &Message::Answer(id, node.answer(question).await));
+                    node.tell(from, &Message::Answer(id, node.answer(from, question).await));
                 });
             }
             Ok(Message::Errand(id, dispatch)) => self.receive_errand(from, id, dispatch),

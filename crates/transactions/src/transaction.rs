@@ -33,6 +33,7 @@ pub struct State {
     /// Above read committed, the one snapshot of all its statements.
     snapshot: RefCell<Option<Arc<Snapshot>>>,
     has_read: Cell<bool>,
+    rank: Cell<Option<Timestamp>>,
     pub boundaries: RefCell<Boundaries>,
     pub shelf: RefCell<Shelf>,
     writes: RefCell<Writes>,
@@ -112,6 +113,7 @@ impl Transaction {
             writer: OnceCell::new(),
             snapshot: RefCell::default(),
             has_read: Cell::new(false),
+            rank: Cell::new(None),
             boundaries: RefCell::default(),
             shelf: RefCell::default(),
             writes: RefCell::default(),
@@ -188,6 +190,16 @@ impl Transaction {
     /// `pg_current_xact_id()`.
     pub fn xid(&self) -> Result<Xid> {
         Ok(self.writer()?.xid)
+    }
+
+    /// A number of its own that, unlike its ID, is above that of every transaction which had one
+    /// before this was first called, on any node.
+    pub async fn rank(&self) -> Result<u64> {
+        if self.0.rank.get().is_none() {
+            let ticking = self.node().pipeline.unique_timestamp(self.writer()?);
+            self.0.rank.set(Some(self.connection().interruptible(ticking).await??));
+        }
+        Ok(self.0.rank.get().expect("it was set").0)
     }
 
     pub fn xid_if_assigned(&self) -> Option<Xid> {

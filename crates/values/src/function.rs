@@ -82,8 +82,11 @@ impl Function {
     /// and their negations `!~~` and `!~~*`.
     pub fn operator(name: &str, args: &[Type]) -> Result<Function> {
         let operator = Function::new(REGISTRY.operators.resolve(name, args)?);
-        if operator.comparison.is_some() {
+        if let Some(comparison) = operator.comparison {
             operator.arg_types[0].require_order()?;
+            if !matches!(comparison, Comparison::Eq | Comparison::Ne) {
+                operator.arg_types[0].require_meaningful_order()?;
+            }
         }
         Ok(operator)
     }
@@ -167,6 +170,9 @@ impl Aggregate {
     pub fn resolve(name: &str, args: &[Type]) -> Result<Aggregate> {
         let (definition, overload) = REGISTRY.aggregates.resolve(name, args)?;
         let (arg_types, result) = (overload.arg_types, overload.result);
+        if matches!(name, "min" | "max") {
+            result.require_meaningful_order()?;
+        }
         Ok(Aggregate { name: definition.name, arg_types, result, definition })
     }
 

@@ -201,6 +201,16 @@ impl Type {
         !matches!(self.element().unwrap_or(self), Type::Json | Type::Void)
     }
 
+    /// For asking which of two values is the greater. PostgreSQL's transaction IDs rise with time,
+    /// which is the only reason to ask, and Baton's do not.
+    pub fn require_meaningful_order(self) -> crate::Result<()> {
+        if self.element().unwrap_or(self) != Type::Xid8 {
+            return Ok(());
+        }
+        let hint = "Transaction IDs are not in time order. The values of txid_current() are.";
+        Err(crate::SqlError::unsupported("ordering by xid8").with_hint(hint))
+    }
+
     pub(crate) fn require_order(self) -> crate::Result<()> {
         if self.is_ordered() {
             return Ok(());

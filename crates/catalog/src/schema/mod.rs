@@ -80,7 +80,7 @@ pub struct Sequence {
     pub min: i64,
     pub max: i64,
     pub cycle: bool,
-    /// How many values a node draws at a time, if the definition says.
+    /// As the definition says. Above 1, values need not be in order.
     pub cache: Option<i64>,
     /// The table and column that the sequence is dropped with.
     pub owned_by: Option<(Oid, usize)>,
@@ -90,7 +90,7 @@ impl Sequence {
     /// What to give `Connection::next_value`.
     pub fn counter(&self) -> baton_transactions::Sequence {
         let Self { counter: id, first: start, increment, min, max, cycle, .. } = *self;
-        let ordered = self.cache == Some(1);
+        let ordered = self.cache.is_none_or(|cache| cache == 1);
         baton_transactions::Sequence { id, start, increment, min, max, cycle, ordered }
     }
 

@@ -49,6 +49,7 @@ fn sort_order(item: &ast::OrderByExpr) -> Result<SortOrder> {
 
 impl Binder<'_, '_> {
     pub(super) fn sort_key(&mut self, expr: Expr, item: &ast::OrderByExpr) -> Result<SortKey> {
+        expr.ty.require_meaningful_order()?;
         Ok(SortKey { expr: self.comparable(expr)?, order: sort_order(item)? })
     }
 
@@ -232,6 +233,7 @@ impl Binder<'_, '_> {
                 .then(Operator::Distinct { keys: (0..width).map(expr).collect(), sorted: false });
         }
         if !order.is_empty() {
+            order.iter().try_for_each(|&(at, _)| columns[at].expr.ty.require_meaningful_order())?;
             let keys = order.iter().map(|&(at, order)| SortKey { expr: expr(at), order }).collect();
             node = node.then(Operator::Sort(keys));
         }

@@ -22,7 +22,8 @@ pub enum Checker {
     Visibility,
     /// Each transaction gets the isolation level that it asked for.
     Isolation,
-    /// An outcome is definite, true and final, and no ID or sequence value is issued twice.
+    /// An outcome is definite, true and final, no ID or sequence value is issued twice, and an
+    /// ordered sequence's values rise.
     Outcome,
     /// After a crash, the survivors answer within five seconds.
     Availability,
@@ -77,6 +78,7 @@ pub(crate) use require;
 pub fn check(history: &History) -> Verdict {
     outcomes::answers_are_true_and_final(history)?;
     outcomes::nothing_is_issued_twice(history)?;
+    outcomes::ordered_values_rise(history)?;
     data::no_commit_is_lost(history)?;
     data::only_whole_commits_are_seen(history)?;
     order::commits_and_snapshots_fit_one_timeline(history)?;

@@ -28,9 +28,25 @@ pub fn answers_are_true_and_final(history: &History) -> Verdict {
 pub fn nothing_is_issued_twice(history: &History) -> Verdict {
     let mut seen = HashSet::default();
     let xids = history.attempts.iter().filter_map(|attempt| attempt.xid);
-    let serials = history.serials.iter().map(|&value| ("sequence value", value));
+    let serials = history
+        .serials
+        .iter()
+        .flat_map(|serial| [("ordered value", serial.ordered), ("cached value", serial.cached)]);
     for (kind, value) in xids.map(|xid| ("transaction ID", xid)).chain(serials) {
         require!(Checker::Outcome, seen.insert((kind, value)), "{kind} {value} was issued twice");
+    }
+    Ok(())
+}
+
+/// A value that is drawn after another was returned is higher, on any node.
+pub fn ordered_values_rise(history: &History) -> Verdict {
+    let mut falling: Vec<_> = history.serials.iter().collect();
+    falling.sort_by_key(|serial| std::cmp::Reverse(serial.ordered));
+    let Some(mut first_returned) = falling.first().copied() else { return Ok(()) };
+    for serial in falling {
+        let in_order = serial.during.start <= first_returned.during.end;
+        require!(Checker::Outcome, in_order, "{serial:?} was drawn after {first_returned:?}");
+        first_returned = std::cmp::min_by_key(first_returned, serial, |it| it.during.end);
     }
     Ok(())
 }

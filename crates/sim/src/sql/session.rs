@@ -13,7 +13,7 @@ use super::statement::{Meaning, Statement};
 use crate::checks::{Checker, LONGEST_STALL, Verdict, require};
 use crate::cluster::Cluster;
 use crate::history::{
-    Answer, AttemptId, Ending, Isolation, Outcome, Reading, Register, Row, Silence, Write,
+    Answer, AttemptId, Ending, Isolation, Outcome, Reading, Register, Row, Serial, Silence, Write,
 };
 use crate::scenario::Weather;
 
@@ -242,7 +242,11 @@ impl Session {
         let mut history = self.cluster.history();
         let first_column = rows.into_iter().flatten().map(|row| number(&row[0]));
         if let Meaning::Adds(_) = meaning {
-            history.serials.extend(first_column.clone());
+            history.serials.extend(rows.into_iter().flatten().map(|row| Serial {
+                ordered: number(&row[0]),
+                cached: number(&row[1]),
+                during: during.clone(),
+            }));
         }
         let attempt = history.attempt(id);
         let mut look = |keys: Range<u64>, locked| {

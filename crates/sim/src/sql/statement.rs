@@ -11,7 +11,8 @@ pub const SCHEMA: &[&str] = &[
     "CREATE TABLE registers (key int PRIMARY KEY, version bigint NOT NULL DEFAULT 0,
         writer bigint NOT NULL DEFAULT 0, previous bigint, filler text)",
     "CREATE INDEX registers_by_writer ON registers (writer)",
-    "CREATE TABLE ledger (id bigint PRIMARY KEY, serial bigserial, filler text)",
+    "CREATE TABLE ledger (id bigint PRIMARY KEY, serial bigserial,
+        ticket bigint GENERATED ALWAYS AS IDENTITY (CACHE 8), filler text)",
     "CREATE TABLE claims (id bigint PRIMARY KEY, name int UNIQUE)",
     "CREATE TABLE seats (id bigint PRIMARY KEY, name int)",
     "CREATE TABLE parents (name int PRIMARY KEY)",
@@ -39,7 +40,7 @@ pub enum Meaning {
         locked: bool,
     },
     ShowsXid,
-    /// Returns a sequence value, if anything.
+    /// Returns the values of two sequences, if anything.
     Adds(Row),
     Removes(Row),
     /// Returns the IDs of the rows that it removed from this table.
@@ -118,7 +119,8 @@ impl Statement {
     }
 
     pub fn sign_ledger(id: AttemptId, filler: &str) -> Self {
-        let query = Query::new("INSERT INTO ledger (id, filler) VALUES ($1, $2) RETURNING serial");
+        let query =
+            Query::new("INSERT INTO ledger (id, filler) VALUES ($1, $2) RETURNING serial, ticket");
         Self::new(query.bind(id.0).bind(filler), Meaning::Adds(Row { table: "ledger", id }))
     }
 

@@ -38,7 +38,6 @@ declare_functions! {
     txid_current_if_assigned() -> Int8, Stable;
     baton_next_xact_id() -> Xid8, Volatile;
     pg_xact_status(Xid8) -> Text, Volatile;
-    txid_status(Int8) -> Text, Volatile;
     baton_outcome(Xid8) -> Text, Volatile;
     pg_advisory_lock(Int8) -> Void, Volatile;
     pg_advisory_lock(Int4, Int4) -> Void, Volatile;
@@ -63,6 +62,9 @@ declare_functions! {
     pg_advisory_unlock_all() -> Void, Volatile;
 }
 
+/// Above what release 0.1 gave in its first 4,095 lives, and still exact in a double.
+const FIRST_TXID: i64 = 1 << 52;
+
 impl Environment {
     pub(super) async fn call_session_function(&self, name: &str, args: &[Value]) -> Result<Value> {
         let (connection, directory) = (&self.connection, self.access.directory());
@@ -73,11 +75,12 @@ impl Environment {
             "pg_current_xact_id_if_assigned" => {
                 assigned().map_or(Value::Null, |it| Value::Xid8(it.0))
             }
-            "txid_current" => Value::Int(self.transaction().xid().or_sql()?.0 as i64),
-            "txid_current_if_assigned" => assigned().map(|xid| xid.0 as i64).into(),
+            "txid_current_if_assigned" if assigned().is_none() => Value::Null,
+            "txid_current" | "txid_current_if_assigned" => {
+                Value::Int(FIRST_TXID + self.transaction().rank().await.or_sql()? as i64)
+            }
             "baton_next_xact_id" => Value::Xid8(connection.next_xid().0),
             "pg_xact_status" => spell(connection.status(Xid(args[0].as_xid8())).await.or_sql()?),
-            "txid_status" => spell(connection.status(Xid(args[0].as_int() as u64)).await.or_sql()?),
             "baton_outcome" if directory.is_superuser(self.access.role()) => {
                 spell(connection.outcome(Xid(args[0].as_xid8())).await.or_sql()?)
             }

@@ -13,9 +13,6 @@ use super::{Source, definitions, types};
 
 /// Columns' defaults have no OIDs of their own, so they are numbered from here as they are listed.
 const FIRST_DEFAULT: Oid = 1 << 31;
-/// What a sequence that doesn't say is shown to cache. A dump must not say 1, which would make the
-/// restored sequence ordered across nodes.
-const SHOWN_CACHE: i64 = 1000;
 
 fn has_foreign_keys(table: &Table) -> bool {
     !table.foreign_keys.is_empty() || !table.referenced_by.is_empty()
@@ -212,7 +209,7 @@ impl Source<'_> {
             let Sequence { ty, start, increment, min, max, cycle, cache, .. } = *sequence;
             row!(out, seqrelid = sequence.oid, seqtypid = ty.oid(), seqstart = start);
             set!(out, seqincrement = increment, seqmin = min, seqmax = max, seqcycle = cycle);
-            set!(out, seqcache = cache.unwrap_or(SHOWN_CACHE));
+            set!(out, seqcache = cache.unwrap_or(1));
         }
     }
 
@@ -351,7 +348,7 @@ impl Source<'_> {
             );
             set!(out, sequenceowner = self.names.role(sequence.owner), data_type = ty.oid());
             set!(out, start_value = start, min_value = min, max_value = max, cycle = cycle);
-            set!(out, increment_by = increment, cache_size = cache.unwrap_or(SHOWN_CACHE));
+            set!(out, increment_by = increment, cache_size = cache.unwrap_or(1));
             if self.may_any(Privileges::SELECT | Privileges::USAGE, sequence) {
                 let state =
                     self.env.connection.sequence_state(&sequence.counter()).await.or_sql()?;

@@ -315,3 +315,38 @@ fn an_index_that_misses_an_old_writer_is_noticed() {
     PLANTED.set(Some("index-built-before-old-writers-end"));
     an_index_built_concurrently_misses_no_write();
 }
+
+#[test]
+fn serials_and_txids_rise_from_node_to_node() {
+    with_two(1, async |_, a, b| {
+        a.run("CREATE TABLE t (n int, id serial, txid bigint DEFAULT txid_current())").await;
+        for n in 1..=6 {
+            let session = if n % 2 == 0 { &mut *a } else { &mut *b };
+            session.run(&format!("INSERT INTO t VALUES ({n})")).await;
+        }
+        let listed = "SELECT array_agg(n ORDER BY txid), array_agg(id ORDER BY n) FROM t";
+        assert_eq!(a.ask(listed).await, "{1,2,3,4,5,6}|{1,2,3,4,5,6}, SELECT 1");
+        assert_eq!(
+            b.ask("SELECT txid_current() = txid_current_if_assigned()").await,
+            "t, SELECT 1"
+        );
+    });
+}
+
+#[test]
+fn transaction_ids_are_not_put_in_order() {
+    with_two(1, async |_, a, _| {
+        a.run("CREATE TABLE t (id xid8 PRIMARY KEY); INSERT INTO t VALUES ('7')").await;
+        assert_eq!(a.ask("SELECT DISTINCT id FROM t WHERE id = '7'").await, "7, SELECT 1");
+        for rest in [
+            "id FROM t ORDER BY 1",
+            "id > '1' FROM t",
+            "max(id) FROM t",
+            "greatest(id, '1') FROM t",
+            "rank() OVER (ORDER BY id) FROM t",
+            "txid_status(7)",
+        ] {
+            assert_eq!(a.ask(&format!("SELECT {rest}")).await, "ERROR:  0A000", "{rest}");
+        }
+    });
+}

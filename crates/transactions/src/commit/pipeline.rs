@@ -63,6 +63,7 @@ struct Commit {
 #[derive(Default)]
 struct Batch {
     commits: Vec<Commit>,
+    /// Each gets a timestamp of its own, as does the transaction if it is being certified.
     certifications: Vec<(Arc<Writer>, oneshot::Sender<Timestamp>)>,
     snapshots: Vec<oneshot::Sender<Arc<Snapshot>>>,
 }
@@ -127,6 +128,11 @@ impl Pipeline {
         if !writer.enter_if(|phase| phase == Phase::Running, Phase::Certifying(None)) {
             return Err(Error::AbortedByQuestion);
         }
+        self.unique_timestamp(writer).await
+    }
+
+    /// A timestamp that nobody else gets, whose tick is requested after this call.
+    pub async fn unique_timestamp(&self, writer: &Arc<Writer>) -> Result<Timestamp> {
         let at = self.enqueue(|batch, sender| batch.certifications.push((writer.clone(), sender)));
         at.await.map_err(|_| Error::Evicted)
     }

@@ -108,10 +108,6 @@ impl NodeState {
         Ok((signed == number).then(|| Bytes::copy_from_slice(reply)))
     }
 
-    async fn ask_all(&self, question: Question) -> Result<()> {
-        try_join_all(self.life.view().lives().map(|life| self.ask(life, question))).await.map(drop)
-    }
-
     async fn receipt_trees(self: &Arc<Self>) -> Result<Vec<(LifeId, Tree)>> {
         let (all, mut trees) = (|| Bound::Unbounded, Vec::new());
         let mut rows = self.own_statement().scan(

@@ -83,3 +83,63 @@ fn a_value_that_was_handed_out_survives_its_node() {
         assert!(draw(&b, SERIAL, 1).await.unwrap()[0] > 1);
     });
 }
+
+const ORDERED: Sequence = Sequence { ordered: true, ..SERIAL };
+
+#[test]
+fn an_ordered_sequence_has_no_gaps_whoever_draws() {
+    near_and_far(async |cluster| {
+        let clients: [_; 3] = cluster.clients(ReadCommitted).await;
+        let mut values = Vec::new();
+        for (client, count) in [(1, 1), (2, 40), (1, 2), (0, 3), (2, 1), (1, 50), (2, 3)] {
+            values.extend(draw(&clients[client], ORDERED, count).await.unwrap());
+            let state = clients[0].call(async |it| it.sequence_state(&ORDERED).await).await;
+            assert_eq!(
+                state,
+                Ok(SequenceState { last_value: values.len() as i64, is_called: true })
+            );
+        }
+        let crowd = join_all(clients.iter().map(|client| draw(client, ORDERED, 100))).await;
+        let crowd: BTreeSet<_> = crowd.into_iter().flat_map(Result::unwrap).collect();
+        assert_eq!(Vec::from_iter(values.into_iter().chain(crowd)), Vec::from_iter(1..=400));
+    });
+}
+
+#[test]
+fn a_bulk_load_on_any_node_seldom_asks() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start_with(2, Default::default(), Config::default()).await;
+        let [_, far] = cluster.clients(ReadCommitted).await;
+        let questions = || cluster.nodes[1].above.statistics().questions;
+        let before = questions();
+        assert_eq!(draw(&far, ORDERED, 100_000).await, Ok((1..=100_000).collect()));
+        assert!(questions() - before < 30, "{} questions", questions() - before);
+    });
+}
+
+#[test]
+fn setting_an_ordered_sequence_voids_a_loan() {
+    near_and_far(async |cluster| {
+        let [_, b, c] = cluster.clients(ReadCommitted).await;
+        draw(&b, ORDERED, 20).await.unwrap();
+        let state = SequenceState { last_value: 5, is_called: false };
+        c.call(async move |connection| connection.set_value(&ORDERED, state).await).await.unwrap();
+        assert_eq!(draw(&b, ORDERED, 2).await, Ok(vec![5, 6]));
+    });
+}
+
+#[test]
+fn a_borrower_that_hears_late_of_the_coordinators_death_draws_in_order() {
+    let bugs = ["sequence-successor-serves-at-once", "sequence-loan-outlives-its-lender"];
+    catches(&bugs, async |cluster| {
+        let [_, b, c] = cluster.clients(ReadCommitted).await;
+        draw(&c, ORDERED, 20).await.unwrap();
+        // This brings the stored state to the successor, which then needs nothing from the borrower.
+        draw(&b, Sequence { id: 2, ..SERIAL }, 1).await.unwrap();
+        let slow = baton_simhost::Delay::micros(100_000, 100_000);
+        cluster.bed.storage.link_to(c.machine).set_delay(slow);
+        cluster.nodes[0].machine.kill();
+        let earlier = draw(&b, ORDERED, 1).await.unwrap();
+        assert!(draw(&c, ORDERED, 1).await.unwrap() > earlier);
+    });
+}

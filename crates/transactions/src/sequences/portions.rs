@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use baton_host::Instant;
+use serde::{Deserialize, Serialize};
 
 /// About thirty leaves' worth, so that few leaves are left part full where portions meet.
 const PORTION: u64 = 4096;
@@ -14,7 +15,7 @@ const PORTION: u64 = 4096;
 const BRISK: Duration = Duration::from_millis(2);
 
 /// `count` keys, from `next` on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Range {
     pub next: i64,
     pub count: u64,
@@ -27,6 +28,10 @@ impl Range {
         self.next = self.next.wrapping_add(step.wrapping_mul(count as i64));
         self.count -= count;
         first
+    }
+
+    pub fn values(mut self, step: i64) -> impl Iterator<Item = i64> {
+        (0..self.count).map(move |_| self.split_off(1, step).next)
     }
 }
 

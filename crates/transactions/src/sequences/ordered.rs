@@ -1,0 +1,338 @@
+//! Sequences whose values are in time order on all nodes, as PostgreSQL's are.
+//!
+//! One node at a time has values in hand. That is the *coordinator*, the oldest member, and the
+//! others send it their draws in batches. A node that draws alone, or in bulk, is *lent* the values
+//! and needs no messages until the coordinator recalls them for someone else.
+//!
+//! Order rests on three things:
+//!
+//! - A draw joins only a batch that has yet to be sent, and no values are left over from one.
+//! - A coordinator changes only by being fenced, and may go on answering for a while after that. So
+//!   its successor serves nothing until every member has adopted a view that fences it, and has
+//!   dropped what it was lent.
+//! - A fenced node's own draws are never shown or committed (rule 17).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::{Instant, planted, rare};
+use baton_model::{LifeId, View};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, OnceCell, oneshot};
+
+use super::portions::Range;
+use super::{ById, RangeLength, Sequence, SequenceState};
+use crate::database::NodeState;
+use crate::peers::{Answer, Question};
+use crate::watched::Watched;
+use crate::{Connection, Error, Result};
+
+/// A statement that has drawn this many values is a bulk load.
+const BULK: u32 = 16;
+/// A bulk load keeps a loan for this long, or it would get one value for each round trip.
+const BULK_TURN: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Draw {
+        count: u64,
+        is_bulk: bool,
+    },
+    Set(SequenceState),
+    State,
+    /// From the coordinator: give back the loan with this number.
+    Recall(u64),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// Fewer values than were asked for only if the sequence has no more.
+    Drawn(Vec<Range>, Option<(u64, Supply)>),
+    State(SequenceState),
+    Returned(Supply),
+}
+
+/// Values that are durable and have not been handed out.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Supply {
+    range: Range,
+    /// The last that was handed out. If that is unknown, the stored state stands for it.
+    last: Option<i64>,
+}
+
+impl Supply {
+    fn take(&mut self, wanted: u64, step: i64) -> Option<Range> {
+        let taken = self.range.split_off(wanted.min(self.range.count), step);
+        let before_last = taken.count.checked_sub(1)?;
+        self.last = Some(taken.next.wrapping_add(step.wrapping_mul(before_last as i64)));
+        Some(taken)
+    }
+}
+
+#[derive(Default)]
+pub struct Counters {
+    by_id: ById<Counter>,
+    has_taken_over: OnceCell<()>,
+}
+
+#[derive(Default)]
+struct Counter {
+    hand: Watched<Hand>,
+    /// Only the coordinator uses it, for one request at a time.
+    ledger: Mutex<Ledger>,
+}
+
+#[derive(Default)]
+struct Hand {
+    supply: Supply,
+    /// The last loan that this node has received.
+    loan: Option<Loan>,
+    /// The draws of the next batch, and whether any of them is a bulk load's.
+    batch: Vec<oneshot::Sender<Result<i64>>>,
+    is_bulk: bool,
+    is_asking: bool,
+    /// The node that drew last, and how many times in a row.
+    streak: (LifeId, u32),
+}
+
+#[derive(Clone, Copy)]
+struct Loan {
+    lender: LifeId,
+    number: u64,
+    kept_until: Instant,
+}
+
+#[derive(Default)]
+struct Ledger {
+    /// The borrower, and the loan's number.
+    lent: Option<(LifeId, u64)>,
+    length: RangeLength,
+}
+
+impl Hand {
+    fn take(&mut self, taker: LifeId, wanted: u64, step: i64) -> Option<Range> {
+        let taken = self.supply.take(wanted, step)?;
+        let (last_taker, times) = self.streak;
+        self.streak = (taker, if last_taker == taker { times.saturating_add(1) } else { 1 });
+        Some(taken)
+    }
+
+    fn drop_void_loan(&mut self, view: &View) {
+        let is_void = |loan: &mut Loan| view.fences(loan.lender);
+        if self.loan.take_if(is_void).is_some() && !planted!("sequence-loan-outlives-its-lender") {
+            self.supply = Supply::default();
+        }
+    }
+}
+
+impl Counters {
+    fn get(&self, sequence: &Sequence) -> Arc<Counter> {
+        self.by_id.get_or(sequence.id, Counter::default)
+    }
+
+    pub fn forget(&self, id: u64) {
+        self.by_id.0.write().remove(&id);
+    }
+
+    pub fn adopt(&self, view: &View) {
+        for counter in self.by_id.0.read().values() {
+            counter.hand.update(|hand| hand.drop_void_loan(view));
+        }
+    }
+}
+
+/// The side of a node that draws.
+impl NodeState {
+    async fn ask_coordinator(
+        &self,
+        sequence: &Sequence,
+        request: Request,
+    ) -> Result<(LifeId, Reply)> {
+        loop {
+            let coordinator = self.life.view().lives().next().ok_or(Error::Evicted)?;
+            match self.ask(coordinator, Question::Sequence(*sequence, request)).await? {
+                Some(Answer::Sequence(reply)) => return Ok((coordinator, reply)),
+                Some(other) => unreachable!("asked about a sequence, and got {other:?}"),
+                None => rare!("sequence: its coordinator dies"),
+            }
+        }
+    }
+
+    pub(super) async fn set_ordered(
+        &self,
+        sequence: &Sequence,
+        state: SequenceState,
+    ) -> Result<()> {
+        self.ask_coordinator(sequence, Request::Set(state)).await.map(drop)
+    }
+
+    pub(super) async fn ordered_state(&self, sequence: &Sequence) -> Result<SequenceState> {
+        match self.ask_coordinator(sequence, Request::State).await? {
+            (_, Reply::State(state)) => Ok(state),
+            (_, other) => unreachable!("asked for a sequence's state, and got {other:?}"),
+        }
+    }
+
+    /// Sends one batch after another, until no draw is waiting.
+    async fn send_draws(self: Arc<Self>, sequence: Sequence, counter: Arc<Counter>) {
+        let step = sequence.increment;
+        loop {
+            let (batch, is_bulk) = {
+                let hand = &mut *counter.hand.lock();
+                let mut batch = std::mem::take(&mut hand.batch);
+                while !batch.is_empty()
+                    && let Some(value) = hand.take(self.id, 1, step)
+                {
+                    batch.pop().map(|draw| draw.send(Ok(value.next)));
+                }
+                hand.is_asking = !batch.is_empty();
+                (batch, std::mem::take(&mut hand.is_bulk))
+            };
+            if batch.is_empty() {
+                return;
+            }
+            let request = Request::Draw { count: batch.len() as u64, is_bulk };
+            let (ranges, error) = match self.ask_coordinator(&sequence, request).await {
+                Ok((lender, Reply::Drawn(ranges, lent))) => {
+                    if let Some((number, supply)) = lent {
+                        let turn = if is_bulk { BULK_TURN } else { Duration::ZERO };
+                        let loan = Loan { lender, number, kept_until: baton_host::now() + turn };
+                        counter.hand.update(|hand| {
+                            (hand.supply, hand.loan) = (supply, Some(loan));
+                            hand.drop_void_loan(&self.life.view());
+                        });
+                    }
+                    (ranges, Error::SequenceExhausted)
+                }
+                Ok((_, other)) => unreachable!("drew from a sequence, and got {other:?}"),
+                Err(error) => (Vec::new(), error),
+            };
+            let mut values = ranges.into_iter().flat_map(|range| range.values(step));
+            for draw in batch {
+                let _gave_up = draw.send(values.next().ok_or_else(|| error.clone()));
+            }
+        }
+    }
+
+    /// Gives back a loan, which may still be on its way from the network to `hand`.
+    async fn give_back(&self, counter: &Counter, lender: LifeId, number: u64) -> Supply {
+        let is_its = |loan: &Loan| (loan.lender, loan.number) == (lender, number);
+        let is_void = || self.life.view().fences(lender);
+        let arrival = |hand: &mut Hand| match hand.loan.filter(is_its) {
+            None if !is_void() => None,
+            loan => Some(loan),
+        };
+        if let Some(loan) = counter.hand.until(arrival).await {
+            baton_host::sleep_until(loan.kept_until).await;
+        }
+        let mut hand = counter.hand.lock();
+        match hand.loan.take_if(|loan| is_its(loan)) {
+            Some(_) => std::mem::take(&mut hand.supply),
+            None => Supply::default(),
+        }
+    }
+}
+
+/// The coordinator's side.
+impl NodeState {
+    pub(crate) async fn serve_sequence(
+        &self,
+        from: LifeId,
+        sequence: &Sequence,
+        request: Request,
+    ) -> Result<Reply> {
+        let (counters, counter) = (&self.sequences.ordered, self.sequences.ordered.get(sequence));
+        if let Request::Recall(number) = request {
+            return Ok(Reply::Returned(self.give_back(&counter, from, number).await));
+        }
+        if !planted!("sequence-successor-serves-at-once") {
+            counters.has_taken_over.get_or_try_init(|| self.ask_all(Question::HasView)).await?;
+        }
+        let mut ledger = counter.ledger.lock().await;
+        if let Some((borrower, number)) = ledger.lent {
+            rare!("sequence: a loan is recalled");
+            let recall = Question::Sequence(*sequence, Request::Recall(number));
+            if !planted!("sequence-loan-not-recalled")
+                && let Some(Answer::Sequence(Reply::Returned(supply))) =
+                    Box::pin(self.ask(borrower, recall)).await?
+            {
+                counter.hand.lock().supply = supply;
+            }
+            ledger.lent = None;
+        }
+        match request {
+            Request::Draw { count, is_bulk } => {
+                let ranges =
+                    self.draw_in_order(sequence, &counter, &mut ledger, from, count).await?;
+                let mut hand = counter.hand.lock();
+                let draws_alone =
+                    hand.streak.0 == from && hand.streak.1 >= self.config.draws_before_loan;
+                let lends = from != self.id && (is_bulk || draws_alone);
+                ledger.lent = lends.then(|| (from, self.unique_number()));
+                let lent =
+                    ledger.lent.map(|(_, number)| (number, std::mem::take(&mut hand.supply)));
+                Ok(Reply::Drawn(ranges, lent))
+            }
+            Request::Set(state) => {
+                counter.hand.lock().supply = Supply::default();
+                self.update_sequence(sequence, |_| Ok((Reply::State(state), state))).await
+            }
+            Request::State => {
+                let last = counter.hand.lock().supply.last;
+                Ok(Reply::State(match last {
+                    Some(last_value) => SequenceState { last_value, is_called: true },
+                    None => self.stored_state(sequence).await?,
+                }))
+            }
+            Request::Recall(_) => unreachable!("a borrower's request"),
+        }
+    }
+
+    async fn draw_in_order(
+        &self,
+        sequence: &Sequence,
+        counter: &Counter,
+        ledger: &mut Ledger,
+        taker: LifeId,
+        mut count: u64,
+    ) -> Result<Vec<Range>> {
+        let mut ranges = Vec::new();
+        while count > 0 {
+            let taken = counter.hand.lock().take(taker, count, sequence.increment);
+            if let Some(range) = taken {
+                count -= range.count;
+                ranges.push(range);
+                continue;
+            }
+            let wanted = ledger.length.next(self.config.max_sequence_range);
+            match self.update_sequence(sequence, |state| sequence.advance(state, wanted)).await {
+                Ok(range) => counter.hand.lock().supply.range = range,
+                Err(Error::SequenceExhausted) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(ranges)
+    }
+}
+
+impl Connection {
+    pub(super) async fn next_ordered_value(&self, sequence: &Sequence) -> Result<i64> {
+        let (node, draws) = (self.node(), &self.0.draws);
+        draws.update(|draws| draws.saturating_add(1));
+        let counter = node.sequences.ordered.get(sequence);
+        let value = {
+            let mut hand = counter.hand.lock();
+            if let Some(value) = hand.take(node.id, 1, sequence.increment) {
+                return Ok(value.next);
+            }
+            let (draw, value) = oneshot::channel();
+            hand.batch.push(draw);
+            hand.is_bulk |= draws.get() >= BULK;
+            if !std::mem::replace(&mut hand.is_asking, true) {
+                node.life.spawn(node.clone().send_draws(*sequence, counter.clone()));
+            }
+            value
+        };
+        self.interruptible(value).await?.map_err(|_| Error::Evicted)?
+    }
+}
