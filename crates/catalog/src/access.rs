@@ -47,10 +47,18 @@ pub enum Named {
 /// All that a plan took from the catalog. See [`Access::still_hold`].
 #[derive(Debug)]
 pub struct Dependencies {
-    locks: Vec<(Oid, TableLock, SchemaVersion)>,
+    recording: Recording,
     directory: Arc<Directory>,
     viewpoint: Arc<Viewpoint>,
     generation: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+struct Recording {
+    locks: Vec<(Oid, TableLock, SchemaVersion)>,
+    /// The keys of names that were looked for in vain. No lock keeps a relation from taking one,
+    /// and so hiding the relation that was found further along the search path.
+    absent: Vec<Vec<u8>>,
 }
 
 /// Lasts as long as a session's connection to one life, and serves one transaction at a time.
@@ -62,8 +70,8 @@ pub struct Access {
     /// Set once the transaction has changed a definition.
     generation: Cell<Option<u64>>,
     private: RefCell<Definitions>,
-    /// The locks taken since [`Access::start_recording`].
-    recording: RefCell<Option<Vec<(Oid, TableLock, SchemaVersion)>>>,
+    /// What has been looked up since [`Access::start_recording`].
+    recording: RefCell<Option<Recording>>,
 }
 
 impl Access {
@@ -233,6 +241,11 @@ impl Access {
                 None => {
                     let Some(oid) = Box::pin(self.store().get(&key)).await? else {
                         self.remember(|cache| cache.names.remove(&key));
+                        if let Some(Recording { absent, .. }) = &mut *self.recording.borrow_mut()
+                            && !absent.contains(&key)
+                        {
+                            absent.push(key);
+                        }
                         return Ok(None);
                     };
                     self.remember(|cache| cache.names.insert(key.clone(), oid));
@@ -262,7 +275,7 @@ impl Access {
             return Ok(table.cloned().map(Relation::Virtual));
         }
         let version = self.lock(oid, mode, wait).await?;
-        if let Some(locks) = &mut *self.recording.borrow_mut()
+        if let Some(Recording { locks, .. }) = &mut *self.recording.borrow_mut()
             && !locks.contains(&(oid, mode, version))
         {
             locks.push((oid, mode, version));
@@ -346,12 +359,12 @@ impl Access {
 
     /// Notes each relation that is locked from now until [`Access::finish_recording`].
     pub fn start_recording(&self) {
-        self.recording.replace(Some(Vec::new()));
+        self.recording.replace(Some(Recording::default()));
     }
 
     pub fn finish_recording(&self) -> Dependencies {
         Dependencies {
-            locks: self.recording.take().unwrap_or_default(),
+            recording: self.recording.take().unwrap_or_default(),
             directory: self.directory(),
             viewpoint: self.viewpoint(),
             generation: self.generation.get(),
@@ -366,10 +379,15 @@ impl Access {
         {
             return Ok(false);
         }
-        for &(oid, mode, version) in &plan.locks {
+        for &(oid, mode, version) in &plan.recording.locks {
             if self.lock(oid, mode, Wait::Block).await? != version
                 && !baton_host::planted!("rule-23-stale-plan")
             {
+                return Ok(false);
+            }
+        }
+        for key in &plan.recording.absent {
+            if Box::pin(self.store().get::<Oid>(key)).await?.is_some() {
                 return Ok(false);
             }
         }

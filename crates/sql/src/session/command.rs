@@ -96,9 +96,7 @@ impl Conversation<'_> {
             }
             Command::Prepare { name, types, query } => {
                 let declared = types.iter().map(|ty| Ok(Some(resolve_type(&**env, ty)?.0)));
-                let text = format!("EXECUTE {}", quote_ident(name)).into();
-                let source =
-                    Source::new(text, declared.collect::<Result<_>>()?, Some(query.clone()));
+                let source = Source::named(name, declared.collect::<Result<_>>()?, query.clone());
                 let prepared = Prepared::new(env, Arc::new(source)).await?;
                 self.keep_statement(name.as_bytes(), prepared).map(|()| "PREPARE")?
             }

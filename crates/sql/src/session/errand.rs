@@ -4,6 +4,11 @@
 //! replies as if it had run them itself. Whatever is out of the ordinary there, such as an error, a
 //! long wait or a long result, makes the home roll back and decline. The session then runs the
 //! pipeline in the usual way, so a client only ever sees failures that its own node met.
+//!
+//! Work means the same wherever it runs. The home gets only a statement's text, so a statement
+//! travels only if its plan follows from that text (see [`Plan::is_portable`]). Neither node's plan
+//! need hold when the errand starts, so the home commits only if the plan that it did run is
+//! portable too, and has the parameters and columns that the session expects.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -84,7 +89,8 @@ impl Bound {
     fn can_travel(&self) -> bool {
         let is_query =
             matches!(self.prepared.source.statement.as_deref(), Some(Statement::Query(_)));
-        let is_plain = |plan: &Arc<Plan>| plan.prepared.command() != Command::Explain;
+        let is_plain =
+            |plan: &Arc<Plan>| plan.is_portable && plan.prepared.command() != Command::Explain;
         is_query
             && self.plan.as_ref().is_some_and(is_plain)
             && !self.prepared.types.iter().copied().any(needs_catalog)

@@ -164,8 +164,13 @@ impl Conversation<'_> {
 }
 
 impl Step<'_> {
+    /// A statement that is planned again keeps the types with which its parameters were decoded.
+    /// Here those were only a guess, which is wrong unless the new plan is portable.
     fn fits(&self, prepared: &Prepared) -> bool {
-        self.shape == prepared.last_plan().map(|plan| plan.shape)
+        match prepared.last_plan() {
+            Some(plan) => plan.is_portable && self.shape == Some(plan.shape),
+            None => self.shape.is_none(),
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_catalog::{Dependencies, Relation};
 use baton_host::Instant;
 use baton_model::HashMap;
-use baton_values::{Result, Type, sql_error};
+use baton_values::{Result, Type, quote_ident, sql_error};
 use parking_lot::Mutex;
 
 use crate::environment::{Consulted, Environment};
@@ -29,6 +29,10 @@ pub(crate) struct Plan {
     pub names_relations: bool,
     /// A digest of what a client is told of it: its parameters and its columns.
     pub shape: u64,
+    /// Planning its [`Source`] again gives the same plan, in any session and on any node, for as
+    /// long as it holds. That is not so if a literal was read with the clock or the time zone, or
+    /// if its parameters kept the types of an earlier plan.
+    pub is_portable: bool,
 }
 
 impl Plan {
@@ -37,6 +41,10 @@ impl Plan {
         query: &Query,
         types: &[Option<Type>],
     ) -> Result<Arc<Self>> {
+        Self::make(env, query, types).await.map(Arc::new)
+    }
+
+    async fn make(env: &Environment, query: &Query, types: &[Option<Type>]) -> Result<Self> {
         env.access.refresh().await?;
         let (prepared, dependencies) = loop {
             let had_names = env.has_listing();
@@ -59,7 +67,7 @@ impl Plan {
             });
         let (prepared, consulted) = (Arc::new(prepared), env.consulted.get());
         let shape = shape(&prepared);
-        Ok(Arc::new(Self { prepared, dependencies, consulted, names_relations, shape }))
+        Ok(Self { prepared, dependencies, consulted, names_relations, shape, is_portable: false })
     }
 
     /// Takes the plan's locks, and says whether it may be run. One that turned a relation's name
@@ -86,6 +94,8 @@ pub(crate) struct Source {
     pub declared: Vec<Option<Type>>,
     /// `None` if the text is empty.
     pub statement: Option<Arc<Statement>>,
+    /// Whether parsing `text` gives `statement`.
+    is_verbatim: bool,
     /// The last plan that any session may use.
     shared: Mutex<Option<Arc<Plan>>>,
     /// When a home last said that it could not run this.
@@ -93,12 +103,15 @@ pub(crate) struct Source {
 }
 
 impl Source {
-    pub fn new(
-        text: Arc<str>,
-        declared: Vec<Option<Type>>,
-        statement: Option<Arc<Statement>>,
-    ) -> Self {
-        Self { text, declared, statement, shared: Mutex::default(), grounded: Mutex::default() }
+    fn new(text: Arc<str>, declared: Vec<Option<Type>>, statement: Option<Arc<Statement>>) -> Self {
+        let (shared, grounded) = Default::default();
+        Self { text, declared, statement, is_verbatim: true, shared, grounded }
+    }
+
+    /// What `PREPARE` makes. It has no text of its own, so others see it by its name.
+    pub fn named(name: &str, declared: Vec<Option<Type>>, query: Arc<Statement>) -> Self {
+        let text = format!("EXECUTE {}", quote_ident(name)).into();
+        Self { is_verbatim: false, ..Self::new(text, declared, Some(query)) }
     }
 
     /// Keeps it out of errands for a while.
@@ -142,10 +155,10 @@ impl Source {
             return Ok(plan);
         }
         let query = self.query().expect("only a query is planned");
-        let plan = Box::pin(Plan::new(env, query, &self.declared)).await?;
-        if plan.consulted == Consulted::Nothing {
-            *self.shared.lock() = Some(plan.clone());
-        }
+        let mut plan = Box::pin(Plan::make(env, query, &self.declared)).await?;
+        plan.is_portable = self.is_verbatim && plan.consulted == Consulted::Nothing;
+        let plan = Arc::new(plan);
+        *self.shared.lock() = plan.is_portable.then(|| plan.clone());
         Ok(plan)
     }
 }

@@ -4,6 +4,7 @@ mod across_nodes;
 mod concurrent_ddl;
 mod copy;
 mod errands;
+mod errands_agree;
 mod harness;
 mod lives;
 mod observing;

@@ -141,6 +141,18 @@ fn a_shared_plan_respects_each_sessions_path_zone_and_role() {
 }
 
 #[test]
+fn a_new_table_hides_one_that_a_plan_found_further_along_the_path() {
+    with_session(async |session| {
+        session.run("CREATE SCHEMA s; SET search_path = s, public").await;
+        for (schema, answer) in [("public", "public, SELECT 1"), ("s", "s, SELECT 1")] {
+            session.run(&format!("CREATE TABLE {schema}.t AS SELECT '{schema}'::text")).await;
+            session.send(pipeline(&["TABLE t"]));
+            assert_eq!(session.answer().await, answer);
+        }
+    });
+}
+
+#[test]
 fn changed_settings_are_reported_and_so_is_their_rollback() {
     with_session(async |session| {
         let lines = session.exchange([query("BEGIN; SET application_name = app")]).await;
