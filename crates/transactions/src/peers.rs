@@ -39,6 +39,8 @@ pub enum Question {
     FinishErrandsFrom(LifeId),
     /// Answer when you need none of this dead life's receipts.
     FinishErrandsTo(LifeId),
+    /// Which of your places for receipts at this home have an errand under way?
+    BusyPlaces(LifeId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,6 +51,7 @@ pub enum Answer {
     Users(Vec<User>),
     Errand(Delivery),
     Sequence(ordered::Reply),
+    Places(Vec<u32>),
     Done,
 }
 
@@ -143,6 +146,7 @@ impl NodeState {
                 self.finish_errands_from(origin).await;
                 Answer::Done
             }
+            Question::BusyPlaces(home) => Answer::Places(self.busy_places(home)),
             Question::FinishErrandsTo(home) => {
                 self.finish_errands_to(home).await;
                 Answer::Done

@@ -68,9 +68,13 @@ pub fn keep_until(block: &mut BlockMut, at: Timestamp) {
     put_u64(block, EXPIRY, expiry(block).max(at).0);
 }
 
+/// Slots borrow the address ranges of the highest life numbers. Each life starts at number 0.
+pub fn address(slot: Slot, number: u64) -> BlockId {
+    outcomes::address(LifeId((1 << 24) - 1 - u32::from(slot.0)), number)
+}
+
 pub struct Scratch {
-    /// Slots borrow the address ranges of the highest life numbers.
-    area: LifeId,
+    slot: Slot,
     wanted: usize,
     spare: Watched<VecDeque<BlockId>>,
     /// Full blocks, the first to expire on top.
@@ -81,7 +85,7 @@ pub struct Scratch {
 impl Scratch {
     pub fn new(slot: Slot, wanted: usize) -> Self {
         let (spare, retired, low) = Default::default();
-        Self { area: LifeId((1 << 24) - 1 - u32::from(slot.0)), wanted, spare, retired, low }
+        Self { slot, wanted, spare, retired, low }
     }
 
     /// It leaves some for those who can't do without, such as commits.
@@ -120,7 +124,7 @@ impl NodeState {
                 continue;
             }
             let candidates = (0..short).map_while(|_| {
-                let fresh = || untouched.next().map(|n| outcomes::address(scratch.area, n));
+                let fresh = || untouched.next().map(|n| address(scratch.slot, n));
                 scratch.pop_expired(self.horizon.get()).or_else(fresh)
             });
             if try_join_all(candidates.map(|block| self.restock(block))).await?.is_empty() {

@@ -171,6 +171,15 @@ impl NodeState {
 
     /// Calls `rest` after each leaf.
     pub async fn tidy_span(&self, span: &Span, rest: impl AsyncFn()) -> Result<()> {
+        self.tidy_span_up_to(span, || self.horizon.get(), rest).await
+    }
+
+    pub async fn tidy_span_up_to(
+        &self,
+        span: &Span,
+        horizon: impl Fn() -> Timestamp,
+        rest: impl AsyncFn(),
+    ) -> Result<()> {
         let mut knowledge = Knowledge::new(LATEST);
         let mut scan = self.forest().scan(span.tree, span.bounds(), Direction::Forward);
         while let Some((leaf, entries)) = scan.next().await? {
@@ -182,7 +191,7 @@ impl NodeState {
                 }
             }
             knowledge.learn(self).await?;
-            let horizon = self.horizon.get();
+            let horizon = horizon();
             let tidy =
                 |cell: &mut Cell<'_>| cell.tidy(|xid| knowledge.look(self, None, xid), horizon);
             self.revise_copy(leaf, span, tidy).await?;

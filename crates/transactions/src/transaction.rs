@@ -34,6 +34,8 @@ pub struct State {
     snapshot: RefCell<Option<Arc<Snapshot>>>,
     has_read: Cell<bool>,
     rank: Cell<Option<Timestamp>>,
+    /// Whether it has added a version to any row, and not just locks.
+    pub has_changed_rows: Cell<bool>,
     pub boundaries: RefCell<Boundaries>,
     pub shelf: RefCell<Shelf>,
     writes: RefCell<Writes>,
@@ -114,6 +116,7 @@ impl Transaction {
             snapshot: RefCell::default(),
             has_read: Cell::new(false),
             rank: Cell::new(None),
+            has_changed_rows: Cell::new(false),
             boundaries: RefCell::default(),
             shelf: RefCell::default(),
             writes: RefCell::default(),
@@ -373,7 +376,10 @@ impl Transaction {
         let (node, connection) = (self.node(), self.connection());
         let Some(writer) = self.0.writer.get() else { return Ok(connection.confirm().await?) };
         let reads = self.0.reads.take().0;
-        if !reads.is_empty() && !baton_host::planted!("serializable-reads-not-checked") {
+        if !reads.is_empty()
+            && self.0.has_changed_rows.get()
+            && !baton_host::planted!("serializable-reads-not-checked")
+        {
             Box::pin(self.certify(writer, reads)).await?;
         }
         let writes =

@@ -91,19 +91,32 @@ impl NodeState {
 
     async fn free_lost_values(&self, tree: Tree) -> Result<()> {
         let mut last = None;
-        while let Some((id, note)) = self.forest().next_overflow(tree, last).await? {
-            let (writer, key) = note.split_first_chunk().ok_or(Error::malformed("label"))?;
-            if self.is_lost(tree, key, id, Xid(u64::from_le_bytes(*writer))).await? {
-                rare!("vacuum-finds-a-lost-value");
-                let now = self.pipeline.snapshot().await?.0;
-                let at =
-                    if planted!("vacuum-ignores-snapshots") { Default::default() } else { now };
-                self.sweeper.free_after(at, tree, &[id]);
-            }
+        while let Some(id) = self.next_lost_value(tree, last, async || sleep(REST).await).await? {
+            rare!("vacuum-finds-a-lost-value");
+            let now = self.pipeline.snapshot().await?.0;
+            let at = if planted!("vacuum-ignores-snapshots") { Default::default() } else { now };
+            self.sweeper.free_after(at, tree, &[id]);
             last = Some(id);
-            sleep(REST).await;
         }
         Ok(())
+    }
+
+    /// The first value after `last` that no cell will refer to. Calls `rest` before each value.
+    pub async fn next_lost_value(
+        &self,
+        tree: Tree,
+        mut last: Option<OverflowId>,
+        rest: impl AsyncFn(),
+    ) -> Result<Option<OverflowId>> {
+        while let Some((id, note)) = self.forest().next_overflow(tree, last).await? {
+            rest().await;
+            let (writer, key) = note.split_first_chunk().ok_or(Error::malformed("label"))?;
+            if self.is_lost(tree, key, id, Xid(u64::from_le_bytes(*writer))).await? {
+                return Ok(Some(id));
+            }
+            last = Some(id);
+        }
+        Ok(None)
     }
 
     /// Whether the row's cell lacks the value, and always will.

@@ -26,6 +26,7 @@ mod node;
 mod overflow;
 mod run;
 mod scan;
+mod scrub;
 mod space;
 mod split;
 

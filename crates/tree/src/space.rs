@@ -77,21 +77,27 @@ impl<B: Deref<Target = [u8]>> List<B> {
         (0..self.len()).map(|index| BlockId(get_u64(&self.0, IDS + 8 * index)))
     }
 
+    /// Where the list ends in its block.
+    pub fn end(&self) -> usize {
+        IDS + 8 * self.len()
+    }
+
     fn room(&self) -> usize {
         list_capacity(self.0.len()) - self.len()
     }
 }
 
 impl List<BlockMut> {
-    /// Marks `block` dead and lists it. Both must be finished in the record that unlinks it.
+    /// Zeroes `block`, which marks it dead and keeps its rows out of later backups, and lists it.
+    /// Both must be finished in the record that unlinks it.
     pub fn free(&mut self, block: &mut BlockMut) {
-        Kind::Free.mark(block);
+        block.zero(0..block.len());
         self.extend([block.id()]);
     }
 
     fn extend(&mut self, ids: impl IntoIterator<Item = BlockId>) {
         let bytes: Vec<u8> = ids.into_iter().flat_map(|id| id.0.to_le_bytes()).collect();
-        self.0.put(IDS + 8 * self.len(), &bytes);
+        self.0.put(self.end(), &bytes);
         self.set_len(self.len() + bytes.len() / 8);
     }
 

@@ -4,12 +4,9 @@ use std::sync::Arc;
 
 use baton_catalog::{
     Index, IndexKind, IndexPart, IndexState, Key, Named, OrSqlError, Relation, RowKey, Rows, Table,
-    to_sql_error,
 };
 use baton_query::{Purpose, TableExpressions, parse};
-use baton_transactions::{
-    Approach, CommitError, Error, Isolation, RowLock, Sight, TableLock, Wait,
-};
+use baton_transactions::{Approach, RowLock, Sight, TableLock, Wait};
 use baton_values::{Oid, Result, sql_error};
 use sqlparser::ast::Expr;
 
@@ -275,14 +272,7 @@ impl Backfill<'_> {
     /// Commits, begins again, and finds the table and the index's position in it.
     async fn next_transaction(&self, lock: TableLock) -> Result<(Arc<Table>, usize)> {
         let env = self.env;
-        let committed = env.transaction().commit().await;
-        env.access.set_transaction(Some(env.connection.begin(Isolation::ReadCommitted)));
-        // Whatever became of this step, the index is not ready, so the statement has failed.
-        committed.map_err(|error| match error {
-            CommitError::Aborted(error) => to_sql_error(error),
-            CommitError::Unknown(_) => to_sql_error(Error::Evicted),
-        })?;
-        env.access.refresh().await?;
+        super::commit_and_begin(env).await?;
         if let Some(Relation::Table(table)) =
             env.access.by_oid(self.table, lock, Wait::Block).await?
             && let Some(at) = table.indexes.iter().position(|index| index.oid == self.index)

@@ -21,17 +21,20 @@ mod sequence;
 mod stored;
 mod table;
 mod times;
+mod vacuum;
 mod view;
 
 use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_catalog::{Header, Named, Privileges, Relation, Schema, Table};
-use baton_transactions::{Sight, TableLock, Wait};
+use baton_catalog::{Header, Named, Privileges, Relation, Schema, Table, to_sql_error};
+use baton_transactions::{CommitError, Error, Isolation, Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use crate::environment::Environment;
 use crate::syntax::{Alteration, Ddl, Grant, GrantTarget, Kind, Name};
+
+pub(crate) use vacuum::vacuum_full;
 
 type Env = Rc<Environment>;
 
@@ -134,6 +137,18 @@ async fn alter(
         }
         (how, named) => rename::relation(env, named, how).await,
     }
+}
+
+/// Ends one step of a statement that takes several transactions.
+async fn commit_and_begin(env: &Env) -> Result<()> {
+    let committed = env.transaction().commit().await;
+    env.access.set_transaction(Some(env.connection.begin(Isolation::ReadCommitted)));
+    // Whatever became of this step, the later ones are not done, so the statement has failed.
+    committed.map_err(|error| match error {
+        CommitError::Aborted(error) => to_sql_error(error),
+        CommitError::Unknown(_) => to_sql_error(Error::Evicted),
+    })?;
+    env.access.refresh().await
 }
 
 /// Finds and locks a relation or an index that the session's role may change.

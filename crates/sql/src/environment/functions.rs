@@ -208,6 +208,17 @@ impl Environment {
         let answers = self.connection.interruptible(self.service.peers.ask_all(question));
         answers.await.or_sql()?.map_err(|evicted| to_sql_error(evicted.into()))
     }
+
+    /// Has every member store its changes and trim its log.
+    pub async fn checkpoint(&self) -> Result<()> {
+        for (member, answer) in self.ask_all(Question::Checkpoint).await? {
+            if let Answer::Failed(cause) = answer {
+                let node = member.node;
+                return Err(sql_error!(IO_ERROR, "node {node} could not checkpoint: {cause}"));
+            }
+        }
+        Ok(())
+    }
 }
 
 fn spell(status: Status) -> Value {

@@ -15,7 +15,6 @@ use super::output::Sink;
 use super::plan::Source;
 use super::portal::Prepared;
 use super::{Conversation, Outcome};
-use crate::engine::{Answer, Question};
 use crate::environment::Environment;
 use crate::settings::{Form, KNOWN, Known};
 use crate::syntax::{Command, Name, SettingScope};
@@ -154,7 +153,14 @@ impl Conversation<'_> {
                 }
                 tag
             }
-            Command::Checkpoint => checkpoint(env).await.map(|()| "CHECKPOINT")?,
+            Command::VacuumFull(tables) => {
+                self.stand_alone("VACUUM", sink).await?;
+                Box::pin(ddl::vacuum_full(env, tables)).await.map(|()| "VACUUM")?
+            }
+            Command::Checkpoint => {
+                env.require_superuser("run CHECKPOINT")?;
+                env.checkpoint().await.map(|()| "CHECKPOINT")?
+            }
         };
         Ok(tag.into())
     }
@@ -295,16 +301,6 @@ async fn lock(env: &Environment, name: &Name, mode: TableLock, wait: Wait) -> Re
                 }
                 pending.extend(env.access.by_oid(source, mode, wait).await.map_err(explain)?);
             }
-        }
-    }
-    Ok(())
-}
-
-async fn checkpoint(env: &Environment) -> Result<()> {
-    env.require_superuser("run CHECKPOINT")?;
-    for (member, answer) in env.ask_all(Question::Checkpoint).await? {
-        if let Answer::Failed(cause) = answer {
-            return Err(sql_error!(IO_ERROR, "node {} could not checkpoint: {cause}", member.node));
         }
     }
     Ok(())

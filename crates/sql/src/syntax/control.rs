@@ -73,6 +73,8 @@ pub enum Command {
         tag: &'static str,
         tables: Vec<Name>,
     },
+    /// With no names, of every table.
+    VacuumFull(Vec<Name>),
     Checkpoint,
 }
 
@@ -333,11 +335,18 @@ impl Reader {
 
     fn maintain(&mut self, tag: &'static str) -> Result<Command> {
         const OPTIONS: [&str; 5] = ["full", "freeze", "verbose", "analyze", "analyse"];
+        let mut full = false;
         if self.at_token(&Token::LParen) {
             self.items(|this| {
                 let option = this.word()?;
-                if !matches!(this.peek(0), Token::Comma | Token::RParen) {
-                    this.value()?;
+                let has_value = !matches!(this.peek(0), Token::Comma | Token::RParen);
+                let value = has_value.then(|| this.value()).transpose()?;
+                if option == "full" {
+                    full = match value.map(|value| value.to_ascii_lowercase()).as_deref() {
+                        None | Some("true" | "on" | "1") => true,
+                        Some("false" | "off" | "0") => false,
+                        _ => return Err(sql_error!(SYNTAX_ERROR, "full requires a Boolean value")),
+                    };
                 }
                 match &*option {
                     "skip_locked" | "index_cleanup" | "truncate" | "parallel" => Ok(()),
@@ -347,12 +356,16 @@ impl Reader {
                 }
             })?;
         }
+        full |= self.take("full");
         while OPTIONS.iter().any(|option| self.take(option)) {}
         let table = |this: &mut Self| {
             let name = this.name()?;
             this.optional_columns().map(|_| name)
         };
         let tables = if self.at_end() { Vec::new() } else { self.list(table)? };
-        Ok(Command::Maintain { tag, tables })
+        Ok(match full && tag == "VACUUM" {
+            true => Command::VacuumFull(tables),
+            false => Command::Maintain { tag, tables },
+        })
     }
 }

@@ -7,12 +7,13 @@ use std::task::{Context, Poll};
 
 use baton_cache::Cache;
 use baton_membership::{Life, Membership};
-use baton_model::NodeId;
+use baton_model::{Lsn, NodeId};
 use baton_simhost::Machine;
 use baton_sql::{
     Bind, Client, Config, Disconnected, Engine, Formats, Reply, Request, SqlError,
     TransactionStatus,
 };
+use baton_storage::{MAX_LOG_READ, Storage};
 use baton_transactions::Database;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,6 +28,7 @@ pub struct Node {
     pub machine: Machine,
     pub engine: Arc<Engine>,
     life: Arc<Mutex<Option<Lived>>>,
+    storage: String,
 }
 
 impl Cluster {
@@ -44,7 +46,7 @@ impl Cluster {
         machine.start(2, pending());
         let node = machine.call(async move {
             let engine = Engine::new(Config { node: NodeId(id), first_password: None });
-            let node = Node { machine, engine, life: Arc::default() };
+            let node = Node { machine, engine, life: Arc::default(), storage: storage.clone() };
             let peer = machine.address(7000).to_string();
             let membership = baton_testbed::membership(id, &storage, &peer).await;
             let mut life = node.live(&membership).await;
@@ -83,6 +85,29 @@ impl Node {
     /// How many errands its present life has sent.
     pub fn errands(&self) -> u64 {
         self.life.lock().as_ref().expect("the node has a life").1.statistics().errands
+    }
+
+    /// Whether the text is in any of the stored blocks and logs, which are what a backup copies.
+    pub async fn storage_holds(&self, text: &'static str) -> bool {
+        let (address, secret) = (self.storage.clone(), baton_testbed::secret());
+        let search = async move {
+            let storage = Storage::connect(&address, &secret).await.unwrap();
+            let (follower, mut bytes) = (storage.follow(), Vec::new());
+            let wanted = follower.begin().await.unwrap();
+            for range in follower.occupied().await.unwrap() {
+                let pages = follower.read_blocks(range).await.unwrap();
+                pages.iter().for_each(|page| bytes.extend_from_slice(page.body()));
+            }
+            for (life, end) in follower.cut(&wanted).await.unwrap().ends {
+                for at in (wanted.from[&life].0..end.0).step_by(MAX_LOG_READ as usize) {
+                    let part = Lsn(at)..end.min(Lsn(at + MAX_LOG_READ));
+                    bytes.extend(follower.read_log(life, part).await.unwrap().concat());
+                }
+            }
+            follower.release().await.unwrap();
+            bytes.windows(text.len()).any(|window| window == text.as_bytes())
+        };
+        self.machine.call(search).await.unwrap()
     }
 
     pub async fn check_indexes(&self) -> Vec<String> {

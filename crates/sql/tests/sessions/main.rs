@@ -3,6 +3,7 @@
 mod across_nodes;
 mod concurrent_ddl;
 mod copy;
+mod erasing;
 mod errands;
 mod errands_agree;
 mod harness;

@@ -2,7 +2,7 @@
 //!
 //! If nothing that it read has changed between its snapshot and that timestamp, it might as well
 //! have run at that instant. So writers are serial in timestamp order, and a transaction that only
-//! reads has a place in that order at its snapshot, with no check.
+//! reads and locks has a place in that order at its snapshot, with no check.
 
 use std::sync::Arc;
 

@@ -53,6 +53,12 @@ impl NodeState {
         });
     }
 
+    pub(crate) fn busy_places(&self, home: LifeId) -> Vec<u32> {
+        let places = self.errands.places.0.lock();
+        let Some(AtHome { free, count }) = places.get(&home) else { return Vec::new() };
+        (0..*count).filter(|place| !free.contains(place)).collect()
+    }
+
     /// Waits until this life needs none of a dead home's receipts.
     pub(crate) async fn finish_errands_to(&self, home: LifeId) {
         let is_idle = |places: &AtHome| places.free.len() == places.count as usize;

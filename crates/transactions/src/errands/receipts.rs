@@ -21,9 +21,10 @@ use tokio::sync::{Mutex, OnceCell};
 use super::Stub;
 use crate::database::NodeState;
 use crate::database::system::RECEIPT_TREES;
-use crate::peers::Question;
+use crate::peers::{Answer, Question};
 use crate::{
-    CommitError, Database, Direction, Error, Isolation, Result, Sight, Statement, Transaction, Xid,
+    Approach, Change, CommitError, Current, Database, Direction, Error, Isolation, Result, RowLock,
+    Sight, Statement, Transaction, Wait, Xid,
 };
 
 #[derive(Default)]
@@ -155,6 +156,72 @@ impl NodeState {
             honoured.insert(origin);
         }
         Ok(())
+    }
+
+    /// Takes the replies, which may show rows, out of the receipts that exist now. Returns the
+    /// trees of receipts.
+    pub(crate) async fn forget_replies(self: &Arc<Self>) -> Result<Vec<Tree>> {
+        let trees = self.receipt_trees().await?;
+        for &(home, tree) in &trees {
+            match self.forget_replies_at(home, tree).await {
+                Ok(()) | Err(Error::TreeDropped) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(trees.into_iter().map(|(_, tree)| tree).collect())
+    }
+
+    async fn forget_replies_at(self: &Arc<Self>, home: LifeId, tree: Tree) -> Result<()> {
+        let (all, mut left) = (|| Bound::Unbounded, Vec::new());
+        let mut rows =
+            self.own_statement().scan(tree, all(), all(), Direction::Forward, Sight::Latest);
+        while let Some(row) = rows.next().await? {
+            if let (number, _, [_, ..]) = parse(row.value)? {
+                let key = row.key.try_into().map_err(|_| Error::malformed("key of a receipt"))?;
+                left.push((key, number));
+            }
+        }
+        while !left.is_empty() {
+            // An errand whose place is free after its receipt was seen has had its reply.
+            let mut busy = HashSet::default();
+            for origin in self.life.view().lives() {
+                if let Some(Answer::Places(places)) =
+                    self.ask(origin, Question::BusyPlaces(home)).await?
+                {
+                    busy.extend(places.into_iter().map(|place| key(origin, place)));
+                }
+            }
+            for (key, number) in std::mem::take(&mut left) {
+                if !self.forget_reply(tree, key, number, busy.contains(&key)).await? {
+                    left.push((key, number));
+                }
+            }
+            baton_host::sleep(self.config.gossip_period).await;
+        }
+        Ok(())
+    }
+
+    /// Says whether the reply to the errand with this number is now gone.
+    async fn forget_reply(
+        self: &Arc<Self>,
+        tree: Tree,
+        key: [u8; 8],
+        number: u64,
+        may_be_needed: bool,
+    ) -> Result<bool> {
+        let (statement, mut is_gone) = (self.own_statement(), true);
+        let approach =
+            Approach { sight: Sight::Latest, lock: RowLock::NoKeyUpdate, wait: Wait::Block };
+        let shorten = |Current { value, .. }: Current<'_>| {
+            let (signed, _, reply) = parse(value)?;
+            is_gone = signed != number || !may_be_needed;
+            Ok::<_, Error>(match signed == number && is_gone {
+                true => Change::Put(value[..value.len() - reply.len()].to_vec()),
+                false => Change::Leave,
+            })
+        };
+        statement.change(tree, &key, approach, shorten).await?;
+        commit(&statement).await.map(|()| is_gone)
     }
 
     /// Drops the trees of dead homes, once no origin needs them.

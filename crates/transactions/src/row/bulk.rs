@@ -21,6 +21,7 @@ impl Statement {
         }
         let (author, step) =
             (Author::Intent(transaction.xid()?), transaction.0.boundaries.borrow().current());
+        transaction.0.has_changed_rows.set(true);
         let (mut run, max_inline) = (Run::default(), max_inline(forest.limits()));
         while let Some(&(key, value)) = rows.first() {
             connection.pace().await?;

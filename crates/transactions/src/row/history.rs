@@ -2,11 +2,15 @@
 //!
 //! A version block is a scratch block filled from the front with *chunks*. A chunk is its tree,
 //! and then a cell of stamped versions that may point at an older chunk. It is logged before the
-//! leaf that points at it, in the same log, so the two need no atomic record.
+//! leaf that points at it, in the same log, so the two need no atomic record. A *wiped* chunk keeps
+//! only its length.
+
+use std::ops::Range;
 
 use baton_cache::{Block, BlockMut};
-use baton_model::{BlockId, Timestamp};
+use baton_model::{BlockId, HashMap, MAX_MEMBERS, Slot, Timestamp, Version};
 use baton_tree::{Tree, TreeId};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use crate::database::NodeState;
@@ -14,6 +18,10 @@ use crate::row::cell::{Cell, Kind, Spill};
 use crate::row::fields::{Input, put_bytes};
 use crate::scratch::{self, Purpose};
 use crate::{Error, Result};
+
+/// The tree of a wiped chunk. No tree of cells has this ID.
+const WIPED: TreeId = TreeId(0);
+const TREE_LEN: usize = 16;
 
 /// The version block that this node is filling.
 #[derive(Default)]
@@ -114,26 +122,81 @@ impl NodeState {
         baton_host::rare!("version-block-reused");
         Err(Error::SnapshotTooOld)
     }
+
+    /// Wipes the chunks of these trees, and of all that have been dropped.
+    pub async fn wipe_versions(&self, trees: &[Tree]) -> Result<()> {
+        let mut is_doomed: HashMap<_, _> = trees.iter().map(|tree| (tree.id, true)).collect();
+        // A life writes its scratch blocks in order, give or take those that it keeps spare.
+        let batch = 2 * self.config.spare_blocks as u64;
+        let slots = self.life.view().last_life.0.min(MAX_MEMBERS as u32);
+        for slot in (0..slots as u8).map(Slot) {
+            for first in (0..).map(|number| number * batch) {
+                let ids = (first..first + batch).map(|number| scratch::address(slot, number));
+                let blocks = try_join_all(ids.map(|id| self.cache.read(id))).await?;
+                if blocks.iter().all(|block| block.version() == Version(0)) {
+                    break;
+                }
+                for block in blocks {
+                    self.wipe_block(block, &mut is_doomed).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn wipe_block(&self, copy: Block, is_doomed: &mut HashMap<TreeId, bool>) -> Result<()> {
+        let mut has_any = false;
+        for Chunk { tree, .. } in chunks(&copy) {
+            if !is_doomed.contains_key(&tree.id) {
+                is_doomed.insert(tree.id, !self.forest().is_live(tree.id).await?);
+            }
+            has_any |= is_doomed[&tree.id];
+        }
+        if has_any {
+            let mut block = self.cache.write(copy.id()).await?;
+            let is_doomed = |chunk: &Chunk| is_doomed.get(&chunk.tree.id) == Some(&true);
+            for chunk in chunks(&block).filter(is_doomed).collect::<Vec<_>>() {
+                block.zero(chunk.offset..chunk.offset + TREE_LEN);
+                block.zero(chunk.cell);
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Chunk {
+    offset: usize,
+    tree: Tree,
+    cell: Range<usize>,
+}
+
+impl Chunk {
+    fn at(block: &[u8], offset: usize) -> Option<Self> {
+        let mut input = Input(block.get(offset..)?);
+        let tree = Tree { id: TreeId(input.fixed()?), root: BlockId(input.fixed()?) };
+        let len = input.bytes().filter(|cell| !cell.is_empty())?.len();
+        let end = block.len() - input.0.len();
+        Some(Self { offset, tree, cell: end - len..end })
+    }
+}
+
+/// The chunks of a scratch block that have not been wiped.
+fn chunks(block: &[u8]) -> impl Iterator<Item = Chunk> {
+    let first = Chunk::at(block, scratch::HEADER).filter(|_| Purpose::Versions.is(block));
+    let all = std::iter::successors(first, |chunk| Chunk::at(block, chunk.cell.end));
+    all.filter(|chunk| chunk.tree.id != WIPED)
 }
 
 pub fn chunk_at(block: &[u8], offset: usize) -> Result<&[u8]> {
-    let chunk = block.get(offset..).and_then(|rest| next_chunk(&mut Input(rest)));
-    Ok(chunk.ok_or_else(|| Error::malformed("version block"))?.1)
-}
-
-fn next_chunk<'a>(input: &mut Input<'a>) -> Option<(Tree, &'a [u8])> {
-    let tree = Tree { id: TreeId(input.fixed()?), root: BlockId(input.fixed()?) };
-    Some((tree, input.bytes().filter(|cell| !cell.is_empty())?))
+    let chunk = Chunk::at(block, offset).ok_or_else(|| Error::malformed("version block"))?;
+    if chunk.tree.id == WIPED { Err(Error::SnapshotTooOld) } else { Ok(&block[chunk.cell]) }
 }
 
 /// Frees the values in overflow that an expired scratch block refers to. The life that spilled them
 /// has done so, unless it died first.
 pub fn free_overflows(node: &NodeState, block: &[u8]) -> Result<()> {
-    if Purpose::Versions.is(block) {
-        let mut input = Input(&block[scratch::HEADER..]);
-        while let Some((tree, stored)) = next_chunk(&mut input) {
-            node.sweeper.free_later(tree, &Cell::parse(stored)?.overflows());
-        }
+    for Chunk { tree, cell, .. } in chunks(block) {
+        node.sweeper.free_later(tree, &Cell::parse(&block[cell])?.overflows());
     }
     Ok(())
 }

@@ -184,6 +184,7 @@ impl Attempt<'_> {
                     |held: &Locker| held.xid == locker.xid && held.mode == RowLock::Update.into();
                 let rekeys = kind == Kind::Update && cell.lockers.iter().any(is_strongest);
                 let kind = if rekeys { Kind::Rekey } else { kind };
+                self.transaction.0.has_changed_rows.set(true);
                 shelved = self.add_version(&mut cell, &mut litter, locker, kind, value)?;
             }
             Edit::Restore(version) => {

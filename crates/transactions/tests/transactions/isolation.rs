@@ -210,6 +210,17 @@ fn serializable_transactions_on_different_rows_both_commit() {
 }
 
 #[test]
+fn a_serializable_transaction_that_only_locks_is_not_checked() {
+    near_and_far(async |cluster| {
+        let [a, b] = cluster.clients(Serializable).await;
+        let locked = a.lock(1, RowLock::KeyShare, baton_transactions::Wait::Block).await;
+        assert!(matches!(locked, Ok(Found::Row(_))));
+        assert_eq!(b.set(1, 11).await, WRITTEN);
+        assert_eq!((b.commit().await, a.commit().await), (Ok(()), Ok(())));
+    });
+}
+
+#[test]
 fn a_key_that_was_read_as_free_fails_serialization_and_not_uniqueness() {
     near_and_far(async |cluster| {
         let [a, b] = cluster.clients(Serializable).await;

@@ -1,0 +1,86 @@
+//! After `VACUUM FULL`, what a backup would copy holds nothing that was erased.
+
+use baton_sql::Request;
+
+use crate::harness::*;
+
+fn story(tell: impl AsyncFnOnce([Node; 2], [Connection; 2]) + 'static) {
+    baton_simhost::run(1, async move {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let sessions = [nodes[0].connect().await, nodes[1].connect().await];
+        tell(nodes, sessions).await;
+    });
+}
+
+#[test]
+fn rows_keys_columns_and_tables_leave_no_trace() {
+    story(async |nodes, [mut a, mut b]| {
+        a.run(
+            "CREATE TABLE t (card text PRIMARY KEY, pan text, note text UNIQUE, scan text);
+             INSERT INTO t SELECT CASE WHEN g % 2 = 0 THEN 'erased' ELSE 'kept' END || g,
+                 'erased', 'erased' || g, repeat('erased', g % 7 * 200)
+                 FROM generate_series(1, 400) g;
+             CREATE TABLE other AS SELECT 'erased' || g AS pan FROM generate_series(1, 400) g",
+        )
+        .await;
+        b.run(
+            "DELETE FROM t WHERE card LIKE 'e%'; UPDATE t SET note = NULL, scan = 'none';
+             ALTER TABLE t DROP pan; DROP TABLE other",
+        )
+        .await;
+        assert!(nodes[0].storage_holds("erased").await);
+        assert_eq!(a.ask("VACUUM FULL t").await, "VACUUM");
+        assert!(!nodes[0].storage_holds("erased").await);
+        assert!(nodes[0].storage_holds("kept399").await);
+        assert_eq!(b.ask("SELECT count(*), min(scan) FROM t").await, "200|none, SELECT 1");
+        assert_eq!(nodes[1].check_indexes().await, [""; 0]);
+    });
+}
+
+#[test]
+fn nor_do_versions_that_an_old_snapshot_kept_or_replies_to_errands() {
+    story(async |nodes, mut sessions| {
+        sessions[0].run("CREATE TABLE t (id int PRIMARY KEY, pan text)").await;
+        sessions[0].run("INSERT INTO t VALUES (1, '')").await;
+        let mut old = nodes[0].connect().await;
+        old.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+        let update = "UPDATE t SET pan = $1 WHERE id = 1 RETURNING pan";
+        for session in &mut sessions {
+            session.exchange([parse("update", update), Request::Sync]).await;
+        }
+        for turn in 0..200 {
+            let call = [bind("", "update", &[&format!("{turn}erased{turn}")]), execute("", 0)];
+            sessions[turn % 2].exchange(call.into_iter().chain([Request::Sync])).await;
+        }
+        assert!(nodes[0].errands() + nodes[1].errands() > 0);
+        sessions[0].run("BEGIN").await;
+        sessions[0].run("UPDATE t SET pan = NULL; COMMIT").await;
+        sessions[1].run("VACUUM FULL t").await;
+        assert!(!nodes[0].storage_holds("erased").await);
+        assert!(old.ask("SELECT * FROM t").await.contains("40001"));
+    });
+}
+
+#[test]
+fn with_no_table_named_the_catalog_is_purged_too() {
+    story(async |nodes, [mut a, mut b]| {
+        a.run("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+        a.run("ALTER TABLE t ADD pan text DEFAULT 'erased'").await;
+        a.run(&format!("COMMENT ON COLUMN t.pan IS '{}'", "erased".repeat(1000))).await;
+        b.run("ALTER TABLE t DROP pan").await;
+        assert!(nodes[0].storage_holds("erased").await);
+        b.run("VACUUM FULL").await;
+        assert!(!nodes[0].storage_holds("erased").await);
+    });
+}
+
+#[test]
+fn a_table_of_another_role_is_passed_over_and_not_waited_for() {
+    story(async |_, [mut a, mut b]| {
+        a.run("CREATE TABLE t (id int); CREATE ROLE clerk").await;
+        a.run("BEGIN; SELECT * FROM t").await;
+        b.run("SET ROLE clerk").await;
+        assert_eq!(b.ask("VACUUM FULL t").await, "WARNING:  01000, VACUUM");
+    });
+}

@@ -1,0 +1,86 @@
+//! Zeroing the bytes that no entry uses, so that they reach no later backup.
+//!
+//! A block is zeroed as it is freed. Within a live node, the room that an entry has left keeps its
+//! bytes until it is used again, because zeroing it would add to the log of every update.
+
+use std::ops::{Deref, Range};
+
+use baton_cache::Mode;
+use baton_model::BlockId;
+
+use crate::layout::{FIRST_ALLOCATED, Kind, POOL};
+use crate::node::{Node, slot_at};
+use crate::space::{List, Pool};
+use crate::{Direction, Forest, Result, Tree, TreeId};
+
+const READ_AHEAD: u64 = 64;
+
+impl Forest {
+    /// Whether the tree exists and has not been dropped.
+    pub async fn is_live(&self, id: TreeId) -> Result<bool> {
+        let is_fixed = Tree::all_fixed().any(|tree| tree.id == id);
+        Ok(is_fixed || self.entry(id).await?.is_some_and(|entry| !entry.dropped))
+    }
+
+    /// Returns once every block of the trees that have been dropped so far is free.
+    pub async fn finish_drops(&self) -> Result<()> {
+        for entry in self.entries().await?.into_iter().filter(|entry| entry.dropped) {
+            self.fell(entry.tree).await?;
+        }
+        Ok(())
+    }
+
+    /// Zeroes the unused bytes in the leaves of a tree and of its overflow.
+    pub async fn scrub_leaves(&self, tree: Tree) -> Result<()> {
+        let side = self.entry(tree.id.side()).await?.map(|entry| entry.tree);
+        for tree in [tree].into_iter().chain(side) {
+            let mut scan = self.scan(tree, .., Direction::Forward);
+            while let Some((leaf, _)) = scan.next().await? {
+                self.scrub(leaf.block().id()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Zeroes the unused bytes of every block, free ones included.
+    pub async fn scrub_all(&self) -> Result<()> {
+        let allocated = FIRST_ALLOCATED..Pool(self.cache().read(POOL).await?).high_water();
+        let fixed = Tree::all_fixed().flat_map(|tree| [tree.root, tree.root.next()]);
+        for id in fixed.chain(allocated.clone().map(BlockId)) {
+            if allocated.contains(&(id.0 + READ_AHEAD)) {
+                self.cache().prefetch(BlockId(id.0 + READ_AHEAD), Mode::Shared);
+            }
+            self.scrub(id).await?;
+        }
+        Ok(())
+    }
+
+    async fn scrub(&self, id: BlockId) -> Result<()> {
+        let copy = self.cache().read(id).await?;
+        if unused(&copy).into_iter().any(|range| copy[range].iter().any(|&byte| byte != 0)) {
+            drop(copy);
+            let mut block = self.cache().write(id).await?;
+            unused(&block).into_iter().for_each(|range| block.zero(range));
+        }
+        baton_host::yield_now().await;
+        Ok(())
+    }
+}
+
+fn unused(block: &impl Deref<Target = [u8]>) -> Vec<Range<usize>> {
+    let block = &**block;
+    let mut used = Vec::new();
+    if Kind::Node.is(block) {
+        let node = Node(block);
+        used.push(0..slot_at(node.slots()));
+        used.extend((0..node.slots()).map(|slot| node.cell(slot)));
+        used.sort_unstable_by_key(|range| range.start);
+    } else if Kind::Trunk.is(block) {
+        used.push(0..List(block).end());
+    } else if !Kind::Free.is(block) {
+        return Vec::new();
+    }
+    let starts = [0].into_iter().chain(used.iter().map(|range| range.end));
+    let ends = used.iter().map(|range| range.start).chain([block.len()]);
+    starts.zip(ends).map(|(start, end)| start..end).collect()
+}
