@@ -22,9 +22,7 @@ Each relation is one record, with its indexes and constraints inside. Its table 
 statement reads anyway, and a cached definition or plan is good while the version is the same. Schemas, enums and roles
 are one more record, read once a transaction, because any statement may need them without naming them.
 
-Expressions are stored as SQL text, with relations and types qualified. The price is that a rename has to rewrite the
-texts that use the name, and that a literal in such a text has no known type: renaming an enum's label is refused if a
-check or a view may use it.
+[stored-sql.md](stored-sql.md) says how expressions and views are stored.
 
 Nothing points back from an object to its dependents. A first draft kept such a list in each relation, which made
 `CREATE VIEW` change its tables, and so invalidate their plans. `DROP` now reads the list of all relations under its

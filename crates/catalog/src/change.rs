@@ -28,6 +28,12 @@ impl Access {
         Ok(self.transaction().connection().next_value(&OIDS).await.or_sql()? as Oid)
     }
 
+    /// Whether the definitions are still those of catalog format 1. Changing the directory says
+    /// that they have been upgraded.
+    pub async fn needs_upgrade(&self) -> Result<bool> {
+        self.store().is_outdated(store::DIRECTORY_KEY).await
+    }
+
     /// Whether a relation or an index has this name. Takes no lock.
     pub async fn name_is_taken(&self, schema: Oid, name: &str) -> Result<bool> {
         Ok(self.store().get::<Oid>(&store::name_key(schema, name)).await?.is_some())

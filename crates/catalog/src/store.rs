@@ -8,6 +8,8 @@
 //! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
 //!
 //! OIDs in keys are big-endian. A value is the format's version in one byte, then postcard.
+//! Format 1 lacks the bindings of [`crate::StoredSql`]. The directory's record keeps that format
+//! until they have been made.
 
 use std::ops::Bound;
 
@@ -18,7 +20,7 @@ use serde::de::DeserializeOwned;
 
 use crate::OrSqlError;
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
@@ -47,6 +49,12 @@ impl Store {
     pub async fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
         let row = self.statement.get(self.tree, key, Sight::Latest).await.or_sql()?;
         row.map(|row| decode(&row.value)).transpose()
+    }
+
+    /// Whether there is a record under this key that an earlier format wrote.
+    pub async fn is_outdated(&self, key: &[u8]) -> Result<bool> {
+        let row = self.statement.get(self.tree, key, Sight::Latest).await.or_sql()?;
+        Ok(row.is_some_and(|row| row.value.first().is_some_and(|format| *format < FORMAT)))
     }
 
     /// Every record whose key starts with `prefix`, in key order.
@@ -81,11 +89,11 @@ fn encode(record: &impl Serialize) -> Vec<u8> {
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     match bytes.split_first() {
-        Some((&FORMAT, record)) => postcard::from_bytes(record)
+        Some((1..=FORMAT, record)) => postcard::from_bytes(record)
             .map_err(|cause| sql_error!(DATA_CORRUPTED, "a catalog record is malformed: {cause}")),
         Some((format, _)) => Err(sql_error!(
             FEATURE_NOT_SUPPORTED,
-            "the catalog has format {format}, and this program reads only format {FORMAT}"
+            "the catalog has format {format}, and this program reads only formats up to {FORMAT}"
         )),
         None => Err(sql_error!(DATA_CORRUPTED, "a catalog record is empty")),
     }

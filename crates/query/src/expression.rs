@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{IndexExpressions, Table};
-use baton_values::{Context, Result, Type, Typmod, Value, Volatility};
+use baton_catalog::{IndexExpressions, StoredSql, Table};
+use baton_values::{Context, Oid, Result, Type, Typmod, Value, Volatility};
 use sqlparser::ast;
 
-use crate::Environment;
 use crate::bind::{self, Binder, Lookups};
 use crate::exec::{self, Run};
-use crate::plan::{Expr, IndexExprs};
+use crate::plan::{Expr, IndexExprs, Kind, Op};
+use crate::{Environment, parse};
 
 /// Where an expression stands, which decides what it may contain. None may have a subquery, an
 /// aggregate or a parameter.
@@ -48,6 +48,49 @@ impl Expression {
         bind::run(Lookups::new(env), bind).await.map(Self)
     }
 
+    /// Binds the text of a table's expression once and for all. A `regclass` constant in the
+    /// result holds a name, which the caller replaces by an OID.
+    pub async fn define(
+        env: &dyn Environment,
+        table: Option<&Arc<Table>>,
+        text: &str,
+        purpose: Purpose,
+        target: Option<(Type, Typmod)>,
+    ) -> Result<StoredSql> {
+        let (text, expr) = parse::bare_expression(text)?;
+        let bind = |binder: &mut Binder| {
+            binder.recording(text, |binder| {
+                binder.stand_alone(table, &expr, purpose, target).map(|_| Vec::new())
+            })
+        };
+        bind::run(Lookups::new(env), bind).await
+    }
+
+    /// What [`Expression::define`] made, over the table's columns as they are now.
+    pub async fn stored(
+        env: &dyn Environment,
+        table: Option<&Arc<Table>>,
+        sql: &StoredSql,
+        purpose: Purpose,
+        target: Option<(Type, Typmod)>,
+    ) -> Result<Self> {
+        let bind = |binder: &mut Binder| binder.stored_alone(table, sql, purpose, target);
+        bind::run(Lookups::new(env), bind).await.map(Self)
+    }
+
+    pub fn is_null(&self) -> bool {
+        self.0.as_constant().is_some_and(Value::is_null)
+    }
+
+    /// The sequence whose next value this is, if it is nothing more.
+    pub fn drawn_sequence(&self) -> Option<Oid> {
+        let Kind::Apply(Op::Session(function), args) = &self.0.kind else { return None };
+        match args.first()?.as_constant()? {
+            Value::Int(oid) if function.name == "nextval" => Some(*oid as Oid),
+            _ => None,
+        }
+    }
+
     pub fn ty(&self) -> Type {
         self.0.ty
     }
@@ -73,6 +116,19 @@ impl Expression {
     pub async fn eval(&self, env: &dyn Environment, row: &[Value]) -> Result<Value> {
         Run::bare(env).context().eval_on(&self.0, row).await
     }
+}
+
+/// Like [`Expression::define`], for the query of a view. It checks no privileges.
+pub async fn define_query(env: &dyn Environment, text: &str) -> Result<StoredSql> {
+    let query = parse::query(text)?;
+    let bind = |binder: &mut Binder| binder.define_query(text, &query);
+    bind::run(Lookups::without_privileges(env), bind).await
+}
+
+/// The types of the columns that a view's query gives now. It checks no privileges.
+pub async fn query_types(env: &dyn Environment, query: &StoredSql) -> Result<Vec<Type>> {
+    let bind = |binder: &mut Binder| binder.stored_types(query);
+    bind::run(Lookups::without_privileges(env), bind).await
 }
 
 /// The expressions and predicates of a table's indexes, for building and checking those.

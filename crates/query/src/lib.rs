@@ -20,7 +20,7 @@ pub use exec::{
     DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, check_foreign_key, hottest_leaf,
     prefetch, taking_turns,
 };
-pub use expression::{Expression, Purpose, TableExpressions};
+pub use expression::{Expression, Purpose, TableExpressions, define_query, query_types};
 pub use prepared::{Column, Command, Prepared, prepare};
 
 /// Runs one level of a recursion whose frames are large, on a new stack if this one is low.

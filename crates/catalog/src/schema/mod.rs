@@ -1,10 +1,10 @@
 //! The definitions of schema objects, as they are stored.
 //!
-//! Expressions and queries are kept as SQL text, which the query crate binds. Changing a type in
-//! this module changes the stored format, whose version is in `store`.
+//! Changing a type in this module changes the stored format, whose version is in `store`.
 
 mod directory;
 mod privileges;
+mod stored;
 mod table;
 
 use std::sync::Arc;
@@ -17,6 +17,7 @@ pub use directory::{
     ScramVerifier,
 };
 pub use privileges::{Acl, DefaultPrivileges, PUBLIC_ROLE, Privileges};
+pub use stored::{Binding, Mark, Meaning, Source, SourceColumn, StoredSql};
 pub use table::{
     Check, Column, ColumnDefault, Deferral, ForeignKey, Identity, Index, IndexKind, IndexPart,
     IndexState, Key, ReferentialAction, Table,
@@ -51,8 +52,7 @@ pub enum Relation {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub header: Header,
-    /// Every relation in it is qualified by its schema, and `*` is spelled out.
-    pub query: String,
+    pub query: StoredSql,
     /// The names override the query's own.
     pub columns: Vec<Column>,
     /// The relations that the query names.

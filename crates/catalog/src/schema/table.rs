@@ -8,7 +8,7 @@ use baton_transactions::Tree;
 use baton_values::{NO_TYPMOD, Oid, SortOrder, Type, Typmod, Value};
 use serde::{Deserialize, Serialize};
 
-use super::Header;
+use super::{Header, StoredSql};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -39,14 +39,14 @@ pub struct Column {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ColumnDefault {
-    Expression(String),
+    Expression(StoredSql),
     /// The next value of a sequence: a `serial`, a plain `DEFAULT nextval(..)`, or an identity.
     Sequence {
         sequence: Oid,
         identity: Option<Identity>,
     },
     /// `GENERATED ALWAYS AS (..) STORED`: computed from the row at each insert and update.
-    Generated(String),
+    Generated(StoredSql),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +64,7 @@ pub struct Index {
     pub kind: IndexKind,
     pub parts: Vec<IndexPart>,
     pub include: Vec<usize>,
-    pub predicate: Option<String>,
+    pub predicate: Option<StoredSql>,
     pub nulls_distinct: bool,
     pub state: IndexState,
     /// If it was built beside writers: snapshots older than this would miss entries.
@@ -103,14 +103,14 @@ pub struct IndexPart {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Key {
     Column(usize),
-    Expression { sql: String, ty: Type },
+    Expression { sql: StoredSql, ty: Type },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Check {
     pub oid: Oid,
     pub name: String,
-    pub expression: String,
+    pub expression: StoredSql,
     pub columns_used: Vec<usize>,
     /// False after `NOT VALID`: new rows are checked, but old ones may fail.
     pub validated: bool,
@@ -215,6 +215,14 @@ impl Column {
         }
     }
 
+    /// What its default or its generated value is computed from.
+    pub fn expression(&self) -> Option<&StoredSql> {
+        match &self.default {
+            Some(ColumnDefault::Expression(sql) | ColumnDefault::Generated(sql)) => Some(sql),
+            _ => None,
+        }
+    }
+
     pub fn is_generated(&self) -> bool {
         matches!(self.default, Some(ColumnDefault::Generated(_)))
     }
@@ -235,6 +243,15 @@ impl Index {
 
     pub fn has_expression(&self) -> bool {
         self.parts.iter().any(|part| part.column().is_none())
+    }
+
+    /// Those of its parts and its predicate.
+    pub fn expressions(&self) -> impl Iterator<Item = &StoredSql> {
+        let keys = self.parts.iter().filter_map(|part| match &part.key {
+            Key::Expression { sql, .. } => Some(sql),
+            Key::Column(_) => None,
+        });
+        keys.chain(&self.predicate)
     }
 
     /// The key's columns, unless a part is an expression.

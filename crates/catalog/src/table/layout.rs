@@ -173,7 +173,9 @@ pub(super) fn describe_key(
                 let definition = &table.columns[column];
                 (quote_ident(&definition.name), definition.ty, row[column].clone())
             }
-            Key::Expression { sql, ty } => (sql.clone(), *ty, expressions.part(at, number, row)?),
+            Key::Expression { sql, ty } => {
+                (sql.spell(expressions.context(), table), *ty, expressions.part(at, number, row)?)
+            }
         };
         names.push(name);
         values.push(match value {

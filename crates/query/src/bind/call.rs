@@ -192,13 +192,14 @@ impl Binder<'_, '_> {
     }
 
     /// A function of the session's, or else of the values crate.
-    pub(super) fn scalar(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
+    pub(super) fn scalar(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         if args.len() > MAX_ARGUMENTS {
             return Err(sql_error!(
                 TOO_MANY_ARGUMENTS,
                 "cannot pass more than {MAX_ARGUMENTS} arguments to a function"
             ));
         }
+        self.sequence_argument(name, &mut args)?;
         let (types, functions) = (types_of(&args), self.env.functions(name));
         if !functions.is_empty() {
             let signatures = functions.iter().map(|function| Signature {

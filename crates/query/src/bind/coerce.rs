@@ -26,7 +26,9 @@ impl Binder<'_, '_> {
                 Expr::new(Kind::Param(at), to)
             }
             Kind::Const(text) if expr.ty == Type::Unknown => {
-                Expr::constant(cast.apply(self.env, text.0)?, to)
+                let env = self.env;
+                let read = |text| cast.apply(env, text);
+                Expr::constant(self.read_literal(text.0, (to, context), read)?, to)
             }
             kind if cast.is_identity() => Expr::new(kind, to),
             _ => Expr::apply(Op::Cast(cast), vec![expr], to),
@@ -64,16 +66,25 @@ impl Binder<'_, '_> {
     }
 
     pub(super) fn cast(&mut self, expr: Expr, (ty, typmod): (Type, Typmod)) -> Result<Expr> {
-        let expr = self.interval_literal(expr, ty, typmod)?;
+        let expr = self.interval_literal(expr, (ty, typmod), CastContext::Explicit)?;
         let expr = self.coerce_in(expr, ty, CastContext::Explicit)?;
         Ok(fit(expr, typmod, CastContext::Explicit))
     }
 
     /// An interval's modifier steers how a literal is read: `'3'` may be days or seconds.
-    fn interval_literal(&self, expr: Expr, ty: Type, typmod: Typmod) -> Result<Expr> {
+    fn interval_literal(
+        &mut self,
+        expr: Expr,
+        (ty, typmod): (Type, Typmod),
+        context: CastContext,
+    ) -> Result<Expr> {
         match (expr.as_constant(), expr.ty, ty) {
-            (Some(Value::Text(text)), Type::Unknown, Type::Interval) => {
-                let value = parse_literal(self.env, ty, typmod, text, CastContext::Explicit)?;
+            (Some(text @ Value::Text(_)), Type::Unknown, Type::Interval) => {
+                let env = self.env;
+                let read = |text: Value| {
+                    parse_literal(env, ty, typmod, text.as_str(), CastContext::Explicit)
+                };
+                let value = self.read_literal(text.clone(), (ty, context), read)?;
                 Ok(Expr::constant(value, ty).with_typmod(typmod))
             }
             _ => Ok(expr),
@@ -87,7 +98,7 @@ impl Binder<'_, '_> {
         (ty, typmod): (Type, Typmod),
         target: &str,
     ) -> Result<Expr> {
-        let expr = self.interval_literal(expr, ty, typmod)?;
+        let expr = self.interval_literal(expr, (ty, typmod), CastContext::Assignment)?;
         let from = expr.ty;
         let expr = self.try_coerce(expr, ty, CastContext::Assignment)?.ok_or_else(|| {
             sql_error!(

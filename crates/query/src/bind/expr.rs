@@ -4,7 +4,7 @@ use baton_values::{Category, Result, SqlError, Text, Type, sql_error};
 use sqlparser::ast::{self, AccessExpr, BinaryOperator, UnaryOperator};
 
 use super::compare::{is_row, operator_name};
-use super::literal::{self, resolve_type};
+use super::literal;
 use super::{Binder, Place, name, qualified_name, refuse};
 use crate::plan::{Expr, Op, SubqueryKind};
 
@@ -12,7 +12,7 @@ impl Binder<'_, '_> {
     pub(super) fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
         match expr {
             ast::Expr::Identifier(ident) => self.identifier(ident),
-            ast::Expr::Value(value) => self.literal(&value.value),
+            ast::Expr::Value(value) => self.literal(value),
             _ => self.nested(|binder| binder.compound(expr)),
         }
     }
@@ -49,7 +49,7 @@ impl Binder<'_, '_> {
                 return Ok(value);
             }
         }
-        Ok(self.column(&[name])?.expr)
+        self.written_column(&[ident])
     }
 
     fn compound(&mut self, expr: &ast::Expr) -> Result<Expr> {
@@ -57,9 +57,7 @@ impl Binder<'_, '_> {
         match expr {
             Identifier(_) | Value(_) => self.expr(expr),
             Nested(inner) => self.expr(inner),
-            CompoundIdentifier(parts) => {
-                Ok(self.column(&parts.iter().map(name).collect::<Vec<_>>())?.expr)
-            }
+            CompoundIdentifier(parts) => self.written_column(&parts.iter().collect::<Vec<_>>()),
             CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             QualifiedWildcard(table, _) => self.whole_row(&qualifier(table)?),
             IsTrue(arg) => self.truth(arg, true, false),
@@ -126,8 +124,8 @@ impl Binder<'_, '_> {
                 self.cast_expr(expr, data_type)
             }
             TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: _ }) => {
-                let value = self.literal(&value.value)?;
-                let (ty, typmod) = resolve_type(self.env, data_type)?;
+                let value = self.literal(value)?;
+                let (ty, typmod) = self.written_type(data_type)?;
                 // Here alone, `char` without a length doesn't mean `char(1)`.
                 let is_unbounded = ty == Type::Bpchar && !data_type.to_string().contains('(');
                 self.cast(value, (ty, if is_unbounded { baton_values::NO_TYPMOD } else { typmod }))
@@ -268,14 +266,14 @@ impl Binder<'_, '_> {
     pub(super) fn access(&mut self, root: &ast::Expr, mut chain: &[AccessExpr]) -> Result<Expr> {
         let mut value = match root {
             ast::Expr::Identifier(first) => {
-                let mut names = vec![name(first)];
+                let mut names = vec![first];
                 while let [AccessExpr::Dot(ast::Expr::Identifier(part)), rest @ ..] = chain {
-                    names.push(name(part));
+                    names.push(part);
                     chain = rest;
                 }
-                self.column(&names)?.expr
+                self.written_column(&names)?
             }
-            other => self.expr(other)?,
+            other => self.taken_apart(other)?,
         };
         self.deepen(chain.len())?;
         self.depth -= chain.len();

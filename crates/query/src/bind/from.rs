@@ -207,15 +207,17 @@ impl Binder<'_, '_> {
             }
         };
         let name = Some(relation.name.as_str().into());
-        Ok((node, Item { name, relation: Some((relation.oid, relation.schema)), ..item }))
+        let item = Item { name, relation: Some((relation.oid, relation.schema)), ..item };
+        Ok((node, self.stored_item(&relation, object, alias, item)?))
     }
 
     fn view(&mut self, view: &View) -> Result<(Node, Item)> {
-        let (query, first) = (parse::query(&view.query)?, self.slots.len());
+        let first = self.slots.len();
         let role = std::mem::replace(&mut self.role, view.owner);
-        let bound = self.in_stored_text(|binder| binder.query(&query));
+        let bound = self.stored_query(&view.query);
         self.role = role;
         let (node, mut item) = self.expose(bound?, first)?;
+        item.columns.truncate(view.columns.len());
         for (at, (output, column)) in item.columns.iter_mut().zip(&view.columns).enumerate() {
             (output.name, output.origin) = (column.name.as_str().into(), Some((view.oid, at)));
         }

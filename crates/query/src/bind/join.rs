@@ -125,7 +125,10 @@ impl Binder<'_, '_> {
                 let place = Place::Clause("JOIN/ON");
                 return self.seeing_from(first, |binder| binder.conditions(Some(on), place));
             }
-            JoinConstraint::Natural => (None, None),
+            JoinConstraint::Natural => {
+                self.note_unwritten_columns();
+                (None, None)
+            }
             JoinConstraint::Using(names) => (Some(names), None),
             JoinConstraint::UsingAlias(names, alias) => (Some(names), Some(name(alias))),
         };
@@ -152,6 +155,7 @@ impl Binder<'_, '_> {
             }
             let (mut left, mut right) =
                 (take_column(&mut sides[0], &name)?, take_column(&mut sides[1], &name)?);
+            [&left, &right].into_iter().for_each(|column| self.note_read(column, true));
             let equal = self.operator("=", vec![left.expr.clone(), right.expr.clone()]);
             let (ty, typmod) = self.unify("JOIN/USING", vec![&mut left.expr, &mut right.expr])?;
             conditions.push(equal?);

@@ -4,7 +4,7 @@ use baton_values::{RECORD_FIELD, Result, Type, sql_error};
 use sqlparser::ast;
 
 use super::scope::Source;
-use super::{Binder, Output, name, resolve_type};
+use super::{Binder, Output, name};
 use crate::plan::{Expr, Node, Operator};
 
 /// The type of such a function's argument, and whether that is an array of objects.
@@ -40,8 +40,7 @@ impl Binder<'_, '_> {
         let definitions = alias.map(|alias| &alias.columns).filter(|list| !list.is_empty());
         let mut columns = Vec::new();
         for definition in definitions.ok_or_else(undefined)? {
-            let target =
-                resolve_type(self.env, definition.data_type.as_ref().ok_or_else(undefined)?)?;
+            let target = self.written_type(definition.data_type.as_ref().ok_or_else(undefined)?)?;
             let name = name(&definition.name);
             let key = Expr::constant(name.clone(), Type::Text);
             let field =

@@ -1,7 +1,7 @@
 //! Literals, parameters, array constructors and the names of types.
 
 use baton_values::{
-    NO_TYPMOD, Result, SqlError, Type, Typmod, parse_number_literal, parse_type, sql_error,
+    NO_TYPMOD, Oid, Result, SqlError, Type, Typmod, parse_number_literal, parse_type, sql_error,
 };
 use sqlparser::ast::{self, ArrayElemTypeDef, DataType};
 
@@ -13,12 +13,34 @@ const MAX_PARAMETERS: usize = u16::MAX as usize;
 
 /// The type and modifier that a type's name stands for.
 pub fn resolve_type(env: &dyn Environment, data_type: &DataType) -> Result<(Type, Typmod)> {
+    resolve_type_or(env, data_type, None)
+}
+
+/// The name of a type, or of its elements' type, unless that is one of SQL's keywords.
+pub(super) fn type_name(data_type: &DataType) -> Option<&ast::ObjectName> {
+    use ArrayElemTypeDef::{Qualified, SquareBracket};
+    match data_type {
+        DataType::Array(SquareBracket(element, _) | Qualified(element, _)) => type_name(element),
+        DataType::Custom(object, _) => Some(object),
+        _ => None,
+    }
+}
+
+/// `known` is the enum that the name stands for, if that needs no looking up.
+pub(super) fn resolve_type_or(
+    env: &dyn Environment,
+    data_type: &DataType,
+    known: Option<Oid>,
+) -> Result<(Type, Typmod)> {
     if let DataType::Array(
         ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _),
     ) = data_type
     {
-        let (element, typmod) = resolve_type(env, element)?;
+        let (element, typmod) = resolve_type_or(env, element, known)?;
         return Ok((array_of(element)?, typmod));
+    }
+    if let Some(oid) = known {
+        return Ok((Type::Enum(oid), NO_TYPMOD));
     }
     if let Some(built_in) = parse_type(&data_type.to_string())? {
         return Ok(built_in);
@@ -52,16 +74,16 @@ pub(super) fn number(text: &str) -> Result<Expr> {
 }
 
 impl Binder<'_, '_> {
-    pub(super) fn literal(&mut self, value: &ast::Value) -> Result<Expr> {
+    pub(super) fn literal(&mut self, written: &ast::ValueWithSpan) -> Result<Expr> {
         use ast::Value::*;
-        match value {
+        match &written.value {
             Number(text, false) => number(text),
             SingleQuotedString(text)
             | EscapedStringLiteral(text)
             | UnicodeStringLiteral(text)
             | DollarQuotedString(ast::DollarQuotedString { value: text, tag: _ }) => {
                 baton_values::check_utf8(text.as_bytes())?;
-                Ok(Expr::constant(text.as_str(), Type::Unknown))
+                Ok(self.quoted(text, written))
             }
             NationalStringLiteral(text) => {
                 self.coerce(Expr::constant(text.as_str(), Type::Unknown), Type::Bpchar)
@@ -85,7 +107,7 @@ impl Binder<'_, '_> {
     }
 
     pub(super) fn cast_expr(&mut self, expr: &ast::Expr, data_type: &DataType) -> Result<Expr> {
-        let target = resolve_type(self.env, data_type)?;
+        let target = self.written_type(data_type)?;
         let mut inner = expr;
         while let ast::Expr::Nested(nested) = inner {
             inner = nested;

@@ -1,7 +1,7 @@
 //! Lets the synchronous binder use the catalog, whose look-ups may wait for a lock or a block.
 
 use baton_catalog::{Privileges, Relation};
-use baton_transactions::TableLock;
+use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result, Text, sql_error};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -12,28 +12,42 @@ use crate::Environment;
 
 #[derive(Clone, PartialEq)]
 struct Question {
-    schema: Option<Text>,
-    name: Text,
+    about: Sought,
     lock: TableLock,
+}
+
+#[derive(Clone, PartialEq)]
+enum Sought {
+    /// With its schema, if that is given.
+    Name(Option<Text>, Text),
+    Oid(Oid),
 }
 
 /// The answers that outlast one attempt to bind.
 pub(crate) struct Lookups<'e> {
     pub env: &'e dyn Environment,
     pub(super) role: Oid,
+    checks_privileges: bool,
     answers: Vec<(Question, Relation)>,
     waiting: Option<(Question, LocalBoxFuture<'e, Result<Relation>>)>,
 }
 
 impl<'e> Lookups<'e> {
     pub fn new(env: &'e dyn Environment) -> Self {
-        Self { env, role: env.access().role(), answers: Vec::new(), waiting: None }
+        let role = env.access().role();
+        Self { env, role, checks_privileges: true, answers: Vec::new(), waiting: None }
+    }
+
+    /// For binding what won't be run.
+    pub fn without_privileges(env: &'e dyn Environment) -> Self {
+        Self { checks_privileges: false, ..Self::new(env) }
     }
 
     /// For a statement that runs with the rights of the owner of `relation`, and calls it `name`.
     /// The caller has locked it.
     pub fn as_owner(env: &'e dyn Environment, name: &str, relation: Relation) -> Self {
-        let answer = |lock| (Question { schema: None, name: name.into(), lock }, relation.clone());
+        let answer =
+            |lock| (Question { about: Sought::Name(None, name.into()), lock }, relation.clone());
         let answers = [TableLock::RowShare, TableLock::RowExclusive].map(answer).into();
         Self { role: relation.owner, answers, ..Self::new(env) }
     }
@@ -42,9 +56,16 @@ impl<'e> Lookups<'e> {
         if let Some((_, relation)) = self.answers.iter().find(|(asked, _)| *asked == question) {
             return Ok(relation.clone());
         }
-        let (access, Question { schema, name, lock }) = (self.env.access(), question.clone());
-        let mut answer =
-            async move { access.relation(schema.as_deref(), &name, lock).await }.boxed_local();
+        let (access, Question { about, lock }) = (self.env.access(), question.clone());
+        let find = async move {
+            match about {
+                Sought::Name(schema, name) => access.relation(schema.as_deref(), &name, lock).await,
+                Sought::Oid(oid) => access.by_oid(oid, lock, Wait::Block).await?.ok_or_else(|| {
+                    sql_error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist")
+                }),
+            }
+        };
+        let mut answer = find.boxed_local();
         let Some(relation) = (&mut answer).now_or_never().transpose()? else {
             self.waiting = Some((question, answer));
             return Err(sql_error!(INTERNAL_ERROR, "binding stopped for a look-up"));
@@ -74,8 +95,11 @@ impl Binder<'_, '_> {
         lock: TableLock,
         privileges: Privileges,
     ) -> Result<Relation> {
-        let (schema, name) = qualified_name(object)?;
-        let relation = self.lookups.ask(Question { schema, name, lock })?;
+        let about = match self.recorded_relation(object) {
+            Some(source) => Sought::Oid(source.oid),
+            None => qualified_name(object).map(|(schema, name)| Sought::Name(schema, name))?,
+        };
+        let relation = self.lookups.ask(Question { about, lock })?;
         self.require(privileges, &relation)?;
         if !self.is_in_stored_text() && !self.relations.iter().any(|seen| seen.oid == relation.oid)
         {
@@ -85,6 +109,9 @@ impl Binder<'_, '_> {
     }
 
     pub(super) fn require(&self, privileges: Privileges, relation: &Relation) -> Result<()> {
+        if !self.lookups.checks_privileges {
+            return Ok(());
+        }
         self.env.access().require(self.role, privileges, relation)
     }
 }

@@ -24,6 +24,7 @@ mod query;
 mod rules;
 mod scope;
 mod select;
+mod stored;
 mod subquery;
 mod window;
 mod with;
@@ -65,6 +66,8 @@ pub(crate) struct Binder<'a, 'e> {
     depth: usize,
     /// The lock that a table in FROM gets.
     table_lock: TableLock,
+    /// Set while a view's query or a table's expression is bound.
+    stored: Option<stored::StoredText>,
 }
 
 /// A bound query. The columns are computed from the frame after `node` emits a row.
@@ -103,6 +106,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             ctes: 0,
             depth: 0,
             table_lock: TableLock::AccessShare,
+            stored: None,
         }
     }
 

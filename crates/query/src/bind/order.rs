@@ -67,6 +67,7 @@ impl Binder<'_, '_> {
         let found = match (item, signed_number(item).map(|digits| digits.parse::<i32>())) {
             (ast::Expr::Identifier(ident), _) => {
                 let name = name(ident);
+                self.note_bare_name(&name);
                 let input = self.unqualified_column(self.levels.len() - 1, &name);
                 if clause == "GROUP BY" && input?.is_some() {
                     return Ok(None);
@@ -95,6 +96,8 @@ impl Binder<'_, '_> {
             (ast::Expr::Value(_), _) | (_, Some(Err(_))) => {
                 return Err(sql_error!(SYNTAX_ERROR, "non-integer constant in {clause}"));
             }
+            // Stored text keeps a meaning for each literal, so each must be bound.
+            _ if self.stored.is_some() => None,
             _ => targets.written.iter().find(|(_, text)| *text == item).map(|(at, _)| *at),
         };
         if let Some(at) = found {

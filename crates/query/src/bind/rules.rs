@@ -1,13 +1,13 @@
-//! The expressions that the schema keeps as text: defaults, constraints and index keys.
+//! What the schema keeps as SQL: defaults, constraints, index keys and views' queries.
 
 use std::sync::Arc;
 
-use baton_catalog::{ColumnDefault, Key, Table};
+use baton_catalog::{ColumnDefault, Key, StoredSql, Table};
 use baton_values::{Result, Type, Typmod, Volatility, sql_error};
 use sqlparser::ast;
 
 use super::from::table_item;
-use super::{Binder, Place};
+use super::{Binder, Bound, Place};
 use crate::plan::{Expr, IndexExprs, Op, Rules, Slot, TableSlots};
 use crate::{Purpose, parse};
 
@@ -62,7 +62,8 @@ impl Binder<'_, '_> {
     ) -> Result<Expr> {
         self.in_stored_text(|binder| {
             if let Some(row) = row.filter(|_| purpose != Purpose::Default) {
-                binder.add_item(table_item(row, None))?;
+                let item = binder.own_item(table_item(row, None));
+                binder.add_item(item)?;
             }
             binder.level().place = place(purpose);
             let bound = match purpose {
@@ -76,16 +77,61 @@ impl Binder<'_, '_> {
         })
     }
 
-    fn stored(&mut self, row: &TableSlots, sql: &str, purpose: Purpose) -> Result<Expr> {
+    fn stored(&mut self, row: &TableSlots, sql: &StoredSql, purpose: Purpose) -> Result<Expr> {
         // The row's slots may belong to a level outside, and for now they are this text's own.
         let depth = self.slots[row.first.0].depth;
         let set_depth = |binder: &mut Self, depth| {
             row.all().for_each(|slot| binder.slots[slot.0].depth = depth)
         };
         set_depth(self, self.levels.len() + 1);
-        let bound = self.schema_expr(Some(row), &parse::expression(sql)?, purpose);
+        let bound = self.stored_expr(Some(row), sql, purpose);
         set_depth(self, depth);
         bound
+    }
+
+    fn stored_expr(
+        &mut self,
+        row: Option<&TableSlots>,
+        sql: &StoredSql,
+        purpose: Purpose,
+    ) -> Result<Expr> {
+        self.replaying(sql, |binder| {
+            binder.schema_expr(row, &parse::expression(&sql.text)?, purpose)
+        })
+    }
+
+    /// Like [`Binder::stand_alone`].
+    pub(crate) fn stored_alone(
+        &mut self,
+        table: Option<&Arc<Table>>,
+        sql: &StoredSql,
+        purpose: Purpose,
+        target: Option<(Type, Typmod)>,
+    ) -> Result<Expr> {
+        self.replaying(sql, |binder| {
+            binder.stand_alone(table, &parse::expression(&sql.text)?, purpose, target)
+        })
+    }
+
+    pub(super) fn stored_query(&mut self, sql: &StoredSql) -> Result<Bound> {
+        self.replaying(sql, |binder| binder.view_query(&*parse::query(&sql.text)?))
+    }
+
+    fn view_query(&mut self, query: &ast::Query) -> Result<Bound> {
+        let mut bound = self.in_stored_text(|binder| binder.query(query))?;
+        self.resolve_unknowns(&mut bound).map(|()| bound)
+    }
+
+    /// Binds a view's query for the first time.
+    pub(crate) fn define_query(&mut self, text: &str, query: &ast::Query) -> Result<StoredSql> {
+        self.recording(text, |binder| {
+            Ok(binder.view_query(query)?.columns.iter().map(|it| it.name.to_string()).collect())
+        })
+    }
+
+    /// The types of the columns that a view's query gives now.
+    pub(crate) fn stored_types(&mut self, sql: &StoredSql) -> Result<Vec<Type>> {
+        Ok(self.stored_query(sql)?.columns.iter().map(|column| column.expr.ty).collect())
     }
 
     /// What a column gets when it is given nothing, or DEFAULT. A generated one is computed later.
@@ -98,7 +144,7 @@ impl Binder<'_, '_> {
                 Expr::apply(Op::NextValue(*sequence, *identity), Vec::new(), Type::Int8)
             }
             Some(ColumnDefault::Expression(sql)) => {
-                self.schema_expr(None, &parse::expression(sql)?, Purpose::Default)?
+                self.stored_expr(None, sql, Purpose::Default)?
             }
         };
         self.assign(value, (column.ty, column.typmod), &column.name)

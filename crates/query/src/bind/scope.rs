@@ -78,6 +78,8 @@ pub(super) struct Item {
     /// The relation and its schema, if it is one.
     pub relation: Option<(Oid, Oid)>,
     pub columns: Vec<Output>,
+    /// If `columns` are those that a relation had when stored text was made, those that it has.
+    pub columns_now: Option<Vec<Output>>,
     /// Its columns can be named only with its name, as beneath a join with USING.
     pub qualified_only: bool,
     /// It is a function with one column, for which its own name stands too.
@@ -94,6 +96,7 @@ impl Item {
             name,
             relation: None,
             columns,
+            columns_now: None,
             qualified_only: false,
             is_scalar: false,
             presence: None,
@@ -197,7 +200,7 @@ impl Binder<'_, '_> {
             (Some(own), Some(other)) if own.1 != other.1 => false,
             _ => item.name.is_some() && item.name == other.name,
         };
-        if self.level().items.iter().any(clashes) {
+        if !self.is_replaying() && self.level().items.iter().any(clashes) {
             let name = item.name.unwrap_or_default();
             return Err(sql_error!(
                 DUPLICATE_ALIAS,
@@ -209,13 +212,14 @@ impl Binder<'_, '_> {
     }
 
     fn find_item(&self, schema: Option<&str>, name: &str) -> Result<Option<&Item>> {
-        let schema = schema.map(|schema| {
-            self.env.access().directory().schema_named(schema).map(|schema| schema.oid)
-        });
+        let is_in = |(relation, its_schema): (Oid, Oid), schema: &str| {
+            self.was_in_schema(relation, schema)
+                .unwrap_or_else(|| self.env.access().directory().schema_name(its_schema) == schema)
+        };
         for level in self.visible_levels() {
             let mut found = self.visible_items(level).iter().filter(|item| {
                 item.name.as_deref() == Some(name)
-                    && schema.is_none_or(|oid| item.relation.is_some_and(|r| Some(r.1) == oid))
+                    && schema.is_none_or(|schema| item.relation.is_some_and(|it| is_in(it, schema)))
             });
             match (found.next(), found.next()) {
                 (None, _) => {}
@@ -307,7 +311,8 @@ impl Binder<'_, '_> {
         if item.is_scalar {
             return Ok(item.columns.swap_remove(0).expr);
         }
-        let fields = item.columns.drain(..).map(|column| (column.name, column.expr)).collect();
+        let columns = self.whole_row_columns(&mut item);
+        let fields = columns.into_iter().map(|column| (column.name, column.expr)).collect();
         let row = item.unless_absent(self.record(fields));
         self.mark_named(&row);
         Ok(row)

@@ -137,16 +137,20 @@ impl Binder<'_, '_> {
                             "SELECT * with no tables specified is not valid"
                         ));
                     }
-                    outputs.extend(self.all_columns());
+                    let columns = self.all_columns();
+                    self.note_star(None, options, &columns);
+                    outputs.extend(columns);
                 }
                 SelectItem::QualifiedWildcard(source, options) => {
                     plain_wildcard(options)?;
                     outputs.extend(match source {
                         ast::SelectItemQualifiedWildcardKind::ObjectName(table) => {
-                            self.item(&qualifier(table)?)?.columns.clone()
+                            let columns = self.item(&qualifier(table)?)?.columns.clone();
+                            self.note_star(Some(table), options, &columns);
+                            columns
                         }
                         ast::SelectItemQualifiedWildcardKind::Expr(record) => {
-                            let record = self.expr(record)?;
+                            let record = self.taken_apart(record)?;
                             self.fields(&record)?
                         }
                     });
@@ -181,9 +185,14 @@ impl Binder<'_, '_> {
         use ast::Expr::*;
         let strong = |name: &str| Some((name.into(), true));
         let type_name = |data_type| {
-            let ty = super::resolve_type(self.env, data_type).ok()?.0;
+            let ty = self.type_as_recorded(data_type).ok()?.0;
             let ty = if let baton_values::Type::Array(_) = ty { ty.element()? } else { ty };
-            let named = self.env.enum_type(ty.oid()).map(|found| found.name.as_str().into());
+            let written =
+                super::literal::type_name(data_type).and_then(|it| qualified_name(it).ok());
+            let named = self
+                .env
+                .enum_type(ty.oid())
+                .map(|found| written.map_or_else(|| found.name.as_str().into(), |(_, name)| name));
             Some((named.unwrap_or(ty.name().into()), false))
         };
         let or_weak = |inner: Option<&ast::Expr>, weak: Option<(Text, bool)>| {

@@ -4,6 +4,7 @@
 //! PostgreSQL forms that sqlparser rejects are respelled as tokens that it accepts.
 
 mod limits;
+mod offsets;
 mod respell;
 
 use baton_values::{Result, SqlError, SqlState};
@@ -12,6 +13,7 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
+pub use offsets::Offsets;
 pub(crate) use respell::{ALL_FIELDS, EXPRESSION_QUOTE, WEAKER_LOCK};
 
 /// PostgreSQL cuts identifiers to this many bytes.
@@ -49,6 +51,28 @@ pub fn expression(sql: &str) -> Result<Expr> {
 /// Parses one query, such as a view's definition.
 pub fn query(sql: &str) -> Result<Box<Query>> {
     whole(tokenize(sql)?, Parser::parse_query)
+}
+
+/// Text without the white space and comments around it.
+pub fn trim(sql: &str) -> Result<&str> {
+    let (tokens, offsets) = (tokenize(sql)?, Offsets::new(sql));
+    let ends = tokens.first().zip(tokens.last());
+    Ok(ends.map_or("", |(first, last)| &sql[offsets.of(first.span.union(&last.span))]))
+}
+
+/// An expression's text without the parentheses around all of it, and its tree.
+pub(crate) fn bare_expression(mut sql: &str) -> Result<(&str, Expr)> {
+    loop {
+        match expression(sql)? {
+            Expr::Nested(_) => sql = trim(&sql[1..sql.len() - 1])?,
+            tree => return Ok((sql, tree)),
+        }
+    }
+}
+
+/// Where the first token of some text is.
+pub(crate) fn first_token(sql: &str) -> Result<std::ops::Range<usize>> {
+    Ok(tokenize(sql)?.first().map_or(0..0, |first| Offsets::new(sql).of(first.span)))
 }
 
 fn whole<T>(

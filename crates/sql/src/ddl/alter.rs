@@ -1,10 +1,11 @@
 //! `ALTER TABLE`'s changes of columns. They are made one after another, in PostgreSQL's order.
 
 use baton_catalog::{Column, ColumnDefault, Key, Relation, Table};
-use baton_query::{Purpose, parse, resolve_type};
+use baton_query::{Expression, Purpose, parse, resolve_type};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{
-    Cast, CastContext, NO_TYPMOD, Result, SqlError, SqlState, Type, Value, Volatility, sql_error,
+    Cast, CastContext, NO_TYPMOD, Result, SqlError, SqlState, Type, Value, Volatility, quote_ident,
+    sql_error,
 };
 use sqlparser::ast::{DataType, Expr};
 
@@ -13,7 +14,6 @@ use super::column::{admit_type, require_identity_type};
 use super::constraint::{Contents, check_key_types};
 use super::drop::Dropping;
 use super::naming::has_constraint;
-use super::stored::{self, Use};
 use super::{Draft, Env, column_position, sequence, skip_or_fail, view};
 use crate::syntax::{
     ColumnChange, ColumnDefinition, Constraint, ConstraintKind, SequenceOption, TableChange,
@@ -128,7 +128,7 @@ impl Draft<'_> {
             let at = column_position(&self.table, name)?;
             let mut read = vec![at];
             if let Some(using) = using {
-                read.extend(self.bind(using, Purpose::Transform, None).await?.columns());
+                read.extend(self.transform(using, None).await?.columns());
             }
             if read.iter().any(|column| retyped.contains(column)) {
                 return Err(SqlError::unsupported(
@@ -185,19 +185,13 @@ impl Draft<'_> {
             self.verify_rows(&[]).await?;
         }
         self.save().await?;
-        match view::broken_views(self.env, self.table.oid).await?.first() {
-            Some(view) => Err(SqlError::unsupported(format_args!(
-                "adding a column that changes the meaning of view \"{}\"",
-                view.name
-            ))),
-            None => Ok(()),
-        }
+        view::require_none_broken(self.env, self.table.oid).await
     }
 
     pub(super) async fn drop_column(&mut self, at: usize, dropping: &Dropping) -> Result<()> {
         let (env, oid) = (self.env, self.table.oid);
-        for view in self.views_using(at).await? {
-            dropping.relation(env, view.oid).await?;
+        for view in view::views_using(env, oid, at).await? {
+            dropping.relation(env, view).await?;
         }
         for (generated, read) in self.generated_columns().await? {
             if read.contains(&at) {
@@ -211,15 +205,18 @@ impl Draft<'_> {
         {
             Box::pin(self.drop_index(index.oid, dropping)).await?;
         }
-        view::forget_column(env, &self.table, at).await?;
         let name = format!("........pg.dropped.{}........", at + 1);
         self.table.columns[at] = Column { dropped: true, ..Column::new(&name, Type::Int4) };
-        self.saved_around(dropping.owned_sequences(env, oid, Some(at))).await
+        self.saved_around(dropping.owned_sequences(env, oid, Some(at))).await?;
+        for view in view::broken_views(env, oid).await? {
+            dropping.relation(env, view.oid).await?;
+        }
+        Ok(())
     }
 
-    async fn views_using(&self, at: usize) -> Result<Vec<Relation>> {
-        self.save().await?;
-        view::views_using(self.env, &self.table, at).await
+    async fn transform(&self, using: &Expr, target: Option<(Type, i32)>) -> Result<Expression> {
+        Expression::bind(&**self.env, Some(&self.snapshot()), using, Purpose::Transform, target)
+            .await
     }
 
     async fn change_column(&mut self, at: usize, change: &ColumnChange) -> Result<()> {
@@ -235,7 +232,7 @@ impl Draft<'_> {
             (ColumnChange::Tune, _) => {}
             (ColumnChange::Rename(to), _) => self.rename_column(at, to).await?,
             (ColumnChange::Type { ty, using }, _) => {
-                Box::pin(self.retype(at, ty, using.as_ref())).await?
+                Box::pin(self.retype(at, ty, using.as_deref())).await?
             }
             (ColumnChange::Default(_) | ColumnChange::NotNull(false), _)
                 if column.identity().is_some() =>
@@ -313,16 +310,10 @@ impl Draft<'_> {
         if self.table.column(to).is_some() {
             return Err(self.column_exists(to));
         }
-        view::keep_column_name(self.env, &self.table, at).await?;
-        let from = std::mem::replace(&mut self.table.columns[at].name, to.to_owned());
+        to.clone_into(&mut self.table.columns[at].name);
         admit_type(self.env, &self.table.columns[at]).await?;
-        stored::rewrite_table(&mut self.table, &mut |used| {
-            if let Use::Column(Expr::Identifier(name)) = used
-                && parse::name(name) == from
-            {
-                *name = stored::ident(to);
-            }
-        })
+        self.save().await?;
+        view::require_none_broken(self.env, self.table.oid).await
     }
 
     async fn retype(&mut self, at: usize, to: &DataType, using: Option<&Expr>) -> Result<()> {
@@ -330,13 +321,15 @@ impl Draft<'_> {
         let (before, (ty, typmod)) = (&old.columns[at], resolve_type(&**env, to)?);
         let feeds_generated =
             self.generated_columns().await?.iter().any(|(_, read)| read.contains(&at));
-        if feeds_generated || before.is_generated() || !self.views_using(at).await?.is_empty() {
+        if feeds_generated
+            || before.is_generated()
+            || !view::views_using(env, old.oid, at).await?.is_empty()
+        {
             let message = "cannot alter type of a column used by a view or a generated column";
             return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}"));
         }
-        let itself = Expr::Identifier(stored::ident(&before.name));
-        let transform =
-            self.bind(using.unwrap_or(&itself), Purpose::Transform, Some((ty, typmod))).await;
+        let itself = parse::expression(&quote_ident(&before.name))?;
+        let transform = self.transform(using.unwrap_or(&itself), Some((ty, typmod))).await;
         let transform = transform.map_err(|error| cannot_cast(error, "column", before, ty))?;
         let column = &mut self.table.columns[at];
         (column.ty, column.typmod, column.missing) = (ty, typmod, Value::Null);
@@ -353,6 +346,9 @@ impl Draft<'_> {
             }
         }
         let computed = self.rebind_indexes(at).await?;
+        for check in self.table.checks.iter().filter(|it| it.columns_used.contains(&at)) {
+            self.bind(&check.expression, Purpose::Check, None).await?;
+        }
         let roomy = typmod == NO_TYPMOD
             || (ty, before.ty) == (Type::Varchar, Type::Varchar)
                 && (0..=typmod).contains(&before.typmod)
@@ -373,6 +369,7 @@ impl Draft<'_> {
             self.verify_rows(&checks).await?;
         }
         self.save().await?;
+        view::require_none_broken(env, old.oid).await?;
         self.recheck_foreign_keys(at, unchanged).await
     }
 
@@ -383,8 +380,11 @@ impl Draft<'_> {
             computed |= index.has_expression() || index.predicate.is_some();
             for part in &mut index.parts {
                 if let Key::Expression { sql, ty } = &mut part.key {
-                    *ty = self.bind(&parse::expression(sql)?, Purpose::IndexKey, None).await?.ty();
+                    *ty = self.bind(sql, Purpose::IndexKey, None).await?.ty();
                 }
+            }
+            if let Some(sql) = &index.predicate {
+                self.bind(sql, Purpose::IndexPredicate, None).await?;
             }
             self.require_ordered(&index.parts)?;
         }

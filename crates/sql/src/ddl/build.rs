@@ -9,7 +9,7 @@ use baton_catalog::{
     Check, ForeignKey, IndexKind, IndexState, KeyRange, OrSqlError, Rows, Scan, Table, TreeBuilder,
     Wanted, to_sql_error,
 };
-use baton_query::{Environment, Expression, Purpose, TableExpressions, check_foreign_key, parse};
+use baton_query::{Environment, Expression, Purpose, TableExpressions, check_foreign_key};
 use baton_transactions::{Direction, Error, Isolation, Sight, Statement, TableLock};
 use baton_values::{Oid, Result, Value, sql_error};
 
@@ -149,9 +149,7 @@ impl Draft<'_> {
     pub(super) async fn verify_rows(&self, checks: &[Check]) -> Result<()> {
         let mut conditions = Vec::new();
         for check in checks {
-            conditions.push(
-                self.bind(&parse::expression(&check.expression)?, Purpose::Check, None).await?,
-            );
+            conditions.push(self.bind(&check.expression, Purpose::Check, None).await?);
         }
         let table = self.snapshot();
         let mut rows = scan(&table, &self.env.statement(), None, Wanted::ALL);

@@ -2,13 +2,11 @@
 
 use baton_catalog::{Column, ColumnDefault, Identity, Relation};
 use baton_query::{Expression, Purpose, parse, resolve_type};
-use baton_transactions::TableLock;
-use baton_values::{
-    Category, NO_TYPMOD, Result, Type, Value, format_type, quote_literal, sql_error, to_text,
-};
-use sqlparser::ast::{self, DataType, Expr};
+use baton_transactions::{TableLock, Wait};
+use baton_values::{Category, NO_TYPMOD, Result, Type, sql_error};
+use sqlparser::ast::DataType;
 
-use super::{Draft, Env, sequence, stored};
+use super::{Draft, Env, sequence};
 use crate::syntax::{ColumnDefinition, Generation, SequenceOption};
 
 const MAX_COLUMNS: usize = 1600;
@@ -90,7 +88,8 @@ impl Draft<'_> {
                 self.give_sequence(at, Some(*identity), options).await
             }
             (Some(Generation::Stored(expr)), None) => {
-                let (sql, _) = self.store(expr).await?;
+                let target = Some((self.table.columns[at].ty, NO_TYPMOD));
+                let (sql, _) = self.store(expr, Purpose::Generated, target).await?;
                 self.table.columns[at].default = Some(ColumnDefault::Generated(sql));
                 Ok(())
             }
@@ -106,17 +105,7 @@ impl Draft<'_> {
             Some(ColumnDefault::Sequence { .. }) | None => return Ok(None),
         };
         let target = Some((column.ty, column.typmod));
-        self.bind(&parse::expression(sql)?, purpose, target).await.map(Some)
-    }
-
-    pub(super) async fn bind(
-        &self,
-        expr: &Expr,
-        purpose: Purpose,
-        target: Option<(Type, i32)>,
-    ) -> Result<Expression> {
-        let table = (purpose != Purpose::Default).then(|| self.snapshot());
-        Expression::bind(&**self.env, table.as_ref(), expr, purpose, target).await
+        self.bind(sql, purpose, target).await.map(Some)
     }
 
     /// Each generated column, with the columns that it reads.
@@ -139,37 +128,26 @@ impl Draft<'_> {
         }
     }
 
-    pub(super) async fn set_default(&mut self, at: usize, expr: &Expr) -> Result<()> {
-        let (env, ty) = (self.env, self.table.columns[at].ty);
-        let (mut sql, mut expr) = self.store(expr).await?;
-        let bound = self.bind(&expr, Purpose::Default, Some((ty, NO_TYPMOD))).await?;
-        if let Expr::Value(literal) = &expr
-            && !matches!(literal.value, ast::Value::Number(..) | ast::Value::Boolean(_))
-        {
-            // A literal is read now, because its meaning may depend on the time and the zone.
-            let value = bound.eval(&**env, &[]).await?;
-            if value.is_null() {
-                self.table.columns[at].default = None;
-                return Ok(());
-            }
-            (sql, _) = self.store(&parse::expression(&spell(env, ty, &value))?).await?;
-        }
-        let is_next_value = ty.is_integer() && sql.to_ascii_lowercase().starts_with("nextval(");
-        self.table.columns[at].default = Some(match stored::sequence_argument(&mut expr) {
-            Some((_, name)) if is_next_value => {
-                match env
-                    .access
-                    .relation(name.qualifier(), &name.name, TableLock::AccessShare)
-                    .await?
-                {
-                    Relation::Sequence(it) => {
-                        ColumnDefault::Sequence { sequence: it.oid, identity: None }
+    pub(super) async fn set_default(&mut self, at: usize, text: &str) -> Result<()> {
+        let Column { ty, typmod, .. } = self.table.columns[at];
+        // An interval's modifier steers how a literal is read. Any other is applied to each row.
+        let target = Some((ty, if ty == Type::Interval { typmod } else { NO_TYPMOD }));
+        // Tools compare these as text with the lower case that PostgreSQL shows.
+        let truth = ["true", "false"].into_iter().find(|it| it.eq_ignore_ascii_case(text));
+        let (sql, bound) = self.store(truth.unwrap_or(text), Purpose::Default, target).await?;
+        let uncast = self.bind(&sql, Purpose::Default, None).await?;
+        self.table.columns[at].default = match uncast.drawn_sequence() {
+            Some(sequence) if ty.is_integer() => {
+                match self.env.access.by_oid(sequence, TableLock::AccessShare, Wait::Block).await? {
+                    Some(Relation::Sequence(_)) => {
+                        Some(ColumnDefault::Sequence { sequence, identity: None })
                     }
-                    _ => return Err(super::wrong_kind(&name, crate::syntax::Kind::Sequence)),
+                    _ => Some(ColumnDefault::Expression(sql)),
                 }
             }
-            _ => ColumnDefault::Expression(sql),
-        });
+            _ if bound.is_null() => None,
+            _ => Some(ColumnDefault::Expression(sql)),
+        };
         Ok(())
     }
 
@@ -206,17 +184,4 @@ pub(super) fn require_identity_type(ty: Type) -> Result<()> {
         return Err(sql_error!(INVALID_PARAMETER_VALUE, "{message}"));
     }
     Ok(())
-}
-
-/// A constant as PostgreSQL shows it in a default.
-fn spell(env: &Env, ty: Type, value: &Value) -> String {
-    let text = to_text(&**env, ty, value);
-    match value {
-        Value::Bool(flag) => flag.to_string(),
-        Value::Int(0..) if ty == Type::Int4 => text,
-        // A bare `character` would mean a length of one.
-        _ if ty == Type::Bpchar => format!("{}::bpchar", quote_literal(&text)),
-        _ if ty.element() == Some(Type::Bpchar) => format!("{}::bpchar[]", quote_literal(&text)),
-        _ => format!("{}::{}", quote_literal(&text), format_type(&**env, ty, NO_TYPMOD)),
-    }
 }

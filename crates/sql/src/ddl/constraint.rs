@@ -41,7 +41,7 @@ impl Draft<'_> {
                 }
             }
             ConstraintKind::Check(condition) if name.is_some() => {
-                self.bind(&self.store(condition).await?.1, Purpose::Check, None).await?;
+                self.store(condition, Purpose::Check, None).await?;
             }
             _ => {}
         }
@@ -57,8 +57,8 @@ impl Draft<'_> {
                 return self.promote_index(index, name, *primary).await;
             }
             ConstraintKind::Check(condition) => {
-                let (expression, condition) = self.store(condition).await?;
-                let columns_used = self.bind(&condition, Purpose::Check, None).await?.columns();
+                let (expression, bound) = self.store(condition, Purpose::Check, None).await?;
+                let columns_used = bound.columns();
                 let about = if columns_used.len() == 1 { &columns_used[..] } else { &[] };
                 let name = self.name_or(name, about, "check").await?;
                 let oid = self.env.access.new_oid().await?;

@@ -7,10 +7,8 @@ use baton_transactions::TableLock;
 use baton_values::{EnumType, Oid, Result, SqlError, Type, sql_error};
 
 use super::drop::Found;
-use super::rename::{new_owner, rename_uses};
-use super::{
-    Env, change_relations, creation_schema, no_schema, require_owner, role, skip_or_fail, stored,
-};
+use super::rename::new_owner;
+use super::{Env, change_relations, creation_schema, no_schema, require_owner, role, skip_or_fail};
 use crate::syntax::{Alteration, Name};
 
 pub(super) async fn create_schema(
@@ -90,21 +88,7 @@ pub(super) async fn alter_schema(env: &Env, name: &str, how: &Alteration) -> Res
             env.access.seize(schema.oid).await?;
             env.access.lock_directory().await?;
             require_free_schema_name(&env.access.directory(), to)?;
-            // Whoever is storing a text with the old name holds a lock on what it names.
-            change_relations(
-                env,
-                TableLock::AccessExclusive,
-                |it| it.schema == schema.oid,
-                |_| Ok(()),
-            )
-            .await?;
-            change_schema(env, name, |schema| schema.name.clone_from(to)).await?;
-            let renamed = |used: &Name| {
-                (used.qualifier() == Some(name))
-                    .then(|| Name { schema: Some(to.clone()), ..used.clone() })
-            };
-            rename_uses(env, false, renamed).await?;
-            rename_uses(env, true, renamed).await
+            change_schema(env, name, |schema| schema.name.clone_from(to)).await
         }
         _ => Err(sql_error!(SYNTAX_ERROR, "a schema can be renamed, or given another owner")),
     }
@@ -165,7 +149,6 @@ pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Resu
     env.access.seize(owned_enum(env, name)??).await?;
     let oid = owned_enum(env, name)??;
     let mut new = env.access.directory().enum_type(oid).expect("it was just found").clone();
-    let before = stored::full_name(env, new.schema, &name.name);
     let definition = Arc::make_mut(&mut new.definition);
     let place = |definition: &EnumType, label: &str| {
         let missing =
@@ -195,7 +178,6 @@ pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Resu
             let at = place(definition, from)?;
             definition.clone().insert(0, to)?;
             definition.labels[at].1 = to.as_str().into();
-            rename_label_uses(env, oid, &before, from, to).await?;
         }
         Alteration::Rename(to) => {
             require_free_type_name(env, new.schema, to).await?;
@@ -210,39 +192,5 @@ pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Resu
         }
         _ => unreachable!("the other alterations are not read for a type"),
     }
-    let after = stored::full_name(env, new.schema, &new.definition.name);
-    change_enum(env, oid, |it| *it = new).await?;
-    rename_uses(env, true, |used| (*used == before && before != after).then(|| after.clone())).await
-}
-
-/// A default that is the label itself follows it. Any other stored literal that may be the label
-/// has no type that could be read from the text, so the rename is refused.
-async fn rename_label_uses(env: &Env, oid: Oid, name: &Name, from: &str, to: &str) -> Result<()> {
-    use baton_catalog::ColumnDefault::Expression;
-    let (from, to) = (baton_values::quote_literal(from), baton_values::quote_literal(to));
-    let has_literal = |it: &Relation| stored::texts(it).iter().any(|sql| sql.contains(&from));
-    let may_use = |it: &Relation| {
-        let names_it =
-            stored::uses(it, |mut used| used.name(true).is_some_and(|used| used == name));
-        has_literal(it) && (names_it || has_column_of(it, oid) || matches!(it, Relation::View(_)))
-    };
-    change_relations(env, TableLock::AccessExclusive, may_use, |relation| {
-        if let Relation::Table(table) = relation {
-            for column in
-                Arc::make_mut(table).columns.iter_mut().filter(|it| it.ty == Type::Enum(oid))
-            {
-                if let Some(Expression(sql)) = &mut column.default {
-                    *sql = sql.replace(&from, &to);
-                }
-            }
-        }
-        match has_literal(relation) {
-            true => Err(SqlError::unsupported(format_args!(
-                "renaming a label that \"{}\" may use",
-                relation.name
-            ))),
-            false => Ok(()),
-        }
-    })
-    .await
+    change_enum(env, oid, |it| *it = new).await
 }

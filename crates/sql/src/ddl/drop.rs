@@ -2,15 +2,16 @@
 
 use std::cell::OnceCell;
 
-use baton_catalog::{ColumnDefault, DefaultPrivileges, Named, Relation, Schema, Table};
+use baton_catalog::{
+    Column, ColumnDefault, DefaultPrivileges, Named, Relation, Schema, StoredSql, Table,
+};
 use baton_model::HashSet;
 use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
-use super::stored::{self, Use};
 use super::{
     Draft, Env, directory, find_owned, is_owned_by, is_view_of, no_schema, relations_where,
-    require_kind, require_owner, role, skip_or_fail,
+    require_kind, require_owner, role, skip_or_fail, stored,
 };
 use crate::syntax::{Kind, Name};
 
@@ -148,9 +149,9 @@ impl Dropping {
                 draft.saved_around(self.foreign_keys_to(env, oid, None)).await?;
                 Box::pin(self.owned_sequences(env, oid, None)).await?;
             }
-            Relation::Sequence(_) => self.users_of_sequence(env, &relation).await?,
-            Relation::View(_) | Relation::Virtual(_) => {}
+            Relation::Sequence(_) | Relation::View(_) | Relation::Virtual(_) => {}
         }
+        self.users_of(env, oid).await?;
         env.access.remove(&relation).await
     }
 
@@ -201,41 +202,49 @@ impl Dropping {
         Ok(())
     }
 
-    async fn users_of_sequence(&self, env: &Env, sequence: &Relation) -> Result<()> {
-        let name = stored::full_name(env, sequence.schema, &sequence.name);
-        let calls = |used: Use<'_>| matches!(used, Use::Sequence(found) if *found == name);
-        let may_call = |sql: &str| sql.contains("('");
-        let draws = |default: &Option<ColumnDefault>| match default {
-            Some(ColumnDefault::Sequence { sequence: oid, .. }) => *oid == sequence.oid,
-            Some(ColumnDefault::Expression(sql)) if may_call(sql) => {
-                let mut found = false;
-                stored::rewrite_expression(&mut sql.clone(), &mut |used| found |= calls(used))
-                    .is_ok()
-                    && found
-            }
-            _ => false,
+    /// Drops the columns, defaults, checks, indexes and views that need an enum, or that have a
+    /// relation as a constant, as `nextval` has its sequence.
+    async fn users_of(&self, env: &Env, object: Oid) -> Result<()> {
+        let draws = |it: &Column| matches!(it.default, Some(ColumnDefault::Sequence { sequence, .. }) if sequence == object);
+        let uses = |it: &Relation| {
+            matches!(it, Relation::Table(table) if table.columns.iter().any(draws))
+                || directory::has_column_of(it, object)
+                || it.oid != object && stored::refers_to(it, object)
         };
-        let uses = |relation: &Relation| match relation {
-            Relation::Table(table) => table.columns.iter().any(|column| draws(&column.default)),
-            Relation::View(view) => may_call(&view.query) && stored::uses(relation, calls),
-            _ => false,
-        };
-        for oid in self.dependents(env, sequence.oid, uses).await? {
-            let Some(Relation::Table(table)) = env.access.by_oid(oid, LOCK, Wait::Block).await?
+        let refers = |sql: &StoredSql| sql.objects().contains(&object);
+        for user in self.dependents(env, object, uses).await? {
+            let Some(Relation::Table(table)) = env.access.by_oid(user, LOCK, Wait::Block).await?
             else {
-                self.relation(env, oid).await?;
+                self.relation(env, user).await?;
                 continue;
             };
+            let allow = |part: String| match self.listed.contains(&user) {
+                true => Ok(()),
+                false => self.allow(env, format!("{part} of table {}", table.name)),
+            };
             let mut draft = Draft::of(env, &table);
-            for column in draft.table.columns.iter_mut().filter(|column| draws(&column.default)) {
-                let dependent =
-                    format!("default value for column {} of table {}", column.name, table.name);
-                match (self.listed.contains(&oid), column.identity()) {
-                    (true, _) => {}
-                    (false, Some(_)) => return Err(self.refusal(&dependent)),
-                    (false, None) => self.allow(env, dependent)?,
+            for at in 0..table.columns.len() {
+                let column = &draft.table.columns[at];
+                let (name, in_default) = (&column.name, column.expression().is_some_and(refers));
+                if column.enum_type() == Some(object) || in_default && column.is_generated() {
+                    allow(format!("column {name}"))?;
+                    Box::pin(draft.drop_column(at, self)).await?;
+                } else if in_default || draws(column) {
+                    if column.identity().is_some() && !self.listed.contains(&user) {
+                        return Err(self.refusal(&format!("column {name} of table {}", table.name)));
+                    }
+                    allow(format!("default value for column {name}"))?;
+                    draft.table.columns[at].default = None;
                 }
-                column.default = None;
+            }
+            for check in draft.table.checks.extract_if(.., |check| refers(&check.expression)) {
+                allow(format!("constraint {}", check.name))?;
+            }
+            while let Some(index) =
+                draft.table.indexes.iter().find(|it| it.expressions().any(refers))
+            {
+                allow(format!("index {}", index.name))?;
+                Box::pin(draft.drop_index(index.oid, self)).await?;
             }
             draft.save().await?;
         }
@@ -244,27 +253,7 @@ impl Dropping {
 
     async fn enum_type(&self, env: &Env, oid: Oid) -> Result<()> {
         env.access.seize(oid).await?;
-        let Some(found) = env.access.directory().enum_type(oid).cloned() else { return Ok(()) };
-        let name = stored::full_name(env, found.schema, &found.definition.name);
-        let names_it = |it: &Relation| {
-            stored::uses(it, |used| matches!(used, Use::Type(found) if *found == name))
-        };
-        let holds_it = |it: &Relation| directory::has_column_of(it, oid);
-        for user in relations_where(env, |it| holds_it(it) || names_it(it)).await? {
-            let Some(Relation::Table(table)) = env.access.by_oid(user, LOCK, Wait::Block).await?
-            else {
-                self.relation(env, user).await?;
-                continue;
-            };
-            let mut draft = Draft::of(env, &table);
-            for (at, column) in table.live_columns().filter(|(_, it)| it.enum_type() == Some(oid)) {
-                self.allow(env, format!("column {} of table {}", column.name, table.name))?;
-                Box::pin(draft.drop_column(at, self)).await?;
-            }
-            if names_it(&draft.table.into()) {
-                return Err(self.refusal(&format!("an expression of table {}", table.name)));
-            }
-        }
+        self.users_of(env, oid).await?;
         env.access
             .change_directory(|directory| {
                 directory.enums.retain(|it| it.oid != oid);

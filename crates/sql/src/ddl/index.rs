@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use baton_catalog::{
-    Index, IndexKind, IndexPart, IndexState, Key, Named, OrSqlError, Relation, RowKey, Rows, Table,
+    Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning, Named, OrSqlError, Relation,
+    RowKey, Rows, StoredSql, Table,
 };
 use baton_query::{Purpose, TableExpressions, parse};
 use baton_transactions::{Approach, RowLock, Sight, TableLock, Wait};
@@ -28,12 +29,12 @@ pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
         false => TableLock::ShareRowExclusive,
     };
     let mut draft = Draft::of(env, &*owned_table(env, &create.table, lock).await?);
+    let index = draft.define_index(create).await?;
     if let Some(name) = &create.name
         && env.access.name_is_taken(draft.table.schema, name).await?
     {
         return skip_or_fail(env, create.if_not_exists, name_taken(name));
     }
-    let index = draft.define_index(create).await?;
     if !create.concurrently {
         draft.add_index(index).await?;
         return draft.save().await;
@@ -45,8 +46,8 @@ pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
 }
 
 /// What an expression adds to the name that is made up for its index.
-pub(super) fn label(expr: &Expr) -> Result<String> {
-    let Expr::Function(call) = expr else { return Ok("expr".to_owned()) };
+pub(super) fn label(sql: &StoredSql) -> Result<String> {
+    let Expr::Function(call) = parse::expression(&sql.text)? else { return Ok("expr".to_owned()) };
     Ok(parse::name_parts(&call.name)?.pop().unwrap_or_default())
 }
 
@@ -54,11 +55,14 @@ impl Draft<'_> {
     async fn define_index(&self, create: &CreateIndex) -> Result<Index> {
         let (mut parts, mut labels, mut read) = (Vec::new(), Vec::new(), Vec::new());
         for item in &create.items {
-            let (sql, expr) = self.store(&item.key).await?;
-            let bound = self.bind(&expr, Purpose::IndexKey, None).await?;
-            let (key, label) = match (&expr, &bound.columns()[..]) {
-                (Expr::Identifier(name), &[column]) => (Key::Column(column), parse::name(name)),
-                _ => (Key::Expression { sql, ty: bound.ty() }, label(&expr)?),
+            let (sql, bound) = self.store(&item.key, Purpose::IndexKey, None).await?;
+            let (label, key) = match (sql.marks(), &bound.columns()[..]) {
+                ([Mark { bytes, meaning: Meaning::OwnColumn(_) }], &[column])
+                    if bytes.len() == sql.text.len() =>
+                {
+                    (self.table.columns[column].name.clone(), Key::Column(column))
+                }
+                _ => (label(&sql)?, Key::Expression { sql, ty: bound.ty() }),
             };
             parts.push(IndexPart { key, order: item.order });
             labels.push(label);
@@ -66,8 +70,8 @@ impl Draft<'_> {
         }
         let mut predicate = None;
         if let Some(condition) = &create.predicate {
-            let (sql, condition) = self.store(condition).await?;
-            read.extend(self.bind(&condition, Purpose::IndexPredicate, None).await?.columns());
+            let (sql, bound) = self.store(condition, Purpose::IndexPredicate, None).await?;
+            read.extend(bound.columns());
             predicate = Some(sql);
         }
         let name = match &create.name {

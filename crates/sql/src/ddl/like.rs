@@ -1,4 +1,4 @@
-//! `CREATE TABLE ... (LIKE source)`. Stored expressions name columns, so they are copied as they are.
+//! `CREATE TABLE ... (LIKE source)`.
 
 use std::sync::Arc;
 
@@ -6,12 +6,11 @@ use baton_catalog::{
     Check, Column, ColumnDefault, Index, IndexKind, IndexPart, IndexState, Key, Privileges,
     Relation, Table,
 };
-use baton_query::parse;
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Result, SqlError, Value};
 
 use super::constraint::Contents;
-use super::{Draft, column, column_position, index, stored};
+use super::{Draft, column, column_position, index};
 use crate::syntax::{Like, SequenceOption};
 
 pub(super) struct Model<'l> {
@@ -58,6 +57,17 @@ impl Draft<'_> {
                 default => self.table.columns[at].default = default,
             }
         }
+        // A generated column may read one that comes after it.
+        for (_, old) in model.table.live_columns() {
+            let at = column_position(&self.table, &old.name)?;
+            let mut default = self.table.columns[at].default.take();
+            if let Some(ColumnDefault::Expression(sql) | ColumnDefault::Generated(sql)) =
+                &mut default
+            {
+                *sql = self.adopt(sql, &model.table).await?;
+            }
+            self.table.columns[at].default = default;
+        }
         Ok(model)
     }
 
@@ -78,7 +88,14 @@ impl Draft<'_> {
             self.require_free_constraint_name(&old.name)?;
             let (oid, columns_used) =
                 (self.env.access.new_oid().await?, self.places_of(model, &old.columns_used)?);
-            self.table.checks.push(Check { oid, columns_used, validated: true, ..old.clone() });
+            let expression = self.adopt(&old.expression, &model.table).await?;
+            self.table.checks.push(Check {
+                oid,
+                expression,
+                columns_used,
+                validated: true,
+                ..old.clone()
+            });
         }
         let mut indexes: Vec<_> =
             model.table.indexes.iter().filter(|_| model.gives("INDEXES")).collect();
@@ -87,7 +104,7 @@ impl Draft<'_> {
             let index = self.copy_index(model, old).await?;
             self.add_key(index, true, Contents::New).await?;
         }
-        stored::pin_uses(self.env, &self.table).await
+        Ok(())
     }
 
     async fn copy_index(&self, model: &Model<'_>, old: &Index) -> Result<Index> {
@@ -98,8 +115,10 @@ impl Draft<'_> {
                     Key::Column(self.places_of(model, &[*at])?[0]),
                     model.table.columns[*at].name.clone(),
                 ),
-                Key::Expression { sql, .. } => {
-                    (key.clone(), index::label(&parse::expression(sql)?)?)
+                Key::Expression { sql, ty } => {
+                    let sql = self.adopt(sql, &model.table).await?;
+                    let label = index::label(&sql)?;
+                    (Key::Expression { sql, ty: *ty }, label)
                 }
             };
             parts.push(IndexPart { key, order: *order });
@@ -112,7 +131,12 @@ impl Draft<'_> {
             IndexKind::UniqueConstraint => self.unused_name(&labels, "key").await?,
             IndexKind::Plain | IndexKind::Unique => self.unused_name(&labels, "idx").await?,
         };
+        let predicate = match &old.predicate {
+            Some(sql) => Some(self.adopt(sql, &model.table).await?),
+            None => None,
+        };
         Ok(Index {
+            predicate,
             oid: self.env.access.new_oid().await?,
             name,
             tree: self.table.tree,

@@ -20,7 +20,7 @@ mod role;
 mod sequence;
 mod stored;
 mod table;
-mod times;
+pub(crate) mod upgrade;
 mod vacuum;
 mod view;
 

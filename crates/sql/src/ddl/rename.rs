@@ -8,9 +8,9 @@ use baton_values::{Oid, Result, SqlError, sql_error};
 
 use super::{
     Draft, Env, change_relations, creation_schema, directory, find_owned, is_owned_by, no_relation,
-    require_kind, role, stored,
+    require_kind, role,
 };
-use crate::syntax::{Alteration, CommentTarget, Kind, Name};
+use crate::syntax::{Alteration, CommentTarget, Kind};
 
 const LOCK: TableLock = TableLock::AccessExclusive;
 
@@ -46,48 +46,16 @@ pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Resul
         return Err(SqlError::unsupported("separating a sequence from the table that owns it"));
     }
     env.access.save(relation).await?;
-    let mut moved = vec![(before.name, after.name.clone())];
     if (after.schema, after.owner) != (before.schema, before.owner) {
         let owned = |relation: &Relation| is_owned_by(relation, after.oid);
         change_relations(env, LOCK, owned, |sequence| {
             let header = sequence.header_mut();
             (header.schema, header.owner) = (after.schema, after.owner);
-            moved.push((header.name.clone(), header.name.clone()));
             Ok(())
         })
         .await?;
     }
-    for (from, to) in moved {
-        let (from, to) = (
-            stored::full_name(env, before.schema, &from),
-            stored::full_name(env, after.schema, &to),
-        );
-        rename_uses(env, false, |name| (*name == from && from != to).then(|| to.clone())).await?;
-    }
     Ok(())
-}
-
-/// Rewrites the stored texts that use a type or a relation to which `renamed` gives a new name.
-pub(super) async fn rename_uses(
-    env: &Env,
-    of_type: bool,
-    renamed: impl Fn(&Name) -> Option<Name>,
-) -> Result<()> {
-    let affected = |relation: &Relation| {
-        stored::uses(relation, |mut used| {
-            used.name(of_type).is_some_and(|name| renamed(name).is_some())
-        })
-    };
-    change_relations(env, LOCK, affected, |relation| {
-        stored::rewrite(relation, &mut |mut used| {
-            if let Some(name) = used.name(of_type)
-                && let Some(new) = renamed(name)
-            {
-                *name = new;
-            }
-        })
-    })
-    .await
 }
 
 /// Checks that the session's role may give an object in this schema to the named role.

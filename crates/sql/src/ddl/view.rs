@@ -1,26 +1,15 @@
-//! `CREATE VIEW`, and keeping views right while their tables change.
-//!
-//! A view is its query's text. When a column under it is renamed, the view goes on calling it by
-//! its old name, through a list of column aliases on the table.
+//! `CREATE VIEW`, and which views a change of a table concerns.
 
-use std::sync::Arc;
-
-use baton_catalog::{Column, Header, Named, Relation, Table, View, Viewpoint};
-use baton_query::parse;
+use baton_catalog::{Column, Header, Named, Relation, View};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, sql_error};
-use sqlparser::ast::{
-    self, Expr, Ident, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, TableAliasColumnDef,
-};
 
-use super::stored::{self, Use};
 use super::table::result_columns;
 use super::{
-    Env, change_relations, creation_schema, find_owned, is_view_of, new_header, relations_where,
-    wrong_kind,
+    Env, creation_schema, find_owned, is_view_of, new_header, relations_where, stored, wrong_kind,
 };
 use crate::session::Plan;
-use crate::syntax::{CreateView, Kind, Query};
+use crate::syntax::{CreateView, Kind, Name};
 
 pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
     let plan = Plan::without_parameters(env, &create.query).await?;
@@ -28,14 +17,9 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
         return Err(SqlError::unsupported("a view that locks or changes rows"));
     }
     let columns = result_columns(&plan, &create.columns)?;
-    let ast::Statement::Query(mut query) = create.query.tree.clone() else {
-        unreachable!("a view is read as a query")
-    };
-    let frame = query.clone();
-    spell_out_stars(env, &frame, &mut query.body).await?;
     let mut view = View {
         header: header(env, create, &columns).await?,
-        query: stored::query(env, query).await?,
+        query: stored::query(env, &create.text).await?,
         columns,
         sources: plan.prepared.relations().iter().map(|source| source.oid).collect(),
         mentions_regclass: plan.names_relations,
@@ -57,7 +41,8 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
 /// That of the view that is being replaced, or else a new one.
 async fn header(env: &Env, create: &CreateView, columns: &[Column]) -> Result<Header> {
     let schema = creation_schema(env, create.name.qualifier()).await?;
-    let name = stored::full_name(env, schema, &create.name.name);
+    let qualifier = env.access.directory().schema_name(schema).to_owned();
+    let name = Name { schema: Some(qualifier), ..create.name.clone() };
     let old = match create.replace {
         true => find_owned(env, &name, TableLock::AccessExclusive).await?,
         false => None,
@@ -101,69 +86,11 @@ async fn require_no_cycle(env: &Env, view: &View) -> Result<()> {
     Ok(())
 }
 
-/// Replaces each `*` of the result by its columns, so that adding one to a table adds none here.
-async fn spell_out_stars(env: &Env, frame: &ast::Query, body: &mut SetExpr) -> Result<()> {
-    let select = match body {
-        SetExpr::Select(select) => select,
-        SetExpr::SetOperation { left, right, .. } => {
-            Box::pin(spell_out_stars(env, frame, left)).await?;
-            return Box::pin(spell_out_stars(env, frame, right)).await;
-        }
-        _ => return Ok(()),
-    };
-    let mut items = Vec::new();
-    for item in &select.projection {
-        let prefix = match item {
-            SelectItem::Wildcard(_) => Vec::new(),
-            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
-                name.0.iter().filter_map(|part| part.as_ident().cloned()).collect()
-            }
-            _ => {
-                items.push(item.clone());
-                continue;
-            }
-        };
-        let mut probe = parse::query("SELECT 1")?;
-        probe.with.clone_from(&frame.with);
-        if let SetExpr::Select(probed) = &mut *probe.body {
-            (probed.projection, probed.from) = (vec![item.clone()], select.from.clone());
-        }
-        match result_columns(&*plan(env, probe).await?, &[]) {
-            Ok(columns) => {
-                items.extend(columns.iter().map(|column| reference(&prefix, &column.name)))
-            }
-            // Two of them have one name, which only the star can tell apart.
-            Err(_) => items.push(item.clone()),
-        }
-    }
-    select.projection = items;
-    Ok(())
-}
-
-fn reference(prefix: &[Ident], column: &str) -> SelectItem {
-    SelectItem::UnnamedExpr(match prefix {
-        [] => Expr::Identifier(stored::ident(column)),
-        _ => Expr::CompoundIdentifier([prefix, &[stored::ident(column)]].concat()),
-    })
-}
-
-pub(super) async fn plan(env: &Env, query: Box<ast::Query>) -> Result<Arc<Plan>> {
-    Plan::new(env, &Query { tree: ast::Statement::Query(query), mentions_regclass: false }, &[])
-        .await
-}
-
-/// Whether the view's text still gives its columns. Privileges are left out of it.
-async fn binds(env: &Env, view: &View) -> Result<bool> {
-    let viewpoint = env.access.viewpoint();
-    env.access.set_viewpoint(Arc::new(Viewpoint {
-        role: baton_catalog::SUPERUSER,
-        ..Viewpoint::clone(&viewpoint)
-    }));
-    let planned = plan(env, parse::query(&view.query).expect("stored text reads back")).await;
-    env.access.set_viewpoint(viewpoint);
-    match planned {
-        Ok(plan) => {
-            let types = plan.prepared.columns().unwrap_or_default().iter().map(|column| column.ty);
+/// Whether the view's query still gives its columns.
+pub(super) async fn binds(env: &Env, view: &View) -> Result<bool> {
+    match baton_query::query_types(&**env, &view.query).await {
+        Ok(types) => {
+            let types = types.into_iter().take(view.columns.len());
             Ok(types.eq(view.columns.iter().map(|column| column.ty)))
         }
         Err(error) if error.state.code().starts_with("42") => Ok(false),
@@ -171,94 +98,33 @@ async fn binds(env: &Env, view: &View) -> Result<bool> {
     }
 }
 
-/// The views of a relation that no longer bind once `edit` has been made to them.
-async fn broken_by(
-    env: &Env,
-    source: Oid,
-    edit: impl Fn(&mut Relation) -> Result<()>,
-) -> Result<Vec<Relation>> {
+/// The views of a table that its saved definition no longer serves. One may need its primary key,
+/// or take apart a whole row of it.
+pub(super) async fn broken_views(env: &Env, table: Oid) -> Result<Vec<Relation>> {
     let mut broken = Vec::new();
-    for oid in relations_where(env, |relation| is_view_of(relation, source)).await? {
-        let Some(mut relation) =
-            env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await?
-        else {
-            continue;
-        };
-        edit(&mut relation)?;
-        if matches!(&relation, Relation::View(view) if !binds(env, view).await?) {
-            broken.push(relation);
+    for oid in relations_where(env, |relation| is_view_of(relation, table)).await? {
+        let found = env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await?;
+        if let Some(Relation::View(view)) = found
+            && view.query.binding.is_some()
+            && !binds(env, &view).await?
+        {
+            broken.push(Relation::View(view));
         }
     }
     Ok(broken)
 }
 
-pub(super) async fn broken_views(env: &Env, table: Oid) -> Result<Vec<Relation>> {
-    broken_by(env, table, |_| Ok(())).await
+pub(super) async fn require_none_broken(env: &Env, table: Oid) -> Result<()> {
+    match broken_views(env, table).await?.first() {
+        Some(view) => Err(SqlError::unsupported(format_args!(
+            "changing a table whose whole rows view \"{}\" takes apart",
+            view.name
+        ))),
+        None => Ok(()),
+    }
 }
 
-/// The views that use a column, found by hiding it from them under another name.
-pub(super) async fn views_using(env: &Env, table: &Table, column: usize) -> Result<Vec<Relation>> {
-    broken_by(env, table.oid, |view| {
-        edit_aliases(env, view, table, column, &|aliases, at| {
-            spell_aliases(table, aliases, at);
-            aliases[at].name = Ident::with_quote('"', "hidden from the view");
-        })
-    })
-    .await
-}
-
-/// Call this before the column is renamed.
-pub(super) async fn keep_column_name(env: &Env, table: &Table, column: usize) -> Result<()> {
-    change_aliases(env, table, column, &|aliases, at| spell_aliases(table, aliases, at)).await
-}
-
-/// Call this before the column, which no view uses, is dropped.
-pub(super) async fn forget_column(env: &Env, table: &Table, column: usize) -> Result<()> {
-    change_aliases(env, table, column, &|aliases, at| {
-        if at < aliases.len() {
-            aliases.remove(at);
-        }
-    })
-    .await
-}
-
-/// Gets the aliases that a view gives a table's columns, and one column's place among them.
-type AliasEdit<'a> = &'a dyn Fn(&mut Vec<TableAliasColumnDef>, usize);
-
-fn spell_aliases(table: &Table, aliases: &mut Vec<TableAliasColumnDef>, up_to: usize) {
-    let unspelled = table.live_columns().take(up_to + 1).skip(aliases.len());
-    aliases.extend(
-        unspelled
-            .map(|(_, it)| TableAliasColumnDef { name: stored::ident(&it.name), data_type: None }),
-    );
-}
-
-async fn change_aliases(
-    env: &Env,
-    table: &Table,
-    column: usize,
-    edit: AliasEdit<'_>,
-) -> Result<()> {
-    let is_view = |relation: &Relation| is_view_of(relation, table.oid);
-    change_relations(env, TableLock::AccessExclusive, is_view, |view| {
-        edit_aliases(env, view, table, column, edit)
-    })
-    .await
-}
-
-fn edit_aliases(
-    env: &Env,
-    view: &mut Relation,
-    table: &Table,
-    column: usize,
-    edit: AliasEdit<'_>,
-) -> Result<()> {
-    let name = stored::full_name(env, table.schema, &table.name);
-    let at = table.live_columns().take_while(|(position, _)| *position < column).count();
-    stored::rewrite(view, &mut |used| match used {
-        Use::Relation(found, alias) if *found == name => {
-            edit(&mut stored::alias_or(alias, &table.name).columns, at);
-        }
-        _ => {}
-    })
+pub(super) async fn views_using(env: &Env, table: Oid, column: usize) -> Result<Vec<Oid>> {
+    relations_where(env, |it| matches!(it, Relation::View(it) if it.query.reads(table, column)))
+        .await
 }

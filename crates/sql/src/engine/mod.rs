@@ -251,11 +251,27 @@ impl Service {
             Ok(())
         };
         access.change_directory(initialize).await?;
-        access.transaction().commit().await.map_err(|error| match error {
-            CommitError::Aborted(error) => to_sql_error(error),
-            CommitError::Unknown(_) => not_serving(),
-        })
+        commit(&access).await
     }
+
+    /// Brings the definitions of an earlier version up to date. Nodes may race to do it.
+    async fn upgrade(self: &Arc<Self>, engine: &Arc<Engine>) -> Result<()> {
+        if !self.begin().needs_upgrade().await? {
+            return Ok(());
+        }
+        let env = Session::unlisted(engine, self.clone());
+        env.begin();
+        env.start_statement().await?;
+        Box::pin(crate::ddl::upgrade::run(&env)).await?;
+        commit(&env.access).await
+    }
+}
+
+async fn commit(access: &Access) -> Result<()> {
+    access.transaction().commit().await.map_err(|error| match error {
+        CommitError::Aborted(error) => to_sql_error(error),
+        CommitError::Unknown(_) => not_serving(),
+    })
 }
 
 impl Attached {
@@ -263,6 +279,7 @@ impl Attached {
     /// which they are until the life ends.
     pub async fn serve(self) -> Result<()> {
         let Self { engine, service } = self;
+        service.upgrade(&engine).await?;
         service.initialize(engine.config.first_password.as_deref()).await?;
         let life = service.life.clone();
         for worker in baton_host::workers_for_clients() {

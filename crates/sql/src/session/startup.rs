@@ -9,7 +9,7 @@ use baton_catalog::{Directory, Role, SUPERUSER};
 use baton_values::{Result, sql_error};
 
 use super::Session;
-use crate::engine::Handle;
+use crate::engine::{Handle, Service};
 use crate::environment::{Environment, SessionState, wall_clock};
 use crate::settings::Settings;
 use crate::{DATABASE, Engine};
@@ -49,6 +49,13 @@ impl Session {
         let (service, directory) = engine.admit().await?;
         let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
         Ok(Environment::new(&Self::for_role(engine, &directory, superuser, &[])?.0, service))
+    }
+
+    /// The same for a life that admits no sessions yet.
+    pub(crate) fn unlisted(engine: &Arc<Engine>, service: Arc<Service>) -> Rc<Environment> {
+        let session = Self::guest(engine).0;
+        session.statement_time.set(wall_clock());
+        Environment::new(&session, service)
     }
 
     fn for_role(

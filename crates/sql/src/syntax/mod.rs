@@ -14,7 +14,7 @@ mod table;
 use baton_query::parse;
 use baton_values::{Result, SqlError};
 use sqlparser::ast;
-use sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::Token;
 
 pub use control::{Command, Control, Declare, Fetch, Movement, SettingScope};
 pub use copy::{Copy, CopyOption, CopySource};
@@ -58,23 +58,23 @@ impl Query {
 /// Reads every statement of a text, leaving out empty ones.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     let mut tokens = parse::tokenize(sql)?;
-    let mut statements = Vec::new();
+    let (mut statements, mut end) = (Vec::new(), None);
+    let text = std::rc::Rc::new(reader::Text { sql: sql.to_owned(), offsets: Default::default() });
     while !tokens.is_empty() {
         let start = tokens.iter().rposition(|token| token.token == Token::SemiColon);
         let last = match start {
             Some(at) => tokens.split_off(at + 1),
             None => std::mem::take(&mut tokens),
         };
-        tokens.pop();
+        let ends_at = std::mem::replace(&mut end, tokens.pop().map(|semicolon| semicolon.span));
         if !last.is_empty() {
-            statements.push(statement(last));
+            statements.push(Reader::new(last, text.clone(), ends_at).and_then(statement));
         }
     }
     statements.into_iter().rev().collect()
 }
 
-fn statement(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
-    let mut reader = Reader::new(tokens)?;
+fn statement(mut reader: Reader) -> Result<Statement> {
     let statement = reader.statement()?;
     reader.end()?;
     Ok(statement)

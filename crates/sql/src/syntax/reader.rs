@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use std::rc::Rc;
+
 use baton_query::parse;
 use baton_values::{Result, SqlError, sql_error};
 use sqlparser::ast::{self, DataType, Expr};
@@ -87,18 +89,31 @@ pub fn read_name_list(text: &str, separator: char) -> Option<Vec<String>> {
     Some(names)
 }
 
+/// The text that some statements are read from.
+pub(super) struct Text {
+    pub sql: String,
+    pub offsets: std::cell::OnceCell<parse::Offsets>,
+}
+
 /// A `phrase` is one or more keywords, separated by spaces.
 pub(super) struct Reader {
     parser: Parser<'static>,
+    text: Rc<Text>,
+    /// The semicolon after the statement, if there is one.
+    end: Option<sqlparser::tokenizer::Span>,
     mentions_regclass: bool,
 }
 
 impl Reader {
-    pub fn new(tokens: Vec<TokenWithSpan>) -> Result<Self> {
+    pub fn new(
+        tokens: Vec<TokenWithSpan>,
+        text: Rc<Text>,
+        end: Option<sqlparser::tokenizer::Span>,
+    ) -> Result<Self> {
         let mentions_regclass = tokens.iter().any(|token| {
             matches!(&token.token, Token::Word(word) if word.value.eq_ignore_ascii_case("regclass"))
         });
-        Ok(Self { parser: parse::parser(tokens)?, mentions_regclass })
+        Ok(Self { parser: parse::parser(tokens)?, text, end, mentions_regclass })
     }
 
     pub fn peek(&self, ahead: usize) -> &Token {
@@ -319,12 +334,37 @@ impl Reader {
         }
     }
 
+    /// What `read` takes, with its text.
+    pub fn with_text<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, String)> {
+        let text = self.text.clone();
+        let offsets = text.offsets.get_or_init(|| parse::Offsets::new(&text.sql));
+        let here = |this: &Self| match (this.parser.peek_token_ref(), this.end) {
+            (next, Some(end)) if next.token == Token::EOF => offsets.at(end.start),
+            (next, _) => offsets.at(next.span.start),
+        };
+        let start = here(self);
+        let found = read(self)?;
+        Ok((found, parse::trim(&self.text.sql[start..here(self)])?.to_owned()))
+    }
+
+    /// The text of an expression that a definition is to keep.
+    pub fn expression_text(&mut self) -> Result<String> {
+        Ok(self.with_text(Self::expression)?.1)
+    }
+
+    pub fn restricted_expression_text(&mut self) -> Result<String> {
+        Ok(self.with_text(Self::restricted_expression)?.1)
+    }
+
     pub fn expression(&mut self) -> Result<Expr> {
         self.parser.parse_expr().map_err(parse::syntax_error)
     }
 
     /// An expression that a column's constraints may follow, such as `NOT NULL`.
-    pub fn restricted_expression(&mut self) -> Result<Expr> {
+    fn restricted_expression(&mut self) -> Result<Expr> {
         let mut expression = self.parser.parse_subexpr(u8::MAX).map_err(parse::syntax_error)?;
         while !matches!(self.peek(0), Token::Word(_)) || self.at("AT TIME ZONE") {
             let precedence = self.parser.get_next_precedence().map_err(parse::syntax_error)?;

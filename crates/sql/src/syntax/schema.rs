@@ -1,7 +1,7 @@
 //! `CREATE`, `ALTER`, `DROP`, `TRUNCATE` and `COMMENT`, apart from the insides of tables and roles.
 
 use baton_values::{Result, SortOrder};
-use sqlparser::ast::{DataType, Expr};
+use sqlparser::ast::DataType;
 use sqlparser::tokenizer::Token;
 
 use super::{CreateTable, Grant, Name, Query, Reader, RoleOption, TableChange, unsupported};
@@ -99,12 +99,13 @@ pub struct CreateIndex {
     pub items: Vec<IndexItem>,
     pub include: Vec<String>,
     pub nulls_distinct: bool,
-    pub predicate: Option<Expr>,
+    pub predicate: Option<String>,
 }
 
 #[derive(Debug)]
 pub struct IndexItem {
-    pub key: Expr,
+    /// The text of a column's name or an expression.
+    pub key: String,
     pub order: SortOrder,
 }
 
@@ -114,6 +115,7 @@ pub struct CreateView {
     pub replace: bool,
     pub columns: Vec<String>,
     pub query: Query,
+    pub text: String,
 }
 
 #[derive(Clone, Debug)]
@@ -218,11 +220,11 @@ impl Reader {
             return unsupported("an option of a view");
         }
         self.expect("AS")?;
-        let query = self.query()?;
+        let (query, text) = self.with_text(Self::query)?;
         if self.at("WITH") {
             return unsupported("WITH CHECK OPTION");
         }
-        Ok(Ddl::CreateView(CreateView { name, replace, columns, query }))
+        Ok(Ddl::CreateView(CreateView { name, replace, columns, query, text }))
     }
 
     fn create_index(&mut self, unique: bool) -> Result<Ddl> {
@@ -239,7 +241,7 @@ impl Reader {
         let nulls_distinct = self.nulls_distinct();
         self.after("WITH", Self::storage_parameters)?;
         self.refuse(&["TABLESPACE"])?;
-        let predicate = self.after("WHERE", Self::expression)?;
+        let predicate = self.after("WHERE", Self::expression_text)?;
         Ok(Ddl::CreateIndex(CreateIndex {
             name,
             table,
@@ -260,9 +262,9 @@ impl Reader {
     fn index_item(&mut self) -> Result<IndexItem> {
         let is_call = matches!(self.peek(1), Token::LParen | Token::Period);
         let key = match self.at_token(&Token::LParen) {
-            true => self.in_parens(Self::expression)?,
-            false if is_call => self.restricted_expression()?,
-            false => Expr::Identifier(sqlparser::ast::Ident::with_quote('"', self.identifier()?)),
+            true => self.in_parens(Self::expression_text)?,
+            false if is_call => self.restricted_expression_text()?,
+            false => format!("\"{}\"", self.identifier()?.replace('"', "\"\"")),
         };
         self.collation()?;
         if self.at_identifier() && !self.at("NULLS") {

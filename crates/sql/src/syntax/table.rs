@@ -39,9 +39,9 @@ pub struct ColumnDefinition {
 /// Where a column's value comes from when a statement gives none.
 #[derive(Debug)]
 pub enum Generation {
-    Default(Expr),
+    Default(String),
     Identity(Identity, Vec<SequenceOption>),
-    Stored(Expr),
+    Stored(String),
 }
 
 #[derive(Debug)]
@@ -55,7 +55,7 @@ pub struct Constraint {
 pub enum ConstraintKind {
     Key { primary: bool, columns: Vec<String>, include: Vec<String>, nulls_distinct: bool },
     KeyUsingIndex { primary: bool, index: String },
-    Check(Box<Expr>),
+    Check(String),
     Foreign { columns: Vec<String>, to: Reference },
 }
 
@@ -102,8 +102,8 @@ pub enum TableChange {
 #[derive(Debug)]
 pub enum ColumnChange {
     Rename(String),
-    Type { ty: DataType, using: Option<Expr> },
-    Default(Option<Expr>),
+    Type { ty: DataType, using: Option<Box<Expr>> },
+    Default(Option<String>),
     NotNull(bool),
     AddIdentity(Identity, Vec<SequenceOption>),
     SetIdentity(Option<Identity>, Vec<SequenceOption>),
@@ -194,13 +194,13 @@ impl Reader {
     }
 
     fn generation(&mut self) -> Result<Option<Generation>> {
-        if let Some(default) = self.after("DEFAULT", Self::restricted_expression)? {
+        if let Some(default) = self.after("DEFAULT", Self::restricted_expression_text)? {
             return Ok(Some(Generation::Default(default)));
         }
         let Some(identity) = self.generated() else { return Ok(None) };
         self.expect("AS")?;
         if identity == Identity::Always && self.at_token(&Token::LParen) {
-            let expression = self.in_parens(Self::expression)?;
+            let expression = self.in_parens(Self::expression_text)?;
             self.expect("STORED")?;
             return Ok(Some(Generation::Stored(expression)));
         }
@@ -248,9 +248,9 @@ impl Reader {
             return Ok(Some(ConstraintKind::Key { primary, columns, include, nulls_distinct }));
         }
         if self.take("CHECK") {
-            let condition = self.in_parens(Self::expression)?;
+            let condition = self.in_parens(Self::expression_text)?;
             self.take("NO INHERIT");
-            return Ok(Some(ConstraintKind::Check(Box::new(condition))));
+            return Ok(Some(ConstraintKind::Check(condition)));
         }
         if if column.is_some() { self.at("REFERENCES") } else { self.take("FOREIGN KEY") } {
             let columns = columns(self)?;
@@ -388,12 +388,15 @@ impl Reader {
         if self.take("TYPE") || self.take("SET DATA TYPE") {
             let ty = self.data_type()?;
             self.collation()?;
-            return Ok(ColumnChange::Type { ty, using: self.after("USING", Self::expression)? });
+            return Ok(ColumnChange::Type {
+                ty,
+                using: self.after("USING", Self::expression)?.map(Box::new),
+            });
         }
         if self.take("SET STATISTICS") || self.take("SET STORAGE") {
             return self.value().map(|_| ColumnChange::Tune);
         }
-        Ok(if let Some(default) = self.after("SET DEFAULT", Self::expression)? {
+        Ok(if let Some(default) = self.after("SET DEFAULT", Self::expression_text)? {
             ColumnChange::Default(Some(default))
         } else if self.take("DROP DEFAULT") {
             ColumnChange::Default(None)

@@ -1,10 +1,10 @@
 //! Definitions as SQL text, which tools show, parse, and run again when they restore a dump.
 //!
-//! The frame of each is exactly PostgreSQL's. An expression or a view's query is as it was stored,
-//! without the casts and parentheses that PostgreSQL adds inside.
+//! The frame of each is exactly PostgreSQL's. An expression or a view's query is as it was written,
+//! with today's names and with typed literals, but without PostgreSQL's other casts and parentheses.
 
 use baton_catalog::{
-    ColumnDefault, Deferral, ForeignKey, Index, IndexKind, Key, ReferentialAction, Table, View,
+    ColumnDefault, Deferral, ForeignKey, Index, IndexKind, Key, ReferentialAction, Table,
 };
 use baton_values::{quote_ident, quote_literal};
 use sqlparser::ast::Expr;
@@ -23,10 +23,6 @@ pub fn enclosed(sql: &str) -> String {
     }
 }
 
-pub fn view(view: &View) -> String {
-    format!(" {};", view.query)
-}
-
 pub fn action_name(action: ReferentialAction) -> &'static str {
     match action {
         ReferentialAction::NoAction => "NO ACTION",
@@ -34,18 +30,6 @@ pub fn action_name(action: ReferentialAction) -> &'static str {
         ReferentialAction::Cascade => "CASCADE",
         ReferentialAction::SetNull => "SET NULL",
         ReferentialAction::SetDefault => "SET DEFAULT",
-    }
-}
-
-/// One column of an index, counted from 0 and on through its included columns.
-pub fn index_column(table: &Table, index: &Index, at: usize) -> Option<String> {
-    match index.parts.get(at).map(|part| &part.key) {
-        Some(Key::Column(column)) => Some(column_list(table, &[*column])),
-        Some(Key::Expression { sql, .. }) => Some(match baton_query::parse::expression(sql) {
-            Ok(Expr::Function(_)) => sql.clone(),
-            _ => format!("({sql})"),
-        }),
-        None => index.include.get(at - index.parts.len()).map(|&it| column_list(table, &[it])),
     }
 }
 
@@ -66,10 +50,25 @@ fn when(condition: bool, text: &str) -> &str {
 }
 
 impl Source<'_> {
+    /// One column of an index, counted from 0 and on through its included columns.
+    pub(super) fn index_column(&self, table: &Table, index: &Index, at: usize) -> Option<String> {
+        match index.parts.get(at).map(|part| &part.key) {
+            Some(Key::Column(column)) => Some(column_list(table, &[*column])),
+            Some(Key::Expression { sql, .. }) => {
+                let sql = sql.spell(self.env, table);
+                let is_call = matches!(baton_query::parse::expression(&sql), Ok(Expr::Function(_)));
+                Some(if is_call { sql } else { format!("({sql})") })
+            }
+            None => index.include.get(at - index.parts.len()).map(|&it| column_list(table, &[it])),
+        }
+    }
+
     /// What `pg_attrdef` holds for a column. An identity has nothing there.
-    pub(super) fn default_text(&self, default: &ColumnDefault) -> Option<String> {
+    pub(super) fn default_text(&self, table: &Table, default: &ColumnDefault) -> Option<String> {
         match default {
-            ColumnDefault::Expression(sql) | ColumnDefault::Generated(sql) => Some(sql.clone()),
+            ColumnDefault::Expression(sql) | ColumnDefault::Generated(sql) => {
+                Some(sql.spell(self.env, table))
+            }
             ColumnDefault::Sequence { identity: Some(_), .. } => None,
             ColumnDefault::Sequence { sequence, identity: None } => {
                 let name = self.listing.spell(&self.names, *sequence)?;
@@ -83,12 +82,12 @@ impl Source<'_> {
             let order = index.parts[at].order;
             let nulls = if order.nulls_first { " NULLS FIRST" } else { " NULLS LAST" };
             let nulls = when(order.nulls_first != order.descending, nulls);
-            Some(index_column(table, index, at)? + when(order.descending, " DESC") + nulls)
+            Some(self.index_column(table, index, at)? + when(order.descending, " DESC") + nulls)
         };
         let parts = (0..index.parts.len()).filter_map(part).collect::<Vec<_>>().join(", ");
         let short = self.listing.spell(&self.names, table.oid).filter(|_| pretty);
         let predicate =
-            |sql: &String| format!(" WHERE {}", if pretty { sql.clone() } else { enclosed(sql) });
+            |sql: String| format!(" WHERE {}", if pretty { sql } else { enclosed(&sql) });
         format!(
             "CREATE {}INDEX {} ON {} USING btree ({parts}){}{}{}",
             when(index.is_unique(), "UNIQUE "),
@@ -96,7 +95,11 @@ impl Source<'_> {
             short.unwrap_or_else(|| self.names.qualify(table.schema, &table.name)),
             included(table, index),
             when(!index.nulls_distinct, " NULLS NOT DISTINCT"),
-            index.predicate.as_ref().map(predicate).unwrap_or_default(),
+            index
+                .predicate
+                .as_ref()
+                .map(|sql| predicate(sql.spell(self.env, table)))
+                .unwrap_or_default(),
         )
     }
 
@@ -115,8 +118,8 @@ impl Source<'_> {
                 (format!("{kind}{nulls} ({columns}){}", included(table, index)), true)
             }
             Constraint::Check(check) => {
-                let sql =
-                    if pretty { check.expression.clone() } else { enclosed(&check.expression) };
+                let sql = check.expression.spell(self.env, table);
+                let sql = if pretty { sql } else { enclosed(&sql) };
                 (format!("CHECK ({sql})"), check.validated)
             }
             Constraint::Foreign(key) => {

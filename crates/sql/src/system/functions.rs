@@ -165,9 +165,7 @@ impl Source<'_> {
             "pg_get_indexdef" => {
                 let spell = |(table, index)| match args.get(1).map_or(0, Value::as_int) {
                     0 => Some(self.index_text(table, index, pretty)),
-                    number => {
-                        definitions::index_column(table, index, usize::try_from(number - 1).ok()?)
-                    }
+                    number => self.index_column(table, index, usize::try_from(number - 1).ok()?),
                 };
                 listing.index(oid()).and_then(spell).into()
             }
@@ -176,7 +174,7 @@ impl Source<'_> {
                 listing.constraint(oid()).and_then(spell).into()
             }
             "pg_get_viewdef" => match listing.relation(self.relation_given(&args[0])?) {
-                Some(Relation::View(view)) => definitions::view(view).into(),
+                Some(Relation::View(view)) => self.view_text(view).into(),
                 _ => Value::Null,
             },
             "pg_get_serial_sequence" => {

@@ -14,6 +14,7 @@ mod relations;
 mod standard;
 mod table;
 mod types;
+mod views;
 
 use baton_values::{Oid, Result, Value};
 pub(crate) use functions::{FUNCTIONS, call};

@@ -2,14 +2,14 @@
 
 use baton_catalog::{
     Column, ColumnDefault, Deferral, Header, Identity, Index, IndexKind, IndexState, Key,
-    OrSqlError, Privileges, ReferentialAction, Relation, Sequence, Table,
+    OrSqlError, Privileges, ReferentialAction, Relation, Sequence, StoredSql, Table,
 };
 use baton_values::{Oid, Result, Type};
 
 use super::directory::{BTREE, HEAP};
 use super::listing::{Constraint, columns_of};
 use super::table::{Output, array, class, row, set, vector};
-use super::{Source, definitions, types};
+use super::{Source, types};
 
 /// Columns' defaults have no OIDs of their own, so they are numbered from here as they are listed.
 const FIRST_DEFAULT: Oid = 1 << 31;
@@ -115,10 +115,10 @@ impl Source<'_> {
     }
 
     /// Each default with its OID, table and column number.
-    fn numbered_defaults(&self) -> impl Iterator<Item = (Oid, (Oid, usize, &ColumnDefault))> {
+    fn numbered_defaults(&self) -> impl Iterator<Item = (Oid, (&Table, usize, &ColumnDefault))> {
         (FIRST_DEFAULT..).zip(self.listing.tables().flat_map(|table| {
             let columns = table.live_columns().filter(|(_, column)| column.identity().is_none());
-            columns.filter_map(|(at, column)| Some((table.oid, at + 1, column.default.as_ref()?)))
+            columns.filter_map(|(at, column)| Some((&**table, at + 1, column.default.as_ref()?)))
         }))
     }
 
@@ -127,9 +127,9 @@ impl Source<'_> {
             row!(
                 out,
                 oid = oid,
-                adrelid = table,
+                adrelid = table.oid,
                 adnum = number,
-                adbin = self.default_text(default)
+                adbin = self.default_text(table, default)
             );
         }
     }
@@ -142,7 +142,7 @@ impl Source<'_> {
                 i32::from(order.descending) + 2 * i32::from(order.nulls_first)
             };
             let expressions = parts.iter().filter_map(|part| match &part.key {
-                Key::Expression { sql, .. } => Some(sql.as_str()),
+                Key::Expression { sql, .. } => Some(sql.spell(self.env, table)),
                 Key::Column(_) => None,
             });
             let expressions = expressions.collect::<Vec<_>>().join(", ");
@@ -162,7 +162,7 @@ impl Source<'_> {
                 indclass = vector(parts.iter().map(|_| 0)),
                 indoption = vector(parts.iter().map(|part| option(part.order))),
                 indexprs = index.has_expression().then_some(expressions),
-                indpred = index.predicate.as_ref(),
+                indpred = index.predicate.as_ref().map(|sql| sql.spell(self.env, table)),
             );
         }
     }
@@ -184,7 +184,12 @@ impl Source<'_> {
                     set!(out, contype = kind, conindid = index.oid, convalidated = true);
                 }
                 Constraint::Check(check) => {
-                    set!(out, contype = "c", conbin = &check.expression, connoinherit = false);
+                    set!(
+                        out,
+                        contype = "c",
+                        conbin = check.expression.spell(self.env, table),
+                        connoinherit = false
+                    );
                     set!(out, convalidated = check.validated);
                 }
                 Constraint::Foreign(key) => set!(
@@ -216,7 +221,7 @@ impl Source<'_> {
     /// A view's rule has the OID after the view's.
     pub(super) fn rules(&self, out: &mut Output) {
         for view in self.listing.views() {
-            row!(out, oid = view.oid + 1, ev_class = view.oid, ev_action = &view.query);
+            row!(out, oid = view.oid + 1, ev_class = view.oid, ev_action = &view.query.text);
         }
     }
 
@@ -239,6 +244,11 @@ impl Source<'_> {
             );
         };
         let whole = |oid| ("pg_class", oid, 0);
+        let objects = |sql: &StoredSql| {
+            let is_enum = |oid| self.names.directory.enum_type(oid).is_some();
+            let object = |oid| if is_enum(oid) { ("pg_type", oid, 0) } else { whole(oid) };
+            sql.objects().into_iter().map(object).collect::<Vec<_>>()
+        };
         for relation in
             self.listing.relations().iter().filter(|it| !matches!(it, Relation::Virtual(_)))
         {
@@ -267,7 +277,10 @@ impl Source<'_> {
         }
         for (oid, (table, number, default)) in self.numbered_defaults() {
             let kind = if matches!(default, ColumnDefault::Generated(_)) { "i" } else { "a" };
-            depends(("pg_attrdef", oid, 0), ("pg_class", table, number), kind);
+            depends(("pg_attrdef", oid, 0), ("pg_class", table.oid, number), kind);
+            for used in table.columns[number - 1].expression().into_iter().flat_map(objects) {
+                depends(("pg_attrdef", oid, 0), used, "n");
+            }
             if let ColumnDefault::Sequence { sequence, .. } = default {
                 depends(("pg_attrdef", oid, 0), whole(*sequence), "n");
             }
@@ -286,6 +299,9 @@ impl Source<'_> {
             for at in constraint.columns() {
                 depends(object, ("pg_class", table.oid, at + 1), "a");
             }
+            if let Constraint::Check(check) = constraint {
+                objects(&check.expression).into_iter().for_each(|used| depends(object, used, "n"));
+            }
             if let Constraint::Foreign(key) = constraint {
                 depends(object, whole(key.parent_index), "n");
                 for at in &key.parent_columns {
@@ -296,11 +312,14 @@ impl Source<'_> {
         for view in self.listing.views() {
             let rule = ("pg_rewrite", view.oid + 1, 0);
             depends(rule, whole(view.oid), "i");
+            objects(&view.query).into_iter().for_each(|used| depends(rule, used, "n"));
             for &source in &view.sources {
                 depends(rule, whole(source), "n");
                 // A query that groups by a primary key may select the table's other columns.
                 let key = self.listing.table(source).and_then(Table::primary_key);
-                if let Some(key) = key.filter(|_| view.query.contains("GROUP BY")) {
+                if let Some(key) =
+                    key.filter(|_| view.query.text.to_ascii_lowercase().contains("group"))
+                {
                     depends(rule, ("pg_constraint", key.oid + 1, 0), "n");
                 }
             }
@@ -323,11 +342,7 @@ impl Source<'_> {
     pub(super) fn view_summaries(&self, out: &mut Output) {
         for view in self.listing.views() {
             row!(out, schemaname = self.names.schema(view.schema), viewname = &view.name);
-            set!(
-                out,
-                viewowner = self.names.role(view.owner),
-                definition = definitions::view(view)
-            );
+            set!(out, viewowner = self.names.role(view.owner), definition = self.view_text(view));
         }
     }
 

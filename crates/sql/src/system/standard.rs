@@ -7,7 +7,7 @@ use baton_catalog::{
 use baton_values::{Type, format_type};
 
 use super::Source;
-use super::definitions::{self, action_name, enclosed};
+use super::definitions::{action_name, enclosed};
 use super::listing::{Constraint, columns_of};
 use super::table::{Output, row, set};
 use crate::DATABASE;
@@ -68,7 +68,7 @@ impl Source<'_> {
         {
             let is_own = self.names.directory.acts_as(self.env.access.role(), view.owner);
             self.start_table_row(view, out);
-            set!(out, view_definition = is_own.then(|| definitions::view(view)));
+            set!(out, view_definition = is_own.then(|| self.view_text(view)));
         }
     }
 
@@ -81,7 +81,7 @@ impl Source<'_> {
                 set!(out, ordinal_position = number, dtd_identifier = number.to_string());
                 set!(out, is_updatable = yes_or_no(matches!(relation, Relation::Table(_))));
                 self.describe_type(column, out);
-                self.describe_default(column, out);
+                self.describe_default(relation, column, out);
             }
         }
     }
@@ -119,11 +119,14 @@ impl Source<'_> {
         );
     }
 
-    fn describe_default(&self, column: &Column, out: &mut Output) {
+    fn describe_default(&self, relation: &Relation, column: &Column, out: &mut Output) {
         set!(out, is_identity = yes_or_no(column.identity().is_some()), identity_cycle = "NO");
         set!(out, is_generated = if column.is_generated() { "ALWAYS" } else { "NEVER" });
+        let Relation::Table(table) = relation else { return };
         match &column.default {
-            Some(ColumnDefault::Generated(sql)) => set!(out, generation_expression = enclosed(sql)),
+            Some(ColumnDefault::Generated(sql)) => {
+                set!(out, generation_expression = enclosed(&sql.spell(self.env, table)));
+            }
             Some(ColumnDefault::Sequence { sequence, identity: Some(identity) }) => {
                 let always = *identity == Identity::Always;
                 set!(out, identity_generation = if always { "ALWAYS" } else { "BY DEFAULT" });
@@ -144,7 +147,10 @@ impl Source<'_> {
                 }
             }
             Some(default) => {
-                set!(out, column_default = self.default_text(default).map(|sql| enclosed(&sql)));
+                set!(
+                    out,
+                    column_default = self.default_text(table, default).map(|sql| enclosed(&sql))
+                );
             }
             None => {}
         }
@@ -250,7 +256,11 @@ impl Source<'_> {
     pub(super) fn standard_checks(&self, out: &mut Output) {
         for (table, constraint) in self.visible_constraints() {
             if let Constraint::Check(check) = constraint {
-                row!(out, check_clause = format!("({})", enclosed(&check.expression)));
+                row!(
+                    out,
+                    check_clause =
+                        format!("({})", enclosed(&check.expression.spell(self.env, table)))
+                );
                 self.name_constraint(table, constraint, out);
             }
         }

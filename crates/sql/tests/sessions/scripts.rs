@@ -151,6 +151,7 @@ scripts!(
     roles,
     sequences,
     settings,
+    stored_meaning,
     transactions,
     views
 );

@@ -1,0 +1,216 @@
+//! A view's query, or an expression of a table, with the meaning that it had when it was made.
+//!
+//! The text is kept as it was written and never changes. Beside it is everything that the binder
+//! took from the catalog or the session: which relation and which columns each name stood for, and
+//! each literal's type and value. Later statements are given these and look nothing up by name, so
+//! no rename, new column, search path or time zone can change what the text means.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use baton_values::{Context, NO_TYPMOD, Oid, Type, Value, format_type, quote_ident, to_text};
+use serde::de::{self, SeqAccess};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::Table;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct StoredSql {
+    pub text: String,
+    /// `None` for text from catalog format 1 that the upgrade has not bound, which can't be used.
+    pub binding: Option<Arc<Binding>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Binding {
+    /// The table that an expression belongs to, with only the columns that it reads.
+    pub own_table: Option<Source>,
+    /// In the order of the text, and without overlaps.
+    pub marks: Vec<Mark>,
+    /// The columns that a query names without their tables.
+    pub bare_names: Vec<String>,
+    /// The names that a query gives its own columns.
+    pub results: Vec<String>,
+}
+
+/// What one stretch of the text stands for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mark {
+    pub bytes: Range<usize>,
+    pub meaning: Meaning,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Meaning {
+    /// A relation in `FROM`, with its alias.
+    Relation(Source),
+    /// The schema and its dot, where a column's name starts with those of this relation.
+    SchemaOf(Oid),
+    /// A `*`, and the list of columns that can take its place. There is none if two of them have
+    /// one name, or if the text means them without a `*`, as a natural join does.
+    Star(Option<String>),
+    /// [`Binding::own_table`], as a whole row or before a system column.
+    OwnTable,
+    /// A position in the columns of [`Binding::own_table`].
+    OwnColumn(usize),
+    /// The name of an enum.
+    Enum(Oid),
+    /// A quoted literal. It has several readings in `'2030-01-01' BETWEEN day AND moment`.
+    Constant { readings: Vec<(Type, Value)>, is_cast: bool },
+}
+
+/// A relation as the text knows it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Source {
+    pub oid: Oid,
+    pub schema: String,
+    /// Its alias, or else the name that it had.
+    pub name: String,
+    pub columns: Vec<SourceColumn>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SourceColumn {
+    pub position: usize,
+    pub name: String,
+    pub is_read: bool,
+}
+
+impl StoredSql {
+    pub fn marks(&self) -> &[Mark] {
+        self.binding.as_ref().map_or(&[], |binding| &binding.marks)
+    }
+
+    /// The relations in `FROM`.
+    pub fn sources(&self) -> impl Iterator<Item = &Source> {
+        self.marks().iter().filter_map(|mark| match &mark.meaning {
+            Meaning::Relation(source) => Some(source),
+            _ => None,
+        })
+    }
+
+    /// Whether a query reads this column of a relation.
+    pub fn reads(&self, relation: Oid, position: usize) -> bool {
+        let sources = self.sources().filter(|source| source.oid == relation);
+        sources.flat_map(|source| &source.columns).any(|it| it.position == position && it.is_read)
+    }
+
+    /// The enums that it names or has values of, and the relations of its `regclass` constants.
+    pub fn objects(&self) -> Vec<Oid> {
+        let mut objects = Vec::new();
+        for mark in self.marks() {
+            match &mark.meaning {
+                Meaning::Enum(oid) => objects.push(*oid),
+                Meaning::Constant { readings, .. } => {
+                    objects.extend(readings.iter().filter_map(|(ty, value)| {
+                        match (ty.element().unwrap_or(*ty), value) {
+                            (Type::Enum(oid), _) => Some(oid),
+                            (Type::RegClass, Value::Int(oid)) => Some(*oid as Oid),
+                            _ => None,
+                        }
+                    }));
+                }
+                _ => {}
+            }
+        }
+        objects.sort_unstable();
+        objects.dedup();
+        objects
+    }
+
+    /// An expression as SQL that would make it again today.
+    pub fn spell(&self, context: &dyn Context, table: &Table) -> String {
+        let own = self.binding.as_ref().and_then(|binding| binding.own_table.as_ref());
+        self.spell_with(context, |meaning| match meaning {
+            Meaning::OwnTable => Some(quote_ident(&table.name)),
+            Meaning::OwnColumn(at) => {
+                Some(quote_ident(&table.columns[own?.columns[*at].position].name))
+            }
+            _ => None,
+        })
+    }
+
+    /// The text with today's names of its enums and constants, and with whatever `other` gives for
+    /// the rest of its marks.
+    pub fn spell_with(
+        &self,
+        context: &dyn Context,
+        other: impl Fn(&Meaning) -> Option<String>,
+    ) -> String {
+        let (mut spelled, mut copied) = (String::new(), 0);
+        for Mark { bytes, meaning } in self.marks() {
+            let replacement = match meaning {
+                Meaning::Enum(oid) => Some(format_type(context, Type::Enum(*oid), NO_TYPMOD)),
+                Meaning::Constant { readings, is_cast } => match &readings[..] {
+                    [(ty, value)] => Some(spell_constant(context, *ty, value, *is_cast)),
+                    _ => None,
+                },
+                _ => other(meaning),
+            };
+            if let Some(replacement) = replacement {
+                // SQL needs no space between a word and a quote or a star, but a name does.
+                let is_word = |c: char| c.is_alphanumeric() || matches!(c, '_' | '"');
+                spelled.push_str(&self.text[copied..bytes.start]);
+                if spelled.ends_with(is_word) && replacement.starts_with(is_word) {
+                    spelled.push(' ');
+                }
+                spelled.push_str(&replacement);
+                copied = bytes.end;
+                if replacement.ends_with(is_word) && self.text[copied..].starts_with(is_word) {
+                    spelled.push(' ');
+                }
+            }
+        }
+        spelled + &self.text[copied..]
+    }
+}
+
+/// A constant as PostgreSQL shows it. `is_cast` says that the text around it gives its type.
+fn spell_constant(context: &dyn Context, ty: Type, value: &Value, is_cast: bool) -> String {
+    let text = to_text(context, ty, value);
+    let quoted = format!("'{}'", text.replace('\'', "''"));
+    let is_unsigned = text.starts_with(|c: char| c.is_ascii_digit());
+    match (ty, value) {
+        _ if is_cast => quoted,
+        (_, Value::Bool(flag)) => flag.to_string(),
+        (Type::Int4, _) if is_unsigned => text,
+        (Type::Numeric, _) if is_unsigned && text.contains('.') => text,
+        // A bare `character` would mean a length of one.
+        (Type::Bpchar, _) => format!("{quoted}::bpchar"),
+        _ if ty.element() == Some(Type::Bpchar) => format!("{quoted}::bpchar[]"),
+        _ => format!("{quoted}::{}", format_type(context, ty, NO_TYPMOD)),
+    }
+}
+
+/// Catalog format 1 has the text alone in this place, and that is never empty. So an empty string
+/// says that the text and its binding follow, and records of both formats decode into one type.
+impl Serialize for StoredSql {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        ("", (&self.text, &self.binding)).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for StoredSql {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, EitherFormat)
+    }
+}
+
+struct EitherFormat;
+
+impl<'de> de::Visitor<'de> for EitherFormat {
+    type Value = StoredSql;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("stored SQL")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<StoredSql, A::Error> {
+        let cut_short = |length| de::Error::invalid_length(length, &self);
+        let (text, binding) = match parts.next_element::<String>()?.ok_or_else(|| cut_short(0))? {
+            text if text.is_empty() => parts.next_element()?.ok_or_else(|| cut_short(1))?,
+            text => (text, None),
+        };
+        Ok(StoredSql { text, binding })
+    }
+}

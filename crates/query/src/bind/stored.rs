@@ -1,0 +1,461 @@
+//! Binds the SQL that definitions hold, so that it always means what it meant at first.
+//!
+//! When a definition is made, the binder *records* each thing that it takes from the catalog or the
+//! session, under its place in the text. When the definition is used, it *replays* that record in
+//! place of asking again. See [`StoredSql`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use baton_catalog::{Binding, Mark, Meaning, Relation, Source, SourceColumn, StoredSql};
+use baton_values::{
+    Cast, CastContext, Oid, Result, Text, Type, Typmod, Value, quote_ident, sql_error,
+};
+use sqlparser::ast;
+
+use super::from::rename;
+use super::scope::{Item, column_among};
+use super::{Binder, Output, name};
+use crate::parse::{self, Offsets};
+use crate::plan::{Expr, Kind, Op};
+
+/// The stored text that is being bound.
+pub(super) struct StoredText {
+    offsets: Offsets,
+    /// The quoted literals that are still to get their types, each with its place in the text. They
+    /// are told apart by address, since an expression has no room for a place.
+    literals: BTreeMap<*const u8, (Text, Range<usize>)>,
+    /// Whether a whole row is about to be taken apart, and so must have the fields that it had.
+    takes_rows_apart: bool,
+    mode: Mode,
+}
+
+enum Mode {
+    Recording(Box<Recording>),
+    Replaying(Arc<Binding>),
+}
+
+#[derive(Default)]
+struct Recording {
+    text: String,
+    own_table: Option<Source>,
+    /// By their starts, because parts of a query are bound twice.
+    marks: BTreeMap<usize, Mark>,
+    bare_names: BTreeSet<String>,
+    columns_read: BTreeSet<(Oid, usize)>,
+}
+
+impl Recording {
+    fn mark(&mut self, bytes: Range<usize>, meaning: Meaning) {
+        self.marks.insert(bytes.start, Mark { bytes, meaning });
+    }
+
+    fn finish(self, results: Vec<String>) -> StoredSql {
+        let mut marks: Vec<_> = self.marks.into_values().collect();
+        for mark in &mut marks {
+            if let Meaning::Relation(Source { oid, columns, .. }) = &mut mark.meaning {
+                for column in columns {
+                    column.is_read = self.columns_read.contains(&(*oid, column.position));
+                }
+            }
+        }
+        let bare_names = self.bare_names.into_iter().collect();
+        let binding = Binding { own_table: self.own_table, marks, bare_names, results };
+        StoredSql { text: self.text, binding: Some(Arc::new(binding)) }
+    }
+}
+
+impl StoredText {
+    fn new(text: &str, mode: Mode) -> Self {
+        let offsets = Offsets::new(text);
+        Self { offsets, literals: BTreeMap::new(), takes_rows_apart: false, mode }
+    }
+
+    /// What was recorded for the text that starts here.
+    fn recorded(&self, start: usize) -> Option<&Meaning> {
+        let Mode::Replaying(binding) = &self.mode else { return None };
+        let at = binding.marks.binary_search_by_key(&start, |mark| mark.bytes.start).ok()?;
+        Some(&binding.marks[at].meaning)
+    }
+
+    fn name_bytes(&self, object: &ast::ObjectName) -> Range<usize> {
+        self.offsets.of_names(object.0.iter().filter_map(|part| part.as_ident()))
+    }
+}
+
+impl Binder<'_, '_> {
+    /// Binds `text` for the first time. `bind` returns the names of a query's columns.
+    pub(crate) fn recording(
+        &mut self,
+        text: &str,
+        bind: impl FnOnce(&mut Self) -> Result<Vec<String>>,
+    ) -> Result<StoredSql> {
+        let recording = Recording { text: text.to_owned(), ..Recording::default() };
+        self.stored = Some(StoredText::new(text, Mode::Recording(Box::new(recording))));
+        let results = bind(self)?;
+        match self.stored.take().map(|stored| stored.mode) {
+            Some(Mode::Recording(recording)) => Ok(recording.finish(results)),
+            _ => unreachable!("whatever replays other text puts the recording back"),
+        }
+    }
+
+    pub(super) fn replaying<T>(
+        &mut self,
+        sql: &StoredSql,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let Some(binding) = sql.binding.clone() else {
+            let text = &sql.text;
+            let error = sql_error!(INVALID_OBJECT_DEFINITION, "a stored definition is not valid");
+            return Err(error
+                .with_detail(format!("The upgrade from version 0.1 could not bind: {text}"))
+                .with_hint("Drop the view, index, constraint or default, and make it again."));
+        };
+        let outer = self.stored.replace(StoredText::new(&sql.text, Mode::Replaying(binding)));
+        let bound = bind(self);
+        self.stored = outer;
+        bound
+    }
+
+    fn recorder(&mut self) -> Option<(&mut Recording, &Offsets)> {
+        match &mut self.stored {
+            Some(StoredText { mode: Mode::Recording(it), offsets, .. }) => Some((it, offsets)),
+            _ => None,
+        }
+    }
+
+    pub(super) fn is_recording(&self) -> bool {
+        matches!(self.stored, Some(StoredText { mode: Mode::Recording(_), .. }))
+    }
+
+    fn replayed(&self) -> Option<&Binding> {
+        match &self.stored.as_ref()?.mode {
+            Mode::Replaying(binding) => Some(binding),
+            Mode::Recording(_) => None,
+        }
+    }
+
+    pub(super) fn is_replaying(&self) -> bool {
+        self.replayed().is_some()
+    }
+
+    /// The relation that a name in `FROM` stood for.
+    pub(super) fn recorded_relation(&self, object: &ast::ObjectName) -> Option<&Source> {
+        let stored = self.stored.as_ref()?;
+        match stored.recorded(stored.name_bytes(object).start)? {
+            Meaning::Relation(source) => Some(source),
+            _ => None,
+        }
+    }
+
+    /// Whether the text knows this relation as being in a schema of this name.
+    pub(super) fn was_in_schema(&self, relation: Oid, schema: &str) -> Option<bool> {
+        let Binding { own_table, marks, .. } = self.replayed()?;
+        let is_it = |source: &Source| source.oid == relation && source.schema == schema;
+        let in_from = |mark: &Mark| matches!(&mark.meaning, Meaning::Relation(it) if is_it(it));
+        Some(own_table.as_ref().is_some_and(is_it) || marks.iter().any(in_from))
+    }
+
+    /// Records the name and the columns of a relation in `FROM`, or gives it those that it had.
+    pub(super) fn stored_item(
+        &mut self,
+        relation: &Relation,
+        object: &ast::ObjectName,
+        alias: Option<&ast::TableAlias>,
+        mut item: Item,
+    ) -> Result<Item> {
+        if let Some(source) = self.recorded_relation(object) {
+            // A later version may put a system table's columns in other places.
+            return Ok(as_recorded(item, source, matches!(relation, Relation::Virtual(_))));
+        }
+        let Some(stored) = self.stored.as_ref().filter(|_| self.is_recording()) else {
+            return Ok(item);
+        };
+        let mut bytes = stored.name_bytes(object);
+        rename(&mut item.columns, alias)?;
+        let known_as = alias.map_or(relation.name.as_str().into(), |alias| name(&alias.name));
+        let source = self.known_as(&item, &known_as, &item.columns);
+        let (recording, offsets) = self.recorder().expect("it is recording");
+        if let Some(alias) = alias {
+            let last = alias.columns.last();
+            bytes.end = offsets.of_names([last.map_or(&alias.name, |it| &it.name)]).end;
+            if last.is_some() {
+                bytes.end += parse::first_token(&recording.text[bytes.end..])?.end;
+            }
+        }
+        recording.mark(bytes, Meaning::Relation(source));
+        Ok(item)
+    }
+
+    /// The same for the table that an expression belongs to.
+    pub(super) fn own_item(&mut self, item: Item) -> Item {
+        if let Some(source) = self.replayed().and_then(|binding| binding.own_table.as_ref()) {
+            return as_recorded(item, source, false);
+        }
+        if self.is_recording() {
+            let source = self.known_as(&item, item.name.as_deref().unwrap_or_default(), &[]);
+            self.recorder().expect("it is recording").0.own_table = Some(source);
+        }
+        item
+    }
+
+    fn known_as(&self, item: &Item, name: &str, columns: &[Output]) -> Source {
+        let (oid, schema) = item.relation.expect("the item is a relation");
+        let schema = self.env.access().directory().schema_name(schema).to_owned();
+        let columns = columns.iter().filter_map(source_column).collect();
+        Source { oid, schema, name: name.to_owned(), columns }
+    }
+
+    /// Resolves `column`, `table.column` or `schema.table.column`, as it is written.
+    pub(super) fn written_column(&mut self, parts: &[&ast::Ident]) -> Result<Expr> {
+        let output = match parts {
+            [only] => self.column(&[name(only)]),
+            _ => self.column(&parts.iter().map(|part| name(part)).collect::<Vec<_>>()),
+        }?;
+        if self.is_recording() {
+            self.record_column(parts, &output)?;
+        }
+        Ok(output.expr)
+    }
+
+    fn record_column(&mut self, parts: &[&ast::Ident], output: &Output) -> Result<()> {
+        let in_schema = match parts {
+            [schema, table, _] => self.item(&[name(schema), name(table)])?.relation,
+            _ => None,
+        };
+        self.note_read(output, parts.len() == 1);
+        let (recording, offsets) = self.recorder().expect("it is recording");
+        let bytes = |parts: &[&ast::Ident]| offsets.of_names(parts.iter().copied());
+        match (&mut recording.own_table, source_column(output), in_schema) {
+            (Some(own), Some(column), _) => {
+                let at = own_column(own, column);
+                recording.mark(bytes(parts), Meaning::OwnColumn(at));
+            }
+            (Some(_), None, _) if parts.len() > 1 => {
+                recording.mark(bytes(&parts[..parts.len() - 1]), Meaning::OwnTable);
+            }
+            (Some(_), None, _) if output.expr.ty == Type::Record => {
+                recording.mark(bytes(parts), Meaning::OwnTable);
+            }
+            (None, _, Some((oid, _))) => {
+                let schema = bytes(&parts[..1]).start..bytes(&parts[1..]).start;
+                recording.mark(schema, Meaning::SchemaOf(oid));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Notes that the text reads a column, and whether it names it without its table.
+    pub(super) fn note_read(&mut self, column: &Output, is_bare: bool) {
+        if let Some((recording, _)) = self.recorder() {
+            recording.columns_read.extend(column.origin);
+            recording.bare_names.extend(is_bare.then(|| column.name.to_string()));
+        }
+    }
+
+    /// Notes a name that stands for an output column only while no input column has it.
+    pub(super) fn note_bare_name(&mut self, name: &str) {
+        if let Some((recording, _)) = self.recorder() {
+            recording.bare_names.insert(name.to_owned());
+        }
+    }
+
+    /// Binds a value whose fields are about to be named.
+    pub(super) fn taken_apart(&mut self, record: &ast::Expr) -> Result<Expr> {
+        let set = |binder: &mut Self, to| {
+            let stored = binder.stored.as_mut();
+            stored.is_some_and(|stored| std::mem::replace(&mut stored.takes_rows_apart, to))
+        };
+        let outer = set(self, true);
+        let bound = self.expr(record);
+        set(self, outer);
+        bound
+    }
+
+    /// The fields of an item's whole row. As in PostgreSQL, a table's are those that it has now.
+    pub(super) fn whole_row_columns(&mut self, item: &mut Item) -> Vec<Output> {
+        let then = std::mem::take(&mut item.columns);
+        if !self.stored.as_ref().is_some_and(|stored| stored.takes_rows_apart) {
+            return item.columns_now.take().unwrap_or(then);
+        }
+        self.note_unwritten_columns();
+        for column in &then {
+            self.note_read(column, false);
+            let own = self.recorder().and_then(|(recording, _)| recording.own_table.as_mut());
+            own.zip(source_column(column)).map(|(own, column)| own_column(own, column));
+        }
+        then
+    }
+
+    /// Records the columns that a `*` stands for, which comes after `table` if that is given.
+    pub(super) fn note_star(
+        &mut self,
+        table: Option<&ast::ObjectName>,
+        star: &ast::WildcardAdditionalOptions,
+        columns: &[Output],
+    ) {
+        let Some(stored) = self.stored.as_ref().filter(|_| self.is_recording()) else { return };
+        let mut bytes = stored.offsets.of(star.wildcard_token.0.span);
+        bytes.start = table.map_or(bytes.start, |table| stored.name_bytes(table).start);
+        let list: Option<Vec<_>> = columns.iter().map(|it| self.reference_to(it)).collect();
+        columns.iter().for_each(|column| self.note_read(column, false));
+        let (recording, _) = self.recorder().expect("it is recording");
+        let list =
+            list.filter(|list| !list.is_empty() && recording.text[bytes.clone()].ends_with('*'));
+        recording.mark(bytes, Meaning::Star(list.map(|list| list.join(", "))));
+    }
+
+    /// Records that the text means columns which it does not name, as a natural join does.
+    pub(super) fn note_unwritten_columns(&mut self) {
+        if let Some((recording, _)) = self.recorder() {
+            let end = recording.text.len();
+            recording.mark(end..end, Meaning::Star(None));
+        }
+    }
+
+    /// How this query could name a column of one of its items, if it could.
+    fn reference_to(&mut self, column: &Output) -> Option<String> {
+        let is_it = |found: Option<&Output>| found.is_some_and(|found| found.expr == column.expr);
+        let level = self.levels.len() - 1;
+        // The spelled cast of a literal would give an unnamed column a name.
+        let spelled = Some(quote_ident(&column.name)).filter(|_| column.name != "?column?")?;
+        for table in self.levels[level].items.iter().filter_map(|item| item.name.clone()) {
+            let item = self.item(std::slice::from_ref(&table)).ok();
+            if is_it(column_among(item, &column.name).ok().flatten()) {
+                return Some(format!("{}.{spelled}", quote_ident(&table)));
+            }
+        }
+        let is_unique = is_it(self.unqualified_column(level, &column.name).ok()?);
+        self.note_bare_name(&column.name);
+        is_unique.then_some(spelled)
+    }
+
+    /// Like [`super::resolve_type`], for a type that may be named in stored text.
+    pub(super) fn written_type(&mut self, data_type: &ast::DataType) -> Result<(Type, Typmod)> {
+        let resolved = self.type_as_recorded(data_type)?;
+        if let Type::Enum(oid) = resolved.0.element().unwrap_or(resolved.0)
+            && let Some(object) = super::literal::type_name(data_type)
+            && let Some(bytes) = self.stored.as_ref().map(|stored| stored.name_bytes(object))
+            && let Some((recording, _)) = self.recorder()
+        {
+            recording.mark(bytes, Meaning::Enum(oid));
+        }
+        Ok(resolved)
+    }
+
+    pub(super) fn type_as_recorded(&self, data_type: &ast::DataType) -> Result<(Type, Typmod)> {
+        let name = self.stored.as_ref().zip(super::literal::type_name(data_type));
+        let recorded = match name.and_then(|(it, name)| it.recorded(it.name_bytes(name).start)) {
+            Some(Meaning::Enum(oid)) => Some(*oid),
+            _ => None,
+        };
+        super::literal::resolve_type_or(self.env, data_type, recorded)
+    }
+
+    /// A quoted literal. In stored text, it has the type and the value that it was first given.
+    pub(super) fn quoted(&mut self, text: &str, written: &ast::ValueWithSpan) -> Expr {
+        let Some(stored) = &mut self.stored else { return Expr::constant(text, Type::Unknown) };
+        let bytes = stored.offsets.of(written.span);
+        if let Some(Meaning::Constant { readings, .. }) = stored.recorded(bytes.start)
+            && let [(ty, value)] = &readings[..]
+        {
+            return Expr::constant(value.clone(), *ty);
+        }
+        // A short text would be kept inline, where it has no lasting address.
+        let mut literal = Text::with_capacity(text.len().max(Text::INLINE_LIMIT + 1));
+        literal.push_str(text);
+        stored.literals.insert(literal.as_ptr(), (literal.clone(), bytes));
+        Expr::constant(literal, Type::Unknown)
+    }
+
+    /// Gives a literal its type by means of `read`, unless that has been done once and for all.
+    pub(super) fn read_literal(
+        &mut self,
+        literal: Value,
+        (ty, context): (Type, CastContext),
+        read: impl FnOnce(Value) -> Result<Value>,
+    ) -> Result<Value> {
+        let (Some(stored), Value::Text(text)) = (&self.stored, &literal) else {
+            return read(literal);
+        };
+        let Some(bytes) = stored.literals.get(&text.as_ptr()).map(|(_, bytes)| bytes.clone())
+        else {
+            return read(literal);
+        };
+        if let Some(Meaning::Constant { readings, .. }) = stored.recorded(bytes.start)
+            && let Some((_, value)) = readings.iter().find(|(of, _)| *of == ty)
+        {
+            return Ok(value.clone());
+        }
+        let env = self.env;
+        let Some((recording, _)) = self.recorder() else { return read(literal) };
+        // Looking a relation up may wait, so its name is recorded, for the caller to replace.
+        let (value, recorded) = match ty {
+            Type::RegClass => (Value::Null, literal),
+            _ if ty.element() == Some(Type::RegClass) => {
+                let names = Cast { from: Type::Unknown, to: Type::TEXT_ARRAY };
+                (Value::Null, names.apply(env, literal)?)
+            }
+            _ => read(literal).map(|value| (value.clone(), value))?,
+        };
+        let mut readings = match recording.marks.remove(&bytes.start).map(|mark| mark.meaning) {
+            Some(Meaning::Constant { readings, .. }) => readings,
+            _ => Vec::new(),
+        };
+        readings.retain(|(of, _)| *of != ty);
+        readings.push((ty, recorded));
+        let is_cast = context == CastContext::Explicit;
+        recording.mark(bytes, Meaning::Constant { readings, is_cast });
+        Ok(value)
+    }
+
+    /// In stored text, a literal that names a sequence means the one that has the name at first.
+    /// Any other text is looked up at each call, which the function's own overload does best.
+    pub(super) fn sequence_argument(&mut self, function: &str, args: &mut [Expr]) -> Result<()> {
+        let ("nextval" | "currval" | "setval", Some(_), [sequence, ..]) =
+            (function, &self.stored, args)
+        else {
+            return Ok(());
+        };
+        *sequence = match &mut sequence.kind {
+            Kind::Apply(Op::Cast(Cast { from: Type::Text, to: Type::RegClass }), name) => {
+                name[0].take()
+            }
+            _ if sequence.ty == Type::Unknown => self.coerce(sequence.take(), Type::RegClass)?,
+            _ => return Ok(()),
+        };
+        Ok(())
+    }
+}
+
+fn source_column(column: &Output) -> Option<SourceColumn> {
+    let (_, position) = column.origin?;
+    Some(SourceColumn { position, name: column.name.to_string(), is_read: true })
+}
+
+/// The place of a column among those that an expression reads, which it joins if need be.
+fn own_column(own: &mut Source, column: SourceColumn) -> usize {
+    own.columns.iter().position(|known| *known == column).unwrap_or_else(|| {
+        own.columns.push(column);
+        own.columns.len() - 1
+    })
+}
+
+/// The item under the names that the text knows, and without the columns that it has gained since.
+fn as_recorded(item: Item, source: &Source, by_name: bool) -> Item {
+    let then = |SourceColumn { position, name, .. }: &SourceColumn| {
+        let at = item.columns.binary_search_by_key(&Some((source.oid, *position)), |it| it.origin);
+        let named = by_name.then(|| item.columns.iter().find(|column| column.name == *name));
+        let name = name.as_str().into();
+        match named.flatten().or(at.ok().map(|at| &item.columns[at])) {
+            Some(column) => Output { name, ..column.clone() },
+            // It was dropped, so nothing reads it, but a list of aliases still counts it.
+            None => Output { name, expr: Expr::null(Type::Text), origin: None },
+        }
+    };
+    let columns = source.columns.iter().map(then).collect();
+    let name = Some(source.name.as_str().into());
+    Item { name, columns, columns_now: Some(item.columns), ..item }
+}

@@ -1,0 +1,120 @@
+//! Upgrades catalog format 1, which kept expressions and views' queries as text alone.
+//!
+//! The first node to start binds every such text, in one transaction and before it serves. Format 1
+//! qualified nearly every name and spelled out nearly every time. What it missed is read in UTC,
+//! and looked for in the schemas of the relations that the view was made from.
+
+use std::sync::Arc;
+
+use baton_catalog::{ColumnDefault, Key, Relation, StoredSql, Table, View, Viewpoint};
+use baton_query::Purpose;
+use baton_transactions::{Sight, TableLock, Wait};
+use baton_values::{NO_TYPMOD, Result, SqlError, Type, Typmod, sql_error};
+
+use super::{Draft, Env, stored, view};
+
+/// Leaves its transaction for the caller to commit.
+pub(crate) async fn run(env: &Env) -> Result<()> {
+    env.access.set_viewpoint(Arc::new(Viewpoint::default()));
+    env.access.lock_directory().await?;
+    if !env.access.needs_upgrade().await? {
+        return Ok(());
+    }
+    let mut views = Vec::new();
+    for relation in env.access.all_relations(Sight::Latest).await? {
+        match env.access.by_oid(relation.oid, TableLock::AccessExclusive, Wait::Block).await? {
+            Some(Relation::Table(table)) => Draft::of(env, &table).upgrade(&table).await?,
+            Some(Relation::View(view)) => views.push(view),
+            _ => {}
+        }
+    }
+    // A view that was replaced may read one that is younger, which has to be bound first.
+    loop {
+        let (before, mut failed) = (views.len(), Vec::new());
+        for view in std::mem::take(&mut views) {
+            if let Err(error) = upgrade_view(env, &view).await {
+                failed.push((view, require_fault_of_text(error)?));
+            }
+        }
+        if failed.len() == before {
+            failed.iter().for_each(|(view, error)| warn(&view.name, &view.query, error));
+            return env.access.change_directory(|_| Ok(())).await;
+        }
+        views.extend(failed.into_iter().map(|(view, _)| view));
+    }
+}
+
+/// Text that no longer binds could not be used before either. Any other error stops the upgrade.
+fn require_fault_of_text(error: SqlError) -> Result<SqlError> {
+    let classes = ["0A", "22", "3F", "42", "54"];
+    if classes.contains(&&error.state.code()[..2]) { Ok(error) } else { Err(error) }
+}
+
+fn warn(relation: &str, sql: &StoredSql, error: &SqlError) {
+    let (text, cause) = (&sql.text, &error.message);
+    tracing::warn!(relation, text, cause, "a definition is not valid, and must be made again");
+}
+
+async fn upgrade_view(env: &Env, view: &View) -> Result<()> {
+    let mut search_path = Vec::new();
+    for &oid in &view.sources {
+        let source = env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await?;
+        let directory = env.access.directory();
+        search_path.extend(source.map(|it| directory.schema_name(it.schema).to_owned()));
+    }
+    let viewpoint = env.access.viewpoint();
+    env.access.set_viewpoint(Arc::new(Viewpoint { search_path, ..Viewpoint::clone(&viewpoint) }));
+    let query = stored::query(env, &view.query.text).await;
+    env.access.set_viewpoint(viewpoint);
+    let view = View { query: query?, ..view.clone() };
+    if !view::binds(env, &view).await? {
+        return Err(sql_error!(DATATYPE_MISMATCH, "its query no longer gives its columns"));
+    }
+    env.access.save(view).await
+}
+
+impl Draft<'_> {
+    async fn upgrade(mut self, old: &Table) -> Result<()> {
+        let mut new = old.clone();
+        for column in &mut new.columns {
+            let target = Some((column.ty, NO_TYPMOD));
+            match &mut column.default {
+                Some(ColumnDefault::Expression(sql)) => {
+                    self.bind_text(sql, Purpose::Default, target).await?
+                }
+                Some(ColumnDefault::Generated(sql)) => {
+                    self.bind_text(sql, Purpose::Generated, target).await?
+                }
+                Some(ColumnDefault::Sequence { .. }) | None => {}
+            }
+        }
+        for check in &mut new.checks {
+            self.bind_text(&mut check.expression, Purpose::Check, None).await?;
+        }
+        for index in &mut new.indexes {
+            for part in &mut index.parts {
+                if let Key::Expression { sql, .. } = &mut part.key {
+                    self.bind_text(sql, Purpose::IndexKey, None).await?;
+                }
+            }
+            if let Some(sql) = &mut index.predicate {
+                self.bind_text(sql, Purpose::IndexPredicate, None).await?;
+            }
+        }
+        self.table = new;
+        if self.table == *old { Ok(()) } else { self.save().await }
+    }
+
+    async fn bind_text(
+        &self,
+        sql: &mut StoredSql,
+        purpose: Purpose,
+        target: Option<(Type, Typmod)>,
+    ) -> Result<()> {
+        match self.store(&sql.text, purpose, target).await {
+            Ok((bound, _)) => *sql = bound,
+            Err(error) => warn(&self.table.name, sql, &require_fault_of_text(error)?),
+        }
+        Ok(())
+    }
+}
