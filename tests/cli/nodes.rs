@@ -3,7 +3,7 @@
 use postgres::error::SqlState;
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, number};
+use crate::harness::{Cluster, PASSWORD, Process, baton, free_address, number, output};
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n bigint); INSERT INTO t VALUES (1, 0)";
 const ADD: &str = "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n";
@@ -58,4 +58,20 @@ fn a_client_stays_connected_while_its_node_is_evicted_and_rejoins() {
     let refusal = client.batch_execute("COMMIT").unwrap_err();
     assert_eq!(refusal.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
     assert_eq!(number(&mut client, ADD), 2);
+}
+
+#[test]
+fn two_client_machines_share_a_load_and_one_checks_the_books_of_both() {
+    let cluster = Cluster::start(2);
+    let (hosts, leader) =
+        (format!("{},{}", cluster.nodes[0].sql, cluster.nodes[1].sql), free_address());
+    let bench = |share: &str| {
+        let url = format!("postgresql://baton:{PASSWORD}@{hosts}/baton");
+        let load = "--accounts 500 --connections 5 --duration 1 --ordered-ids --payment returning";
+        baton(&format!("bench --url {url} {load} --share {share} --leader {leader}"))
+    };
+    let second = Process::start(&mut bench("2/2"));
+    let said = output(&mut bench("1/2"));
+    assert!(said.contains("5 connections") && said.ends_with("books: correct\n"), "{said}");
+    assert!(second.wait().success());
 }

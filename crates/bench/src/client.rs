@@ -16,9 +16,9 @@ use futures::future::select;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::load::{Sample, Shared};
+use crate::load::{Entry, Sample, Shared};
 use crate::postgres::{Connection, Failure, Row};
-use crate::workload::{Generator, STATEMENTS, Transaction};
+use crate::workload::{Generator, Transaction};
 
 /// A client that no server has served for this long ends the run.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -39,7 +39,7 @@ pub struct Session {
 impl Session {
     pub async fn open(shared: &Shared, host: usize) -> Result<Self, Failure> {
         let mut connection = shared.servers.connect(host).await?;
-        for (name, sql) in STATEMENTS {
+        for (name, sql) in &shared.statements {
             connection.prepare(name, sql);
         }
         if shared.looks_up_outcomes {
@@ -111,7 +111,7 @@ impl Session {
             }
         }
         if let Ok(more) = result {
-            let (must_write, may_return) = transaction.expected_rows();
+            let (must_write, may_return) = transaction.expected_rows(shared.returns_balances);
             if written + more != must_write || !may_return.contains(&returned) {
                 let found = format!("it wrote {} rows and returned {returned}", written + more);
                 return Err(Failure::Unexpected(found));
@@ -173,14 +173,16 @@ impl Client {
                 self.session = session;
             }
             let transaction = self.generator.draw();
-            let (host, lost) = (self.session.host, self.commit(transaction).await);
-            if let Some(lost) = lost.with_context(|| format!("{transaction:?} failed"))? {
+            let (host, ended) = (self.session.host, self.commit(transaction).await);
+            let (fate, lost) = ended.with_context(|| format!("{transaction:?} failed"))?;
+            if let Some(lost) = lost {
                 self.displaced = Some((lost, Instant::now()));
             }
             // What fell due during a displacement waited because of it.
             let host =
                 self.displaced.filter(|&(_, until)| due < until).map_or(host, |(lost, _)| lost);
-            shared.record(Sample::new(due - start, due.elapsed(), host));
+            let sample = Sample::new(due - start, due.elapsed(), host);
+            shared.record(Entry { sample, transaction, is_settled: fate == Fate::Committed });
         }
         Ok(())
     }
@@ -198,8 +200,8 @@ impl Client {
         Ok(())
     }
 
-    /// Sees a transaction through. Returns the first host that was lost on the way.
-    async fn commit(&mut self, transaction: Transaction) -> Result<Option<usize>> {
+    /// Sees a transaction through. Returns its fate, and the first host that was lost on the way.
+    async fn commit(&mut self, transaction: Transaction) -> Result<(Fate, Option<usize>)> {
         let (shared, started) = (self.shared.clone(), Instant::now());
         let (mut fate, mut lost) = (Fate::Aborted, None);
         loop {
@@ -225,12 +227,10 @@ impl Client {
                 }
             }
             match fate {
-                Fate::Committed => shared.books.enter(transaction),
-                Fate::Unknown(None) => shared.books.enter_unsettled(transaction),
+                Fate::Committed | Fate::Unknown(None) => return Ok((fate, lost)),
                 _ if started.elapsed() > PATIENCE => bail!("it is {fate:?} after {PATIENCE:?}"),
-                _ => continue,
+                _ => {}
             }
-            return Ok(lost);
         }
     }
 

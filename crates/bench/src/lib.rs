@@ -15,6 +15,7 @@ mod load;
 mod options;
 pub mod postgres;
 mod schema;
+mod team;
 mod workload;
 
 use std::time::Duration;
@@ -36,11 +37,19 @@ pub fn run(options: Options) -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.worker_threads(threads.max(1)).enable_all().build()?.block_on(async {
         match options.mode {
+            Some(Mode::Watch(watch)) if !watch.workload.share.leads() => {
+                let mut workload = watch.workload;
+                workload.timeout_ms.get_or_insert(failover::SILENT_TIMEOUT_MS);
+                load::follow(&watch.url, &workload).await
+            }
             Some(Mode::Failover(options)) => failover::run(options).await,
             Some(Mode::Watch(options)) => failover::watch(options).await,
             None => {
-                let servers = Servers::parse(&options.url.context("--url is required")?)?;
-                let load = Load::start(servers, &options.workload, false).await?;
+                let url = options.url.context("--url is required")?;
+                if !options.workload.share.leads() {
+                    return load::follow(&url, &options.workload).await;
+                }
+                let load = Load::start(Servers::parse(&url)?, &options.workload, false).await?;
                 load.run_for(Duration::from_secs_f64(options.duration)).await?;
                 let (summary, _) = load.finish().await?;
                 options.workload.save_json(&summary)

@@ -9,22 +9,23 @@ use anyhow::{Context, Result, anyhow};
 use futures::{StreamExt, TryStreamExt, stream};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::Instant;
 
 use crate::books::Books;
 use crate::client::{Client, Session};
-use crate::options::{DEFAULT_TIMEOUT_MS, Workload};
+use crate::options::{DEFAULT_TIMEOUT_MS, Payment, Workload};
 use crate::postgres::{Failure, Servers};
-use crate::workload::Generator;
+use crate::team::Team;
+use crate::workload::{Generator, Transaction, statements};
 use crate::{millis, schema};
 
 const CONNECTING_AT_ONCE: usize = 128;
 
 /// One finished transaction.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sample {
     due_micros: u64,
     wait_micros: u32,
@@ -52,10 +53,27 @@ impl Sample {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub sample: Sample,
+    pub transaction: Transaction,
+    /// It is known to have committed. If not, it may have.
+    pub is_settled: bool,
+}
+
+/// What one machine's clients have done since its last report.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    entries: Vec<Entry>,
+    counts: [u64; 3],
+}
+
 /// What the clients share.
 pub struct Shared {
     pub servers: Servers,
-    pub books: Books,
+    pub statements: Vec<(&'static str, &'static str)>,
+    /// A payment's updates return the balances.
+    pub returns_balances: bool,
     pub stepwise: bool,
     pub looks_up_outcomes: bool,
     pub timeout_ms: AtomicU64,
@@ -66,13 +84,48 @@ pub struct Shared {
     pub looked_up: AtomicU64,
     /// Each client that cannot reach its home holds a clone.
     pub away: Arc<()>,
-    samples: Mutex<Vec<Sample>>,
+    entries: Mutex<Vec<Entry>>,
     failure: Mutex<Option<anyhow::Error>>,
 }
 
 impl Shared {
-    pub fn record(&self, sample: Sample) {
-        self.samples.lock().push(sample);
+    pub fn record(&self, entry: Entry) {
+        self.entries.lock().push(entry);
+    }
+
+    fn counts(&self) -> [&AtomicU64; 3] {
+        [&self.retries, &self.reconnects, &self.looked_up]
+    }
+
+    pub fn take_report(&self) -> Report {
+        let entries = std::mem::take(&mut *self.entries.lock());
+        Report { entries, counts: self.counts().map(|count| count.swap(0, Relaxed)) }
+    }
+
+    pub fn add_report(&self, Report { entries, counts }: Report) {
+        self.entries.lock().extend(entries);
+        for (count, more) in self.counts().into_iter().zip(counts) {
+            count.fetch_add(more, Relaxed);
+        }
+    }
+
+    /// Runs a task whose failure ends the load.
+    pub fn spawn(
+        self: &Arc<Self>,
+        tasks: &mut JoinSet<()>,
+        task: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
+        let shared = self.clone();
+        tasks.spawn(async move {
+            if let Err(error) = task.await {
+                shared.failure.lock().get_or_insert(error);
+                shared.stop();
+            }
+        });
+    }
+
+    pub fn take_failure(&self) -> Result<()> {
+        self.failure.lock().take().map_or(Ok(()), Err)
     }
 
     /// Takes a long silence for a lost connection.
@@ -84,16 +137,20 @@ impl Shared {
         tokio::time::timeout(limit, work).await.map_err(io::Error::from)?
     }
 
-    fn stop(&self) {
+    pub fn stop(&self) {
         self.is_stopping.store(true, Relaxed);
         self.stopping.notify_waiters();
     }
 
-    async fn until_stopping(&self, deadline: Instant) {
+    pub async fn stopped(&self) {
         let stopping = self.stopping.notified();
         if !self.is_stopping.load(Relaxed) {
-            let _ = tokio::time::timeout_at(deadline, stopping).await;
+            stopping.await;
         }
+    }
+
+    async fn until_stopping(&self, deadline: Instant) {
+        let _ = tokio::time::timeout_at(deadline, self.stopped()).await;
     }
 }
 
@@ -122,72 +179,99 @@ pub struct Load {
     reporter: JoinHandle<Tally>,
 }
 
+/// Connects this machine's clients, and lets them go when the other machines' are ready too.
+async fn start_clients(
+    servers: Servers,
+    workload: &Workload,
+    team: &mut Team,
+) -> Result<(Arc<Shared>, JoinSet<()>, Instant, u64)> {
+    team.meet(workload.share).await?;
+    let probe = servers.on_any(0, async |server| server.run("SELECT baton_next_xact_id()").await);
+    let gives_ids = match probe.await {
+        Err(failure) if failure.has_code(&["42883"]) => false,
+        other => other.map(|_| true)?,
+    };
+    let shared = Arc::new(Shared {
+        servers,
+        statements: statements(workload.payment),
+        returns_balances: workload.payment == Payment::Returning,
+        stepwise: workload.stepwise,
+        looks_up_outcomes: gives_ids && !workload.no_outcomes,
+        timeout_ms: AtomicU64::new(workload.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)),
+        is_stopping: AtomicBool::new(false),
+        stopping: Notify::new(),
+        retries: AtomicU64::new(0),
+        reconnects: AtomicU64::new(0),
+        looked_up: AtomicU64::new(0),
+        away: Arc::new(()),
+        entries: Mutex::default(),
+        failure: Mutex::default(),
+    });
+
+    let (connecting, hosts) = (Instant::now(), shared.servers.count());
+    let own = workload.share.of_connections(workload.connections);
+    let open = |index: u32| {
+        let shared = shared.clone();
+        let opened =
+            tokio::spawn(async move { Session::open(&shared, index as usize % hosts).await });
+        async move { opened.await?.with_context(|| format!("cannot open connection {}", index + 1)) }
+    };
+    let sessions = stream::iter(own.clone()).map(open).buffered(CONNECTING_AT_ONCE);
+    let sessions: Vec<Session> = sessions.try_collect().await?;
+    team.meet(workload.share).await?;
+    let seed = workload.seed.unwrap_or_else(|| fastrand::u32(..).into());
+    let took = connecting.elapsed().as_secs_f64();
+    println!("{} connections to {hosts} hosts in {took:.1} s, seed {seed}", workload.connections);
+
+    let seconds_apart = |rate| f64::from(workload.connections) / f64::from(rate);
+    let interval = workload.rate.map(seconds_apart).map(Duration::from_secs_f64);
+    let (start, mut rng) = (Instant::now(), fastrand::Rng::with_seed(seed));
+    let own_rngs = std::iter::repeat_with(|| rng.fork()).skip(own.start as usize);
+    let mut clients = JoinSet::new();
+    for ((index, session), rng) in own.zip(sessions).zip(own_rngs) {
+        let generator = Generator::new(workload, rng, index as usize % hosts, hosts);
+        shared.spawn(
+            &mut clients,
+            Client::new(shared.clone(), generator, session).run(start, interval),
+        );
+    }
+    Ok((shared, clients, start, seed))
+}
+
+/// Gives a share of a load that another machine leads.
+pub async fn follow(url: &str, workload: &Workload) -> Result<()> {
+    let mut team = Team::gather(workload.share, workload.leader.as_deref()).await?;
+    let (shared, clients, ..) = start_clients(Servers::parse(url)?, workload, &mut team).await?;
+    team.follow(&shared, clients).await
+}
+
 impl Load {
     /// Loads the tables if need be, reads the books, connects every client, and lets them go.
     pub async fn start(servers: Servers, workload: &Workload, keeps_samples: bool) -> Result<Self> {
+        let mut team = Team::gather(workload.share, workload.leader.as_deref()).await?;
         servers.connect(0).await.map(drop).or_else(|failure| {
             let has_others = failure.is_outage() && servers.count() > 1;
             if has_others { Ok(()) } else { Err(failure).context("cannot connect") }
         })?;
         schema::ensure(&servers, workload).await?;
-        let probe =
-            servers.on_any(0, async |server| server.run("SELECT baton_next_xact_id()").await);
-        let gives_ids = match probe.await {
-            Err(failure) if failure.has_code(&["42883"]) => false,
-            other => other.map(|_| true)?,
-        };
-        let shared = Arc::new(Shared {
+        schema::order_ids(&servers, workload.ordered_ids).await?;
+        let tally = Tally {
             books: Books::read(&servers, workload.accounts).await?,
-            servers,
-            stepwise: workload.stepwise,
-            looks_up_outcomes: gives_ids && !workload.no_outcomes,
-            timeout_ms: AtomicU64::new(workload.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)),
-            is_stopping: AtomicBool::new(false),
-            stopping: Notify::new(),
-            retries: AtomicU64::new(0),
-            reconnects: AtomicU64::new(0),
-            looked_up: AtomicU64::new(0),
-            away: Arc::new(()),
-            samples: Mutex::default(),
-            failure: Mutex::default(),
-        });
-
-        let (connecting, hosts) = (Instant::now(), shared.servers.count());
-        let open = |index: u32| {
-            let shared = shared.clone();
-            let opened =
-                tokio::spawn(async move { Session::open(&shared, index as usize % hosts).await });
-            async move { opened.await?.with_context(|| format!("cannot open connection {}", index + 1)) }
+            discard: Duration::from_secs_f64(workload.discard),
+            waits: Histogram::new_with_max(u32::MAX.into(), 3).expect("the bounds are valid"),
+            samples: keeps_samples.then(Vec::new),
         };
-        let sessions = stream::iter(0..workload.connections).map(open).buffered(CONNECTING_AT_ONCE);
-        let sessions: Vec<Session> = sessions.try_collect().await?;
-        let seed = workload.seed.unwrap_or_else(|| fastrand::u32(..).into());
-        let took = connecting.elapsed().as_secs_f64();
-        println!("{} connections to {hosts} hosts in {took:.1} s, seed {seed}", sessions.len());
-
-        let seconds_apart = |rate| f64::from(workload.connections) / f64::from(rate);
-        let interval = workload.rate.map(seconds_apart).map(Duration::from_secs_f64);
-        let (start, mut rng) = (Instant::now(), fastrand::Rng::with_seed(seed));
-        let mut clients = JoinSet::new();
-        for (index, session) in sessions.into_iter().enumerate() {
-            let generator = Generator::new(workload, rng.fork(), index % hosts, hosts);
-            let (client, shared) =
-                (Client::new(shared.clone(), generator, session), shared.clone());
-            clients.spawn(async move {
-                if let Err(error) = client.run(start, interval).await {
-                    shared.failure.lock().get_or_insert(error);
-                    shared.stop();
-                }
-            });
-        }
-        let reporter = tokio::spawn(report(shared.clone(), start, keeps_samples));
+        let (shared, mut clients, start, seed) =
+            start_clients(servers, workload, &mut team).await?;
+        team.lead(&shared, &mut clients);
+        let reporter = tokio::spawn(report(shared.clone(), start, tally));
         Ok(Self { shared, start, accounts: workload.accounts, seed, clients, reporter })
     }
 
     /// Waits while the load runs, unless a client fails first.
     pub async fn run_for(&self, duration: Duration) -> Result<()> {
         self.shared.until_stopping(Instant::now() + duration).await;
-        self.shared.failure.lock().take().map_or(Ok(()), Err)
+        self.shared.take_failure()
     }
 
     pub fn looked_up(&self) -> u64 {
@@ -203,12 +287,11 @@ impl Load {
         let Self { shared, start, accounts, seed, clients, reporter } = self;
         shared.stop();
         clients.join_all().await;
-        let seconds = start.elapsed().as_secs_f64();
+        let elapsed = start.elapsed();
         let mut tally = reporter.await?;
+        let seconds = elapsed.saturating_sub(tally.discard).as_secs_f64();
         tally.collect(&shared);
-        if let Some(failure) = shared.failure.lock().take() {
-            return Err(failure);
-        }
+        shared.take_failure()?;
         let waits = &tally.waits;
         let summary = Summary {
             seed,
@@ -222,13 +305,13 @@ impl Load {
             retries: shared.retries.load(Relaxed),
             reconnects: shared.reconnects.load(Relaxed),
             looked_up: shared.looked_up.load(Relaxed),
-            unsettled: shared.books.unsettled(),
+            unsettled: tally.books.unsettled(),
         };
         println!("{summary}");
         if summary.transactions == 0 && seconds >= 1.0 {
             return Err(anyhow!("no transaction committed"));
         }
-        shared.books.check(&Books::read(&shared.servers, accounts).await?)?;
+        tally.books.check(&Books::read(&shared.servers, accounts).await?)?;
         match summary.unsettled {
             0 => println!("books: correct"),
             count => println!("books: correct, but for {count} commits whose outcome is unknown"),
@@ -253,6 +336,9 @@ impl std::fmt::Display for Summary {
 }
 
 struct Tally {
+    books: Books,
+    /// What finishes before this is left out of `waits`.
+    discard: Duration,
     /// In microseconds.
     waits: Histogram<u64>,
     samples: Option<Vec<Sample>>,
@@ -261,12 +347,18 @@ struct Tally {
 impl Tally {
     /// Takes in the samples since the last call, and returns their waits.
     fn collect(&mut self, shared: &Shared) -> Histogram<u64> {
-        let samples = std::mem::take(&mut *shared.samples.lock());
+        let entries = std::mem::take(&mut *shared.entries.lock());
         let mut waits = Histogram::new_from(&self.waits);
-        samples.iter().for_each(|sample| waits.saturating_record(sample.wait_micros.into()));
-        self.waits += &waits;
-        if let Some(kept) = &mut self.samples {
-            kept.extend(samples);
+        for Entry { sample, transaction, is_settled } in entries {
+            match is_settled {
+                true => self.books.enter(transaction),
+                false => self.books.enter_unsettled(transaction),
+            }
+            waits.saturating_record(sample.wait_micros.into());
+            if sample.finished() >= self.discard {
+                self.waits.saturating_record(sample.wait_micros.into());
+            }
+            self.samples.iter_mut().for_each(|kept| kept.push(sample));
         }
         waits
     }
@@ -276,9 +368,7 @@ fn quantile(waits: &Histogram<u64>, share: f64) -> f64 {
     millis(Duration::from_micros(waits.value_at_quantile(share)))
 }
 
-async fn report(shared: Arc<Shared>, start: Instant, keeps_samples: bool) -> Tally {
-    let waits = Histogram::new_with_max(u32::MAX.into(), 3).expect("the bounds are valid");
-    let mut tally = Tally { waits, samples: keeps_samples.then(Vec::new) };
+async fn report(shared: Arc<Shared>, start: Instant, mut tally: Tally) -> Tally {
     let mut before = [0, 0];
     for second in 1.. {
         let deadline = start + Duration::from_secs(second);

@@ -7,6 +7,8 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
 
+use crate::team::Share;
+
 pub const DEFAULT_TIMEOUT_MS: u64 = 30_000;
 
 #[derive(Args, Debug)]
@@ -63,6 +65,21 @@ pub struct Workload {
     pub mix: Mix,
     #[arg(long, value_enum, default_value_t = Routing::Spread)]
     pub routing: Routing,
+    /// How a payment updates its accounts
+    #[arg(long, value_enum, default_value_t = Payment::Plain)]
+    pub payment: Payment,
+    /// Keep the ledger's and the shipments' IDs in time order, and not cached on each node
+    #[arg(long)]
+    pub ordered_ids: bool,
+    /// Leave this many seconds at the start out of the figures
+    #[arg(long, value_name = "SECONDS", default_value_t = 0.0, value_parser = not_negative)]
+    pub discard: f64,
+    /// Which of how many client machines this is. Each runs the same command but for this
+    #[arg(long, value_name = "N/OF", default_value = "1/1")]
+    pub share: Share,
+    /// Where the first client machine listens for the others
+    #[arg(long, value_name = "HOST:PORT")]
+    pub leader: Option<String>,
     /// Wait for each statement's reply, and not send a transaction as one pipeline
     #[arg(long)]
     pub stepwise: bool,
@@ -97,6 +114,16 @@ pub enum Routing {
     Spread,
     /// The clients of each host keep to their own range of keys
     ByKey,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Payment {
+    /// It adds to each balance
+    Plain,
+    /// The addition has a condition on the balance
+    Conditional,
+    /// The update returns the new balance
+    Returning,
 }
 
 /// The weights of pay, book, move and look.

@@ -58,3 +58,14 @@ pub async fn ensure(servers: &Servers, workload: &Workload) -> Result<()> {
     println!("loaded in {:.1} s", started.elapsed().as_secs_f64());
     Ok(())
 }
+
+/// Makes the tables' sequences ordered or cached, whichever an earlier run left them.
+pub async fn order_ids(servers: &Servers, ordered: bool) -> Result<()> {
+    let cache = if ordered { 1 } else { 1000 };
+    for table in ["ledger", "shipments"] {
+        let sql = format!("ALTER SEQUENCE {table}_id_seq CACHE {cache}");
+        let altered = servers.on_any(0, async |server| server.run(&sql).await).await;
+        altered.context("cannot change a sequence")?;
+    }
+    Ok(())
+}

@@ -1,15 +1,30 @@
 //! Ferrowing's transactions, and how their keys are drawn. They match `scripts/ferrowing/`.
 
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 
-use crate::options::{Mix, Routing, Workload};
+use crate::options::{Mix, Payment, Routing, Workload};
 
 /// Each statement's name and text.
-pub const STATEMENTS: [(&str, &str); 8] = [
+pub fn statements(payment: Payment) -> Vec<(&'static str, &'static str)> {
+    let credit = match payment {
+        Payment::Plain => "UPDATE accounts SET balance = balance + $1 WHERE id = $2",
+        // The limit is never reached, so that the books can tell what every payment did.
+        Payment::Conditional => {
+            "UPDATE accounts SET balance = balance + $1 \
+             WHERE id = $2 AND balance + $1 >= -1000000000000000"
+        }
+        Payment::Returning => {
+            "UPDATE accounts SET balance = balance + $1 WHERE id = $2 RETURNING balance"
+        }
+    };
+    STATEMENTS.into_iter().chain([("credit", credit)]).collect()
+}
+
+const STATEMENTS: [(&str, &str); 7] = [
     ("begin", "BEGIN"),
     ("commit", "COMMIT"),
     ("record", "INSERT INTO ledger (payer, payee, amount) VALUES ($1, $2, $3)"),
-    ("credit", "UPDATE accounts SET balance = balance + $1 WHERE id = $2"),
     ("book", "INSERT INTO shipments (shipper, state, route) VALUES ($1, 0, 'booked') RETURNING id"),
     ("move", "UPDATE shipments SET state = state + 1, updated_at = now() WHERE id = $1"),
     ("balance", "SELECT balance FROM accounts WHERE id = $1"),
@@ -20,7 +35,7 @@ pub const STATEMENTS: [(&str, &str); 8] = [
     ),
 ];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Transaction {
     Pay { payer: i64, payee: i64, amount: i64 },
     Book { shipper: i64 },
@@ -53,8 +68,9 @@ impl Transaction {
     }
 
     /// How many rows it must write, and how few and how many it may return.
-    pub fn expected_rows(self) -> (u64, std::ops::RangeInclusive<u64>) {
+    pub fn expected_rows(self, returns_balances: bool) -> (u64, std::ops::RangeInclusive<u64>) {
         match self {
+            Self::Pay { .. } if returns_balances => (3, 2..=2),
             Self::Pay { .. } => (3, 0..=0),
             Self::Book { .. } => (1, 1..=1),
             Self::Move { .. } => (1, 0..=0),

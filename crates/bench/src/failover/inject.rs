@@ -21,6 +21,7 @@ const AFTERMATH: Duration = Duration::from_millis(300);
 
 pub async fn run(options: Failover) -> Result<()> {
     let has = |fault| options.repeat > 0 && options.faults.contains(&fault);
+    ensure!(options.workload.share.of == 1, "--share is for a cluster that is already running");
     ensure!(
         options.workload.rate.is_some() || options.repeat == 0,
         "a pause is measured at a fixed rate: pass --rate"

@@ -29,7 +29,7 @@ const CALM: Duration = Duration::from_secs(2);
 /// The time after a rejoin that is still counted as part of it.
 const SETTLE: Duration = Duration::from_secs(1);
 /// How long clients wait for a node that may be silent, unless the options say.
-const SILENT_TIMEOUT_MS: u64 = 1000;
+pub const SILENT_TIMEOUT_MS: u64 = 1000;
 /// The promise: no survivor of a crash waits longer.
 const LONGEST_ALLOWED_MS: f64 = 5000.0;
 
