@@ -66,7 +66,7 @@ fn two_client_machines_share_a_load_and_one_checks_the_books_of_both() {
     let (hosts, leader) =
         (format!("{},{}", cluster.nodes[0].sql, cluster.nodes[1].sql), free_address());
     let bench = |share: &str| {
-        let url = format!("postgresql://baton:{PASSWORD}@{hosts}/baton");
+        let url = format!("postgresql://baton:{}@{hosts}/baton", PASSWORD.replace(' ', "%20"));
         let load = "--accounts 500 --connections 5 --duration 1 --ordered-ids --payment returning";
         baton(&format!("bench --url {url} {load} --share {share} --leader {leader}"))
     };

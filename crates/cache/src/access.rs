@@ -5,6 +5,7 @@ use std::task::Poll;
 
 use baton_host::rare;
 use baton_locks::{Bucket, Copy, Miss, Mode, Ticket, Want};
+use baton_model::waits::Cause;
 use baton_model::{BlockId, Evicted};
 
 use crate::{Block, BlockMut, Cache, CacheError};
@@ -167,7 +168,7 @@ impl Cache {
         match self.attempt(id, want) {
             Some(copy) => Ok(Some(copy)),
             // Boxed so that the futures of every caller stay small.
-            None => Box::pin(self.wait(id, want, room)).await,
+            None => Cause::Block.during(Box::pin(self.wait(id, want, room))).await,
         }
     }
 

@@ -5,6 +5,7 @@ mod ids;
 mod maps;
 mod page;
 mod view;
+pub mod waits;
 
 use serde::{Deserialize, Serialize};
 

@@ -152,7 +152,7 @@ impl Server {
         baton_host::sleep_until(*next).await;
         let mirrors = self.state.mirrors().await;
         let started = baton_host::now();
-        let text = metrics::render(&Report::of(&self.state), &mirrors);
+        let text = metrics::render(&Report::of(&self.state), &self.state.engine.waits(), &mirrors);
         let rest = (9 * started.elapsed()).clamp(*METRICS_REST.start(), *METRICS_REST.end());
         *next = baton_host::now() + rest;
         text

@@ -1,12 +1,18 @@
 //! A node's figures in Prometheus's text format.
 
 use std::fmt::Write;
+use std::time::Duration;
 
+use baton_model::waits::Cause;
+use baton_sql::Waits;
 use baton_storage::{Mirror, MirrorState};
 
 use crate::cluster::Report;
 
-pub(crate) fn render(report: &Report, mirrors: &[Mirror]) -> String {
+/// A transaction that has waited this long in all counts as slow.
+const SLOW: Duration = Duration::from_millis(64);
+
+pub(crate) fn render(report: &Report, waits: &Waits, mirrors: &[Mirror]) -> String {
     let Report { sql, cache, transactions, .. } = report;
     let figures = [
         ("can_commit", "1 while this node can commit", report.can_commit.into()),
@@ -72,6 +78,18 @@ pub(crate) fn render(report: &Report, mirrors: &[Mirror]) -> String {
     }
     text.sample(name, "_sum", sql.busy.as_secs_f64());
     text.sample(name, "_count", count as f64);
+
+    for (name, help, least) in [
+        ("wait_seconds_total", "What transactions have waited for", Duration::ZERO),
+        ("slow_wait_seconds_total", "The same for those that waited 64 ms or more", SLOW),
+    ] {
+        text.family(name, "counter", help);
+        for (cause, label) in Cause::ALL {
+            let classes = waits.classes().filter(|&(_, from, _)| from >= least);
+            let micros: u64 = classes.map(|(.., class)| class.micros[cause as usize]).sum();
+            text.sample(name, &format!("{{cause=\"{label}\"}}"), micros as f64 / 1e6);
+        }
+    }
 
     if let Some(last) = report.recoveries.last() {
         let name = "last_recovery_seconds";

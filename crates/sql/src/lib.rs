@@ -24,7 +24,7 @@ pub use client::{
     Bind, CancelKey, Client, Disconnected, Field, Format, Formats, Reply, Request,
     TransactionStatus,
 };
-pub use engine::{Attached, Config, Engine, Statistics};
+pub use engine::{Attached, Config, Engine, Statistics, Waits};
 pub use session::Session;
 
 /// A cluster has one database.

@@ -16,6 +16,7 @@ use std::time::Duration;
 use baton_cache::Linger;
 use baton_host::{Instant, rare};
 use baton_model::BlockId;
+use baton_model::waits::Cause;
 use baton_tree::{FOREIGN_BLOCKS, LeafMut, Tree};
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -220,7 +221,10 @@ impl Connection {
         let node = self.node();
         node.counters.batons.add_one();
         self.gathering(|gathering| gathering.baton = None);
-        let baton = self.interruptible(node.cache.write(BATON)).await??.linger_for(PATIENCE);
+        let baton = self
+            .interruptible(Cause::Lock.during(node.cache.write(BATON)))
+            .await??
+            .linger_for(PATIENCE);
         self.gathering(|gathering| {
             gathering.baton = Some((baton, baton_host::now()));
             (gathering.batons, gathering.has_waited) = (gathering.batons + 1, false);
@@ -280,7 +284,7 @@ impl Connection {
     async fn give_way_to(&self, xid: Xid, limit: Duration) -> Result<()> {
         self.0.leaves.borrow_mut().loosen();
         let limit = self.0.timeouts.get().lock.map_or(limit, |lock| lock.min(limit));
-        let waiting = baton_host::timeout(limit, self.node().released(xid, 0));
+        let waiting = baton_host::timeout(limit, Cause::Lock.during(self.node().released(xid, 0)));
         if self.interruptible(waiting).await?.is_err() {
             self.gathering(|gathering| gathering.slow.push(xid));
         }

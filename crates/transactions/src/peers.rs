@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use baton_membership::Channel;
+use baton_model::waits::Cause;
 use baton_model::{HashMap, LifeId, Timestamp, View};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -114,7 +115,7 @@ impl NodeState {
             return Ok(None);
         }
         self.tell(to, message);
-        match answer.await {
+        match Cause::Question.during(answer).await {
             // It has given itself up, and a view will say so.
             Ok(Err(Error::Evicted)) => {
                 self.life.wait_for_view(|view| view.fences(to)).await?;

@@ -11,6 +11,7 @@ use std::ops::Deref;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use baton_cache::{BlockMut, CacheError};
+use baton_model::waits::Cause;
 use baton_model::{BlockId, Damage};
 
 use crate::node::{Node, Place, Target};
@@ -86,12 +87,14 @@ impl Forest {
             };
             drop(node);
             if let Some(link) = right
-                && let Some(node) = Box::pin(self.go_right(start, link, target, &get)).await?
+                && let Some(node) = Cause::Descent
+                    .during(Box::pin(self.go_right(start, link, target, &get)))
+                    .await?
             {
                 return Ok(node);
             }
         }
-        Box::pin(self.find_carefully(tree, level, target, get)).await
+        Cause::Descent.during(Box::pin(self.find_carefully(tree, level, target, get))).await
     }
 
     /// Follows a link that the parent may lack, and those after it. Past the first block it only

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use baton_cache::{BlockMut, Cache, Mode};
+use baton_model::waits::Cause;
 use baton_model::{BLOCK_HEADER, BlockId, HashMap, LifeId, Slot};
 use parking_lot::Mutex;
 
@@ -147,7 +148,7 @@ impl Forest {
     /// writer may take the room first, so call it in a loop with [`Self::write`].
     pub async fn make_room(&self, tree: Tree, key: &[u8], value_len: usize) -> Result<()> {
         self.limits().check(key, value_len)?;
-        Box::pin(self.split_for(tree, 0, key, value_len)).await
+        Cause::Split.during(Box::pin(self.split_for(tree, 0, key, value_len))).await
     }
 
     /// Inserts or replaces one entry, splitting if need be.

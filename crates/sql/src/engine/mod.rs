@@ -4,6 +4,7 @@ mod peers;
 mod registry;
 mod statistics;
 mod turnstile;
+mod waits;
 
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -26,6 +27,8 @@ pub(crate) use peers::{Answer, Peers, Question};
 pub(crate) use registry::{Activity, Handle, Phase, Registry, SHOWN_QUERY_BYTES, Signal, Which};
 pub use statistics::Statistics;
 pub(crate) use turnstile::Turnstile;
+pub use waits::Waits;
+pub(crate) use waits::{Stopwatch, WaitTable};
 
 use crate::session::{PlanCache, receive_errands};
 use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
@@ -53,6 +56,7 @@ pub struct Engine {
     abandoned: AtomicBool,
     pub(crate) sessions: Arc<Registry>,
     pub(crate) memory: MemoryPool,
+    pub(crate) waits: Arc<WaitTable>,
     workers: Box<[Worker]>,
 }
 
@@ -89,6 +93,7 @@ impl Engine {
             draining: AtomicBool::new(false),
             abandoned: AtomicBool::new(false),
             memory: MemoryPool::new(QUERY_MEMORY),
+            waits: Arc::default(),
             workers: (0..baton_host::workers()).map(|_| Worker::default()).collect(),
         })
     }
@@ -105,7 +110,7 @@ impl Engine {
             cache: cache.clone(),
             database: database.clone(),
             catalog: Catalog::new(system::definitions()),
-            peers: Peers::start(life, cache, database, &self.sessions),
+            peers: Peers::start(life, cache, database, &self.sessions, &self.waits),
         };
         Attached { engine: self.clone(), service: Arc::new(service) }
     }
@@ -117,6 +122,10 @@ impl Engine {
     pub fn statistics(&self) -> Statistics {
         let sessions = Statistics { sessions: self.sessions.len() as u64, ..Statistics::default() };
         self.workers.iter().fold(sessions, |sum, worker| sum.plus(&worker.statistics.lock()))
+    }
+
+    pub fn waits(&self) -> Waits {
+        self.waits.total()
     }
 
     /// Admits no more sessions, and ends each one between two transactions, or else after

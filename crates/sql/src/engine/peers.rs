@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::{Activity, Registry, Signal, Which};
+use super::{Activity, Registry, Signal, WaitTable, Waits, Which};
 use crate::CancelKey;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -24,6 +24,7 @@ pub(crate) enum Question {
     OpenTransactions,
     HotBlocks,
     HotRows,
+    Waits,
     Checkpoint,
     /// The asker has checked that it may.
     Interrupt {
@@ -40,6 +41,7 @@ pub(crate) enum Answer {
     OpenTransactions(Vec<(Xid, u64)>),
     HotBlocks(Vec<(BlockId, [f32; 1])>),
     HotRows(Vec<HotRow>),
+    Waits(Box<Waits>),
     Done,
     Failed(String),
 }
@@ -56,6 +58,7 @@ pub(crate) struct Peers {
     cache: Cache,
     database: Database,
     sessions: Arc<Registry>,
+    waits: Arc<WaitTable>,
     asked: Mutex<Asked>,
 }
 
@@ -71,6 +74,7 @@ impl Peers {
         cache: &Cache,
         database: &Database,
         sessions: &Arc<Registry>,
+        waits: &Arc<WaitTable>,
     ) -> Arc<Self> {
         let (cache, sessions, asked) = (cache.clone(), sessions.clone(), Mutex::default());
         let peers = Arc::new(Self {
@@ -78,6 +82,7 @@ impl Peers {
             cache,
             database: database.clone(),
             sessions,
+            waits: waits.clone(),
             asked,
         });
         let handler = peers.clone();
@@ -161,6 +166,7 @@ impl Peers {
             }
             Question::HotBlocks => Answer::HotBlocks(self.cache.hot_blocks()),
             Question::HotRows => Answer::HotRows(self.database.hot_rows()),
+            Question::Waits => Answer::Waits(self.waits.total().into()),
             Question::Checkpoint => match self.cache.checkpoint().await {
                 Ok(()) => Answer::Done,
                 Err(error) => Answer::Failed(error.to_string()),

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use baton_model::waits::Cause;
 use tokio::sync::Semaphore;
 
 const PER_TURN: usize = 4;
@@ -24,7 +25,7 @@ impl Default for Turnstile {
 
 impl Turnstile {
     pub async fn pass(self: &Arc<Self>) {
-        self.room.acquire().await.expect("it is never closed").forget();
+        Cause::Admission.during(self.room.acquire()).await.expect("it is never closed").forget();
         if self.passed.fetch_add(1, Ordering::Relaxed) == 0 {
             let this = self.clone();
             // This runs behind all the tasks that are ready now.

@@ -20,7 +20,7 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, ready};
 use serde::{Deserialize, Serialize};
 
-use crate::engine::{Engine, Handle, Service};
+use crate::engine::{Engine, Handle, Service, Stopwatch};
 use crate::settings::{Modes, Settings, Values};
 use crate::syntax::SettingScope;
 use crate::system::{self, Listing, Names};
@@ -35,6 +35,7 @@ pub(crate) struct SessionState {
     pub drawn: RefCell<Drawn>,
     pub transaction_time: Cell<i64>,
     pub statement_time: Cell<i64>,
+    pub stopwatch: Stopwatch,
 }
 
 /// What `currval` and `lastval` answer.

@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 
 use baton_catalog::OrSqlError;
 use baton_model::HashMap;
+use baton_model::waits::Cause;
 use baton_transactions::Errand;
 use baton_values::{SqlError, SqlState, Value};
 use bytes::Bytes;
@@ -48,7 +49,10 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
             guest.unwrap_or_else(|| Environment::new(&Session::guest(&engine).0, service.clone()));
         let lodge = lodge.clone();
         service.life.spawn(async move {
-            baton_query::taking_turns(std::pin::pin!(run(&guest, &lodge, errand))).await;
+            let session = &guest.session;
+            session.stopwatch.add(Cause::Admission, errand.arrived.elapsed());
+            session.run(std::pin::pin!(run(&guest, &lodge, errand))).await;
+            session.engine.waits.enter(&session.stopwatch, true);
             let guests = &mut lodge.borrow_mut().guests;
             if guests.len() < MAX_KEPT {
                 guests.push(guest);

@@ -24,6 +24,7 @@ use std::task::Poll;
 
 use baton_catalog::OrSqlError;
 use baton_model::HashMap;
+use baton_model::waits::Cause;
 use baton_transactions::Connection;
 use baton_values::{SqlError, SqlState, check_utf8, sql_error};
 use futures::FutureExt;
@@ -108,9 +109,16 @@ impl Session {
     /// Converses until the client leaves or must be sent away. The caller then closes the
     /// connection.
     pub async fn serve(self, client: &mut dyn Client) {
-        let mut conversation = Conversation::new(self.0, client);
-        let Err(stop) = baton_query::taking_turns(std::pin::pin!(conversation.converse())).await;
+        let mut conversation = Conversation::new(self.0.clone(), client);
+        let Err(stop) = self.0.run(std::pin::pin!(conversation.converse())).await;
         conversation.end(stop).await;
+    }
+}
+
+impl SessionState {
+    /// Polls a client's or a guest's work.
+    async fn run<T>(&self, work: std::pin::Pin<&mut impl Future<Output = T>>) -> T {
+        self.stopwatch.time(std::pin::pin!(baton_query::taking_turns(work))).await
     }
 }
 
@@ -209,6 +217,9 @@ impl<'c> Conversation<'c> {
 
     async fn ready(&mut self) -> Outcome {
         self.skipping = false;
+        if self.block.is_idle() {
+            self.state.engine.waits.enter(&self.state.stopwatch, false);
+        }
         self.report_settings();
         self.client.reply(Reply::ReadyForQuery(self.block.status));
         {
@@ -340,7 +351,7 @@ impl<'c> Conversation<'c> {
             }
         };
         let (mut timer, mut parting) = (limit.map(baton_host::sleep), None);
-        poll_fn(|cx| {
+        let arrival = poll_fn(|cx| {
             self.state.handle.waker.register(cx.waker());
             self.check_signal()?;
             self.notice_end_of_life()?;
@@ -358,9 +369,10 @@ impl<'c> Conversation<'c> {
                 }
                 _ => Poll::Pending,
             }
-        })
-        .await?;
+        });
+        Cause::Client.during(arrival).await?;
         if self.block.is_idle() {
+            self.state.stopwatch.take();
             self.state.engine.worker().turnstile.pass().await;
         }
         Ok(())

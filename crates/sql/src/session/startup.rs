@@ -86,6 +86,7 @@ impl Session {
             drawn,
             transaction_time,
             statement_time,
+            stopwatch: Default::default(),
         }))
     }
 }

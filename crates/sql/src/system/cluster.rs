@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_cache::RecoveryReport;
+use baton_model::waits::Cause;
 use baton_values::{Result, Value, timestamp_from_unix_micros};
 
 use super::directory::DATABASE_OID;
@@ -35,6 +36,24 @@ pub async fn nodes(env: &Environment, out: &mut Output) -> Result<()> {
             log_flushes = node.log_flushes,
             resident_bytes = node.resident_bytes,
         );
+    }
+    Ok(())
+}
+
+pub async fn waits(env: &Environment, out: &mut Output) -> Result<()> {
+    for (member, answer) in env.ask_all(Question::Waits).await? {
+        let Answer::Waits(waits) = answer else { continue };
+        for (is_errand, least, class) in waits.classes() {
+            for ((_, cause), micros) in Cause::ALL.into_iter().zip(class.micros) {
+                row!(out, node_id = i32::from(member.node.0), is_errand = is_errand);
+                set!(
+                    out,
+                    at_least_ms = least.as_millis() as u64,
+                    transactions = class.transactions
+                );
+                set!(out, cause = cause, waited_ms = micros as f64 / 1000.0);
+            }
+        }
     }
     Ok(())
 }

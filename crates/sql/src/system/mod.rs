@@ -43,6 +43,7 @@ pub(crate) async fn rows(env: &Environment, table: Oid) -> Result<Vec<Vec<Value>
     // These need no catalog, so they still answer while its blocks are being recovered.
     match out.name() {
         "baton_nodes" => cluster::nodes(env, out).await?,
+        "baton_waits" => cluster::waits(env, out).await?,
         "baton_recoveries" => cluster::recoveries(env, out).await?,
         "pg_stat_activity" => cluster::activity(env, out).await?,
         "pg_settings" => cluster::settings(env, out)?,

@@ -112,3 +112,23 @@ fn the_hottest_row_and_block_are_named_and_a_key_is_shown_only_to_a_reader() {
         assert_eq!(operator.ask(left).await, "0, 0, SELECT 2");
     });
 }
+
+#[test]
+fn a_slow_transaction_is_counted_with_what_it_waited_for() {
+    with_two(1, async |nodes, a, b| {
+        a.run(ACCOUNTS).await;
+        let update = "UPDATE accounts SET v = 1 WHERE bank = 'north' AND id = 7";
+        a.run(&format!("BEGIN; {update}")).await;
+        b.start_waiting(update).await;
+        baton_host::sleep(Duration::from_millis(400)).await;
+        a.run("COMMIT").await;
+        b.answer().await;
+        // Time between transactions is nobody's wait.
+        baton_host::sleep(Duration::from_secs(3)).await;
+        b.run("SELECT 1").await;
+        let slowest = "SELECT node_id, at_least_ms, transactions, cause FROM baton_waits \
+            WHERE at_least_ms >= 256 AND waited_ms > 50 ORDER BY 1";
+        let shown = nodes[2].connect().await.ask(slowest).await;
+        assert_eq!(shown, "1|512|1|client, 2|512|1|lock, SELECT 2");
+    });
+}

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use baton_cache::Linger;
 use baton_host::Instant;
+use baton_model::waits::Cause;
 use baton_model::{Lsn, Timestamp};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -120,7 +121,8 @@ impl Pipeline {
         {
             return Ok(spare);
         }
-        self.enqueue(|batch, sender| batch.snapshots.push(sender)).await.map_err(|_| Error::Evicted)
+        let snapshot = self.enqueue(|batch, sender| batch.snapshots.push(sender));
+        Cause::Tick.during(snapshot).await.map_err(|_| Error::Evicted)
     }
 
     /// Marks a serializable transaction as committing, and then gets its timestamp.
@@ -134,7 +136,7 @@ impl Pipeline {
     /// A timestamp that nobody else gets, whose tick is requested after this call.
     pub async fn unique_timestamp(&self, writer: &Arc<Writer>) -> Result<Timestamp> {
         let at = self.enqueue(|batch, sender| batch.certifications.push((writer.clone(), sender)));
-        at.await.map_err(|_| Error::Evicted)
+        Cause::Tick.during(at).await.map_err(|_| Error::Evicted)
     }
 
     /// Waits until all that a reply depends on is durable (rule 18).
@@ -143,7 +145,8 @@ impl Pipeline {
         let stamped = self.queue.lock().unflushed.iter().rfind(shown).map(|batch| batch.last);
         let ticket = dependency.ticket.max(stamped.unwrap_or_default());
         if ticket > Ticket(0) {
-            self.durable.until(|durable| (*durable >= ticket).then_some(())).await;
+            let flushed = self.durable.until(|durable| (*durable >= ticket).then_some(()));
+            Cause::Commit.during(flushed).await;
         }
     }
 
@@ -196,7 +199,7 @@ impl NodeState {
             ticket
         };
         pipeline.work.notify_one();
-        if let Ok(Ok((at, writes))) = self.life.until_ended(durable).await {
+        if let Ok(Ok((at, writes))) = self.life.until_ended(Cause::Commit.during(durable)).await {
             // It has committed, whatever becomes of its stamps.
             let _ = self.life.until_ended(self.stamp(writes, at)).await;
             return Ok(());

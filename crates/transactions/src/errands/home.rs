@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use baton_host::Instant;
 use baton_model::{HashMap, LifeId};
 use bytes::Bytes;
 
@@ -30,7 +31,7 @@ impl Default for Home {
     }
 }
 
-type Arrival = (LifeId, u64, Dispatch);
+type Arrival = (LifeId, u64, Dispatch, Instant);
 
 /// An errand at its home. One that is dropped unanswered must be followed by the end of the life.
 pub struct Errand {
@@ -40,6 +41,7 @@ pub struct Errand {
     stub: Option<Stub>,
     is_committing: bool,
     pub request: Bytes,
+    pub arrived: Instant,
 }
 
 impl NodeState {
@@ -48,7 +50,7 @@ impl NodeState {
         let workers = baton_host::workers_for_clients();
         let worker = workers.start + number as usize % workers.len();
         let inbox = &self.errands.home.inboxes[worker];
-        let arrival = (origin, number, dispatch);
+        let arrival = (origin, number, dispatch, baton_host::now());
         if inbox.update(|inbox| inbox.as_mut().map(|inbox| inbox.push_back(arrival))).is_none() {
             self.deliver_back(origin, number, Delivery::Declined(Bytes::new()));
         }
@@ -69,9 +71,17 @@ impl Database {
     /// The next errand for this worker.
     pub async fn next_errand(&self) -> Errand {
         let inbox = &self.0.errands.home.inboxes[baton_host::worker()];
-        let (origin, number, Dispatch { stub, request, .. }) =
+        let (origin, number, Dispatch { stub, request, .. }, arrived) =
             inbox.until(|inbox| inbox.get_or_insert_default().pop_front()).await;
-        Errand { node: self.0.clone(), origin, number, stub, is_committing: false, request }
+        Errand {
+            node: self.0.clone(),
+            origin,
+            number,
+            stub,
+            is_committing: false,
+            request,
+            arrived,
+        }
     }
 }
 

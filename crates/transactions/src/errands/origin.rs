@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use baton_model::waits::Cause;
 use baton_model::{HashMap, LifeId};
 use bytes::Bytes;
 use futures::future::try_join;
@@ -111,13 +112,15 @@ impl Connection {
     ) -> Result<Delivery, OutcomeUnknown> {
         let (node, declined) = (self.node(), Delivery::Declined(Bytes::new()));
         let members = node.config.errands_under_way.min(node.life.view().members.len() as u32);
-        let entering = self.interruptible(node.errands.lanes.enter(leaf.id, writes, members));
+        let entering = self.interruptible(
+            Cause::Admission.during(node.errands.lanes.enter(leaf.id, writes, members)),
+        );
         let Ok(Some(turn)) = entering.await else { return Ok(declined) };
         let deliver = async |stub| {
             let delivering = node.deliver(home, Dispatch { leaf: leaf.id, stub, request });
             // The home's round trip makes the reply true. This one keeps a node that can't reach
             // storage from serving through the others, and costs no time.
-            let confirmed = try_join(delivering, node.pipeline.snapshot());
+            let confirmed = Cause::Errand.during(try_join(delivering, node.pipeline.snapshot()));
             let (delivery, _) = node.life.until_ended(confirmed).await??;
             if !matches!(delivery, Delivery::Declined(_)) {
                 turn.note_served();

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use baton_host::Instant;
 use baton_model::LifeId;
+use baton_model::waits::Cause;
 use futures::future::{Either, select};
 use serde::{Deserialize, Serialize};
 
@@ -170,7 +171,8 @@ impl Connection {
         let _waiting = Waiting(session);
         self.node().counters.lock_waits.add_one();
         let watched = async {
-            match select(pin!(wait), pin!(self.watch_for_deadlock(edge))).await {
+            match Cause::Lock.during(select(pin!(wait), pin!(self.watch_for_deadlock(edge)))).await
+            {
                 Either::Left((result, _)) => result,
                 Either::Right((error, _)) => Err(error),
             }

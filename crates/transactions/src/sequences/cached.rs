@@ -10,6 +10,7 @@ use crate::database::NodeState;
 use crate::peers::Question;
 use crate::watched::Watched;
 use crate::{Connection, Error, Result};
+use baton_model::waits::Cause;
 
 #[derive(Default)]
 pub struct Stocks(ById<Watched<Stock>>);
@@ -104,7 +105,7 @@ impl Connection {
                 }
                 result.map(Some)
             });
-            if let Some(result) = self.interruptible(taking).await? {
+            if let Some(result) = self.interruptible(Cause::Sequence.during(taking)).await? {
                 return result;
             }
         }

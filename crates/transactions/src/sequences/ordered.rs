@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{Instant, planted, rare};
+use baton_model::waits::Cause;
 use baton_model::{LifeId, View};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OnceCell, oneshot};
@@ -333,6 +334,6 @@ impl Connection {
             }
             value
         };
-        self.interruptible(value).await?.map_err(|_| Error::Evicted)?
+        self.interruptible(Cause::Sequence.during(value)).await?.map_err(|_| Error::Evicted)?
     }
 }
