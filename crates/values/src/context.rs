@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Oid, Result, Text, TimeZone, Type, sql_error};
+use crate::{Oid, Result, Text, TimeZone, Type, Value, sql_error};
 
 /// The session, as functions and codecs see it. Times are [`crate::Value::Timestamp`] numbers.
 pub trait Context {
@@ -18,6 +18,11 @@ pub trait Context {
 
     fn enum_type(&self, _oid: Oid) -> Option<Arc<EnumType>> {
         None
+    }
+
+    /// Whether the label at this position was added by the transaction that is running.
+    fn is_label_uncommitted(&self, _oid: Oid, _position: i64) -> bool {
+        false
     }
 
     /// How an OID alias such as `regclass` prints, if its object exists. Built-in types are not
@@ -58,6 +63,17 @@ impl Context for NoSession {
     fn random_u64(&self) -> u64 {
         0
     }
+}
+
+/// The value of a label. One that a rollback to a savepoint could take back is refused, since a
+/// later label could get its position.
+pub(crate) fn enum_value(cx: &dyn Context, oid: Oid, position: i64) -> Result<Value> {
+    if cx.is_label_uncommitted(oid, position) {
+        let error =
+            sql_error!(UNSAFE_NEW_ENUM_VALUE_USAGE, "unsafe use of a new value of an enum type");
+        return Err(error.with_hint("New enum values must be committed before they can be used."));
+    }
+    Ok(Value::Enum(position))
 }
 
 /// An enum's labels. A value is its label's position, which never changes, so rows and keys

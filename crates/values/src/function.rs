@@ -24,6 +24,33 @@ pub enum Comparison {
 }
 
 impl Comparison {
+    /// The comparison that holds where this one doesn't.
+    #[must_use]
+    pub fn negated(self) -> Self {
+        use Comparison::*;
+        match self {
+            Eq => Ne,
+            Ne => Eq,
+            Lt => Ge,
+            Le => Gt,
+            Gt => Le,
+            Ge => Lt,
+        }
+    }
+
+    /// The same comparison, with its sides swapped.
+    #[must_use]
+    pub fn flipped(self) -> Self {
+        use Comparison::*;
+        match self {
+            Eq | Ne => self,
+            Lt => Gt,
+            Le => Ge,
+            Gt => Lt,
+            Ge => Le,
+        }
+    }
+
     #[inline]
     pub fn holds(self, ordering: Ordering) -> bool {
         match self {
@@ -57,6 +84,9 @@ pub fn function_kind(name: &str) -> Option<FunctionKind> {
 
 /// The function behind `SET array[index] = item`, which takes those three.
 pub const SET_ELEMENT: &str = "set element";
+/// The name of `(timestamptz, is_upper)`, which gives a `timestamp` beyond which none is on the near
+/// side of that moment in the session's time zone.
+pub const LOCAL_TIME_BOUND: &str = "local time bound";
 /// The function behind each column of `json_to_record`. It takes an object, a key, and a NULL of
 /// the column's type.
 pub const RECORD_FIELD: &str = "record field";

@@ -81,10 +81,11 @@ fn parse_enum(cx: &dyn Context, oid: Oid, label: &str) -> Result<Value> {
     let found = cx.enum_type(oid);
     let found =
         found.ok_or_else(|| sql_error!(UNDEFINED_OBJECT, "type with OID {oid} does not exist"))?;
-    found.position(label).map(Value::Enum).ok_or_else(|| {
+    let position = found.position(label).ok_or_else(|| {
         let name = &found.name;
         sql_error!(INVALID_TEXT_REPRESENTATION, "invalid input value for enum {name}: \"{label}\"")
-    })
+    })?;
+    crate::context::enum_value(cx, oid, position)
 }
 
 pub fn parse_text(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {

@@ -5,6 +5,7 @@ use crate::error::time_out_of_range;
 use crate::number::float_to_integer;
 use crate::registry::{Call, Registry};
 use crate::time::timestamp::{self, UNIX_EPOCH};
+use crate::time::tokens::{Fault, parse_offset};
 use crate::time::{DAY, HOUR, MINUTE, SECOND, calendar, fields};
 use crate::{Interval, Result, SqlError, TimeZone, Type, Value, sql_error};
 
@@ -189,6 +190,11 @@ fn parts(r: &mut Registry) {
     r.add("date_trunc", &[Text, SPAN], SPAN, |c| {
         fields::truncate_interval(c.str(0), c.interval(1))
     });
+    r.add(crate::LOCAL_TIME_BOUND, &[Timestamptz, Bool], Timestamp, |c| {
+        let (earliest, latest) = c.cx.time_zone().local_bounds(c.micros(0));
+        Ok(Value::Timestamp(if c.args[1].is_true() { latest } else { earliest }))
+    })
+    .stable();
     r.add("isfinite", &[Date], Bool, |c| Ok(timestamp::is_finite_date(c.date(0))));
     r.add("isfinite", &[SPAN], Bool, |_| Ok(true));
     r.add("justify_hours", &[SPAN], SPAN, |c| c.interval(0).justify_hours());
@@ -220,11 +226,22 @@ fn make_time(c: &Call<'_>, first: usize) -> Result<i64> {
     time.filter(|time| *time <= DAY).ok_or_else(|| time_out_of_range("time field value"))
 }
 
+/// Here alone a bare offset is ISO's, which counts eastwards, and so it needs its sign.
+fn offset_or_zone(name: &str) -> Result<TimeZone> {
+    let invalid = || sql_error!(INVALID_PARAMETER_VALUE, "invalid numeric time zone \"{name}\"");
+    match parse_offset(name) {
+        Ok(east) => Ok(TimeZone::fixed(east)),
+        Err(Fault::Syntax) if !name.starts_with(|c: char| c.is_ascii_digit()) => {
+            TimeZone::find(name)
+        }
+        Err(_) => Err(invalid()),
+    }
+}
+
 fn make_timestamp(c: &Call<'_>) -> Result<Value> {
     let local = timestamp::join(make_days(c)?, make_time(c, 3)?)?;
     let zone = match c.optional(6) {
-        Some(name) if name.as_str().starts_with(['+', '-']) => TimeZone::east(name.as_str())?,
-        Some(name) => TimeZone::find(name.as_str())?,
+        Some(name) => offset_or_zone(name.as_str())?,
         None if c.result == Timestamptz => c.cx.time_zone(),
         None => TimeZone::UTC,
     };

@@ -1,19 +1,24 @@
 //! Functions about values of any type, and about enums.
 
 use crate::Type::{Any, AnyArray, AnyEnum, Int4, RegType};
+use crate::context::enum_value;
 use crate::registry::{Call, Registry};
 use crate::{Cast, CastContext, Category, Result, Type, Value, Volatility, sql_error};
 
-/// The values of the first argument's enum, in order.
-fn labels(c: &Call<'_>) -> Vec<Value> {
+/// The positions of the labels of the first argument's enum, in order.
+fn labels(c: &Call<'_>) -> Vec<i64> {
     let found = c.cx.enum_type(c.types[0].oid());
-    found.iter().flat_map(|found| &found.labels).map(|label| Value::Enum(label.0)).collect()
+    found.iter().flat_map(|found| &found.labels).map(|label| label.0).collect()
 }
 
-fn end_label(label: Option<&Value>) -> Result<Value> {
-    label
-        .cloned()
-        .ok_or_else(|| sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the enum has no values"))
+fn end_label(c: &Call<'_>, label: Option<&i64>) -> Result<Value> {
+    let empty = || sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the enum has no values");
+    enum_value(c.cx, c.types[0].oid(), *label.ok_or_else(empty)?)
+}
+
+fn label_array(c: &Call<'_>, labels: Vec<i64>) -> Result<Value> {
+    let values = labels.into_iter().map(|label| enum_value(c.cx, c.types[0].oid(), label));
+    Ok(Value::array(values.collect::<Result<_>>()?))
 }
 
 /// Casts that are written as calls, such as `date(created_at)`.
@@ -41,19 +46,20 @@ pub fn register(r: &mut Registry) {
         .variadic()
         .takes_nulls();
     }
-    r.add("enum_first", &[AnyEnum], AnyEnum, |c| end_label(labels(c).first()))
+    r.add("enum_first", &[AnyEnum], AnyEnum, |c| end_label(c, labels(c).first()))
         .takes_nulls()
         .stable();
-    r.add("enum_last", &[AnyEnum], AnyEnum, |c| end_label(labels(c).last())).takes_nulls().stable();
-    r.add("enum_range", &[AnyEnum], AnyArray, |c| Ok(Value::array(labels(c))))
+    r.add("enum_last", &[AnyEnum], AnyEnum, |c| end_label(c, labels(c).last()))
         .takes_nulls()
         .stable();
+    r.add("enum_range", &[AnyEnum], AnyArray, |c| label_array(c, labels(c))).takes_nulls().stable();
     r.add("enum_range", &[AnyEnum; 2], AnyArray, |c| {
         let mut labels = labels(c);
         labels.retain(|label| {
-            c.optional(0).is_none_or(|first| first <= label) && *label <= c.args[1]
+            let label = Value::Enum(*label);
+            c.optional(0).is_none_or(|first| *first <= label) && label <= c.args[1]
         });
-        Ok(Value::array(labels))
+        label_array(c, labels)
     })
     .takes_nulls()
     .stable();

@@ -2,7 +2,7 @@
 
 use super::arithmetic::{FLOATS, INTEGERS, add_floats};
 use crate::number::fit_float;
-use crate::numeric::Rounding;
+use crate::numeric::SquareSums;
 use crate::registry::Registry;
 use crate::{Accumulator, Context, Numeric, Result, Type, Value};
 
@@ -23,40 +23,23 @@ const SPREADS: [(&str, Spread); 6] = [
 
 struct ExactSpread {
     spread: Spread,
-    count: i64,
-    sum: Numeric,
-    squares: Numeric,
+    sums: SquareSums,
 }
 
 impl Accumulator for ExactSpread {
     fn update(&mut self, _: &dyn Context, args: &[Value]) -> Result<()> {
-        let number = match &args[0] {
-            Value::Int(number) => Numeric::from(*number),
-            Value::Numeric(number) => number.clone(),
-            _ => return Ok(()),
-        };
-        self.count += 1;
-        self.sum = self.sum.add(&number)?;
-        self.squares = self.squares.add(&number.multiply(&number)?)?;
+        match &args[0] {
+            Value::Int(number) => self.sums.add(&Numeric::from(*number)),
+            Value::Numeric(number) => self.sums.add(number),
+            _ => {}
+        }
         Ok(())
     }
 
     fn finish(&self) -> Result<Value> {
-        let freedom = self.count - i64::from(self.spread.of_sample);
-        if freedom <= 0 {
+        let Some((variance, scale)) = self.sums.variance(self.spread.of_sample)? else {
             return Ok(Value::Null);
-        }
-        if !self.squares.is_finite() {
-            return Ok(Numeric::NAN.into());
-        }
-        let above =
-            self.squares.multiply(&self.count.into())?.subtract(&self.sum.multiply(&self.sum)?)?;
-        if above.is_zero() {
-            return Ok(Numeric::ZERO.into());
-        }
-        let below = Numeric::new(i128::from(self.count) * i128::from(freedom), 0);
-        let scale = above.quotient_scale(&below);
-        let variance = above.divide_to(&below, scale, Rounding::Nearest)?;
+        };
         Ok(if self.spread.root { variance.sqrt_to(scale)? } else { variance }.into())
     }
 }
@@ -134,9 +117,7 @@ pub fn register(r: &mut Registry) {
         for ty in INTEGERS.into_iter().chain([Type::Numeric]) {
             r.add_aggregate(name, &[ty], Type::Numeric, move |_| ExactSpread {
                 spread,
-                count: 0,
-                sum: Numeric::ZERO,
-                squares: Numeric::ZERO,
+                sums: SquareSums::default(),
             });
         }
         for ty in FLOATS {

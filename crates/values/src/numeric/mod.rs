@@ -5,6 +5,7 @@
 
 mod digits;
 mod transcendental;
+mod variance;
 
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
@@ -14,6 +15,7 @@ use num_bigint::BigInt;
 use num_traits::{Signed, ToPrimitive};
 
 pub(crate) use self::transcendental::{check_logarithm, check_power, negative_root};
+pub(crate) use self::variance::SquareSums;
 use crate::error::division_by_zero;
 use crate::{Result, SqlError, sql_error};
 

@@ -1,7 +1,7 @@
 //! Reads intervals: `1 year 2 days 03:04:05 ago`, SQL's `1-2 3 4:05`, and ISO 8601's `P1Y2DT3H`.
 
 use super::interval::last_field;
-use super::parse::{Fault, parse_clock};
+use super::tokens::{Fault, parse_clock};
 use super::{DAY, HOUR, Interval, MINUTE, RANGES, SECOND, Unit};
 use crate::{Result, Typmod, sql_error};
 
@@ -27,6 +27,20 @@ fn parse_amount(text: &str) -> Result<(i64, f64), Fault> {
     Ok((sign * whole, sign as f64 * fraction))
 }
 
+/// The whole part and the fraction of the number that `text` starts with, and the text after it.
+fn iso_number(text: &str) -> Result<(i64, f64, &str), Fault> {
+    let could_belong = |c: char| matches!(c, '0'..='9' | '.' | '-' | '+' | 'e' | 'E');
+    let longest = crate::split_while(text, could_belong).0.len();
+    let mut readings = (1..=longest).rev().map(|end| (text[..end].parse::<f64>(), &text[end..]));
+    match readings.find(|(number, _)| number.is_ok()) {
+        Some((Ok(number), rest)) if number.is_finite() && !text.starts_with('+') => {
+            let fits = number.abs() <= 1e15;
+            fits.then_some((number as i64, number.fract(), rest)).ok_or(Fault::Range)
+        }
+        _ => Err(Fault::Syntax),
+    }
+}
+
 impl Total {
     fn claim(&mut self, units: &[Unit]) -> Result<(), Fault> {
         let bits = units.iter().fold(0, |bits, unit| bits | 1 << *unit as u32);
@@ -49,6 +63,10 @@ impl Total {
 
     fn add(&mut self, amount: &str, unit: Unit) -> Result<(), Fault> {
         let (whole, fraction) = parse_amount(amount)?;
+        self.add_parts(whole, fraction, unit)
+    }
+
+    fn add_parts(&mut self, whole: i64, fraction: f64, unit: Unit) -> Result<(), Fault> {
         let small = i32::try_from(whole).map(i64::from).map_err(|_| Fault::Range);
         match (unit, unit.micros(), unit.months()) {
             (Unit::Day | Unit::Week, ..) => {
@@ -133,21 +151,42 @@ impl Total {
         if self.seen == 0 { Err(Fault::Syntax) } else { Ok(()) }
     }
 
-    /// Reads one side of the `T`: numbers with their letters, or numbers between separators.
+    /// Reads one side of the `T`: numbers with their letters, numbers between separators, or the
+    /// `width` digits of `YYYYMMDD` or `hhmmss`.
     fn read_iso(
         &mut self,
-        text: &str,
-        separator: char,
+        mut text: &str,
+        (separator, width): (char, usize),
         units: &[(char, Unit)],
     ) -> Result<(), Fault> {
-        let is_letter = |c: char| c.is_ascii_alphabetic();
-        if !text.is_empty() && !text.contains(is_letter) {
-            let mut amounts = text.splitn(3, separator).zip(units);
-            return amounts.try_for_each(|(amount, unit)| self.add(amount, unit.1));
-        }
-        for part in text.split_inclusive(is_letter) {
-            let unit = units.iter().find(|unit| part.ends_with(unit.0)).ok_or(Fault::Syntax)?;
-            self.add(&part[..part.len() - 1], unit.1)?;
+        let is_designated = text.ends_with(|c: char| c.is_ascii_alphabetic());
+        for position in 0.. {
+            if text.is_empty() && (is_designated || position == 0) {
+                break;
+            }
+            let digits = crate::split_while(text.trim_start_matches('-'), |c| c.is_ascii_digit()).0;
+            let (whole, fraction, rest) = iso_number(text)?;
+            let mut rest = rest.chars();
+            match rest.next() {
+                Some(letter) if is_designated => {
+                    let unit = units.iter().find(|unit| unit.0 == letter).ok_or(Fault::Syntax)?;
+                    self.add_parts(whole, fraction, unit.1)?;
+                }
+                None if position == 0 && digits.len() == width => {
+                    self.add_parts(whole / 10_000, 0.0, units[0].1)?;
+                    self.add_parts(whole / 100 % 100, 0.0, units[1].1)?;
+                    self.add_parts(whole % 100, 0.0, units[2].1)?;
+                    // PostgreSQL takes a fraction after `hhmmss` to be of a microsecond.
+                    self.add_fraction(fraction, if units[2].1 == Unit::Day { DAY } else { 1 });
+                    break;
+                }
+                None => return self.add_parts(whole, fraction, units[position].1),
+                Some(next) if next == separator && position < 2 => {
+                    self.add_parts(whole, fraction, units[position].1)?;
+                }
+                Some(_) => return Err(Fault::Syntax),
+            }
+            text = rest.as_str();
         }
         Ok(())
     }
@@ -161,8 +200,8 @@ impl Total {
             return self.read_words(text, typmod);
         };
         let (date, time) = iso.split_once('T').unwrap_or((iso, ""));
-        self.read_iso(date, '-', &[('Y', Year), ('M', Month), ('D', Day), ('W', Week)])?;
-        self.read_iso(time, ':', &[('H', Hour), ('M', Minute), ('S', Second)])
+        self.read_iso(date, ('-', 8), &[('Y', Year), ('M', Month), ('D', Day), ('W', Week)])?;
+        self.read_iso(time, (':', 6), &[('H', Hour), ('M', Minute), ('S', Second)])
     }
 }
 

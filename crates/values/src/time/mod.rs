@@ -7,6 +7,7 @@ mod interval_input;
 pub(crate) mod output;
 pub(crate) mod parse;
 pub(crate) mod timestamp;
+pub(crate) mod tokens;
 mod unit;
 mod zone;
 

@@ -2,6 +2,7 @@
 //!
 //! Offsets are seconds east of Greenwich. POSIX-style names such as `UTC+3` count westwards.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use jiff::tz::{AmbiguousOffset, Offset, TimeZoneDatabase};
@@ -13,57 +14,19 @@ use crate::{Result, Text, sql_error};
 
 static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
 
-/// Abbreviations that stand for one offset all year, in minutes.
-const ABBREVIATIONS: &[(&str, i32)] = &[
-    ("z", 0),
-    ("zulu", 0),
-    ("ut", 0),
-    ("utc", 0),
-    ("uct", 0),
-    ("gmt", 0),
-    ("wet", 0),
-    ("bst", 60),
-    ("cet", 60),
-    ("met", 60),
-    ("wat", 60),
-    ("cest", 120),
-    ("mest", 120),
-    ("eet", 120),
-    ("ist", 120),
-    ("sast", 120),
-    ("eest", 180),
-    ("eat", 180),
-    ("msk", 180),
-    ("pkt", 300),
-    ("ict", 420),
-    ("hkt", 480),
-    ("sgt", 480),
-    ("awst", 480),
-    ("jst", 540),
-    ("kst", 540),
-    ("acst", 570),
-    ("aest", 600),
-    ("acdt", 630),
-    ("aedt", 660),
-    ("nzst", 720),
-    ("nzdt", 780),
-    ("ndt", -150),
-    ("adt", -180),
-    ("brt", -180),
-    ("nst", -210),
-    ("ast", -240),
-    ("edt", -240),
-    ("est", -300),
-    ("cdt", -300),
-    ("cst", -360),
-    ("mdt", -360),
-    ("mst", -420),
-    ("pdt", -420),
-    ("pst", -480),
-    ("akdt", -480),
-    ("akst", -540),
-    ("hst", -600),
-];
+/// What each abbreviation stands for: an offset, or a zone in which its meaning has changed.
+static ABBREVIATIONS: LazyLock<BTreeMap<&str, &str>> = LazyLock::new(|| {
+    let lines = include_str!("abbreviations.txt").lines().filter(|line| !line.starts_with('#'));
+    let pairs = lines.flat_map(|line| {
+        let mut words = line.split(' ');
+        let meaning = words.next().unwrap_or_default();
+        words.map(move |abbreviation| (abbreviation, meaning))
+    });
+    pairs.collect()
+});
+
+/// After this moment, in 2038, zones only repeat their yearly changes.
+const END_OF_HISTORY: jiff::Timestamp = jiff::Timestamp::constant(1 << 31, 0);
 
 /// The default is UTC. Cheap to clone.
 #[derive(Clone, Debug, Default)]
@@ -77,12 +40,17 @@ struct Zone {
 
 #[derive(Debug)]
 enum Rules {
-    Fixed { offset: i32, abbreviation: Text },
+    Fixed {
+        offset: i32,
+        abbreviation: Text,
+    },
     Changing(jiff::tz::TimeZone),
+    /// The offset that the name has had in this zone, or the zone's own if it never had the name.
+    Abbreviation(jiff::tz::TimeZone),
 }
 
 /// Reads `[+-]h[:mm[:ss]]` as seconds.
-pub(super) fn parse_offset(text: &str) -> Option<i32> {
+fn parse_offset(text: &str) -> Option<i32> {
     let mut parts = text.strip_prefix(['+', '-']).unwrap_or(text).split(':');
     let mut next = |limit: u32| match parts.next() {
         Some(part) => part.parse().ok().filter(|value| *value < limit && !part.starts_with('+')),
@@ -113,6 +81,22 @@ fn within_database(micros: i64) -> jiff::Timestamp {
     jiff::Timestamp::from_second(seconds).expect("the year has four digits")
 }
 
+fn offset_on_clock(zone: &jiff::tz::TimeZone, local: i64) -> i32 {
+    match zone.to_ambiguous_timestamp(Offset::UTC.to_datetime(within_database(local))).offset() {
+        AmbiguousOffset::Unambiguous { offset }
+        | AmbiguousOffset::Gap { before: offset, .. }
+        | AmbiguousOffset::Fold { after: offset, .. } => offset.seconds(),
+    }
+}
+
+/// The offset that `zone` last called `name` by that moment, or else the first that it did after.
+fn offset_named(zone: &jiff::tz::TimeZone, name: &str, moment: jiff::Timestamp) -> Option<Offset> {
+    let next_second = moment.min(END_OF_HISTORY) + jiff::SignedDuration::from_secs(1);
+    let later = zone.following(moment).take_while(|change| change.timestamp() < END_OF_HISTORY);
+    let mut changes = zone.preceding(next_second).chain(later);
+    changes.find(|change| change.abbreviation() == name).map(|change| change.offset())
+}
+
 impl TimeZone {
     pub const UTC: TimeZone = TimeZone(None);
 
@@ -140,22 +124,45 @@ impl TimeZone {
 
     /// Reads a zone in a literal or after AT TIME ZONE, where abbreviations come first.
     pub(crate) fn find(name: &str) -> Result<TimeZone> {
-        let known = ABBREVIATIONS.iter().find(|entry| entry.0.eq_ignore_ascii_case(name));
-        known
-            .map(|entry| TimeZone::fixed(entry.1 * 60))
-            .or_else(|| TimeZone::named(name))
-            .ok_or_else(|| {
-                sql_error!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized")
-            })
+        let known = TimeZone::abbreviation(name).or_else(|| TimeZone::named(name));
+        known.ok_or_else(|| {
+            sql_error!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized")
+        })
     }
 
-    /// Reads an ISO offset such as `+05:30`, which counts eastwards.
-    pub(crate) fn east(offset: &str) -> Result<TimeZone> {
-        parse_offset(offset)
-            .map_or_else(|| TimeZone::find(offset), |east| Ok(TimeZone::fixed(east)))
+    pub(super) fn abbreviation(name: &str) -> Option<TimeZone> {
+        let (name, meaning) = ABBREVIATIONS.get_key_value(&*name.to_ascii_uppercase())?;
+        Some(match parse_offset(meaning) {
+            Some(0) => TimeZone::UTC,
+            Some(offset) => TimeZone::fixed(offset),
+            None => TimeZone::new(name, Rules::Abbreviation(DATABASE.get(meaning).ok()?)),
+        })
     }
 
-    fn named(name: &str) -> Option<TimeZone> {
+    /// Whether it is a zone that has had several offsets, so that a time of day needs a date in it.
+    pub(super) fn needs_date(&self) -> bool {
+        let Some(Rules::Changing(zone)) = self.rules() else { return false };
+        let first = zone.to_offset(jiff::Timestamp::MIN);
+        zone.following(jiff::Timestamp::MIN).any(|change| change.offset() != first)
+    }
+
+    /// Two local times, such that any before the first is before `utc`, and any after the second
+    /// is after it. They differ only where clocks change nearby.
+    pub(crate) fn local_bounds(&self, utc: i64) -> (i64, i64) {
+        let (Some(Rules::Changing(zone)), true) = (self.rules(), timestamp::is_finite(utc)) else {
+            return (self.to_local(utc), self.to_local(utc));
+        };
+        // No two offsets of a zone are this far apart.
+        let reach = jiff::SignedDuration::from_hours(52);
+        let (from, to) = (within_database(utc) - reach, within_database(utc) + reach);
+        let changes = zone.following(from).take_while(|change| change.timestamp() <= to);
+        let local = |offset: Offset| utc + i64::from(offset.seconds()) * SECOND;
+        let first = local(zone.to_offset(from));
+        let others = changes.map(|change| local(change.offset()));
+        others.fold((first, first), |(low, high), time| (low.min(time), high.max(time)))
+    }
+
+    pub(super) fn named(name: &str) -> Option<TimeZone> {
         if name.eq_ignore_ascii_case("utc") {
             return Some(TimeZone::UTC);
         }
@@ -188,6 +195,10 @@ impl TimeZone {
             None => 0,
             Some(Rules::Fixed { offset, .. }) => *offset,
             Some(Rules::Changing(zone)) => zone.to_offset(within_database(utc)).seconds(),
+            Some(Rules::Abbreviation(zone)) => {
+                let moment = within_database(utc);
+                offset_named(zone, self.name(), moment).unwrap_or(zone.to_offset(moment)).seconds()
+            }
         }
     }
 
@@ -195,6 +206,7 @@ impl TimeZone {
         match self.rules() {
             None => "UTC".into(),
             Some(Rules::Fixed { abbreviation, .. }) => abbreviation.clone(),
+            Some(Rules::Abbreviation(_)) => self.name().into(),
             Some(Rules::Changing(zone)) => {
                 zone.to_offset_info(within_database(utc)).abbreviation().into()
             }
@@ -211,13 +223,11 @@ impl TimeZone {
             return Ok(local);
         }
         let offset = match self.rules() {
-            Some(Rules::Changing(zone)) => {
-                let clock = Offset::UTC.to_datetime(within_database(local));
-                match zone.to_ambiguous_timestamp(clock).offset() {
-                    AmbiguousOffset::Unambiguous { offset }
-                    | AmbiguousOffset::Gap { before: offset, .. }
-                    | AmbiguousOffset::Fold { after: offset, .. } => offset.seconds(),
-                }
+            Some(Rules::Changing(zone)) => offset_on_clock(zone, local),
+            Some(Rules::Abbreviation(zone)) => {
+                let own = offset_on_clock(zone, local);
+                let moment = within_database(local.saturating_sub(i64::from(own) * SECOND));
+                offset_named(zone, self.name(), moment).map_or(own, Offset::seconds)
             }
             _ => self.offset_at(local),
         };
