@@ -33,6 +33,9 @@ pub trait Environment: Context {
     /// Every row of a virtual table, or the one row of a sequence.
     fn rows<'a>(&'a self, relation: &'a Relation) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>>;
 
+    /// Lets the context read and spell `regclass` values for the rest of the statement.
+    fn load_relation_names(&self) -> LocalBoxFuture<'_, Result<()>>;
+
     /// The node's memory for sorts, hashes and the like.
     fn memory(&self) -> &MemoryPool;
 

@@ -45,7 +45,11 @@ impl Expression {
         target: Option<(Type, Typmod)>,
     ) -> Result<Self> {
         let bind = |binder: &mut Binder| binder.stand_alone(table, expr, purpose, target);
-        bind::run(Lookups::new(env), bind).await.map(Self)
+        let bound = bind::run(Lookups::new(env), bind).await?;
+        if bound.names_relations() {
+            env.load_relation_names().await?;
+        }
+        Ok(Self(bound))
     }
 
     /// Binds the text of a table's expression once and for all. A `regclass` constant in the

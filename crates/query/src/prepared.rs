@@ -39,6 +39,7 @@ pub struct Prepared {
     pub(crate) explain: Option<explain::Options>,
     pub(crate) changes_rows: bool,
     pub(crate) locks_rows: bool,
+    names_relations: bool,
     /// An error in a constant, such as `1/0`. As in PostgreSQL, it is raised by running the
     /// statement, even if no row is read, and not by preparing it.
     pub(crate) failure: Option<SqlError>,
@@ -63,13 +64,11 @@ pub(crate) async fn prepare_with(
     let (statement, explain) = explain::Options::split(statement)?;
     let bound = bind::run(lookups, |binder: &mut Binder| binder.statement(statement, parameters));
     let bind::Statement { mut plan, command, parameters, columns, relations } = bound.await?;
-    let uses = |test: fn(&Operator) -> bool| {
-        let mut trees = plan.subqueries.iter().map(|subquery| &subquery.node).chain([&plan.root]);
-        trees.any(|tree| tree.any(&mut |node| test(&node.operator)))
-    };
     let runs = explain.is_none_or(|options| options.analyze);
-    let changes_rows = runs && uses(|op| matches!(op, Operator::Insert(_) | Operator::Change(_)));
-    let locks_rows = runs && uses(|op| matches!(op, Operator::Lock(_)));
+    let changes_rows =
+        runs && plan.has(|op| matches!(op, Operator::Insert(_) | Operator::Change(_)));
+    let locks_rows = runs && plan.has(|op| matches!(op, Operator::Lock(_)));
+    let names_relations = plan.names_relations();
     let failure = planner::plan(env, &mut plan).err();
     let (command, columns) = match explain {
         Some(options) => (Command::Explain, Some(vec![options.column()])),
@@ -84,6 +83,7 @@ pub(crate) async fn prepare_with(
         explain,
         changes_rows,
         locks_rows,
+        names_relations,
         failure,
     })
 }
@@ -105,6 +105,11 @@ impl Prepared {
     /// The relations that the statement's own text names, each once.
     pub fn relations(&self) -> &[Relation] {
         &self.relations
+    }
+
+    /// Whether running it may turn a `regclass` into a name, or a name into one.
+    pub fn names_relations(&self) -> bool {
+        self.names_relations
     }
 
     /// Whether it changes or locks rows, which a read-only transaction may not.

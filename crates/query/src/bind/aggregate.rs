@@ -81,10 +81,14 @@ impl Binder<'_, '_> {
     /// An aggregate belongs to the innermost query whose columns it reads.
     pub(super) fn aggregate_call(&mut self, call: &Call) -> Result<Expr> {
         let mut call = self.aggregate(call)?;
+        let is_volatile = call.exprs().any(|expr| expr.is_volatile());
         let mut read = Vec::new();
         call.exprs().for_each(|expr| expr.each_slot(|slot| read.push(self.slots[slot.0])));
         read.retain(|slot| slot.source != Source::Other);
-        let depth = read.iter().map(|slot| slot.depth).max().unwrap_or(self.levels.len());
+        // An expression of the schema reads slots that belong to no query.
+        let depth = read.iter().map(|slot| slot.depth).max();
+        let depth = depth.filter(|depth| self.visible_levels().any(|level| level + 1 == *depth));
+        let depth = depth.unwrap_or(self.levels.len());
         let contains =
             |source| read.iter().any(|slot| slot.depth == depth && slot.source == source);
         let level = &self.levels[depth - 1];
@@ -105,7 +109,8 @@ impl Binder<'_, '_> {
             ));
         }
         let ty = call.function.result;
-        if let Some((slot, _)) = level.calls.aggregates.iter().find(|(_, other)| *other == call) {
+        let same = level.calls.aggregates.iter().find(|(_, other)| !is_volatile && *other == call);
+        if let Some((slot, _)) = same {
             return Ok(Expr::slot(*slot, ty));
         }
         let slot = self.new_slot(Source::Aggregate);

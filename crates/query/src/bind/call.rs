@@ -114,6 +114,7 @@ impl Binder<'_, '_> {
         }
         let mut args = match name.as_str() {
             "make_interval" => self.make_interval_arguments(args)?,
+            "row" => self.row_arguments(args)?,
             _ => self.arguments(args)?,
         };
         if *star || *distinct || !order.is_empty() || filter.is_some() {
@@ -148,6 +149,18 @@ impl Binder<'_, '_> {
             ty.require_meaningful_order()?;
         }
         Ok(Expr::apply(op, args, ty).with_typmod(typmod))
+    }
+
+    fn row_arguments(&mut self, args: &[FunctionArg]) -> Result<Vec<Expr>> {
+        let item = |arg: &FunctionArg| match arg {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr.clone()),
+            FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) => {
+                let star = ast::helpers::attached_token::AttachedToken::empty();
+                Ok(ast::Expr::QualifiedWildcard(table.clone(), star))
+            }
+            other => Err(sql_error!(SYNTAX_ERROR, "syntax error at or near \"{other}\"")),
+        };
+        self.row_items(&args.iter().map(item).collect::<Result<Vec<_>>>()?, Self::expr)
     }
 
     /// The one everyday function that is called with named arguments.
@@ -269,7 +282,8 @@ impl Binder<'_, '_> {
             ));
         }
         let (call, row) = self.set_call(name, args)?;
-        let same = self.level().calls.sets.iter().find(|(_, other)| *other == call);
+        let is_volatile = call.args.iter().any(Expr::is_volatile);
+        let same = self.level().calls.sets.iter().find(|(_, other)| !is_volatile && *other == call);
         let slot = same.map(|(slot, _)| *slot).unwrap_or_else(|| {
             let slot = self.new_slot(Source::SetFunction);
             self.level().calls.sets.push((slot, call));

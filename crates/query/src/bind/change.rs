@@ -263,6 +263,8 @@ impl Binder<'_, '_> {
                 }
             }
         }
+        // PostgreSQL computes them in the table's order, which shows if they are volatile.
+        assignments.sort_by_key(|(column, _)| *column);
         Ok(assignments)
     }
 
@@ -319,9 +321,7 @@ impl Binder<'_, '_> {
             ast::Expr::Subquery(query) => {
                 self.row_subquery(query, width)?.into_iter().map(Some).collect()
             }
-            ast::Expr::Tuple(values) => {
-                values.iter().map(|value| self.value_or_default(value)).collect::<Result<_>>()?
-            }
+            ast::Expr::Tuple(values) => self.row_items(values, Self::value_or_default)?,
             other => match self.expr(other)?.kind {
                 Kind::Apply(crate::plan::Op::Row(_), fields) => {
                     fields.into_iter().map(Some).collect()

@@ -43,7 +43,7 @@ pub(super) fn into_fields(mut expr: Expr) -> Vec<Expr> {
 
 /// Whether it is a row constructor, which is compared field by field.
 pub(super) fn is_row(expr: &Expr) -> bool {
-    matches!(&expr.kind, Kind::Apply(Op::Row(shape), _) if shape.first().is_some_and(|f| f.0 == "f1"))
+    matches!(&expr.kind, Kind::Apply(Op::Row(_), fields) if !fields.is_empty())
 }
 
 pub(super) fn all_of(mut terms: Vec<Expr>, op: Op) -> Expr {

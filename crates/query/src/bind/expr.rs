@@ -5,7 +5,7 @@ use sqlparser::ast::{self, AccessExpr, BinaryOperator, UnaryOperator};
 
 use super::compare::{is_row, operator_name};
 use super::literal;
-use super::{Binder, Place, name, qualified_name, refuse};
+use super::{Binder, MAX_COLUMNS, Output, Place, name, qualified_name, refuse};
 use crate::plan::{Expr, Op, SubqueryKind};
 
 impl Binder<'_, '_> {
@@ -22,6 +22,51 @@ impl Binder<'_, '_> {
         exprs: impl IntoIterator<Item = &'x ast::Expr>,
     ) -> Result<Vec<Expr>> {
         exprs.into_iter().map(|expr| self.expr(expr)).collect()
+    }
+
+    /// The columns that an item of a row stands for, if it is `table.*` or `(record).*`.
+    pub(super) fn starred(&mut self, item: &ast::Expr) -> Result<Option<Vec<Output>>> {
+        let columns = match item {
+            ast::Expr::QualifiedWildcard(table, _) => {
+                let columns = self.item(&qualifier(table)?)?.columns.clone();
+                columns.iter().for_each(|column| self.note_read(column, false));
+                self.note_unwritten_columns();
+                columns
+            }
+            ast::Expr::CompoundFieldAccess { root, access_chain }
+                if let [chain @ .., AccessExpr::Dot(ast::Expr::Identifier(last))] =
+                    &access_chain[..]
+                    && last.value == crate::parse::ALL_FIELDS =>
+            {
+                let record = self.access(root, chain)?;
+                self.fields(&record)?
+            }
+            _ => return Ok(None),
+        };
+        columns.iter().for_each(|column| self.mark_named(&column.expr));
+        Ok(Some(columns))
+    }
+
+    /// The items of ROW or of a row of VALUES. `bind` takes those that don't end in `.*`.
+    pub(super) fn row_items<T: From<Expr>>(
+        &mut self,
+        items: &[ast::Expr],
+        bind: impl Fn(&mut Self, &ast::Expr) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let mut row = Vec::with_capacity(items.len());
+        for item in items {
+            match self.starred(item)? {
+                Some(columns) => row.extend(columns.into_iter().map(|column| column.expr.into())),
+                None => row.push(bind(self, item)?),
+            }
+            if row.len() > MAX_COLUMNS {
+                return Err(sql_error!(
+                    TOO_MANY_COLUMNS,
+                    "a row can have at most {MAX_COLUMNS} entries"
+                ));
+            }
+        }
+        Ok(row)
     }
 
     pub(super) fn boolean(&mut self, expr: &ast::Expr, construct: &str) -> Result<Expr> {
@@ -133,7 +178,7 @@ impl Binder<'_, '_> {
             Interval(interval) => self.interval(interval),
             Array(array) => self.array(array, None),
             Tuple(fields) => {
-                let fields = self.exprs(fields)?;
+                let fields = self.row_items(fields, Self::expr)?;
                 Ok(self.row(fields))
             }
             Collate { expr, collation } => self.collate(expr, collation),

@@ -11,7 +11,10 @@ use super::scope::Source;
 use super::select::expand;
 use super::{Binder, Bound, Place, name, qualified_name, refuse};
 use crate::parse::{self, EXPRESSION_QUOTE};
-use crate::plan::{ConflictUpdate, Expr, Insert, Node, OnConflict, Operator, Rules, TableSlots};
+use crate::plan::{
+    ConflictUpdate, Expr, IndexExprs, Insert, Node, OnConflict, Operator, Rules, TableSlots,
+};
+use crate::planner::{fold, implies};
 
 /// The columns that an INSERT gives values for.
 struct Columns<'t> {
@@ -124,7 +127,7 @@ impl Binder<'_, '_> {
             columns = self.returning(returning.as_deref())?;
             self.require_select(&[&rules.row])?;
         }
-        let insert = Insert { rules, values, on_conflict };
+        let insert = Insert { rules, values, on_conflict, may_batch: false };
         Ok(Bound { node: node.then(Operator::Insert(Box::new(insert))), columns })
     }
 
@@ -142,21 +145,17 @@ impl Binder<'_, '_> {
                 values
             }
             _ => {
-                let Bound { node, columns: outputs } = self.query(query)?;
+                let Bound { node, columns: mut outputs } = self.query(query)?;
+                let node = self.compute_volatile(node, &mut outputs);
                 let row = outputs.into_iter().map(|output| Some(output.expr)).collect();
                 return Ok((node, self.given_row(row, columns)?));
             }
         };
-        let written = self.value_rows(values)?;
         // A single row is a select list, which may have set-returning functions.
-        let place = if written.len() == 1 { Place::SingleRow } else { Place::Clause("VALUES") };
-        let mut rows = Vec::with_capacity(written.len());
-        for row in written {
-            let row = self.in_place(place, |binder| {
-                row.iter().map(|value| binder.value_or_default(value)).collect::<Result<_>>()
-            })?;
-            rows.push(self.given_row(row, columns)?);
-        }
+        let place = if values.rows.len() == 1 { Place::SingleRow } else { Place::Clause("VALUES") };
+        let rows = self.value_rows(values, place, Self::value_or_default)?;
+        let rows = rows.into_iter().map(|row| self.given_row(row, columns));
+        let mut rows = rows.collect::<Result<Vec<_>>>()?;
         if place == Place::SingleRow {
             let sets = std::mem::take(&mut self.level().calls.sets);
             return Ok((expand(Node::single(), sets), rows.swap_remove(0)));
@@ -241,7 +240,7 @@ impl Binder<'_, '_> {
         items: &[ast::Ident],
         predicate: Option<&ast::Expr>,
     ) -> Result<Vec<usize>> {
-        let computed = self.computed_indexes(row)?;
+        let mut computed = self.computed_indexes(row)?;
         let place = Place::Schema("index expressions");
         let mut keys = Vec::new();
         for item in items {
@@ -251,7 +250,11 @@ impl Binder<'_, '_> {
             };
             keys.push(self.in_place(place, |binder| binder.expr(&key))?);
         }
-        let given = self.conditions(predicate, place)?;
+        let mut given = self.conditions(predicate, place)?;
+        let in_indexes = computed.iter_mut().flat_map(IndexExprs::exprs);
+        for expr in in_indexes.chain(&mut keys).chain(&mut given) {
+            fold(self.env, expr)?;
+        }
         let within =
             |some: &[Expr], all: &[Expr]| some.iter().all(|a| all.iter().any(|b| a.same_as(b)));
         let fits = |at: &usize| {
@@ -267,7 +270,7 @@ impl Binder<'_, '_> {
                 && index.state == IndexState::Ready
                 && within(&parts, &keys)
                 && within(&keys, &parts)
-                && within(predicate, &given)
+                && predicate.iter().all(|term| implies(&given, term))
         };
         let arbiters: Vec<_> = (0..row.table.indexes.len()).filter(fits).collect();
         if arbiters.is_empty() {

@@ -182,16 +182,10 @@ impl<'a, 'e> Binder<'a, 'e> {
 /// Fails if a parameter stands untyped in one place, though a later one gave it a type.
 fn check_all_typed(plan: &mut Plan) -> Result<()> {
     let mut is_untyped = false;
-    let mut check = |expr: &mut Expr| {
+    plan.each_expr(&mut |expr| {
         is_untyped |=
             expr.any(&mut |part| part.ty == Type::Unknown && matches!(part.kind, Kind::Param(_)));
-    };
-    plan.root.each_expr(&mut check);
-    plan.outputs.iter_mut().for_each(&mut check);
-    for subquery in &mut plan.subqueries {
-        subquery.node.each_expr(&mut check);
-        check(&mut subquery.output);
-    }
+    });
     if is_untyped {
         return Err(sql_error!(
             AMBIGUOUS_PARAMETER,

@@ -6,8 +6,9 @@ use sqlparser::ast;
 use super::expr::signed_number;
 use super::query::Tail;
 use super::scope::Source;
+use super::select::expand;
 use super::{Binder, Bound, Output, Place, name, refuse};
-use crate::plan::{Expr, Kind, Limit, Node, Operator, Slot, SortKey};
+use crate::plan::{Expr, Kind, Limit, Node, Operator, SetCall, Slot, SortKey};
 
 /// A query's columns, followed by whatever else it sorts by.
 pub(super) struct Targets<'x> {
@@ -45,6 +46,10 @@ fn sort_order(item: &ast::OrderByExpr) -> Result<SortOrder> {
         },
     };
     Ok(SortOrder { descending, nulls_first: nulls_first.unwrap_or(descending) })
+}
+
+fn reads_set(expr: &Expr, sets: &[(Slot, SetCall)]) -> bool {
+    expr.reads(|slot| sets.iter().any(|(own, _)| *own == slot))
 }
 
 impl Binder<'_, '_> {
@@ -209,23 +214,39 @@ impl Binder<'_, '_> {
         }
     }
 
+    /// Computes the volatile columns now, once for each row and in their order.
+    pub(super) fn compute_volatile(&mut self, node: Node, columns: &mut [Output]) -> Node {
+        let mut values = Vec::new();
+        for column in columns.iter_mut().filter(|column| column.expr.is_volatile()) {
+            self.compute(&mut column.expr, Source::Other, &mut values);
+        }
+        node.extend(values)
+    }
+
+    /// `sets` are the calls of set-returning functions that the targets read.
     pub(super) fn finish(
         &mut self,
         mut node: Node,
+        mut sets: Vec<(Slot, SetCall)>,
         targets: Targets,
         order: Order,
         distinct: Option<Distinct>,
         tail: &Tail,
     ) -> Result<Bound> {
         let Targets { outputs: mut columns, width, written: _ } = targets;
-        // As in PostgreSQL, only what is costly or volatile waits until after the sort.
+        let is_key =
+            |at| matches!(distinct, Some(Distinct::All)) || order.iter().any(|key| key.0 == at);
+        // As in PostgreSQL, sets wait until after the sort unless it needs one of them, and so does
+        // what is costly or volatile.
+        let mut keys = columns.iter().enumerate().filter(|(at, _)| is_key(*at));
+        if keys.any(|(_, key)| reads_set(&key.expr, &sets)) {
+            node = expand(node, std::mem::take(&mut sets));
+        }
         let mut values = Vec::new();
         for (at, Output { expr, .. }) in columns.iter_mut().enumerate() {
-            let is_key =
-                matches!(distinct, Some(Distinct::All)) || order.iter().any(|key| key.0 == at);
-            let is_plain =
-                matches!(expr.kind, Kind::Apply(..)) && !expr.may_wait() && !expr.is_volatile();
-            if is_key || is_plain && !order.is_empty() {
+            let is_plain = matches!(expr.kind, Kind::Apply(..))
+                && !(expr.may_wait() || expr.is_volatile() || reads_set(expr, &sets));
+            if is_key(at) || is_plain && !order.is_empty() {
                 self.compute(expr, Source::Other, &mut values);
             }
         }
@@ -246,13 +267,9 @@ impl Binder<'_, '_> {
                 sorted: true,
             });
         }
-        node = self.lock_rows(node, &tail.locks)?;
+        node = self.lock_rows(expand(node, sets), &tail.locks)?;
         if let Some(limit) = self.limit(tail, order.iter().map(|key| expr(key.0)))? {
-            let mut values = Vec::new();
-            for column in columns.iter_mut().filter(|column| column.expr.is_volatile()) {
-                self.compute(&mut column.expr, Source::Other, &mut values);
-            }
-            node = node.extend(values).then(Operator::Limit(Box::new(limit)));
+            node = self.compute_volatile(node, &mut columns).then(Operator::Limit(Box::new(limit)));
         }
         columns.truncate(width);
         Ok(Bound { node, columns })

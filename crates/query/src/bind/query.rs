@@ -150,16 +150,24 @@ impl Binder<'_, '_> {
                 "invalid UNION/INTERSECT/EXCEPT ORDER BY clause"
             ));
         }
-        self.finish(rows.node, targets, order, None, tail)
+        self.finish(rows.node, Vec::new(), targets, order, None, tail)
     }
 
     /// The rows of VALUES, which must be equally long.
-    pub(super) fn value_rows<'x>(&self, values: &'x ast::Values) -> Result<Vec<&'x [ast::Expr]>> {
+    pub(super) fn value_rows<T: From<Expr>>(
+        &mut self,
+        values: &ast::Values,
+        place: Place,
+        bind: impl Fn(&mut Self, &ast::Expr) -> Result<T>,
+    ) -> Result<Vec<Vec<T>>> {
         let ast::Values { explicit_row, value_keyword, rows } = values;
-        let rows: Vec<&[ast::Expr]> = rows.iter().map(|row| &row.content[..]).collect();
-        if *explicit_row || *value_keyword || rows.first().is_none_or(|row| row.is_empty()) {
+        if *explicit_row || *value_keyword || rows.first().is_none_or(|row| row.content.is_empty())
+        {
             return Err(sql_error!(SYNTAX_ERROR, "syntax error in VALUES"));
         }
+        let rows = self.in_place(place, |binder| {
+            rows.iter().map(|row| binder.row_items(&row.content, &bind)).collect::<Result<Vec<_>>>()
+        })?;
         if rows.iter().any(|row| row.len() != rows[0].len()) {
             return Err(sql_error!(SYNTAX_ERROR, "VALUES lists must all be the same length"));
         }
@@ -167,10 +175,7 @@ impl Binder<'_, '_> {
     }
 
     fn values(&mut self, values: &ast::Values) -> Result<Bound> {
-        let rows = self.value_rows(values)?;
-        let mut rows = self.in_place(Place::Clause("VALUES"), |binder| {
-            rows.into_iter().map(|row| binder.exprs(row)).collect::<Result<Vec<_>>>()
-        })?;
+        let mut rows = self.value_rows(values, Place::Clause("VALUES"), Self::expr)?;
         let (mut slots, mut columns) = (Vec::new(), Vec::new());
         for at in 0..rows[0].len() {
             let (ty, typmod) =

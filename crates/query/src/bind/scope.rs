@@ -313,7 +313,7 @@ impl Binder<'_, '_> {
         }
         let columns = self.whole_row_columns(&mut item);
         let fields = columns.into_iter().map(|column| (column.name, column.expr)).collect();
-        let row = item.unless_absent(self.record(fields));
+        let row = item.unless_absent(self.record(Op::WholeRow, fields));
         self.mark_named(&row);
         Ok(row)
     }
@@ -324,17 +324,17 @@ impl Binder<'_, '_> {
         items.filter(|item| !item.qualified_only).flat_map(|item| item.columns.clone()).collect()
     }
 
-    pub(super) fn record(&mut self, fields: Vec<(Text, Expr)>) -> Expr {
+    fn record(&mut self, op: fn(Shape) -> Op, fields: Vec<(Text, Expr)>) -> Expr {
         let shape: Shape = fields.iter().map(|(name, expr)| (name.clone(), expr.ty)).collect();
         let typmod = self.shape_typmod(&shape);
         let fields = fields.into_iter().map(|(_, expr)| expr).collect();
-        Expr::apply(Op::Row(shape), fields, Type::Record).with_typmod(typmod)
+        Expr::apply(op(shape), fields, Type::Record).with_typmod(typmod)
     }
 
     /// `ROW(...)`, whose fields are called `f1`, `f2` and so on.
     pub(super) fn row(&mut self, fields: Vec<Expr>) -> Expr {
         let named = (1..).zip(fields).map(|(number, expr)| (format!("f{number}").into(), expr));
-        self.record(named.collect())
+        self.record(Op::Row, named.collect())
     }
 
     pub(super) fn shape_typmod(&mut self, shape: &Shape) -> Typmod {

@@ -105,7 +105,7 @@ impl Binder<'_, '_> {
         for window in windows.into_iter().rev() {
             node = node.then(Operator::Window(window));
         }
-        self.finish(expand(node, sets), targets, order, distinct, tail)
+        self.finish(node, sets, targets, order, distinct, tail)
     }
 
     /// A select list or a RETURNING list.
@@ -113,13 +113,8 @@ impl Binder<'_, '_> {
         let (mut outputs, mut written) = (Vec::with_capacity(items.len()), Vec::new());
         for item in items {
             match item {
-                SelectItem::UnnamedExpr(ast::Expr::CompoundFieldAccess { root, access_chain })
-                    if let [chain @ .., ast::AccessExpr::Dot(ast::Expr::Identifier(last))] =
-                        &access_chain[..]
-                        && last.value == crate::parse::ALL_FIELDS =>
-                {
-                    let record = self.access(root, chain)?;
-                    outputs.extend(self.fields(&record)?);
+                SelectItem::UnnamedExpr(expr) if let Some(columns) = self.starred(expr)? => {
+                    outputs.extend(columns);
                 }
                 SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
                     let mut output = self.target(expr)?;

@@ -99,6 +99,7 @@ impl Binder<'_, '_> {
         let (partition, order) =
             self.in_place(Place::WindowDefinition, |binder| binder.window_keys(&spec))?;
         let (start, end) = self.frame(spec.window_frame.as_ref(), &order)?;
+        let is_volatile = args.iter().chain(&filter).any(Expr::is_volatile);
         let call = WindowCall { function, args, filter, start, end };
 
         let fresh = self.new_slot(Source::Window);
@@ -110,7 +111,8 @@ impl Binder<'_, '_> {
             windows.len() - 1
         });
         let calls = &mut windows[at].calls;
-        let same = calls.iter().find(|(_, other)| *other == call).map(|(slot, _)| *slot);
+        let same =
+            calls.iter().find(|(_, other)| !is_volatile && *other == call).map(|(slot, _)| *slot);
         calls.extend(same.is_none().then_some((fresh, call)));
         Ok(Expr::slot(same.unwrap_or(fresh), ty))
     }

@@ -104,8 +104,15 @@ impl<'a> Cx<'a> {
                     continue;
                 }
                 row.clear();
-                self.eval_all(call.order.iter().map(|key| &key.expr).chain(&call.args), &mut row)
-                    .await?;
+                self.eval_all(&call.args, &mut row).await?;
+                for key in &call.order {
+                    // A sort key that repeats an argument is that argument, even if it is volatile.
+                    row.push(match call.args.iter().position(|arg| arg.same_as(&key.expr)) {
+                        Some(at) => row[at].clone(),
+                        None => self.eval(&key.expr).await?,
+                    });
+                }
+                row.rotate_left(call.args.len());
                 let state: &mut State = &mut states[group * calls.len() + at];
                 match plain[at] {
                     true => state.accumulator.update(self.run.env, &row)?,

@@ -264,7 +264,9 @@ impl<'v> Inputs<'v> {
                 is_in_set(&value, &set.as_array().items, *rows)
             }
             Op::Array => Value::array(self.each(args, progress)?).checked()?,
-            Op::Row(shape) => Value::record(shape.clone(), self.each(args, progress)?).checked()?,
+            Op::Row(shape) | Op::WholeRow(shape) => {
+                Value::record(shape.clone(), self.each(args, progress)?).checked()?
+            }
             Op::Field(at) => match &*self.borrow(&args[0], progress)? {
                 Value::Record(record) => record.fields[*at].clone(),
                 _ => Value::Null,

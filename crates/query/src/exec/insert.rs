@@ -20,7 +20,7 @@ impl<'a> Cx<'a> {
     pub(super) async fn insert(self, input: &'a Node, insert: &'a Insert) -> Result<()> {
         let writer = Writer::new(self, &insert.rules);
         let (mut rows, mut row) = (self.open(input), Vec::with_capacity(insert.values.len()));
-        for _ in 0..if insert.on_conflict.is_some() { usize::MAX } else { ONE_BY_ONE } {
+        for _ in 0..if insert.may_batch { ONE_BY_ONE } else { usize::MAX } {
             if !rows.next().await? {
                 return Ok(());
             }
@@ -144,6 +144,15 @@ impl<'a> Cx<'a> {
         }
         let mut values = Vec::new();
         self.eval_all(update.assignments.iter().map(|(_, value)| value), &mut values).await?;
+        // A subquery among them may have run a CTE that wrote the row, and the first write stands.
+        let exprs = update.assignments.iter().map(|(_, value)| value).chain(&update.conditions);
+        if exprs.into_iter().any(Expr::may_wait) {
+            let look =
+                writer.modify(key, Sight::ByKey, RowLock::NoKeyUpdate, |_, _| Ok(Edit::Leave));
+            if let Modified::AlreadyWritten = look.await? {
+                return Ok(false);
+            }
+        }
         let decide = |old: &[Value], _| Ok(updated(old, &update.assignments, &values));
         let Modified::Updated { new, .. } =
             writer.modify(key, Sight::Latest, RowLock::NoKeyUpdate, decide).await?
@@ -182,7 +191,11 @@ impl<'a> Loader<'a> {
             let defaults = missing.map(|(at, _)| Ok((at, binder.default_value(table, at)?)));
             Ok((defaults.collect::<Result<_>>()?, binder.rules(table)?))
         };
-        let (defaults, rules) = bind::run(Lookups::new(env), bind).await?;
+        let (defaults, rules): (Vec<(usize, Expr)>, Rules) =
+            bind::run(Lookups::new(env), bind).await?;
+        if rules.names_relations() || defaults.iter().any(|(_, value)| value.names_relations()) {
+            env.load_relation_names().await?;
+        }
         let run = Run { statement: Some(statement), ..Run::bare(env) };
         let (batch, numbers) = Default::default();
         Ok(Self { run, rules, columns: columns.to_vec(), defaults, batch, numbers })

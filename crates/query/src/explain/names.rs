@@ -153,7 +153,7 @@ impl<'a> Names<'a> {
             Op::FieldOfEach(at) => format!("({})[:].f{}", arg(0), at + 1),
             Op::Subscript => format!("{}[{}]", arg(0), arg(1)),
             Op::Slice { .. } => call("SLICE"),
-            Op::Row(_) => call("ROW"),
+            Op::Row(_) | Op::WholeRow(_) => call("ROW"),
             Op::Case => call("CASE"),
             Op::Coalesce => call("COALESCE"),
             Op::Greatest => call("GREATEST"),

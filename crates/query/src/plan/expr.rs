@@ -76,7 +76,10 @@ pub enum Op {
         rows: bool,
     },
     Array,
+    /// A row constructor, which is compared field by field.
     Row(Shape),
+    /// All the columns of an item in FROM. It is compared as one value, in which NULLs are equal.
+    WholeRow(Shape),
     Field(usize),
     /// The array of one field of each record in an array.
     FieldOfEach(usize),
@@ -259,6 +262,16 @@ impl Expr {
                 part.kind,
                 Kind::Subquery(_) | Kind::Apply(Op::Session(_) | Op::NextValue(..), _)
             )
+        })
+    }
+
+    /// Whether computing it may turn a `regclass` into a name, or a name into one.
+    pub fn names_relations(&self) -> bool {
+        let is_relation = |expr: &Expr| expr.ty.element().unwrap_or(expr.ty) == Type::RegClass;
+        self.any(&mut |part| match &part.kind {
+            Kind::Apply(Op::Session(_) | Op::Compare(_), _) => false,
+            Kind::Apply(_, args) => is_relation(part) || args.iter().any(is_relation),
+            _ => false,
         })
     }
 

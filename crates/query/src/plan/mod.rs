@@ -28,6 +28,35 @@ pub struct Plan {
     pub slots: usize,
 }
 
+impl Plan {
+    /// Whether `test` holds for any operator.
+    pub fn has(&self, test: impl Fn(&Operator) -> bool) -> bool {
+        let mut trees = self.subqueries.iter().map(|subquery| &subquery.node).chain([&self.root]);
+        trees.any(|tree| tree.any(&mut |node| test(&node.operator)))
+    }
+
+    /// Visits every expression, apart from the rules of the tables that are written.
+    pub fn each_expr(&mut self, visit: &mut dyn FnMut(&mut Expr)) {
+        self.root.each_expr(visit);
+        self.outputs.iter_mut().for_each(&mut *visit);
+        for subquery in &mut self.subqueries {
+            subquery.node.each_expr(visit);
+            visit(&mut subquery.output);
+        }
+    }
+
+    /// See [`Expr::names_relations`].
+    pub fn names_relations(&mut self) -> bool {
+        let mut found = self.has(|operator| match operator {
+            Operator::Insert(insert) => insert.rules.names_relations(),
+            Operator::Change(change) => change.rules.names_relations(),
+            _ => false,
+        });
+        self.each_expr(&mut |expr| found |= expr.names_relations());
+        found
+    }
+}
+
 #[derive(Debug)]
 pub struct Subquery {
     pub kind: SubqueryKind,

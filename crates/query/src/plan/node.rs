@@ -56,7 +56,7 @@ pub enum Operator {
         ctes: Vec<Cte>,
     },
     CteScan(CteScan),
-    /// `FOR UPDATE` and its kin. The second input is the re-check: see [`Node::recheck`].
+    /// `FOR UPDATE` and its kin. The second input is the re-check: see `planner::recheck`.
     Lock(Vec<LockTarget>),
     Insert(Box<Insert>),
     /// UPDATE or DELETE. The second input is the re-check.
@@ -193,29 +193,6 @@ impl Node {
         });
         self.each_expr(&mut |expr| volatile |= expr.is_volatile());
         volatile
-    }
-
-    /// Read committed's re-check, for when a row that this tree emitted turns out to have been
-    /// updated. It is the tree with each table fixed at the row now in the frame, so it emits a
-    /// row only if the conditions still hold, and computes again what depends on `locked`.
-    pub fn recheck(&self, locked: &[Slot]) -> Node {
-        let below = |input: &Node| input.recheck(locked);
-        let is_affected = locked.iter().any(|slot| self.defines(*slot));
-        match &self.operator {
-            Operator::Filter(_) | Operator::Extend(_) | Operator::Join(_) if is_affected => {
-                Node::new(self.operator.clone(), self.inputs.iter().map(below).collect::<Vec<_>>())
-            }
-            Operator::Sort(_)
-            | Operator::Limit(_)
-            | Operator::Expand { .. }
-            | Operator::Lock(_)
-                if is_affected =>
-            {
-                below(&self.inputs[0])
-            }
-            Operator::With { ctes, .. } if is_affected => below(&self.inputs[ctes.len()]),
-            _ => Node::new(Operator::Current(self.row_slots()), []),
-        }
     }
 }
 

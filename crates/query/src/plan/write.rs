@@ -28,6 +28,8 @@ pub struct Insert {
     /// One for each column of the table.
     pub values: Vec<Expr>,
     pub on_conflict: Option<OnConflict>,
+    /// It may compute rows ahead of emitting them, since the statement can't tell.
+    pub may_batch: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -55,6 +57,12 @@ pub struct Change {
     pub assignments: Option<Vec<(usize, Expr)>>,
     /// The statement reads nothing but the one row that it names by key, so it needs no scan.
     pub by_key: bool,
+}
+
+impl Rules {
+    pub fn names_relations(&self) -> bool {
+        self.checks.iter().any(|(_, check)| check.names_relations())
+    }
 }
 
 impl Insert {

@@ -8,7 +8,7 @@ use baton_values::{Context, Result, Type, Value, Volatility};
 use crate::exec::eval_immutable;
 use crate::plan::{Expr, Kind, Op, make_set};
 
-pub(super) fn fold(context: &dyn Context, expr: &mut Expr) -> Result<()> {
+pub(crate) fn fold(context: &dyn Context, expr: &mut Expr) -> Result<()> {
     let Kind::Apply(op, args) = &mut expr.kind else { return Ok(()) };
     let simpler = match op {
         Op::And | Op::Or => fold_junction(context, args, *op == Op::Or)?,

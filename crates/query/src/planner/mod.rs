@@ -7,19 +7,24 @@
 //! The first pass (`prune`) folds constants and drops what nothing reads. The second moves
 //! conditions down to the scans, and picks their indexes (`path`) and the joins (`join`).
 
+mod batch;
 mod estimate;
 mod exists;
 mod fold;
 mod group;
+mod implication;
 mod join;
 mod path;
 mod prune;
 mod push;
+mod recheck;
 mod term;
 
 use baton_values::{Context, Result};
 
 use crate::plan::*;
+pub(crate) use fold::fold;
+pub(crate) use implication::implies;
 
 /// What the operators above would like of a node's rows.
 #[derive(Clone, Default)]
@@ -46,6 +51,7 @@ struct Planner<'a> {
 /// Fails if a constant can't be computed.
 pub(crate) fn plan(context: &dyn Context, plan: &mut Plan) -> Result<()> {
     prune::prune(context, plan)?;
+    batch::allow_batches(plan);
     let mut planner = Planner { subqueries: &plan.subqueries, joined: &mut plan.joined };
     plan.root = planner.plan_whole(plan.root.take());
     for at in (0..plan.subqueries.len()).rev() {
@@ -73,7 +79,7 @@ impl Planner<'_> {
         crate::with_stack(|| self.plan_operator(node, conditions, goal))
     }
 
-    fn plan_operator(&mut self, mut node: Node, conditions: Vec<Expr>, goal: &Goal) -> Planned {
+    fn plan_operator(&mut self, mut node: Node, mut conditions: Vec<Expr>, goal: &Goal) -> Planned {
         match &mut node.operator {
             Operator::Filter(own) => {
                 let mut all = std::mem::take(own);
@@ -84,10 +90,12 @@ impl Planner<'_> {
             Operator::Join(_) => return self.plan_join(node, conditions, goal),
             Operator::Lock(targets) => {
                 let keys: Vec<_> = targets.iter().map(|target| target.row.key()).collect();
-                node.inputs.push(node.inputs[0].recheck(&keys));
+                let narrowing = conditions.extract_if(.., |it| push::narrows_lock(it)).collect();
+                node.inputs[0] = node.inputs[0].take().filter(narrowing);
+                node.inputs.push(recheck::recheck(&node.inputs[0], &keys));
             }
             Operator::Change(change) => {
-                node.inputs.push(node.inputs[0].recheck(&[change.old.key()]))
+                node.inputs.push(recheck::recheck(&node.inputs[0], &[change.old.key()]))
             }
             Operator::Aggregate { keys, calls, .. } if keys.is_empty() => {
                 if let Some(extremes) = group::extremes(&node.inputs[0], calls) {

@@ -4,8 +4,8 @@ use baton_catalog::{Index, IndexPart, IndexState};
 use baton_values::SortOrder;
 
 use super::estimate::{Estimate, TABLE_ROWS};
-use super::term::{Term, implies, term};
-use super::{Goal, Planned, Planner, filter};
+use super::term::{Term, term};
+use super::{Goal, Planned, Planner, filter, implies};
 use crate::plan::*;
 
 /// What a row costs when it is fetched through a secondary index, against 1 in a scan.

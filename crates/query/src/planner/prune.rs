@@ -7,6 +7,7 @@
 use baton_values::{Context, Result, Type};
 
 use super::fold::fold;
+use super::recheck::each_optional_key;
 use crate::plan::*;
 
 struct Pruner<'a> {
@@ -68,6 +69,9 @@ impl Pruner<'_> {
 
     /// True if `node` has been replaced by another.
     fn simplify(&mut self, node: &mut Node) -> Result<bool> {
+        if let Operator::Lock(_) | Operator::Change(_) = node.operator {
+            each_optional_key(&node.inputs[0], &mut |key| self.is_read[key.0] = true);
+        }
         match &mut node.operator {
             Operator::Scan(scan) => {
                 scan.wanted = scan.row.all().map(|slot| self.is_read[slot.0]).collect();

@@ -36,6 +36,18 @@ pub(super) fn through(node: &Node, conditions: Vec<Expr>) -> (Vec<Vec<Expr>>, Ve
     (passed, kept)
 }
 
+/// Whether a condition outside a locking subquery keeps the rows that fail it from being locked.
+/// As in PostgreSQL, it does unless it is volatile or has a subquery that is more than one value.
+pub(super) fn narrows_lock(condition: &Expr) -> bool {
+    let is_subquery = |expr: &Expr| matches!(expr.kind, Kind::Subquery(_));
+    let stays = condition.any(&mut |part| match &part.kind {
+        Kind::Subquery(used) => !used.outer.is_empty(),
+        Kind::Apply(Op::InSet { .. } | Op::Quantified { .. }, args) => is_subquery(&args[1]),
+        _ => false,
+    });
+    !stays && !condition.is_volatile()
+}
+
 /// `expr` as the node's main input can compute it, if filtering by it there loses no row.
 fn below(node: &Node, expr: &Expr) -> Option<Expr> {
     let reads_only = |keys: &[Expr]| {

@@ -1,6 +1,6 @@
 //! What one condition says about one part of an index, and about NULLs.
 
-use baton_values::{Comparison, Function, Interval, Type, Value};
+use baton_values::{Comparison, Function, LOCAL_TIME_BOUND, Type, Value};
 
 use crate::plan::{Expr, Kind, Op};
 
@@ -33,12 +33,10 @@ pub(super) fn term<'e>(
     let restricts = |part, value| is_part(part) && is_fixed(value);
     match (op, &args[..]) {
         (Op::Compare(comparison), [cast, value]) if is_zoned(cast, is_part) && is_fixed(value) => {
-            use Comparison::*;
-            let from = shifted(value, "-").filter(|_| matches!(comparison, Eq | Gt | Ge));
-            Some(Term::Within(
-                from,
-                shifted(value, "+").filter(|_| matches!(comparison, Eq | Lt | Le)),
-            ))
+            local_times(*comparison, value)
+        }
+        (Op::Compare(comparison), [value, cast]) if is_zoned(cast, is_part) && is_fixed(value) => {
+            local_times(comparison.flipped(), value)
         }
         (Op::Compare(comparison), [left, right]) => {
             let (value, flipped) = match restricts(left, right) {
@@ -113,12 +111,17 @@ fn is_zoned(expr: &Expr, is_part: &impl Fn(&Expr) -> bool) -> bool {
         if (cast.from, cast.to) == (Type::Timestamp, Type::Timestamptz) && is_part(&args[0]))
 }
 
-/// A `timestamptz` moved by more than any time zone is from UTC.
-fn shifted(time: &Expr, sign: &str) -> Option<Expr> {
-    let margin = Interval { months: 0, days: 0, micros: 16 * 3_600_000_000 };
-    let function = Function::operator(sign, &[Type::Timestamp, Type::Interval]).ok()?;
-    let args = vec![time.clone(), Expr::constant(margin, Type::Interval)];
-    Some(Expr::apply(Op::Call(Box::new(function)), args, Type::Timestamp))
+/// The `timestamp`s that may compare so with the `timestamptz` `moment`. Where clocks change, local
+/// times are out of order, so the condition must still be tested.
+fn local_times<'e>(comparison: Comparison, moment: &Expr) -> Option<Term<'e>> {
+    use Comparison::*;
+    let bound = |is_upper: bool| {
+        let function = Function::scalar(LOCAL_TIME_BOUND, &[Type::Timestamptz, Type::Bool]).ok()?;
+        let args = vec![moment.clone(), Expr::constant(is_upper, Type::Bool)];
+        Some(Expr::apply(Op::Call(Box::new(function)), args, Type::Timestamp))
+    };
+    let from = bound(false).filter(|_| matches!(comparison, Eq | Gt | Ge));
+    Some(Term::Within(from, bound(true).filter(|_| matches!(comparison, Eq | Lt | Le))))
 }
 
 /// Whether `condition` can't be true while the values that `is_null` knows are NULL.
@@ -138,44 +141,12 @@ pub(super) fn rejects_null(condition: &Expr, is_null: &impl Fn(&Expr) -> bool) -
     }
 }
 
-fn gives_null(expr: &Expr, is_null: &impl Fn(&Expr) -> bool) -> bool {
+/// Whether `expr` is NULL while the values that `is_null` knows are.
+pub(super) fn gives_null(expr: &Expr, is_null: &impl Fn(&Expr) -> bool) -> bool {
     let is_strict = match &expr.kind {
         Kind::Apply(Op::Call(function), _) => function.strict,
         Kind::Apply(op, _) => matches!(op, Op::Cast(_) | Op::Fit(..) | Op::Compare(_) | Op::Not),
         _ => false,
     };
     is_null(expr) || is_strict && expr.args().iter().any(|arg| gives_null(arg, is_null))
-}
-
-/// Whether every row that passes `conditions` passes `predicate`. It may fail to notice.
-pub(super) fn implies(conditions: &[Expr], predicate: &Expr) -> bool {
-    if conditions.iter().any(|condition| condition.same_as(predicate)) {
-        return true;
-    }
-    let Kind::Apply(op, args) = &predicate.kind else { return false };
-    match (op, &args[..]) {
-        (Op::Or, _) => args.iter().any(|alternative| implies(conditions, alternative)),
-        (Op::Not, [Expr { kind: Kind::Apply(Op::IsNull, tested), .. }]) => conditions
-            .iter()
-            .any(|condition| rejects_null(condition, &|expr| expr.same_as(&tested[0]))),
-        (_, [subject, other]) => conditions.iter().any(|condition| {
-            let is_constant = |expr: &Expr| expr.as_constant().is_some();
-            let Some(Term::Equal(value)) =
-                term(condition, &|expr| expr.same_as(subject), &is_constant)
-            else {
-                return false;
-            };
-            match (op, value.as_constant(), other.as_constant()) {
-                (_, Some(Value::Null), _) | (_, _, Some(Value::Null)) => false,
-                (Op::Compare(comparison), Some(value), Some(other)) => {
-                    comparison.holds(value.cmp(other))
-                }
-                (Op::InSet { rows: false }, Some(value), Some(set)) => {
-                    set.as_array().items.contains(value)
-                }
-                _ => false,
-            }
-        }),
-        _ => false,
-    }
 }

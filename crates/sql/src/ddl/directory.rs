@@ -165,6 +165,7 @@ pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Resu
             if let Err(error) = definition.insert(at, label) {
                 return skip_or_fail(env, skip, error);
             }
+            env.new_labels.borrow_mut().push((oid, definition.labels[at].0));
             // A statement that has the old labels must not meet a row with the new one.
             change_relations(
                 env,

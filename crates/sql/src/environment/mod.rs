@@ -70,6 +70,8 @@ pub(crate) struct Environment {
     /// The point of view of the last statement, if that only read, and nothing has been done or
     /// received since it started.
     pub last_read: RefCell<Option<Statement>>,
+    /// The enum and the position of each label that the transaction has added.
+    pub new_labels: RefCell<Vec<(Oid, i64)>>,
     applied: RefCell<Option<Rc<Values>>>,
     listing: RefCell<Option<Rc<Listing>>>,
     /// It was read at the transaction's one snapshot. `pg_dump` sends thousands of queries so.
@@ -131,6 +133,7 @@ impl Environment {
             applied,
             listing,
             listing_lasts: Cell::new(false),
+            new_labels: RefCell::default(),
         })
     }
 
@@ -144,6 +147,7 @@ impl Environment {
     pub fn end(&self) {
         self.access.set_transaction(None);
         self.deferred.clear();
+        self.new_labels.take();
         self.listing.take();
         self.last_read.take();
     }
@@ -285,6 +289,10 @@ impl Context for Environment {
         Some(self.access.directory().enum_type(oid)?.definition.clone())
     }
 
+    fn is_label_uncommitted(&self, oid: Oid, position: i64) -> bool {
+        self.new_labels.borrow().contains(&(oid, position))
+    }
+
     fn object_name(&self, alias: Type, oid: Oid) -> Option<String> {
         let names = Names::new(&self.access);
         if alias != Type::RegClass {
@@ -351,6 +359,10 @@ impl baton_query::Environment for Environment {
             }
             _ => system::rows(self, relation.oid).boxed_local(),
         }
+    }
+
+    fn load_relation_names(&self) -> LocalBoxFuture<'_, Result<()>> {
+        async move { self.listing().await.map(drop) }.boxed_local()
     }
 
     fn memory(&self) -> &MemoryPool {

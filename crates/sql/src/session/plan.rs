@@ -59,6 +59,7 @@ impl Plan {
         };
         let is_regclass = |ty: Type| ty.element().unwrap_or(ty) == Type::RegClass;
         let names_relations = query.mentions_regclass
+            || prepared.names_relations()
             || prepared.parameters().iter().copied().any(is_regclass)
             || prepared.columns().unwrap_or_default().iter().any(|column| is_regclass(column.ty))
             || prepared.relations().iter().any(|relation| match relation {

@@ -111,7 +111,8 @@ fn an_open_transaction_sees_new_schemas_types_and_labels() {
     with_two(1, async |_, a, b| {
         a.run("CREATE TYPE e AS ENUM ('old'); CREATE TABLE t (v e)").await;
         b.run("PREPARE q AS TABLE t; COMMIT; BEGIN; SELECT 1").await;
-        a.run("ALTER TYPE e ADD VALUE 'new'; INSERT INTO t VALUES ('new')").await;
+        a.run("ALTER TYPE e ADD VALUE 'new'").await;
+        a.run("INSERT INTO t VALUES ('new')").await;
         assert_eq!(b.ask("EXECUTE q").await, "new, SELECT 1");
         a.run("CREATE SCHEMA s; CREATE TYPE s.e AS ENUM ('x')").await;
         assert_eq!(b.ask("SELECT 'x'::s.e").await, "x, SELECT 1");

@@ -251,3 +251,43 @@ fn an_upsert_fails_on_a_row_that_is_newer_than_its_entry_and_the_snapshot() {
         assert_eq!(beside.answer().await, "ERROR:  40001");
     });
 }
+
+#[test]
+fn a_lateral_subquery_is_computed_again() {
+    check(
+        RAISE,
+        "SELECT id FROM t, LATERAL (SELECT 21 - v AS free) f WHERE free > 10 FOR UPDATE",
+        "SELECT 0",
+    );
+    check(
+        RAISE,
+        "SELECT x FROM t LEFT JOIN LATERAL (VALUES (v + 1)) f (x) ON v > 10 WHERE id = 1 FOR UPDATE OF t",
+        "12, SELECT 1",
+    );
+    check(
+        RAISE,
+        "SELECT id FROM t, LATERAL (SELECT FROM u WHERE u.v = t.v) f FOR UPDATE OF t",
+        "2, SELECT 1",
+    );
+}
+
+#[test]
+fn a_lateral_subquery_that_had_no_row_still_has_none() {
+    check(
+        RAISE,
+        "SELECT x FROM t LEFT JOIN LATERAL (SELECT t.v AS x FROM u WHERE coalesce(u.v, 0) < t.v - 5) f ON true
+         WHERE id = 1 FOR UPDATE OF t",
+        "NULL, SELECT 1",
+    );
+}
+
+#[test]
+fn a_condition_outside_a_locking_subquery_narrows_what_it_locks() {
+    baton_simhost::run(1, async {
+        let [mut a, mut b, _] = sessions().await;
+        a.run("BEGIN; SELECT FROM (SELECT * FROM t FOR UPDATE) j WHERE id = 1").await;
+        let free = b.ask("SELECT id FROM t FOR UPDATE SKIP LOCKED").await;
+        assert_eq!(free, "2, SELECT 1");
+    });
+    check(RAISE, "SELECT id FROM (SELECT * FROM t FOR UPDATE) j WHERE v = 10", "SELECT 0");
+}

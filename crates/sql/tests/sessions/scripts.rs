@@ -139,6 +139,7 @@ scripts!(
     enums_and_schemas,
     indexes,
     privileges,
+    query_evaluation,
     query_expressions,
     query_foreign_keys,
     query_grouping,
