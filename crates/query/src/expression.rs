@@ -45,7 +45,10 @@ impl Expression {
         target: Option<(Type, Typmod)>,
     ) -> Result<Self> {
         let bind = |binder: &mut Binder| binder.stand_alone(table, expr, purpose, target);
-        let bound = bind::run(Lookups::new(env), bind).await?;
+        Self::ready(env, bind::run(Lookups::new(env), bind).await?).await
+    }
+
+    async fn ready(env: &dyn Environment, bound: Expr) -> Result<Self> {
         if bound.names_relations() {
             env.load_relation_names().await?;
         }
@@ -79,7 +82,7 @@ impl Expression {
         target: Option<(Type, Typmod)>,
     ) -> Result<Self> {
         let bind = |binder: &mut Binder| binder.stored_alone(table, sql, purpose, target);
-        bind::run(Lookups::new(env), bind).await.map(Self)
+        Self::ready(env, bind::run(Lookups::new(env), bind).await?).await
     }
 
     pub fn is_null(&self) -> bool {
