@@ -6,6 +6,7 @@ use std::fmt;
 use anyhow::Context;
 use bytes::{Bytes, BytesMut};
 use futures::{SinkExt, TryStreamExt};
+use lazy_regex::regex;
 use tokio_postgres::config::Host;
 use tokio_postgres::types::{Format, FromSql, IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
@@ -126,6 +127,14 @@ impl Answer {
         }
     }
 
+    pub fn sorted(&self) -> Answer {
+        let mut answer = self.clone();
+        if let Answer::Success(success) = &mut answer {
+            success.rows.sort();
+        }
+        answer
+    }
+
     /// Shows the part of this answer that sets it apart from `other`.
     pub fn contrast(&self, other: &Answer) -> String {
         let (Answer::Success(own), Answer::Success(other)) = (self, other) else {
@@ -194,6 +203,9 @@ impl Connection {
                         .rows
                         .push((0..row.len()).map(|at| row.get(at).map(Into::into)).collect());
                 }
+                SimpleQueryMessage::RowDescription(columns) => {
+                    success.description = columns.iter().map(|it| it.name().into()).collect();
+                }
                 SimpleQueryMessage::CommandComplete(count) => success.count = count,
                 _ => {}
             }
@@ -243,18 +255,16 @@ impl Connection {
         let outcome = match (&statement.parameters, &statement.input) {
             (Some(values), _) => self.extended(sql, values).await,
             (_, Some(input)) => self.copy_in(sql, input).await,
-            _ if sql.starts_with("COPY (") => self.copy_out(sql).await,
+            _ if regex!(r"(?is)^copy\b.*\bto\s+stdout\b").is_match(sql) => self.copy_out(sql).await,
             // Plans are each server's own.
-            _ if sql.starts_with("EXPLAIN") => self.simple(sql).await.map(|_| Success::default()),
+            _ if regex!("(?i)^explain").is_match(sql) => {
+                self.simple(sql).await.map(|_| Success::default())
+            }
             _ => self.simple(sql).await,
         };
         match outcome {
-            Ok(mut success) => {
-                if !statement.is_ordered {
-                    success.rows.sort();
-                }
-                Ok(Answer::Success(success))
-            }
+            Ok(success) if statement.is_ordered => Ok(Answer::Success(success)),
+            Ok(success) => Ok(Answer::Success(success).sorted()),
             Err(error) => match error.as_db_error() {
                 Some(said) => Ok(Answer::Error {
                     state: said.code().code().into(),

@@ -1,6 +1,6 @@
 //! Compares Baton's answers and speed with PostgreSQL's, and fuzzes its SQL.
 //!
-//! Each command works in schemas of its own, named `compare_...`, which it drops and makes anew.
+//! Each command but `regress` works in schemas of its own, named `compare_...`, which it drops and makes anew.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -11,7 +11,9 @@ mod differences;
 mod fuzz;
 mod generate;
 mod greed;
+mod positions;
 mod races;
+mod regress;
 mod schedule;
 mod suites;
 mod timing;
@@ -25,10 +27,14 @@ enum Command {
     Answers(answers::Options),
     /// Calls each of PostgreSQL's functions, operators and casts with awkward arguments.
     Calls(calls::Options),
+    /// Puts every kind of expression in every position, whether or not it is allowed there.
+    Positions(positions::Options),
     /// Interleaves generated transactions, and compares who waits and what each one gets.
     Races(races::Options),
     /// Runs Hermitage, PostgreSQL's isolation specs and sqllogictest from a folder.
     Suites(suites::Options),
+    /// Runs PostgreSQL's regression SQL from a folder, on two empty databases.
+    Regress(regress::Options),
     /// Sends damaged and oversized statements, and reports any that is not answered in good order.
     Fuzz(fuzz::Options),
     /// Asks for far more memory than a node has, from many sessions at once.
@@ -42,8 +48,10 @@ async fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Answers(options) => answers::run(&options).await,
         Command::Calls(options) => calls::run(&options).await,
+        Command::Positions(options) => positions::run(&options).await,
         Command::Races(options) => races::run(&options).await,
         Command::Suites(options) => suites::run(&options).await,
+        Command::Regress(options) => regress::run(&options).await,
         Command::Fuzz(options) => fuzz::run(&options).await,
         Command::Greed(options) => greed::run(&options).await,
         Command::Timing(options) => timing::run(&options).await,

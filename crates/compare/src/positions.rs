@@ -1,0 +1,82 @@
+//! Puts every kind of expression in every position, whether or not SQL allows it there.
+//!
+//! Baton must answer each statement without an internal error. It must refuse what PostgreSQL
+//! refuses, and otherwise give the same rows or `0A000`. A statement with several faults may
+//! report any of them.
+
+use anyhow::ensure;
+use fastrand::Rng;
+use itertools::{Itertools, iproduct};
+
+use crate::client::{Answer, Connection, Servers};
+use crate::differences::Differences;
+use crate::generate::Statement;
+
+/// Five lists, each under a heading. In a position, `@` stands for the expression.
+const LISTS: &str = include_str!("positions.txt");
+const SCHEMA: &str = "compare_positions";
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    servers: Servers,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How many statements to add, in which positions are nested at random.
+    #[arg(long, default_value_t = 20_000)]
+    nested: usize,
+    /// How many differences of each kind to print.
+    #[arg(long, default_value_t = 10)]
+    show: usize,
+}
+
+async fn trial(server: &Connection, sql: &str) -> anyhow::Result<Answer> {
+    let input = sql.starts_with("COPY").then(|| "3\t3\tx\t{}\t1\n".into());
+    server.must("BEGIN").await?;
+    let answer = server.ask(&Statement { input, ..Statement::plain(sql.into()) }).await?;
+    server.must("ROLLBACK").await.map(|_| answer)
+}
+
+pub async fn run(options: &Options) -> anyhow::Result<()> {
+    let lists = LISTS.split("\n\n").map(|list| list.lines().skip(1).collect_vec());
+    let [tables, expressions, adapters, inner, outer] = lists.collect_array().expect("five lists");
+    let adapted = iproduct!(&adapters, &expressions).map(|(adapter, it)| adapter.replace('@', it));
+    let adapted = adapted.collect_vec();
+    let selected = inner.iter().map(|position| format!("SELECT {position} FROM t"));
+    let positions = outer.iter().map(|position| (*position).to_owned()).chain(selected);
+    let all = iproduct!(positions, &adapted).map(|(position, it)| position.replace('@', it));
+    let mut random = Rng::with_seed(options.seed);
+    let nested = (0..options.nested).map(|_| {
+        let lists = [&outer, &adapters, &inner, &adapters, &expressions];
+        let parts = lists.into_iter().map(|list| list[random.usize(..list.len())]);
+        parts.fold("@".to_owned(), |text, part| text.replace('@', part))
+    });
+
+    let baton = Connection::open(&options.servers.baton, SCHEMA).await?;
+    let postgres = Connection::open(&options.servers.postgres, SCHEMA).await?;
+    for (server, sql) in iproduct!([&baton, &postgres], &tables) {
+        server.must(sql).await?;
+    }
+    let (mut differences, mut sent, mut accepted) = (Differences::default(), 0, 0);
+    for sql in all.chain(nested) {
+        let (actual, expected) = tokio::try_join!(trial(&baton, &sql), trial(&postgres, &sql))?;
+        let is_fair = match (actual.state(), expected.state()) {
+            (state, _) if state.starts_with("XX") => false,
+            // A table's OID is each server's own.
+            ("success", "success") if sql.contains("tableoid") => true,
+            ("success", _) => actual == expected,
+            (state, "success") => state == "0A000",
+            _ => true,
+        };
+        if !is_fair {
+            differences.add(&sql, &expected, &actual);
+        }
+        (sent, accepted) = (sent + 1, accepted + usize::from(actual.state() == "success"));
+    }
+    baton.close(SCHEMA).await?;
+    postgres.close(SCHEMA).await?;
+    let differing = differences.print(options.show);
+    println!("{sent} statements, of which {accepted} succeeded, and {differing} differed");
+    ensure!(differing == 0, "the servers disagree");
+    Ok(())
+}

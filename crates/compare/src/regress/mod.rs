@@ -1,0 +1,225 @@
+//! Runs PostgreSQL's regression SQL, which is not part of this repository, on both servers.
+//!
+//! The two databases are kept alike, so that one difference doesn't cause others. A statement that
+//! Baton refuses with `0A000` never reaches PostgreSQL, and one that fails only in Baton is taken
+//! back there. Temporary tables, which Baton lacks, become ordinary ones until the end of their file.
+
+mod script;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use itertools::Itertools;
+use lazy_regex::regex;
+use tokio_postgres::Config;
+
+use crate::client::{Answer, Connection, Servers};
+use crate::differences::Differences;
+use crate::generate::Statement;
+
+/// The zone is the one that the suite is written for.
+const SETTINGS: &str = "-c timezone=America/Los_Angeles -c statement_timeout=60s";
+
+/// The statements that may differ, with the reasons.
+const EXCUSED: &str = include_str!("excused.txt");
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Both databases must be empty, and are left full.
+    #[command(flatten)]
+    servers: Servers,
+    /// `src/test/regress` of PostgreSQL 15.18's source.
+    folder: PathBuf,
+    /// The tests to run. The default is all of `parallel_schedule`. Most need `test_setup`.
+    tests: Vec<String>,
+    /// Also print the statements that are refused or excused.
+    #[arg(long)]
+    verbose: bool,
+}
+
+/// A session on each server.
+struct Pair {
+    baton: Connection,
+    postgres: Connection,
+}
+
+impl Pair {
+    async fn connect(servers: &Servers) -> anyhow::Result<Pair> {
+        let connect = async |server: &Config| {
+            Connection::join(server.clone().options(SETTINGS), "\"$user\", public").await
+        };
+        Ok(Pair {
+            baton: connect(&servers.baton).await?,
+            postgres: connect(&servers.postgres).await?,
+        })
+    }
+
+    async fn both(&self, sql: &str) -> anyhow::Result<()> {
+        let statement = Statement::plain(sql.into());
+        self.baton.ask(&statement).await?;
+        self.postgres.ask(&statement).await.map(drop)
+    }
+
+    /// PostgreSQL's answer and Baton's, unless Baton lacks something that the statement uses.
+    async fn ask(&self, statement: &Statement) -> anyhow::Result<Result<[Answer; 2], Answer>> {
+        let postgres = async |sql: &str| self.postgres.ask(&Statement::plain(sql.into())).await;
+        let steers_transaction = regex!(
+            r"(?i)^(begin|start|commit|end|rollback|abort|savepoint|release|prepare transaction|set transaction|set\s+(local\s+)?transaction_)"
+        );
+        let is_guarded = !steers_transaction.is_match(&statement.sql);
+        let place = if is_guarded { Some(postgres("SAVEPOINT regress").await?) } else { None };
+        let in_transaction = matches!(place, Some(Answer::Success(_)));
+        if in_transaction {
+            self.baton.ask(&Statement::plain("SAVEPOINT regress".into())).await?;
+        }
+        let actual = self.baton.ask(statement).await?;
+        let undo = "ROLLBACK TO regress; RELEASE regress";
+        if actual.state() == "0A000" {
+            if in_transaction {
+                self.both(undo).await?;
+            } else if regex!(r"(?i)^prepare transaction").is_match(&statement.sql) {
+                self.both("ROLLBACK").await?;
+            }
+            return Ok(Err(actual));
+        }
+        let has_failed = matches!(actual, Answer::Error { .. });
+        let stands_alone = regex!(
+            r"(?is)^(vacuum|lock|declare|discard)|\bconcurrently\b|^reindex.*\b(schema|database|system)\b"
+        );
+        let is_trial = has_failed
+            && place.is_some_and(|place| place.state() == "25P01")
+            && !stands_alone.is_match(&statement.sql);
+        if is_trial {
+            postgres("BEGIN").await?;
+        }
+        let mut expected = self.postgres.ask(statement).await?;
+        if is_trial {
+            if let late @ Answer::Error { .. } = postgres("SET CONSTRAINTS ALL IMMEDIATE").await?
+                && matches!(expected, Answer::Success(_))
+            {
+                expected = late;
+            }
+            postgres("ROLLBACK").await?;
+        } else if in_transaction {
+            // An error that both gave stays, as the script expects.
+            self.both(if expected.state() == actual.state() { "RELEASE regress" } else { undo })
+                .await?;
+        }
+        Ok(Ok([expected, actual]))
+    }
+}
+
+/// Whether the answer tells of the server's catalog, clock or luck, and so is each server's own.
+fn is_about_server(sql: &str) -> bool {
+    regex!(r"(?i)\bpg_(?:[a-su-z]|t[^y]|type\b)|\binformation_schema\b|\b(random|gen_random_uuid|version|txid_\w+)\(|^(explain|show all)\b")
+        .is_match(&sql.replace("pg_catalog.", ""))
+}
+
+fn excuse(test: &str, line: usize) -> Option<&'static str> {
+    let mut reason = "";
+    for entry in EXCUSED.lines() {
+        match entry.split_whitespace().collect_vec()[..] {
+            ["#", ..] => reason = &entry[2..],
+            [name, ref lines @ ..] if name == test && lines.contains(&&*line.to_string()) => {
+                return Some(reason);
+            }
+            _ => {}
+        }
+    }
+    None
+}
+
+pub async fn run(options: &Options) -> anyhow::Result<()> {
+    let folder = options.folder.canonicalize()?;
+    let schedule = std::fs::read_to_string(folder.join("parallel_schedule"))?;
+    let scheduled = schedule.lines().filter_map(|line| line.strip_prefix("test:"));
+    let mut tests = scheduled.flat_map(str::split_whitespace).collect_vec();
+    tests.retain(|test| options.tests.is_empty() || options.tests.iter().any(|it| it == test));
+    let (mut counts, mut differences) = (BTreeMap::<&str, usize>::new(), Differences::default());
+    for test in tests {
+        let text = std::fs::read(folder.join(format!("sql/{test}.sql")))?;
+        let (mut pair, mut temporary) = (Pair::connect(&options.servers).await?, Vec::new());
+        for (line, mut statement) in script::statements(&String::from_utf8_lossy(&text), &folder) {
+            let creation = regex!(
+                r"(?i)^(create\s+(?:or replace\s+)?)temp(?:orary)?\s+(table|view|sequence)\s+(\w+)"
+            );
+            let dropping = creation
+                .captures(&statement.sql)
+                .map(|it| format!("DROP {} {} CASCADE", &it[2], &it[3]));
+            statement.sql = creation.replace(&statement.sql, "$1$2 $3").into();
+            statement.is_ordered = true;
+            let subject = format!("{test} {line}: {}", statement.sql);
+            let verdict = match pair.ask(&statement).await {
+                Err(error) => {
+                    println!("{subject}\n  {error:#}\n");
+                    pair =
+                        Pair::connect(&options.servers).await.context("after a lost connection")?;
+                    LOST
+                }
+                Ok(Err(refusal)) => {
+                    if options.verbose {
+                        println!("{test} {line}: {refusal}");
+                    }
+                    "are refused with 0A000"
+                }
+                Ok(Ok([expected, actual])) => {
+                    temporary.extend(dropping.filter(|_| actual.state() == "success"));
+                    let verdict = judge(&statement.sql, &expected, &actual);
+                    let verdict = verdict.or_else(|| excuse(test, line));
+                    if verdict.is_none() {
+                        differences.add(&subject, &expected, &actual);
+                    } else if options.verbose && expected != actual {
+                        println!(
+                            "{subject}\n  {}\n  {}\n",
+                            expected.contrast(&actual),
+                            actual.contrast(&expected)
+                        );
+                    }
+                    verdict.unwrap_or("differ")
+                }
+            };
+            *counts.entry(verdict).or_default() += 1;
+        }
+        for sql in ["ROLLBACK", "RESET SESSION AUTHORIZATION"]
+            .into_iter()
+            .chain(temporary.iter().map(String::as_str))
+        {
+            pair.both(sql).await?;
+        }
+    }
+    let differing = differences.print(usize::MAX);
+    println!("Of {} statements:", counts.values().sum::<usize>());
+    counts
+        .iter()
+        .sorted_by_key(|(_, count)| usize::MAX - **count)
+        .for_each(|(verdict, count)| println!("{count:7} {verdict}"));
+    ensure!(differing == 0 && !counts.contains_key(LOST), "the servers disagree");
+    Ok(())
+}
+
+const LOST: &str = "lost their connection";
+
+/// `None` if the answers differ for no reason that the statement shows.
+fn judge(sql: &str, expected: &Answer, actual: &Answer) -> Option<&'static str> {
+    let is_sorted = regex!(r"(?is)\border\s+by\b").is_match(&outermost(sql));
+    match (expected, actual) {
+        (Answer::Error { .. }, _) if expected == actual => Some("fail alike"),
+        _ if expected == actual || !is_sorted && expected.sorted() == actual.sorted() => {
+            Some("succeed alike")
+        }
+        _ if actual.state().starts_with("XX") => None,
+        _ if actual.state() == "42601" => None,
+        _ => is_about_server(sql).then_some("differ, and tell of the server itself"),
+    }
+}
+
+/// The text that is outside all parentheses.
+fn outermost(sql: &str) -> String {
+    let mut depth = 0;
+    let outside = sql.chars().filter(|c| {
+        depth += i32::from(*c == '(') - i32::from(*c == ')');
+        depth == 0
+    });
+    outside.collect()
+}
