@@ -6,6 +6,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::path::Path;
 use std::time::Duration;
 
 use baton_model::heap;
@@ -63,14 +64,34 @@ const HUGE_PAGE: usize = 2 << 20;
 const MOST_AHEAD: usize = 64 << 20;
 const PERIOD: Duration = Duration::from_millis(25);
 
-/// The memory that this process may use: the least of the machine's, its container's and `ulimit -d`.
+/// The memory that this process may use: the least of the machine's, its cgroups' and `ulimit -d`.
 pub fn available() -> u64 {
     let info = rustix::system::sysinfo();
     let machine = info.totalram * u64::from(info.mem_unit);
-    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
+    let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits =
-        [container.and_then(|text| text.trim().parse().ok()), getrlimit(Resource::Data).current];
+        [cgroup_limit(Path::new("/sys/fs/cgroup"), &membership), getrlimit(Resource::Data).current];
     limits.into_iter().flatten().fold(machine, u64::min)
+}
+
+/// The lowest limit on the process's cgroup or any above it, such as a unit's `MemoryMax` or its
+/// slice's. A container may see only the top of its own path, as the root.
+fn cgroup_limit(mount: &Path, membership: &str) -> Option<u64> {
+    let lowest = |line: &str| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
+        let (root, file) = match controllers {
+            "" => (mount.to_owned(), "memory.max"),
+            v1 if v1.split(',').any(|name| name == "memory") => {
+                (mount.join(v1), "memory.limit_in_bytes")
+            }
+            _ => return None,
+        };
+        let limit = |group: &Path| {
+            std::fs::read_to_string(root.join(group).join(file)).ok()?.trim().parse().ok()
+        };
+        Path::new(path.trim_start_matches('/')).ancestors().filter_map(limit).min()
+    };
+    membership.lines().filter_map(lowest).min()
 }
 
 /// Prepares the heap for a cache that will grow to `cache_bytes`. Call it before any thread starts.
@@ -114,4 +135,36 @@ fn fault_in(address: usize) {
     // SAFETY: this advice changes no byte and no mapping, whoever is using the range. Where nothing
     // is mapped, or the kernel is too old, it fails, and the page is faulted in on first use.
     let _ = unsafe { madvise(page, HUGE_PAGE, Advice::LinuxPopulateWrite) };
+}
+
+#[cfg(test)]
+mod tests {
+    fn limit(files: &[(&str, &str)], membership: &str) -> Option<u64> {
+        let mount = tempfile::tempdir().unwrap();
+        for (path, text) in files {
+            let path = mount.path().join(path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, format!("{text}\n")).unwrap();
+        }
+        super::cgroup_limit(mount.path(), membership)
+    }
+
+    #[test]
+    fn the_lowest_limit_on_the_way_to_the_root_counts() {
+        let unit = "0::/system.slice/baton.service\n";
+        let files = |slice, service| {
+            [("system.slice/memory.max", slice), ("system.slice/baton.service/memory.max", service)]
+        };
+        assert_eq!(limit(&files("max", "700"), unit), Some(700));
+        assert_eq!(limit(&files("500", "700"), unit), Some(500));
+        assert_eq!(limit(&files("max", "max"), unit), None);
+        assert_eq!(limit(&[("memory.max", "300")], "0::/\n"), Some(300));
+    }
+
+    #[test]
+    fn version_one_counts_on_a_host_and_in_a_container() {
+        let membership = "5:cpu,cpuacct:/other\n4:memory:/docker/1\n0::/\n";
+        assert_eq!(limit(&[("memory/docker/1/memory.limit_in_bytes", "9")], membership), Some(9));
+        assert_eq!(limit(&[("memory/memory.limit_in_bytes", "8")], membership), Some(8));
+    }
 }

@@ -85,6 +85,9 @@ fn configure(options: Options) -> Result<Config> {
     config.http = options.http;
     config.first_password = options::variable(options::PASSWORD);
     config.cache.capacity_bytes = options.cache.unwrap_or_else(|| memory::available() / 4) as usize;
+    config
+        .cache
+        .fit_logs_to((memory::available() as usize).saturating_sub(config.cache.capacity_bytes));
     config.clients.tls = tls;
     config.clients.allow_plain = options.allow_plain;
     Ok(config)

@@ -61,6 +61,9 @@ impl Cache {
             self.refuse_on_full_disk()?;
             self.durable(lsn).await?;
         }
+        if self.is_log_too_long(false) {
+            Box::pin(self.wait_for_checkpoint(false)).await?;
+        }
         let copy = self.get(id, Want::Write, room).await?;
         Ok(BlockMut::new(self, copy.expect("a writer waits until it has the block")))
     }

@@ -28,6 +28,7 @@ use baton_membership::{Channel, Life};
 use baton_model::{BLOCK_HEADER, Damage, Evicted, LifeId, Lsn, View};
 pub use block::{Block, BlockMut, Linger};
 use buckets::Buckets;
+use checkpoint::LogStart;
 use eviction::Occupancy;
 pub use heat::Heat;
 use recovery::Recovery;
@@ -56,8 +57,10 @@ pub struct Config {
     pub uncached_locks: usize,
     /// How long a block may stay dirty. A longer time absorbs more changes per write.
     pub horizon: Duration,
-    /// How long the log may grow before blocks are stored early. Its reader keeps a copy in memory.
+    /// How long the log may grow before blocks are stored early. At four times that, writers wait.
     pub log_bytes: u64,
+    /// The memory for copies of other lives' logs.
+    pub replay_bytes: usize,
     /// How long the chores of a recovery that nobody waits for are put off, so that the backlog
     /// drains first.
     pub grace: Duration,
@@ -73,6 +76,7 @@ impl Default for Config {
             uncached_locks: 4 << 20,
             horizon: Duration::from_secs(12),
             log_bytes: 64 << 20,
+            replay_bytes: 1 << 30,
             grace: Duration::from_millis(500),
             read_bytes: 256 << 10,
         }
@@ -80,6 +84,13 @@ impl Default for Config {
 }
 
 impl Config {
+    /// Fits the logs to the memory that the process has beside its cache. Nodes are usually alike,
+    /// so this one's longest log is what it could itself keep two copies of.
+    pub fn fit_logs_to(&mut self, spare_bytes: usize) {
+        self.replay_bytes = (spare_bytes / 4).clamp(8 << 20, 2 << 30);
+        self.log_bytes = self.log_bytes.min(self.replay_bytes as u64 / 8);
+    }
+
     /// With limits so small that a short simulated run meets them all.
     pub fn tiny(block_size: usize, blocks: usize) -> Self {
         Self {
@@ -88,6 +99,7 @@ impl Config {
             uncached_locks: blocks,
             horizon: Duration::from_millis(400),
             log_bytes: 32 << 10,
+            replay_bytes: 48 << 10,
             grace: Duration::from_millis(5),
             read_bytes: 1 << 10,
         }
@@ -104,6 +116,7 @@ struct Shared {
     config: Config,
     life: Arc<Life>,
     log: Log,
+    log_start: LogStart,
     buckets: Buckets,
     occupancy: Occupancy,
     writes: WriteQueue,
@@ -117,6 +130,7 @@ impl Cache {
         let cache = Self(Arc::new(Shared {
             life: life.clone(),
             log: Log::new(life.storage().clone()),
+            log_start: LogStart::default(),
             buckets: Buckets::new(&Arc::new(Roster::new(life.id(), life.view()))),
             occupancy: Occupancy::new(&config, life.storage().block_size()),
             writes: WriteQueue::default(),

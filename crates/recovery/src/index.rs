@@ -2,6 +2,9 @@
 //!
 //! Each change is kept behind the place of the same block's change before it, so adding one costs a
 //! copy and one look-up, and a replay visits only the changes that it needs.
+//!
+//! An index that is too large for its reader *sheds* its changes, and goes on noting only which
+//! blocks the log changes. The reader then makes smaller indexes of a few blocks at a time.
 
 use std::collections::VecDeque;
 
@@ -19,6 +22,8 @@ pub struct LogIndex {
     heads: BlockMap<(Place, Version)>,
     next_place: Place,
     end: Lsn,
+    bytes: usize,
+    has_shed: bool,
 }
 
 /// What one call of [`LogIndex::add`] added.
@@ -34,13 +39,39 @@ impl LogIndex {
         self.end
     }
 
+    /// The memory that its changes take.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn has_shed(&self) -> bool {
+        self.has_shed
+    }
+
+    /// Drops the changes, and keeps no later ones. [`Self::blocks`] stays complete.
+    pub fn shed(&mut self) {
+        (self.segments, self.bytes, self.has_shed) = (VecDeque::new(), 0, true);
+    }
+
     /// Adds the appends that continue the log, and ignores any that would leave a gap.
     pub fn add(&mut self, appends: &[impl AsRef<[u8]>]) -> Result<(), BadRecord> {
+        self.add_only(appends, |_| true)
+    }
+
+    /// The same, for some blocks' changes.
+    pub fn add_only(
+        &mut self,
+        appends: &[impl AsRef<[u8]>],
+        is_wanted: impl Fn(BlockId) -> bool,
+    ) -> Result<(), BadRecord> {
         let bytes: usize = appends.iter().map(|append| append.as_ref().len()).sum();
         let (start, mut records) = (self.next_place, Vec::with_capacity(bytes + bytes / 6));
-        let result = appends.iter().try_for_each(|append| self.copy(append.as_ref(), &mut records));
-        if !records.is_empty() {
+        let mut appends = appends.iter().map(AsRef::as_ref);
+        let result = appends.try_for_each(|append| self.copy(append, &is_wanted, &mut records));
+        if !records.is_empty() && !self.has_shed {
+            records.shrink_to(records.len() + records.len() / 6);
             self.next_place += records.len() as Place;
+            self.bytes += records.capacity();
             self.segments.push_back(Segment { start, log_end: self.end, records });
         }
         if result.is_err() {
@@ -49,7 +80,12 @@ impl LogIndex {
         result
     }
 
-    fn copy(&mut self, append: &[u8], records: &mut Vec<u8>) -> Result<(), BadRecord> {
+    fn copy(
+        &mut self,
+        append: &[u8],
+        is_wanted: impl Fn(BlockId) -> bool,
+        records: &mut Vec<u8>,
+    ) -> Result<(), BadRecord> {
         let Append { at, changes: mut rest } = Append::decode(append)?;
         if at != self.end {
             return Ok(());
@@ -57,9 +93,11 @@ impl LogIndex {
         while !rest.is_empty() {
             let (from, place) = (rest, self.next_place + records.len() as Place);
             let Change { block, version, .. } = Change::decode(&mut rest)?;
-            let before = self.heads.insert(block, (place, version));
-            records.extend(before.map_or(NOWHERE, |(place, _)| place).to_le_bytes());
-            records.extend_from_slice(&from[..from.len() - rest.len()]);
+            if is_wanted(block) {
+                let before = self.heads.insert(block, (place, version));
+                records.extend(before.map_or(NOWHERE, |(place, _)| place).to_le_bytes());
+                records.extend_from_slice(&from[..from.len() - rest.len()]);
+            }
         }
         self.end.0 += append.len() as u64;
         Ok(())
@@ -70,7 +108,8 @@ impl LogIndex {
         self.end = self.end.max(start);
         let outdated = self.segments.partition_point(|segment| segment.log_end <= start);
         if outdated > 0 {
-            self.segments.drain(..outdated);
+            self.bytes -=
+                self.segments.drain(..outdated).map(|old| old.records.capacity()).sum::<usize>();
             let first = self.segments.front().map_or(self.next_place, |segment| segment.start);
             self.heads.retain(|_, &mut (place, _)| place >= first);
         }
@@ -83,6 +122,7 @@ impl LogIndex {
 
     /// A block's changes that lead past version `after`, newest first.
     pub fn changes(&self, block: BlockId, after: Version) -> impl Iterator<Item = Change<'_>> {
+        assert!(!self.has_shed, "the changes of block {block} have been shed");
         let head = self.heads.get(&block).and_then(|&(place, _)| self.record(place));
         let chain = std::iter::successors(head, |&(before, _)| self.record(before));
         chain.map(|(_, change)| change).take_while(move |change| change.version > after)
@@ -133,6 +173,21 @@ mod tests {
         let mut blocks = Vec::from_iter(index.blocks().map(|(block, last)| (block.0, last.0)));
         blocks.sort_unstable();
         assert_eq!((blocks, versions(&index, 1, 0)), (vec![(1, 5), (3, 7)], vec![5, 2]));
+    }
+
+    #[test]
+    fn an_index_that_has_shed_its_changes_still_names_every_block() {
+        let (log, mut index) = (log(&[(1, 1), (2, 1), (1, 2), (3, 7)]), LogIndex::default());
+        index.add(&log[..2]).unwrap();
+        index.shed();
+        index.add(&log[2..]).unwrap();
+        let mut blocks = Vec::from_iter(index.blocks().map(|(block, last)| (block.0, last.0)));
+        blocks.sort_unstable();
+        assert_eq!((blocks, index.bytes()), (vec![(1, 2), (2, 1), (3, 7)], 0));
+
+        let mut part = LogIndex::default();
+        part.add_only(&log, |block| block == BlockId(1)).unwrap();
+        assert_eq!((versions(&part, 1, 0), part.blocks().count()), (vec![2, 1], 1));
     }
 
     #[test]

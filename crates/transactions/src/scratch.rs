@@ -8,10 +8,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_cache::{BlockMut, CacheError};
-use baton_model::{BlockId, LifeId, Slot, Timestamp};
+use baton_host::timeout;
+use baton_model::{BlockId, LifeId, Slot, Timestamp, Version};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -28,6 +30,8 @@ const PURPOSE: usize = 0;
 const GENERATION: usize = 8;
 const EXPIRY: usize = 16;
 pub const HEADER: usize = 24;
+
+const FIRST_SPARES: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -112,37 +116,99 @@ impl Scratch {
     }
 }
 
+/// The numbers of the slot's blocks that this life has not looked at.
+#[derive(Default)]
+struct Unvisited {
+    /// Stretches that earlier lives have used, each with the horizon at which to try it again.
+    skipped: Vec<(Timestamp, Range<u64>)>,
+    /// Everything from here on.
+    next: u64,
+}
+
+impl Unvisited {
+    /// Takes up to `count` numbers, and says which skipped stretch they are from.
+    fn take(&mut self, count: u64, horizon: Timestamp) -> (Option<usize>, Range<u64>) {
+        self.skipped.retain(|(_, numbers)| !numbers.is_empty());
+        let stretch = self.skipped.iter().position(|&(due, _)| due <= horizon);
+        let (next, end) = match stretch.map(|at| &mut self.skipped[at].1) {
+            Some(Range { start, end }) => (start, *end),
+            None => (&mut self.next, outcomes::BLOCKS_PER_LIFE),
+        };
+        let taken = *next..end.min(*next + count);
+        *next = taken.end;
+        (stretch, taken)
+    }
+}
+
 impl NodeState {
     /// Keeps spare scratch blocks locked here, for as long as the life lasts.
     pub async fn stock_scratch(&self) -> Result<()> {
-        let scratch = &self.scratch;
-        let mut untouched = 0..outcomes::BLOCKS_PER_LIFE;
+        let (scratch, mut unvisited) = (&self.scratch, Unvisited::default());
         loop {
-            let short = scratch.wanted - scratch.spare.lock().len();
-            if short == 0 {
+            // Until the horizon is known, no used block seems free, so a new life takes only a few.
+            let horizon = self.horizon.get();
+            let wanted = if horizon == Timestamp(0) { FIRST_SPARES } else { scratch.wanted };
+            let short = wanted.saturating_sub(scratch.spare.lock().len());
+            if short == 0 && horizon == Timestamp(0) {
+                let _ = timeout(self.config.gossip_period, scratch.low.notified()).await;
+                continue;
+            } else if short == 0 {
                 scratch.low.notified().await;
                 continue;
             }
-            let candidates = (0..short).map_while(|_| {
-                let fresh = || untouched.next().map(|n| address(scratch.slot, n));
-                scratch.pop_expired(self.horizon.get()).or_else(fresh)
-            });
-            if try_join_all(candidates.map(|block| self.restock(block))).await?.is_empty() {
-                return Err(Error::DiskFull);
+            let expired = Vec::from_iter((0..short).map_while(|_| scratch.pop_expired(horizon)));
+            if expired.is_empty() {
+                self.stock_unvisited(&mut unvisited, short as u64).await?;
+            } else {
+                try_join_all(expired.into_iter().map(|block| self.restock(block))).await?;
             }
         }
     }
 
-    async fn restock(&self, id: BlockId) -> Result<()> {
+    /// Under an old snapshot, earlier lives may have left any number of blocks in use. They are
+    /// skipped, and not read one by one, since commits wait for this.
+    async fn stock_unvisited(&self, unvisited: &mut Unvisited, count: u64) -> Result<()> {
+        let (stretch, numbers) = unvisited.take(count, self.horizon.get());
+        let blocks = numbers.map(|number| self.restock(address(self.scratch.slot, number)));
+        let first_free = try_join_all(blocks).await?.into_iter().min().ok_or(Error::DiskFull)?;
+        match (first_free, stretch) {
+            (None, _) => {}
+            (Some(due), Some(at)) => unvisited.skipped[at].0 = due,
+            (Some(due), None) => {
+                let end = self.unwritten_scratch_from(unvisited.next).await?;
+                unvisited.skipped.push((due, unvisited.next..end));
+                unvisited.next = end;
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds where a run of written blocks ends, by doubling the step and then halving it.
+    async fn unwritten_scratch_from(&self, first: u64) -> Result<u64> {
+        let (mut low, mut high, mut step) = (first, outcomes::BLOCKS_PER_LIFE, 1);
+        while low < high {
+            let probe = low + step.min((high - low) / 2);
+            let id = address(self.scratch.slot, probe);
+            if patiently(async || self.cache.read(id).await).await?.version() == Version(0) {
+                high = probe;
+            } else {
+                (low, step) = (probe + 1, step.saturating_mul(2));
+            }
+        }
+        Ok(low)
+    }
+
+    /// Returns the block's expiry if it is still in use.
+    async fn restock(&self, id: BlockId) -> Result<Option<Timestamp>> {
         let block = patiently(async || self.cache.write(id).await).await?;
         if expiry(&block) > self.horizon.get() {
             baton_host::rare!("scratch-block-of-earlier-life-in-use");
             self.scratch.retire(id, expiry(&block));
-        } else {
-            history::free_overflows(self, &block)?;
-            self.scratch.spare.update(|spare| spare.push_back(id));
+            return Ok(Some(expiry(&block)));
         }
-        Ok(())
+        history::free_overflows(self, &block)?;
+        self.scratch.spare.update(|spare| spare.push_back(id));
+        Ok(None)
     }
 }
 

@@ -214,6 +214,9 @@ impl NodeState {
             rest.entries(&copy).map(|index| revision(copy.value(index), &mut edit, &mut encoded));
         let mut more = revisions.find_map(Result::transpose).transpose()?.is_some();
         drop(copy);
+        if more && self.cache.is_log_too_long(true) {
+            self.cache.wait_for_checkpoint(true).await?;
+        }
         while more {
             let mut leaf = self.forest().write(rest.tree, &rest.start).await?;
             self.revise(&mut leaf, &rest, &mut edit)?;

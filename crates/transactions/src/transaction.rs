@@ -250,6 +250,18 @@ impl Transaction {
         self.0.reads.borrow().0.iter().any(|span| span.has(tree, key))
     }
 
+    /// Call it before each write. It holds the transaction back while the node's log is too long.
+    #[inline]
+    pub(crate) async fn pace_writes(&self) -> Result<()> {
+        self.connection().pace().await?;
+        let is_bulk = !self.0.writes.borrow().is_small() || !self.0.loaded.borrow().is_empty();
+        let cache = &self.node().cache;
+        if cache.is_log_too_long(is_bulk) {
+            Box::pin(self.connection().interruptible(cache.wait_for_checkpoint(is_bulk))).await??;
+        }
+        Ok(())
+    }
+
     pub(crate) fn note_write(&self, tree: Tree, key: &[u8], leaf: &LeafMut<'_>, deletes: bool) {
         self.note_writes(Span { deletes, ..Span::point(tree, key) }, 1, leaf);
     }

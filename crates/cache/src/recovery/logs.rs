@@ -2,18 +2,25 @@
 //!
 //! It follows a log while its writer lives, a little behind. That is only a head start: whatever it
 //! lacks when the writer dies, it reads from storage then.
+//!
+//! The copies of all logs together stay within [`crate::Config::replay_bytes`]. A dead log that
+//! does not fit is read again for each slice of it: see `slices.rs`.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_host::rare;
+use baton_host::{Instant, rare};
+use baton_log::BadRecord;
 use baton_model::{Damage, HashMap, LifeId, Lsn, View};
 use baton_recovery::{LogIndex, reader};
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::slices::Slices;
 use crate::Cache;
 
 /// How often a live log is looked at.
@@ -21,6 +28,8 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// The rest between two reads of a live log, which leaves the worker to its sessions.
 const REST: Duration = Duration::from_millis(1);
 const READS_IN_FLIGHT: usize = 8;
+/// How long a live log is left alone once it has been too long to follow.
+const LEFT_ALONE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Logs(Mutex<HashMap<LifeId, Arc<Followed>>>);
@@ -29,11 +38,26 @@ pub(super) struct Logs(Mutex<HashMap<LifeId, Arc<Followed>>>);
 pub(super) struct Followed {
     growing: tokio::sync::Mutex<LogIndex>,
     whole: OnceCell<LogIndex>,
+    /// The memory that either of those takes.
+    bytes: AtomicUsize,
+    was_too_long: Mutex<Option<Instant>>,
+    pub slices: Slices,
 }
 
 impl Logs {
     pub(super) fn get(&self, log: LifeId) -> Arc<Followed> {
         self.0.lock().entry(log).or_default().clone()
+    }
+
+    /// Counts an index that has changed, and returns the memory of all.
+    fn count(&self, followed: &Followed, index: &LogIndex) -> usize {
+        followed.bytes.store(index.bytes(), Relaxed);
+        self.0.lock().values().map(|any| any.bytes.load(Relaxed)).sum()
+    }
+
+    /// How many are read in slices.
+    pub(super) fn sliced(&self) -> usize {
+        self.0.lock().values().filter(|any| any.whole.get().is_some_and(LogIndex::has_shed)).count()
     }
 }
 
@@ -64,12 +88,23 @@ impl Cache {
         let (followed, extent) =
             (self.0.recovery.logs.get(log), storage.log_extent(log).await.ok()?);
         // A bulk load's log is trimmed almost as soon as it is written, and is not worth the memory.
-        let is_too_long = extent.end.0 - extent.start.0
-            > (4 * config.log_bytes).min(config.capacity_bytes as u64 / 2);
+        let longest = config.longest_log().min(config.capacity_bytes as u64 / 2);
+        if extent.end.0 - extent.start.0 > longest {
+            *followed.was_too_long.lock() = Some(baton_host::now());
+        }
         loop {
             let mut index = followed.growing.lock().await;
-            if is_too_long || !self.0.life.view().has(log) {
-                return is_too_long.then(|| *index = LogIndex::default());
+            if !self.0.life.view().has(log) {
+                return None;
+            }
+            let logs = &self.0.recovery.logs;
+            if logs.count(&followed, &index) > config.replay_bytes {
+                *followed.was_too_long.lock() = Some(baton_host::now());
+            }
+            if followed.was_too_long.lock().is_some_and(|when| when.elapsed() < LEFT_ALONE) {
+                *index = LogIndex::default();
+                logs.count(&followed, &index);
+                return Some(());
             }
             index.trim(extent.start);
             let next = parts(index.end()..extent.end, config.read_bytes).next()?;
@@ -102,26 +137,46 @@ impl Cache {
             if unread < bytes {
                 rare!("a dead log was followed while it grew");
             }
-            let reads = stream::iter(parts(index.end()..extent.end, self.0.config.read_bytes));
-            let mut reads =
-                reads.map(|part| storage.read_log_at(log, part)).buffered(READS_IN_FLIGHT);
-            while let Some(read) = reads.next().await {
-                let (first, appends) = unless_outdated(read).await?;
-                if first > index.end() {
-                    rare!("a dead log turns out to be trimmed further");
-                    index.trim(first);
+            let add = |index: &mut LogIndex, appends: &[Bytes]| {
+                index.add(appends)?;
+                let is_over =
+                    self.0.recovery.logs.count(followed, index) > self.0.config.replay_bytes;
+                if is_over && !index.has_shed() {
+                    rare!("a dead log is too long to keep in memory");
+                    index.shed();
+                    self.0.recovery.logs.count(followed, index);
                 }
-                index.add(&appends).map_err(Damage::of)?;
-            }
-            if index.end() != extent.end {
-                return Err(Damage::of(format!(
-                    "the log of life {log} has a gap at {}",
-                    index.end()
-                )));
-            }
+                Ok(())
+            };
+            self.read_into(&mut index, log, extent.end, add).await?;
             Ok(std::mem::take(&mut *index))
         };
         followed.whole.get_or_try_init(finish).await
+    }
+
+    /// Has `add` bring an index of a fenced life's log up to `end`.
+    pub(super) async fn read_into(
+        &self,
+        index: &mut LogIndex,
+        log: LifeId,
+        end: Lsn,
+        add: impl Fn(&mut LogIndex, &[Bytes]) -> Result<(), BadRecord>,
+    ) -> Result<(), Damage> {
+        let storage = self.0.life.storage();
+        let reads = stream::iter(parts(index.end()..end, self.0.config.read_bytes));
+        let mut reads = reads.map(|part| storage.read_log_at(log, part)).buffered(READS_IN_FLIGHT);
+        while let Some(read) = reads.next().await {
+            let (first, appends) = unless_outdated(read).await?;
+            if first > index.end() {
+                rare!("a dead log turns out to be trimmed further");
+                index.trim(first);
+            }
+            add(index, &appends).map_err(Damage::of)?;
+        }
+        if index.end() != end {
+            return Err(Damage::of(format!("the log of life {log} has a gap at {}", index.end())));
+        }
+        Ok(())
     }
 }
 
@@ -131,7 +186,9 @@ fn parts(Range { start, end }: Range<Lsn>, bytes: u64) -> impl Iterator<Item = R
 
 /// A fence or a retired log means that a newer view is on its way, which will end this run. Only
 /// other errors may be passed on, since they fail the requests that wait for the log.
-async fn unless_outdated<T>(result: Result<T, baton_storage::Error>) -> Result<T, Damage> {
+pub(super) async fn unless_outdated<T>(
+    result: Result<T, baton_storage::Error>,
+) -> Result<T, Damage> {
     use baton_storage::Error::{Fenced, LogRetired};
     match result {
         Err(Fenced | LogRetired(_)) => std::future::pending().await,

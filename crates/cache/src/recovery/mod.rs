@@ -8,13 +8,14 @@ mod replay;
 mod reports;
 mod scan;
 mod settle;
+mod slices;
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use baton_host::{planted, rare, until_true};
+use baton_host::{Instant, planted, rare, until_true};
 use baton_membership::Channel;
 use baton_model::{BucketId, Damage, HashMap, LifeId, View, ViewNumber};
 use baton_recovery::Message;
@@ -41,6 +42,11 @@ pub(crate) struct Recovery {
     /// A bucket has been rebuilt, or has settled.
     progress: Notify,
     reports: Mutex<Reports>,
+    /// When each unretired log was first seen.
+    deaths: Mutex<HashMap<LifeId, Instant>>,
+    /// For each bucket, the last view all of whose dead changes this node has seen stored. It keeps
+    /// a run of views from undoing each other's progress.
+    settled: Mutex<HashMap<BucketId, Arc<View>>>,
 }
 
 /// What the tasks of one view's recovery share.
@@ -86,6 +92,13 @@ impl Recovery {
         } else if was.rebuilding && !now.rebuilding && self.rebuilding.fetch_sub(1, SeqCst) == 1 {
             self.progress.notify_waiters();
         }
+    }
+
+    /// When the oldest of a view's unretired logs was first seen.
+    fn first_death(&self, view: &View) -> Option<Instant> {
+        let mut deaths = self.deaths.lock();
+        deaths.retain(|&log, _| !view.has_retired(log));
+        view.unretired.iter().map(|&log| *deaths.entry(log).or_insert_with(baton_host::now)).min()
     }
 
     fn run_of(&self, view: ViewNumber) -> Option<Arc<Run>> {
@@ -163,15 +176,23 @@ impl Cache {
     /// Call this once the view is published to the buckets.
     pub(crate) fn recover(&self, mut inbox: Inbox) {
         let run = inbox.run.clone();
+        let first_death = self.0.recovery.first_death(&run.view);
         self.spawn_in(&run.clone(), async move |cache: Self| {
             let view = &*run.view;
             cache.visit_buckets().await;
             let ((), has_logs) =
                 join(cache.remaster(view), cache.scan_logs(view, &mut inbox)).await;
-            baton_host::sleep(cache.0.config.grace).await;
+            let grace = cache.0.config.grace;
+            // Views that come faster than the grace must not put the replay off for ever.
+            let is_overdue = first_death.is_some_and(|seen| seen.elapsed() > 2 * grace);
+            if has_logs && is_overdue {
+                rare!("recovery: an overdue replay begins at once");
+                cache.replay_logs(&run.view, &mut inbox).await;
+            }
+            baton_host::sleep(grace).await;
             cache.tidy_directories(view).await;
-            if has_logs {
-                cache.replay_logs(view, &mut inbox).await;
+            if has_logs && !is_overdue {
+                cache.replay_logs(&run.view, &mut inbox).await;
             }
         });
     }
@@ -231,7 +252,7 @@ impl Cache {
         reports.lock().count_locks(total);
     }
 
-    async fn replay_logs(&self, view: &View, inbox: &mut Inbox) {
+    async fn replay_logs(&self, view: &Arc<View>, inbox: &mut Inbox) {
         let (life, reports) = (&self.0.life, &self.0.recovery.reports);
         rare!("recovery: the replay begins");
         self.settle(view).await;

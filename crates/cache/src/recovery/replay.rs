@@ -64,14 +64,16 @@ impl Cache {
         let send = |changes, is_last| {
             self.tell(master, run.view.number, Message::Changes { ticket, changes, is_last });
         };
-        let (followed, mut part) = (self.0.recovery.logs.get(log), Vec::new());
-        let index = self.whole_log(log, &followed).await;
-        for change in index.iter().flat_map(|index| index.changes(block, after)) {
-            if part.len() >= PART {
-                send(Ok(std::mem::take(&mut part).into()), false);
+        let last_part = self.with_changes(log, block, |index| {
+            let mut part = Vec::new();
+            for change in index.changes(block, after) {
+                if part.len() >= PART {
+                    send(Ok(std::mem::take(&mut part).into()), false);
+                }
+                change.encode(&mut part);
             }
-            change.encode(&mut part);
-        }
-        send(index.map(|_| part.into()), true);
+            part.into()
+        });
+        send(last_part.await, true);
     }
 }

@@ -39,9 +39,12 @@ impl Cache {
         while awaited > 0 {
             match inbox.next().await {
                 Message::Found(log, blocks) => {
+                    let settled = self.0.recovery.settled.lock();
                     for (block, last) in blocks {
                         let bucket = block.bucket(view.buckets.len());
-                        found[usize::from(bucket.0)].entry(block).or_default().note(log, last);
+                        if !settled.get(&bucket).is_some_and(|earlier| earlier.fences(log)) {
+                            found[usize::from(bucket.0)].entry(block).or_default().note(log, last);
+                        }
                     }
                 }
                 Message::Scanned(read) => (awaited, result) = (awaited - 1, result.and(read)),

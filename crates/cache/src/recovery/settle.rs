@@ -3,6 +3,8 @@
 //! Nobody waits for this, so it keeps storage's queues short. The blocks that users ask for, and
 //! their commits, then never queue behind it.
 
+use std::sync::Arc;
+
 use baton_host::until_true;
 use baton_model::{BlockId, BucketId, Version, View};
 
@@ -12,7 +14,7 @@ use crate::Cache;
 const WINDOW: usize = 192;
 
 impl Cache {
-    pub(super) async fn settle(&self, view: &View) {
+    pub(super) async fn settle(&self, view: &Arc<View>) {
         let mut buckets = self.mastered(view).into_iter().peekable();
         let share = WINDOW.div_ceil(view.members.len());
         while buckets.peek().is_some() {
@@ -26,6 +28,7 @@ impl Cache {
             self.start_settling(blocks).await;
             for id in window {
                 until_true(&self.0.recovery.progress, || self.is_settled(id)).await;
+                self.0.recovery.settled.lock().insert(id, view.clone());
             }
         }
     }

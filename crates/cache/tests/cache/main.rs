@@ -1,5 +1,6 @@
 //! Caches on simulated machines, with a counter at the start of each block.
 
+mod long_logs;
 mod recovery;
 mod threads;
 mod torture;

@@ -24,7 +24,7 @@ impl Statement {
         transaction.0.has_changed_rows.set(true);
         let (mut run, max_inline) = (Run::default(), max_inline(forest.limits()));
         while let Some(&(key, value)) = rows.first() {
-            connection.pace().await?;
+            transaction.pace_writes().await?;
             connection.note_data();
             if run.first().is_none() {
                 for &(key, value) in *rows {

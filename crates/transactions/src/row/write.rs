@@ -191,7 +191,7 @@ impl Transaction {
             is_urgent: false,
         };
         loop {
-            connection.pace().await?;
+            self.pace_writes().await?;
             connection.note_data();
             let next = {
                 let mut leaf = attempt.pin().await?;

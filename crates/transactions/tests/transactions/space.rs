@@ -199,3 +199,31 @@ fn a_key_past_the_limit_is_refused() {
         assert_eq!(put(max).await, Ok(()));
     });
 }
+
+#[test]
+fn a_new_life_skips_the_versions_that_an_old_snapshot_keeps_in_its_slot() {
+    catches(&[], async |mut cluster| {
+        let [old, _, writer] = cluster.clients(RepeatableRead).await;
+        assert_eq!(old.get(1).await, Ok(Some(10)));
+        for byte in 0..20 {
+            let rewrite = writer.run(async move |statement, tree| {
+                for at in 100..400 {
+                    statement.put(tree, &key(at), &[byte; 80]).await?;
+                }
+                Ok(())
+            });
+            rewrite.await.unwrap();
+            writer.commit().await.unwrap();
+        }
+        writer.machine.kill();
+        sleep(millis(5000)).await;
+        cluster.nodes[2] = cluster.start_node(3).await.expect("it opens");
+        let client = cluster.client(2).await;
+        assert_eq!(client.add(1, 1).await, Ok(Found::Row(())));
+        client.commit().await.unwrap();
+        // Over a thousand of the slot's blocks are in use.
+        let read = cluster.nodes[2].cache.statistics().blocks_read;
+        assert!(read < 100, "{read} blocks were read");
+        assert_eq!(old.get(1).await, Ok(Some(10)));
+    });
+}
