@@ -63,8 +63,7 @@ On an otherwise idle 8-core machine, two runs of each, with an eighth of the blo
 The writes still go to disk twice, so they stay below the bare figure. Sixteen placing threads would put twice
 as much in front of each log sync, and were not tried.
 
-Rule 2 needs the stored version before each write. Reading it from disk would double the I/O, so the
-server remembers versions, and knows which places past a file's old end it has written.
+Rule 2 needs the stored version before each write, which [the table of versions](block-versions.md) gives without a read.
 
 ## Noticing an older folder
 

@@ -18,4 +18,4 @@ mod unacked;
 pub use life::{Channel, Life};
 pub use membership::{Config, Membership, StartError};
 pub use operator::{OverrideError, connect_operator, force_eviction};
-pub use protocol::{EndReason, Timing};
+pub use protocol::{EndReason, Timing, view_without};

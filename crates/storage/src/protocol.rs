@@ -18,7 +18,7 @@ use crate::hold::{Account, Wanted};
 use crate::seats::{MAX_MIRRORS, Seats};
 use crate::{Contact, DiskUse, Error, Joiner, MirrorState};
 
-pub const PROTOCOL: Protocol = Protocol { name: "storage", version: 2 };
+pub const PROTOCOL: Protocol = Protocol { name: "storage", version: 3 };
 
 /// The most bytes that one append may hold.
 pub const MAX_APPEND: usize = 16 << 20;
@@ -141,6 +141,8 @@ pub enum Request {
     SwapView(Arc<View>, Vec<Joiner>),
     /// Reads some of the stored blocks from disk, from this one on.
     ScanBlocks(BlockId),
+    /// Like a scan, but from the table of versions, with no read of the blocks.
+    ListBlocks(BlockId),
     VerifyLogs,
 
     /// The last decree, and the view that the proposer wishes for.

@@ -17,4 +17,5 @@ pub(crate) use heartbeat::Heartbeat;
 pub use machine::EndReason;
 pub(crate) use machine::{Effect, Event, Machine};
 pub(crate) use next_view::Change;
+pub use next_view::view_without;
 pub use timing::Timing;

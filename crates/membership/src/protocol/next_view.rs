@@ -56,6 +56,11 @@ impl Change {
     }
 }
 
+/// The view that would follow `last` if this life were evicted, and nothing else changed.
+pub fn view_without(last: &View, life: LifeId) -> View {
+    Change { evict: vec![life], ..Change::default() }.apply(last, last.buckets.len())
+}
+
 /// The buckets of each member.
 struct Hands(BTreeMap<LifeId, Vec<usize>>);
 

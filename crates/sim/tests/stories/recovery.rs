@@ -10,7 +10,12 @@ use crate::stage::*;
 #[test]
 fn replay_builds_on_the_newest_past_image_and_an_old_write_that_arrives_last_is_ignored() {
     tell(Stack::Blocks, 4, async |stage| {
-        let key = mastered_by(stage, 3).await[0];
+        // Node 0's writes are held back, so it must not be the one that replays the block.
+        let life = |node| stage.current(node).expect("the node serves").0.id();
+        let next = baton_membership::view_without(&*stage.view().await, life(3));
+        let heir = |key| next.assignment(blocks::block_of(key).bucket(next.buckets.len())).master;
+        let key = mastered_by(stage, 3).await.into_iter().find(|&key| heir(key) != life(0));
+        let key = key.expect("three nodes share the dead one's buckets");
         put(stage, 0, key).await;
         let to_storage = stage.machine(0).link_to(stage.storage);
         to_storage.hold_large_writes(SMALLEST_BLOCK);

@@ -120,6 +120,17 @@ impl Contents {
         self.swap(&mut [byte[0] ^ (1 << bit)], offset);
     }
 
+    /// Gives `range` the bytes that `older` has there, as if the writes since had never been made.
+    pub fn roll_back(&mut self, range: Range<u64>, older: &Self) {
+        let held = self.pages.keys().map(|page| page * PAGE as u64..(page + 1) * PAGE as u64);
+        for page in held.collect::<Vec<_>>() {
+            let (start, end) = (page.start.max(range.start), page.end.min(range.end));
+            let mut bytes = vec![0; end.saturating_sub(start) as usize];
+            older.read(&mut bytes, start);
+            self.swap(&mut bytes, start);
+        }
+    }
+
     /// Keeps none, some or all of the unsynced sectors, in any combination.
     pub fn lose_power(&mut self, sector: usize, rng: &mut Rng) {
         let kept_of_8 = [0, 1, 4, 7, 8][rng.u8(..5) as usize];

@@ -4,6 +4,7 @@ mod contents;
 mod files;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -128,6 +129,19 @@ impl DiskControl {
 
     pub fn flip_bit(self, path: &Path, offset: u64, bit: u8) {
         self.with(|disk| disk.names[path].lock().flip_bit(offset, bit));
+    }
+
+    /// Undoes the writes to part of a file since `older` was taken. An empty image zeroes it.
+    pub fn roll_back(self, path: &Path, range: Range<u64>, older: &DiskImage) {
+        let (blank, found) =
+            (Contents::default(), older.files.iter().find(|(name, _)| name == path));
+        let older = found.map_or(&blank, |(_, contents)| contents);
+        self.with(|disk| disk.names[path].lock().roll_back(range, older));
+    }
+
+    /// Loses a file, for good.
+    pub fn lose(self, path: &Path) {
+        self.with(|disk| drop((disk.names.remove(path), disk.synced_names.remove(path))));
     }
 
     pub fn image(self) -> DiskImage {

@@ -42,7 +42,7 @@ impl Service {
                     (read, _) => read.map(|(at, appends)| Answer::Appends(at, appends))?,
                 }
             }
-            ForBackup::Occupied => Answer::Ranges(self.blocks.occupied().await?),
+            ForBackup::Occupied => Answer::Ranges(self.blocks.occupied()),
             ForBackup::ReadRange(range) => {
                 let seat = self.record.lock().place.seat.expect("a mirror that votes has a seat");
                 let found = self.blocks.read_range(range).await?.into_iter();

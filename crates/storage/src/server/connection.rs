@@ -102,6 +102,9 @@ impl Connection {
             Request::ScanBlocks(from) => self.later(replier, async move |service| {
                 service.blocks.scan(from, SCAN_STEP).await.map(Answer::Scanned)
             }),
+            Request::ListBlocks(from) => {
+                replier.reply(Ok(Answer::Scanned(service.blocks.list(from, MAX_VERSIONS))));
+            }
             Request::Prepare(ballot, last, next) => self.later(replier, async move |service| {
                 Ok(service.promise(ballot, &last, next).await)
             }),
@@ -161,16 +164,10 @@ impl Connection {
                     });
                 }
             },
-            Request::StoredVersions(ids) => match blocks.remembered_versions(&ids) {
-                Some(versions) => self.answer(replier, Ok(Answer::Versions(versions))),
-                None => {
-                    blocks.room_to_read().await;
-                    self.later(replier, async move |service| {
-                        let versions = service.blocks.versions(&ids).await;
-                        versions.into_iter().collect::<Result<_, _>>().map(Answer::Versions)
-                    });
-                }
-            },
+            Request::StoredVersions(ids) => {
+                let versions = ids.into_iter().map(|id| blocks.version(id));
+                self.answer(replier, versions.collect::<Result<_, _>>().map(Answer::Versions));
+            }
             Request::WriteBlocks(pages) => blocks.write(Author::Life(life), pages, replier).await,
             request => self.read_logs(request, replier),
         }

@@ -12,7 +12,9 @@ use baton_model::{LifeId, Lsn};
 use serde::{Deserialize, Serialize};
 
 use super::ServerError;
+use super::blocks::Root;
 use super::file::{File, sync_folder};
+use super::format_2;
 use super::frame::{self, Flaw, Stamp};
 use super::health::Health;
 use super::holds::Holds;
@@ -22,7 +24,7 @@ use crate::history::{History, Progress, Witness};
 use crate::seats::MAX_MIRRORS;
 
 /// The format of the whole folder.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// Written ahead of need, so that a full disk cannot stop a change of view.
 const RESERVED: u64 = 128 << 10;
 
@@ -34,6 +36,8 @@ pub struct Record {
     pub block_size: usize,
     pub segment_size: u64,
     pub block_files: usize,
+    /// None until a folder of format 2 has been given its table of versions.
+    pub versions: Option<Root>,
     pub place: Place,
     pub acceptor: Acceptor,
     /// How far this mirror has copied each of the others' blocks.
@@ -48,6 +52,8 @@ pub struct Record {
 pub struct LogStarts {
     /// No append that is still wanted lies before this position in the journal.
     pub journal: u64,
+    /// Every segment from there up to this position exists, and no append lies past it.
+    pub limit: u64,
     pub lives: BTreeMap<LifeId, Lsn>,
 }
 
@@ -59,6 +65,7 @@ impl Record {
             block_size,
             segment_size,
             block_files: 0,
+            versions: Some(Root::default()),
             place: Place::default(),
             acceptor: Acceptor::default(),
             cursors: [None; MAX_MIRRORS],
@@ -125,6 +132,7 @@ fn decode(path: &Path, payload: &[u8]) -> Result<Record, ServerError> {
     let damaged = |error| ServerError::damaged(path, error);
     match postcard::take_from_bytes(payload).map_err(damaged)? {
         (FORMAT, record) => postcard::from_bytes(record).map_err(damaged),
+        (2, record) => postcard::from_bytes(record).map(format_2::Record::upgrade).map_err(damaged),
         (found, _) => Err(ServerError::Format { found, known: FORMAT }),
     }
 }

@@ -62,12 +62,22 @@ impl File {
     /// Grows the file to `size` with written zeros, and syncs it. A later write to that space needs
     /// no room, and its sync has no metadata to flush.
     pub fn fill_to(&self, size: u64) -> Result<(), ServerError> {
+        self.grow_to(size).and_then(|()| self.sync())
+    }
+
+    /// Like [`Self::fill_to`], for a caller that is about to sync.
+    pub fn grow_to(&self, size: u64) -> Result<(), ServerError> {
         let start = self.size()?.next_multiple_of(ALIGNMENT as u64);
         let zeros = AlignedBuffer::zeroed(PIECE.min(size.saturating_sub(start) as usize));
         for offset in (start..size).step_by(PIECE) {
             self.write(&zeros[..zeros.len().min((size - offset) as usize)], offset)?;
         }
-        self.sync()
+        Ok(())
+    }
+
+    /// The caller syncs.
+    pub fn empty(&self) -> Result<(), ServerError> {
+        self.file.set_size(0).map_err(ServerError::io(&self.path))
     }
 }
 
@@ -81,6 +91,13 @@ pub fn lock_folder(folder: &Path) -> Result<disk::File, ServerError> {
 
 pub fn sync_folder(folder: &Path) -> Result<(), ServerError> {
     disk::sync_dir(folder).map_err(ServerError::sync(folder))
+}
+
+pub fn remove_if_present(path: &Path) -> Result<(), ServerError> {
+    match disk::remove(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(ServerError::io(path)),
+    }
 }
 
 /// The path of a file that is named by a number.

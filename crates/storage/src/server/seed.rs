@@ -10,7 +10,7 @@ use baton_host::disk::{self, ALIGNMENT};
 use baton_model::{LifeId, Page, Timestamp, View};
 
 use super::ServerError;
-use super::blocks::BlockFiles;
+use super::blocks::{BlockFiles, Table};
 use super::control::{ControlFiles, Record};
 use super::file::{File, sync_folder};
 use super::mirror::Place;
@@ -25,6 +25,7 @@ const LOST_AND_FOUND: &str = "lost+found";
 pub struct Seed {
     dir: PathBuf,
     files: BlockFiles,
+    table: Table,
     _lock: disk::File,
 }
 
@@ -45,11 +46,13 @@ impl Seed {
         sync_folder(&dir)?;
         remove_blocks(&dir)?;
         let files = BlockFiles::open(dir.join("blocks"), block_size, 0)?;
-        Ok(Self { dir, files, _lock: lock })
+        let table = Table::create(&dir)?;
+        Ok(Self { dir, files, table, _lock: lock })
     }
 
     /// Durably. The pages are in order of ID.
     pub fn write(&self, pages: &[Page]) -> Result<(), ServerError> {
+        self.table.apply(0, &Vec::from_iter(pages.iter().map(|page| (page.id, page.version))));
         let extents = self.files.extents(pages)?;
         extents.iter().try_for_each(|extent| self.files.write(extent))?;
         let mut by_file = extents.chunk_by(|a, b| a.file.path() == b.file.path());
@@ -71,6 +74,8 @@ impl Seed {
         record.acceptor.decree = Arc::new(Decree { number: 1, view, ..Decree::default() });
         record.ceiling = clock.0.div_ceil(MAX_MIRRORS as u64);
         record.block_files = self.files.count();
+        self.table.write_out()?;
+        record.versions = Some(self.table.root());
         ControlFiles::open(&self.dir)?.0.overwrite(&record.seal(0))?;
         let mark = self.dir.join(UNFINISHED);
         disk::remove(&mark).map_err(ServerError::io(&mark))?;

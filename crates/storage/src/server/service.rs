@@ -110,12 +110,19 @@ impl Service {
     }
 
     /// Records this run, and only then starts the writers.
-    pub async fn begin_run(&self) {
+    pub async fn begin_run(self: &Arc<Self>) {
         self.save().await;
         let decree = self.fence.read().decree.clone();
         self.clients.lock().show(decree);
         self.logs.start();
         self.blocks.start();
+        let service = self.clone();
+        baton_host::spawn(async move {
+            loop {
+                service.logs.until_segment_added().await;
+                service.save().await;
+            }
+        });
     }
 
     pub fn admits(&self, life: LifeId) -> bool {
@@ -196,6 +203,7 @@ impl Service {
         record.log_starts = self.logs.starts_to_save(&record.acceptor.decree.view, &record.holds);
         record.block_files = self.blocks.file_count();
         record.progress = self.health.progress();
+        record.versions = Some(self.blocks.root());
         record.progress.control += 1;
         files.save(record.seal(self.health.run), &self.health).await;
         self.health.control.store(record.progress.control, SeqCst);

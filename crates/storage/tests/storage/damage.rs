@@ -20,11 +20,12 @@ fn a_flipped_bit_in_a_block_is_reported_and_never_served() {
 
         rig.restart();
         assert!(matches!(session.read_block(BlockId(3)).await, Err(Error::DamagedBlock(_))));
-        // The stored version is unknown, so this write might be an old one.
-        assert!(matches!(
-            session.write_blocks(vec![page(3, 2)]).await,
-            Err(Error::DamagedBlock(_))
-        ));
+        // An older page does not take its place, and one that is as new does.
+        session.write_blocks(vec![page(3, 8)]).await.unwrap();
+        assert!(matches!(session.read_block(BlockId(3)).await, Err(Error::DamagedBlock(_))));
+        session.write_blocks(vec![page(3, 9)]).await.unwrap();
+        assert_eq!(storage.verify().await.unwrap().problems, [""; 0]);
+        assert_eq!(session.read_block(BlockId(3)).await, Ok(page(3, 9)));
         assert_eq!(session.read_block(BlockId(4)).await, Ok(page(4, 9)));
     });
 }

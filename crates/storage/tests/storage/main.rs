@@ -4,6 +4,7 @@ mod crashes;
 mod damage;
 mod folders;
 mod load;
+mod lost_writes;
 mod mirror_crashes;
 mod mirrors;
 mod operations;

@@ -250,22 +250,35 @@ fn a_damaged_block_is_read_from_the_others_and_repaired_by_the_scrub() {
 }
 
 #[test]
-fn a_block_that_is_damaged_on_two_mirrors_is_reported() {
-    baton_simhost::run(6, async {
-        let (set, storage) = Set::start().await;
-        let session = admit(&storage).await;
-        session.write_blocks(vec![page(1, 9)]).await.unwrap();
-        flush_staging(&session, 2).await;
-        pause(1000).await;
-        session.trim(Lsn(0)).await.unwrap();
-        for rig in &set.0[..2] {
-            rig.flip_bit_in("blocks", page(1, 9).body());
-            rig.restart();
-        }
-        // The third might have missed the last write, so its copy alone proves nothing.
-        assert!(matches!(session.read_block(BlockId(1)).await, Err(Error::DamagedBlock(_))));
-        assert_eq!(storage.verify().await.unwrap().problems.len(), 2);
-    });
+fn a_block_that_is_damaged_on_two_mirrors_is_served_only_if_the_third_has_its_last_write() {
+    for third_has_it in [false, true] {
+        baton_simhost::run(6, async move {
+            let (set, storage) = Set::start().await;
+            let session = admit(&storage).await;
+            session.write_blocks(vec![page(1, 8)]).await.unwrap();
+            pause(1000).await;
+            if !third_has_it {
+                set.0[2].machine.kill();
+            }
+            session.write_blocks(vec![page(1, 9)]).await.unwrap();
+            flush_staging(&session, 2).await;
+            pause(1000).await;
+            session.trim(Lsn(0)).await.unwrap();
+            for rig in &set.0[..2] {
+                rig.flip_bit_in("blocks", page(1, 9).body());
+            }
+            set.0.iter().for_each(Rig::restart);
+            let read = session.read_block(BlockId(1)).await;
+            pause(8000).await;
+            let problems = storage.verify().await.unwrap().problems;
+            if third_has_it {
+                assert_eq!((read, problems), (Ok(page(1, 9)), Vec::new()));
+            } else {
+                assert!(matches!(read, Err(Error::DamagedBlock(_))), "{read:?}");
+                assert_eq!(problems.len(), 2);
+            }
+        });
+    }
 }
 
 #[test]

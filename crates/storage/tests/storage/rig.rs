@@ -47,6 +47,11 @@ impl Rig {
         rig
     }
 
+    /// The same server, with no memory of why it last stopped.
+    pub fn afresh(&self) -> Self {
+        Self { stopped_by: Rc::default(), ..self.clone() }
+    }
+
     /// Kills the server if it runs, and starts it.
     pub fn restart(&self) {
         if self.machine.is_running() {

@@ -10,7 +10,6 @@ use foldhash::fast::FixedState;
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use crate::Error;
 use crate::server::ServerError;
 use crate::server::file::{File, list_numbered, numbered, sync_folder};
 
@@ -22,36 +21,9 @@ const MAX_OPEN_FILES: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 pub struct BlockFiles {
     folder: PathBuf,
     pub block_size: usize,
-    /// The files whose creation is durable.
-    existing: Mutex<BTreeMap<u64, Occupied>>,
+    /// The files whose creation is durable, and how many places each covers.
+    existing: Mutex<BTreeMap<u64, u64>>,
     open: Mutex<LruCache<u64, File, FixedState>>,
-}
-
-/// The places in one file that may hold a block.
-#[derive(Default)]
-struct Occupied {
-    /// All of those that the file covered when the server started.
-    old: u64,
-    /// A bit for each place that has been written since.
-    new: Vec<u64>,
-}
-
-impl Occupied {
-    fn has(&self, place: u64) -> bool {
-        let bits = self.new.get(place as usize / 64).unwrap_or(&0);
-        place < self.old || bits >> (place % 64) & 1 == 1
-    }
-
-    /// No place from this one on holds a block.
-    fn span(&self) -> u64 {
-        self.old.max(self.new.len() as u64 * 64)
-    }
-
-    fn add(&mut self, place: u64) {
-        let word = place as usize / 64;
-        self.new.resize(self.new.len().max(word + 1), 0);
-        self.new[word] |= 1 << (place % 64);
-    }
 }
 
 /// Blocks that lie next to each other in one file.
@@ -66,8 +38,7 @@ impl BlockFiles {
         let mut existing = BTreeMap::new();
         for number in list_numbered(&folder)? {
             let size = File::open(numbered(&folder, number), block_size)?.size()?;
-            let old = size.div_ceil(block_size as u64);
-            existing.insert(number, Occupied { old, new: Vec::new() });
+            existing.insert(number, size.div_ceil(block_size as u64));
         }
         if existing.len() < expected {
             let cause = format!("it holds {} of its {expected} files", existing.len());
@@ -83,16 +54,15 @@ impl BlockFiles {
 
     /// How many places the files cover, below `limit`.
     pub fn span_below(&self, limit: BlockId) -> u64 {
-        let span = |(number, file): (&u64, &Occupied)| {
-            file.span().min(limit.0.saturating_sub(number * BLOCKS_PER_FILE))
+        let span = |(number, span): (&u64, &u64)| {
+            limit.0.saturating_sub(number * BLOCKS_PER_FILE).min(*span)
         };
         self.existing.lock().iter().map(span).sum()
     }
 
-    /// False if the block has never been written. A growing table then costs no reads.
-    pub fn may_hold(&self, id: BlockId) -> bool {
-        let existing = self.existing.lock();
-        existing.get(&(id.0 / BLOCKS_PER_FILE)).is_some_and(|file| file.has(id.0 % BLOCKS_PER_FILE))
+    /// How far a pass over all files has got when it reaches `limit`. It stays under 100.
+    pub fn percent_below(&self, limit: BlockId) -> u8 {
+        (100 * self.span_below(limit) / (self.span_below(BlockId(u64::MAX)) + 1)) as u8
     }
 
     /// The file and offset of a block. Creates the file if it is missing.
@@ -111,12 +81,13 @@ impl BlockFiles {
         Ok((file, offset))
     }
 
-    /// Reads `count` blocks from one file that exists. A block that was never written is `None`.
-    pub fn read(&self, first: BlockId, count: u64) -> Result<Vec<Stored>, Error> {
+    /// Reads `count` blocks from one file. A place that holds only zeros is `None`.
+    pub fn read(&self, first: BlockId, count: u64) -> Result<Vec<Stored>, ServerError> {
         let mut bytes = AlignedBuffer::zeroed(count as usize * self.block_size);
-        self.locate(first)
-            .and_then(|(file, offset)| file.read(&mut bytes, offset))
-            .map_err(|error| Error::ReadFailed(error.to_string()))?;
+        if self.existing.lock().contains_key(&(first.0 / BLOCKS_PER_FILE)) {
+            let (file, offset) = self.locate(first)?;
+            file.read(&mut bytes, offset)?;
+        }
         let blocks = bytes.chunks(self.block_size).zip(first.0..=u64::MAX);
         Ok(blocks.map(|(block, id)| decode(BlockId(id), block)).collect())
     }
@@ -147,8 +118,8 @@ impl BlockFiles {
         let extent = |pages: &[Page]| {
             let (file, offset) = self.locate(pages[0].id)?;
             let mut existing = self.existing.lock();
-            let occupied = existing.entry(pages[0].id.0 / BLOCKS_PER_FILE).or_default();
-            pages.iter().for_each(|page| occupied.add(page.id.0 % BLOCKS_PER_FILE));
+            let span = existing.entry(pages[0].id.0 / BLOCKS_PER_FILE).or_default();
+            *span = (pages[0].id.0 % BLOCKS_PER_FILE + pages.len() as u64).max(*span);
             Ok(Extent { file, offset, pages: pages.to_vec() })
         };
         pages.chunk_by(adjacent).map(extent).collect()
@@ -161,6 +132,11 @@ impl BlockFiles {
         }
         extent.file.write(&bytes, extent.offset)
     }
+}
+
+/// The first ID past the file that holds `id`.
+pub fn end_of_file(id: BlockId) -> BlockId {
+    BlockId((id.0 | (BLOCKS_PER_FILE - 1)).saturating_add(1))
 }
 
 pub type Stored = Result<Option<Page>, DamagedBlock>;

@@ -1,21 +1,17 @@
-//! What the server knows about blocks without reading its disk. All of it is durable.
+//! The blocks that the server has without reading its disk. All of them are durable.
 
-use std::num::NonZeroUsize;
-
-use baton_model::{BlockId, HashMap, Page, Version};
+use baton_model::{BlockId, HashMap, Page};
 use foldhash::fast::FixedState;
 use lru::LruCache;
-
-/// How many versions are remembered for each block that the cache can hold. A remembered version
-/// saves the read that a write needs for rule 2.
-const VERSIONS_PER_PAGE: usize = 8;
 
 pub struct Memory {
     /// The pages that are staged but perhaps not in place. Their places must not be read.
     placing: HashMap<BlockId, Page>,
     pages: LruCache<BlockId, Page, FixedState>,
-    versions: LruCache<BlockId, Version, FixedState>,
-    capacity: NonZeroUsize,
+    block_size: usize,
+    budget: usize,
+    /// The part of the budget that the table of versions leaves, in pages.
+    capacity: usize,
     reading: HashMap<BlockId, Readers>,
 }
 
@@ -28,12 +24,13 @@ struct Readers {
 }
 
 impl Memory {
-    pub fn new(capacity: usize) -> Self {
+    pub fn new(budget: usize, block_size: usize) -> Self {
         Self {
             placing: HashMap::default(),
             pages: LruCache::unbounded_with_hasher(FixedState::default()),
-            versions: LruCache::unbounded_with_hasher(FixedState::default()),
-            capacity: NonZeroUsize::new(capacity).unwrap_or(NonZeroUsize::MIN),
+            block_size,
+            budget,
+            capacity: budget / block_size,
             reading: HashMap::default(),
         }
     }
@@ -42,20 +39,15 @@ impl Memory {
         self.pages.get(&id).or_else(|| self.placing.get(&id)).cloned()
     }
 
-    pub fn version(&mut self, id: BlockId) -> Option<Version> {
-        self.versions.get(&id).copied().or_else(|| Some(self.page(id)?.version))
+    /// Counts the table of versions against the budget, up to half of it.
+    pub fn make_room_for(&mut self, table_size: usize) {
+        self.capacity = (self.budget - table_size.min(self.budget / 2)) / self.block_size;
     }
 
     pub fn remember(&mut self, page: &Page) {
-        self.versions.put(page.id, page.version);
-        if self.versions.len() > self.capacity.get() * VERSIONS_PER_PAGE {
-            self.versions.pop_lru();
-        }
-        if page.version > Version(0) {
-            self.pages.put(page.id, page.clone());
-            if self.pages.len() > self.capacity.get() {
-                self.pages.pop_lru();
-            }
+        self.pages.put(page.id, page.clone());
+        while self.pages.len() > self.capacity {
+            self.pages.pop_lru();
         }
     }
 

@@ -4,17 +4,21 @@
 //! server keeps a cache of its own instead.
 
 mod changes;
+mod damage;
 mod files;
 mod memory;
 mod ranges;
 mod reader;
+mod restart;
 mod staging;
+mod table;
 mod writer;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
+use baton_host::{planted, rare};
 use baton_model::{BLOCK_HEADER, BlockId, DamagedBlock, LifeId, Page, Version};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -25,31 +29,29 @@ use super::health::Health;
 use super::service::Fence;
 use super::{ServerConfig, ServerError};
 use crate::Error;
-use crate::protocol::Scan;
-use changes::{ChangeList, Written};
+use changes::{Change, Written};
+use damage::Damage;
 pub use files::BlockFiles;
 use memory::Memory;
 use reader::Reader;
-use staging::Staging;
+use staging::{Batch, SLOTS, Staging};
+use table::UNKNOWN;
+pub use table::{Root, Table};
 use writer::Staged;
 
 /// Past this many queued requests, the server stops reading writes.
 const MAX_QUEUED_WRITES: usize = 256;
-/// How many damaged blocks wait for one repair. Any more are found again later.
-const MAX_DAMAGED: usize = 4096;
-/// The list of writes has a place for each this many bytes of a journal segment.
-const SEGMENT_BYTES_PER_CHANGE: u64 = 512;
 
 pub struct Blocks {
     files: Arc<BlockFiles>,
     staging: Staging,
     staged: Mutex<Staged>,
-    /// Kept only if there are other mirrors to read it.
-    changes: Option<ChangeList>,
+    table: Arc<Table>,
+    /// What the slots held at start-up, which the list of writes may lack.
+    unlisted: Vec<Change>,
     /// The last batch that is in place and listed.
     placed: AtomicU64,
-    damaged: Mutex<BTreeSet<BlockId>>,
-    damage_found: Notify,
+    pub damage: Damage,
     fence: Fence,
     health: Arc<Health>,
     memory: Mutex<Memory>,
@@ -72,9 +74,10 @@ struct Writes {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Author {
     Life(LifeId),
-    /// This mirror, with another's page.
+    /// This server, with a page that was stored here or on another mirror.
     Copy,
-    /// This mirror, with a page that is at least as new as the damaged one was.
+    /// This mirror, with a page that is at least as new as any that it confirmed, though perhaps
+    /// older than the damaged one.
     Repair,
 }
 
@@ -94,23 +97,34 @@ impl Blocks {
     ) -> Result<Self, ServerError> {
         let files =
             BlockFiles::open(config.dir.join("blocks"), record.block_size, record.block_files)?;
-        let (staging, batches) = Staging::open(config.dir.join("staging"), record)?;
-        health.blocks.store(batches.last().map_or(0, |batch| batch.number), SeqCst);
-        let mut memory = Memory::new(config.cache_bytes / record.block_size);
-        batches.iter().for_each(|batch| memory.staged(&batch.pages));
-        let places = record.segment_size / SEGMENT_BYTES_PER_CHANGE;
-        let changes =
-            config.is_mirrored().then(|| ChangeList::open(config.dir.join("changes"), places));
+        let (staging, found) = Staging::open(config.dir.join("staging"), record)?;
+        let table = match record.versions {
+            Some(root) => restart::recover(&config.dir, root, &files, &staging.changes, &found)?,
+            None => restart::migrate(&config.dir, record.progress.blocks, &files, &found)?,
+        };
+        let number = table.root().tally.batch;
+        health.blocks.store(number, SeqCst);
+        let unlisted = found.batches.values().filter(|batch| batch.number + SLOTS > number);
+        let unlisted = unlisted.filter_map(Batch::change).collect();
+        // Writing any other page in its place could take that block back.
+        let mut pages = Vec::from_iter(found.batches.into_values().flat_map(|batch| batch.pages));
+        pages.retain(|page| {
+            page.version == table.version(page.id) && !planted!("rule-3-no-torn-block-repair")
+        });
+        let mut memory = Memory::new(config.cache_bytes, record.block_size);
+        memory.make_room_for(table.size());
+        memory.staged(&pages);
+        let batches = vec![Batch { number, pages, digest: None }];
         let files = Arc::new(files);
         Ok(Self {
             reader: Reader::new(files.clone()),
             files,
             staging,
             staged: Mutex::new(Staged { batches, repliers: Vec::new() }),
-            changes: changes.transpose()?,
+            table: Arc::new(table),
+            unlisted,
             placed: AtomicU64::new(0),
-            damaged: Mutex::default(),
-            damage_found: Notify::new(),
+            damage: Damage::default(),
             fence: fence.clone(),
             health: health.clone(),
             memory: Mutex::new(memory),
@@ -129,12 +143,19 @@ impl Blocks {
         self.files.count()
     }
 
+    /// For the control record.
+    pub fn root(&self) -> Root {
+        self.table.root()
+    }
+
     pub fn disk_use(&self) -> u64 {
         self.files.span_below(BlockId(u64::MAX)) * self.block_size() as u64
     }
 
     pub fn fits(&self, page: &Page) -> bool {
-        page.body().len() + BLOCK_HEADER == self.block_size() && page.id.0 < u64::MAX
+        page.body().len() + BLOCK_HEADER == self.block_size()
+            && page.id.0 < u64::MAX
+            && page.version != UNKNOWN
     }
 
     /// The block, if it can be had without the disk.
@@ -143,7 +164,7 @@ impl Blocks {
         if let Some(page) = memory.page(id) {
             return Some(page);
         }
-        let is_blank = memory.version(id) == Some(Version(0)) || !self.files.may_hold(id);
+        let is_blank = self.table.version(id) == Version(0);
         drop(memory);
         is_blank.then(|| Page::blank(id, self.block_size()))
     }
@@ -163,56 +184,52 @@ impl Blocks {
     async fn read_place(&self, id: BlockId) -> Result<Page, Error> {
         self.memory.lock().begin_read(id);
         let read = self.reader.read(id).await;
-        let mut memory = self.memory.lock();
-        if let Some(newer) = memory.end_read(id) {
-            baton_host::rare!("storage-read-overtaken");
-            return Ok(newer);
-        }
-        let checked = read.and_then(|page| match memory.version(id) {
-            Some(known) if known != page.version => {
-                let cause = format!("the disk holds version {}, not {known}", page.version);
-                Err(DamagedBlock { block: id, cause }.into())
+        let unrecorded = {
+            // Batches reach the table under this lock, so none can come between the two checks.
+            let mut memory = self.memory.lock();
+            if let Some(newer) = memory.end_read(id) {
+                rare!("storage-read-overtaken");
+                return Ok(newer);
             }
-            _ => Ok(page),
-        });
-        checked.inspect(|page| memory.remember(page)).inspect_err(|error| {
-            if self.note_damage(id) {
-                tracing::error!(block = %id, %error, "a block is damaged");
+            let recorded = self.recorded(id)?;
+            let page = read.and_then(|page| refuse_older(page, recorded));
+            let page = page.inspect_err(|error| self.note_damage(id, error))?;
+            if page.version <= recorded {
+                self.damage.relied_on(id);
+                memory.remember(&page);
+                return Ok(page);
             }
-        })
-    }
-
-    /// Lists a block for repair, and says whether that is news.
-    pub fn note_damage(&self, id: BlockId) -> bool {
-        let mut damaged = self.damaged.lock();
-        self.damage_found.notify_waiters();
-        damaged.len() < MAX_DAMAGED && damaged.insert(id)
-    }
-
-    pub async fn until_damaged(&self) {
-        baton_host::until_true(&self.damage_found, || !self.damaged.lock().is_empty()).await;
-    }
-
-    pub fn take_damaged(&self) -> Vec<BlockId> {
-        std::mem::take(&mut *self.damaged.lock()).into_iter().collect()
-    }
-
-    /// The versions, if they can all be had without the disk.
-    pub fn remembered_versions(&self, ids: &[BlockId]) -> Option<Vec<Version>> {
-        ids.iter().map(|&id| self.remembered_version(id)).collect()
-    }
-
-    fn remembered_version(&self, id: BlockId) -> Option<Version> {
-        let mut memory = self.memory.lock();
-        memory.version(id).or_else(|| (!self.files.may_hold(id)).then_some(Version(0)))
-    }
-
-    pub async fn versions(&self, ids: &[BlockId]) -> Vec<Result<Version, Error>> {
-        let version = async |&id: &BlockId| match self.remembered_version(id) {
-            Some(version) => Ok(version),
-            None => self.read(id).await.map(|page| page.version),
+            page
         };
-        futures::future::join_all(ids.iter().map(version)).await
+        // The disk lost the last batches from the staging file, and kept them in place. Rule 2 must
+        // know of this version before anyone else does.
+        rare!("storage-block-newer-than-recorded");
+        self.store(Author::Copy, vec![unrecorded.clone()]).await.map(|()| unrecorded)
+    }
+
+    fn note_damage(&self, id: BlockId, error: &Error) {
+        if self.damage.note(id) {
+            tracing::error!(block = %id, %error, "a block is damaged");
+        }
+    }
+
+    /// What a client is told of a block's version.
+    pub fn version(&self, id: BlockId) -> Result<Version, Error> {
+        if self.damage.is_repairing(id) {
+            return Err(DamagedBlock { block: id, cause: "it awaits repair".to_owned() }.into());
+        }
+        self.recorded(id)
+    }
+
+    /// The version that was last stored, whether or not the disk still has it.
+    pub fn recorded(&self, id: BlockId) -> Result<Version, Error> {
+        let version = self.table.version(id);
+        if version != UNKNOWN {
+            return Ok(version);
+        }
+        let cause = "it could not be read when the folder was upgraded".to_owned();
+        Err(DamagedBlock { block: id, cause }.into())
+            .inspect_err(|error| self.note_damage(id, error))
     }
 
     /// Queues a write, and has it answered once it is durable.
@@ -272,21 +289,16 @@ impl Blocks {
         if known == newest {
             return Some((known, Written::new()));
         }
-        let changes = self.changes.clone()?;
+        let changes = self.staging.changes.clone();
         baton_host::blocking(move || changes.after(known, newest)).await
     }
+}
 
-    /// Reads and checks up to `limit` places, from `from` on.
-    pub async fn scan(&self, from: BlockId, limit: u64) -> Result<Option<Scan>, Error> {
-        let files = self.files.clone();
-        let run = baton_host::blocking(move || files.next_run(from, limit)).await;
-        let run = run.map_err(|error| Error::ReadFailed(error.to_string()))?;
-        let Some((first, count)) = run else { return Ok(None) };
-        let found = self.read_run(first, count).await?.into_iter();
-        let found = found.map(|(id, page)| (id, page.map(|page| page.version))).collect();
-        let id = BlockId(first.0 + count);
-        let all = self.files.span_below(BlockId(u64::MAX)) + 1;
-        let percent = (100 * self.files.span_below(id).min(all - 1) / all) as u8;
-        Ok(Some(Scan { found, next: id, percent }))
-    }
+fn refuse_older(page: Page, recorded: Version) -> Result<Page, Error> {
+    let cause = match page.version {
+        found if found >= recorded || planted!("blocks-lost-write-served") => return Ok(page),
+        Version(0) => format!("the disk holds zeros in place of version {recorded}"),
+        found => format!("the disk holds version {found} in place of {recorded}"),
+    };
+    Err(DamagedBlock { block: page.id, cause }.into())
 }

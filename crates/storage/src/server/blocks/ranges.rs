@@ -1,57 +1,68 @@
 //! Reading the stored blocks in bulk, past the cache, for a scan or a backup.
+//!
+//! The table of versions says where to look, so a file that was cut short shows as damage.
 
 use std::ops::Range;
 
 use baton_model::{BlockId, Page, Version};
 
 use super::Blocks;
+use super::files::end_of_file;
 use crate::Error;
+use crate::protocol::Scan;
 
 /// The blocks that have been written, in order.
 pub type Found = Vec<(BlockId, Result<Page, Error>)>;
 
 impl Blocks {
     /// Ranges that cover every block that has been stored so far. Each lies in one file.
-    pub async fn occupied(&self) -> Result<Vec<Range<BlockId>>, Error> {
-        self.all_placed().await;
-        let files = self.files.clone();
-        baton_host::blocking(move || {
-            let (mut from, mut ranges) = (BlockId(0), Vec::new());
-            let failed = |error: crate::ServerError| Error::ReadFailed(error.to_string());
-            while let Some((first, count)) = files.next_run(from, u64::MAX).map_err(failed)? {
-                from = BlockId(first.0 + count);
-                ranges.push(first..from);
-            }
-            Ok(ranges)
-        })
-        .await
+    pub fn occupied(&self) -> Vec<Range<BlockId>> {
+        let next = |last: &Range<BlockId>| self.next_run(last.end, u64::MAX);
+        std::iter::successors(self.next_run(BlockId(0), u64::MAX), next).collect()
     }
 
-    /// Reads a range that lies in one file, with all that has been stored so far.
+    /// Reads and checks up to `limit` places, from `from` on.
+    pub async fn scan(&self, from: BlockId, limit: u64) -> Result<Option<Scan>, Error> {
+        let Some(run) = self.next_run(from, limit) else { return Ok(None) };
+        let found = self.read_range(run.clone()).await?.into_iter();
+        let found = found.map(|(id, page)| (id, page.map(|page| page.version))).collect();
+        Ok(Some(Scan { found, next: run.end, percent: self.files.percent_below(run.end) }))
+    }
+
+    /// The recorded versions of up to `limit` blocks, from `from` on.
+    pub fn list(&self, from: BlockId, limit: usize) -> Option<Scan> {
+        let written = self.table.list(from..BlockId(u64::MAX), limit);
+        let next = written.last()?.0.next();
+        let found = written.into_iter().map(|(id, _)| (id, self.recorded(id))).collect();
+        Some(Scan { found, next, percent: self.files.percent_below(next) })
+    }
+
+    /// Up to `limit` places of one file, from the first block that has been written from `from` on.
+    fn next_run(&self, from: BlockId, limit: u64) -> Option<Range<BlockId>> {
+        let (first, _) = self.table.list(from..BlockId(u64::MAX), 1).pop()?;
+        let end = end_of_file(first).min(BlockId(first.0.saturating_add(limit)));
+        Some(first..self.table.last(first..end).unwrap_or(first).next())
+    }
+
+    /// Reads and checks a range that lies in one file, with all that has been stored so far.
     pub async fn read_range(&self, range: Range<BlockId>) -> Result<Found, Error> {
-        self.all_placed().await;
-        if !(range.start.0..range.end.0).any(|id| self.files.may_hold(BlockId(id))) {
+        let written = self.table.list(range, usize::MAX);
+        let (Some(&(first, _)), Some(&(last, _))) = (written.first(), written.last()) else {
             return Ok(Found::new());
-        }
-        self.read_run(range.start, range.end.0 - range.start.0).await
-    }
-
-    /// Reads and checks `count` places of a file that exists.
-    pub(super) async fn read_run(&self, first: BlockId, count: u64) -> Result<Found, Error> {
-        let (files, mut found) = (self.files.clone(), Found::new());
-        let blocks = baton_host::blocking(move || files.read(first, count)).await?;
-        for (id, stored) in (first.0..).map(BlockId).zip(blocks) {
-            let known = self.memory.lock().version(id);
-            let is_as_known = |page: &Option<Page>| {
-                known.is_none_or(|known| known == page.as_ref().map_or(Version(0), |p| p.version))
-            };
-            let page = match stored {
-                Ok(page) if is_as_known(&page) => page.map(Ok),
+        };
+        let files = self.files.clone();
+        let blocks = baton_host::blocking(move || files.read(first, last.0 - first.0 + 1)).await;
+        let blocks = blocks.map_err(|error| Error::ReadFailed(error.to_string()))?;
+        let mut found = Found::new();
+        for (id, version) in written {
+            let page = match &blocks[(id.0 - first.0) as usize] {
+                Ok(Some(page)) if page.version == version => Ok(page.clone()),
                 // A write under way can look like damage, so a suspect is read again with care.
-                _ => Some(self.read_place(id).await),
+                _ => self.read_place(id).await,
             };
-            let is_blank = |page: &Result<Page, _>| page.as_ref().is_ok_and(|p| p.version.0 == 0);
-            found.extend(page.filter(|page| !is_blank(page)).map(|page| (id, page)));
+            if !page.as_ref().is_ok_and(|page| page.version == Version(0)) {
+                found.push((id, page));
+            }
         }
         Ok(found)
     }

@@ -71,7 +71,8 @@ impl Reader {
     }
 
     fn read_now(&self, id: BlockId) -> Result<Page, Error> {
-        let stored = self.files.read(id, 1)?.remove(0)?;
+        let read = self.files.read(id, 1).map_err(|error| Error::ReadFailed(error.to_string()));
+        let stored = read?.remove(0)?;
         Ok(stored.unwrap_or_else(|| Page::blank(id, self.files.block_size)))
     }
 }

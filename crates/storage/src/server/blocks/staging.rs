@@ -3,11 +3,14 @@
 //! A batch is synced here before any of it touches its place, and its slot is reused only after it
 //! is all in place. So whatever a crash tears in the block files is found here at the next start.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use baton_host::disk::{ALIGNMENT, AlignedBuffer};
 use baton_model::Page;
 
+use super::changes::{Change, ChangeList, Written};
+use super::table::Tally;
 use crate::protocol::MAX_WRITE;
 use crate::server::ServerError;
 use crate::server::control::Record;
@@ -18,6 +21,8 @@ use crate::server::frame::{self, Flaw, Stamp};
 pub const MAX_BATCH: usize = 2 * MAX_WRITE;
 /// How many batches may be staged and not yet in place.
 pub const SLOTS: u64 = 4;
+/// The list of writes has a place for each this many bytes of a journal segment.
+const SEGMENT_BYTES_PER_CHANGE: u64 = 512;
 
 #[derive(Clone)]
 pub struct Batch {
@@ -25,6 +30,28 @@ pub struct Batch {
     pub number: u64,
     /// In order of ID.
     pub pages: Vec<Page>,
+    /// That of the table of versions, after this batch. Format 2 had none.
+    pub digest: Option<u64>,
+}
+
+impl Batch {
+    pub fn written(&self) -> Written {
+        self.pages.iter().map(|page| (page.id, page.version)).collect()
+    }
+
+    pub fn change(&self) -> Option<Change> {
+        let tally = Tally { batch: self.number, digest: self.digest? };
+        Some(Change { tally, written: self.written() })
+    }
+}
+
+/// What the slots hold at start-up.
+#[derive(Default)]
+pub struct Leftovers {
+    /// The batches that are whole, by number. They may not be in place.
+    pub batches: BTreeMap<u64, Batch>,
+    /// The last batch that may have been reported. Only the one after it can have been torn.
+    pub newest: u64,
 }
 
 /// Every call blocks.
@@ -32,56 +59,56 @@ pub struct Batch {
 pub struct Staging {
     file: File,
     slot_size: usize,
+    pub changes: ChangeList,
 }
 
 impl Staging {
-    /// Also returns the batches that may not be in place, oldest first. The last has the highest
-    /// number so far, and no pages if it was torn.
-    pub fn open(path: PathBuf, record: &Record) -> Result<(Self, Vec<Batch>), ServerError> {
+    pub fn open(path: PathBuf, record: &Record) -> Result<(Self, Leftovers), ServerError> {
         let file = File::open(path, ALIGNMENT)?;
-        // An encoded page is never longer than its block, and the list's length is short.
+        // An encoded page is shorter than its block, which leaves room for the count and the digest.
         let slot_size = frame::size(MAX_BATCH * record.block_size + 16);
-        file.fill_to(SLOTS * slot_size as u64)?;
+        let mut bytes = AlignedBuffer::zeroed(SLOTS as usize * slot_size);
+        file.fill_to(bytes.len() as u64)?;
         sync_folder(file.path().parent().expect("the file is in the folder"))?;
-        let (bytes, staging) = (file.read_all()?, Self { file, slot_size });
-        let newest = frame::highest_place(&bytes).unwrap_or(0).max(record.progress.blocks);
-        let mut found = Vec::new();
-        for number in (1..=newest).rev().take(SLOTS as usize) {
-            let slot = frame::unseal(&bytes[staging.offset(number) as usize..][..slot_size]);
-            let slot = slot.and_then(|(stamp, pages)| {
-                (stamp.place == number).then_some(pages).ok_or(Flaw::Torn)
-            });
-            let pages = match &slot {
-                Ok(_) if baton_host::planted!("rule-3-no-torn-block-repair") => Vec::new(),
-                Ok(pages) => postcard::from_bytes(pages)
-                    .map_err(|error| ServerError::damaged(staging.file.path(), error))?,
-                Err(_) => Vec::new(),
+        file.read(&mut bytes, 0)?;
+
+        let mut found = Leftovers::default();
+        for slot in bytes.chunks(slot_size) {
+            let begun = frame::highest_place(slot).unwrap_or(0);
+            let reported = match frame::unseal(slot) {
+                Ok((stamp, payload)) => {
+                    let batch = decode(stamp.place, &payload);
+                    let batch = batch.map_err(|error| ServerError::damaged(file.path(), error))?;
+                    found.batches.insert(stamp.place, batch);
+                    begun
+                }
+                Err(Flaw::Damaged) => begun,
+                Err(Flaw::Torn) => begun.saturating_sub(1),
             };
-            found.insert(0, Batch { number, pages });
-            // Repeating older batches without this one could take its blocks back. Only the newest,
-            // if it was torn before anyone heard of it, is known to have changed nothing.
-            if slot.is_err_and(|flaw| flaw == Flaw::Damaged || number < newest) {
-                break;
-            }
+            found.newest = found.newest.max(reported);
         }
-        Ok((staging, found))
+        let places = record.segment_size / SEGMENT_BYTES_PER_CHANGE;
+        let changes = ChangeList::new(file.clone(), bytes.len() as u64, places);
+        Ok((Self { file, slot_size, changes }, found))
     }
 
     pub fn seal(batch: &Batch, run: u32, block_size: usize) -> AlignedBuffer {
         let payload = Vec::with_capacity(batch.pages.len() * block_size + 16);
-        let payload = postcard::to_extend(&batch.pages, payload).expect("pages can be encoded");
-        frame::seal(Stamp { run, place: batch.number }, &payload)
+        let payload = postcard::to_extend(&(&batch.pages, batch.digest), payload);
+        frame::seal(Stamp { run, place: batch.number }, &payload.expect("pages can be encoded"))
     }
 
     pub fn write(&self, number: u64, frame: &[u8]) -> Result<(), ServerError> {
-        self.file.write_in_pieces(frame, self.offset(number))
+        self.file.write_in_pieces(frame, number % SLOTS * self.slot_size as u64)
     }
 
     pub fn sync(&self) -> Result<(), ServerError> {
         self.file.sync()
     }
+}
 
-    fn offset(&self, number: u64) -> u64 {
-        number % SLOTS * self.slot_size as u64
-    }
+fn decode(number: u64, payload: &[u8]) -> postcard::Result<Batch> {
+    let (pages, rest) = postcard::take_from_bytes(payload)?;
+    let digest = if rest.is_empty() { None } else { postcard::from_bytes(rest)? };
+    Ok(Batch { number, pages, digest })
 }

@@ -2,13 +2,14 @@
 //!
 //! One thread stages. Another meanwhile takes all the batches that are staged, and places them with
 //! one sync. A batch counts as stored once it is staged, and is confirmed once it is in place, so a
-//! confirmed block never has the staging file as its only copy.
+//! confirmed block never has the staging file as its only copy. The table of versions is written
+//! out in the background, twice in each lap of the list of writes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use baton_host::{observe, until_true};
+use baton_host::{observe, planted, rare, until_true};
 use baton_model::{BlockId, Page};
 use futures::future::join_all;
 
@@ -34,22 +35,48 @@ impl Blocks {
         let (stager, placer) = (self.clone(), self.clone());
         baton_host::spawn_thread("stage", move || async move { stager.stage_batches().await });
         baton_host::spawn_thread("place", move || async move { placer.place_batches().await });
+        baton_host::spawn(self.clone().write_out_table());
     }
 
     async fn stage_batches(&self) {
         let found = self.staged.lock().batches.clone();
         let newest = found.iter().flat_map(|batch| &batch.pages).map(|page| (page.id, page));
         newest.collect::<BTreeMap<_, _>>().into_values().for_each(|page| self.observe_stored(page));
+        let list = async || {
+            let record = |change| self.staging.changes.record(self.health.run, change);
+            self.unlisted.iter().try_for_each(record).and_then(|()| self.staging.sync())
+        };
+        self.health.persist(list, || self.refuse_all(&mut Vec::new())).await;
         self.staged_more.notify_one();
         // Nothing else could repair them, once a crash had torn another slot.
         self.all_placed().await;
         loop {
             let has_slot = || self.health.blocks.load(SeqCst) < self.placed.load(SeqCst) + SLOTS;
-            until_true(&self.changed, has_slot).await;
+            let has_place = || self.batches_not_filed() < self.staging.changes.places;
+            until_true(&self.changed, || has_slot() && has_place()).await;
             match self.take_batch() {
                 writes if writes.is_empty() => self.work.notified().await,
                 writes => self.stage(writes).await,
             }
+        }
+    }
+
+    fn batches_not_filed(&self) -> u64 {
+        let root = self.table.root();
+        root.tally.batch.saturating_sub(root.filed)
+    }
+
+    async fn write_out_table(self: Arc<Self>) {
+        loop {
+            let is_due = || self.batches_not_filed() >= self.staging.changes.places / 2;
+            until_true(&self.changed, is_due).await;
+            rare!("storage-writes-out-versions");
+            let write = || {
+                let table = self.table.clone();
+                baton_host::blocking(move || table.write_out())
+            };
+            self.health.persist(write, || self.refuse_all(&mut Vec::new())).await;
+            self.changed.notify_waiters();
         }
     }
 
@@ -69,21 +96,11 @@ impl Blocks {
     }
 
     async fn stage(&self, writes: Vec<Write>) {
-        let (pages, mut repliers) = self.newer_than_stored(writes).await;
-        let batch = Batch { number: self.health.blocks.load(SeqCst) + 1, pages };
-        let batch = Some(batch).filter(|batch| !batch.pages.is_empty());
-        if let Some(batch) = &batch {
-            let frame = Arc::new(Staging::seal(batch, self.health.run, self.block_size()));
-            let write = async || {
-                let (staging, number, frame) = (self.staging.clone(), batch.number, frame.clone());
-                baton_host::blocking(move || staging.write(number, &frame)).await?;
-                self.staging.sync()
-            };
-            self.health.persist(write, || self.refuse_all(&mut repliers)).await;
-            self.health.blocks.store(batch.number, SeqCst);
-            self.memory.lock().staged(&batch.pages);
-            batch.pages.iter().for_each(|page| self.observe_stored(page));
-        }
+        let (pages, mut repliers) = self.newer_than_stored(writes);
+        let batch = match pages.is_empty() {
+            true => None,
+            false => Some(self.stage_pages(pages, &mut repliers).await),
+        };
         for life in self.writes.lock().staging.drain(..) {
             observe!("life-served", life.0.into(), self.health.folder);
         }
@@ -94,31 +111,56 @@ impl Blocks {
         self.staged_more.notify_one();
     }
 
+    async fn stage_pages(&self, pages: Vec<Page>, repliers: &mut Vec<Replier>) -> Batch {
+        let (number, run) = (self.health.blocks.load(SeqCst) + 1, self.health.run);
+        let mut batch = Batch { number, pages, digest: None };
+        batch.digest = Some(self.table.digest_after(&batch.written()));
+        let change = Arc::new(batch.change().expect("it has a digest"));
+        let frame = Arc::new(Staging::seal(&batch, run, self.block_size()));
+        let write = async || {
+            let (staging, change, frame) = (self.staging.clone(), change.clone(), frame.clone());
+            baton_host::blocking(move || {
+                staging.changes.record(run, &change).and_then(|()| staging.write(number, &frame))
+            })
+            .await?;
+            self.staging.sync()
+        };
+        self.health.persist(write, || self.refuse_all(repliers)).await;
+
+        let mut memory = self.memory.lock();
+        self.health.blocks.store(number, SeqCst);
+        self.table.apply(number, &change.written);
+        self.damage.replaced(batch.pages.iter().map(|page| page.id));
+        memory.make_room_for(self.table.size());
+        memory.staged(&batch.pages);
+        drop(memory);
+        batch.pages.iter().for_each(|page| self.observe_stored(page));
+        batch
+    }
+
     fn observe_stored(&self, Page { id, version, .. }: &Page) {
         observe!("block-stored", id.0, version.0, self.health.folder, self.health.run.into());
     }
 
-    /// Rule 2. Returns the pages to write, in order of ID. A block whose stored version cannot be
-    /// read is not written, since this version might be older, and its request fails. Only a repair
-    /// knows better.
-    async fn newer_than_stored(&self, batch: Vec<Write>) -> (Vec<Page>, Vec<Replier>) {
-        let ids: Vec<_> = batch.iter().flat_map(|write| &write.pages).map(|page| page.id).collect();
-        let mut stored = self.versions(&ids).await.into_iter();
+    /// Rule 2. Returns the pages to write, in order of ID. A block whose version is not known is not
+    /// written, since this version might be older. That request fails, though its other pages are
+    /// written. Only a repair knows better.
+    fn newer_than_stored(&self, batch: Vec<Write>) -> (Vec<Page>, Vec<Replier>) {
         let mut newest = BTreeMap::<BlockId, Page>::new();
         let mut repliers = Vec::new();
         for Write { author, pages, replier } in batch {
             let mut failure = None;
-            for (page, stored) in pages.into_iter().zip(&mut stored) {
-                match newest.get(&page.id).map_or(stored, |rival| Ok(rival.version)) {
-                    Ok(version)
-                        if page.version > version
-                            || page.version == version && author == Author::Repair
-                            || baton_host::planted!("rule-2-lower-version") =>
-                    {
-                        newest.insert(page.id, page);
+            for page in pages {
+                let replaces = match newest.get(&page.id) {
+                    Some(rival) => Ok(page.version > rival.version),
+                    None => self.replaces_stored(&page, author),
+                };
+                match replaces {
+                    Ok(false) if !planted!("rule-2-lower-version") => {
+                        rare!("storage-old-write-ignored");
+                        self.damage.relied_on(page.id);
                     }
-                    Ok(_) => baton_host::rare!("storage-old-write-ignored"),
-                    Err(_) if author == Author::Repair => drop(newest.insert(page.id, page)),
+                    Ok(_) => drop(newest.insert(page.id, page)),
                     Err(error) => failure = Some(error),
                 }
             }
@@ -130,6 +172,15 @@ impl Blocks {
         (newest.into_values().collect(), repliers)
     }
 
+    fn replaces_stored(&self, page: &Page, author: Author) -> Result<bool, Error> {
+        if author == Author::Repair && self.damage.is_repairing(page.id) {
+            return Ok(true);
+        }
+        let stored = self.recorded(page.id)?;
+        let is_damaged = || self.damage.has(page.id) && !planted!("blocks-damage-refuses-its-copy");
+        Ok(page.version > stored || page.version == stored && is_damaged())
+    }
+
     async fn place_batches(&self) {
         loop {
             self.staged_more.notified().await;
@@ -138,7 +189,7 @@ impl Blocks {
                 let pages = batches.iter().flat_map(|batch| &batch.pages);
                 let newest: BTreeMap<_, _> = pages.map(|page| (page.id, page.clone())).collect();
                 let pages: Vec<_> = newest.into_values().collect();
-                let write = async || self.place(&pages, &batches).await;
+                let write = async || self.place(&pages).await;
                 self.health.persist(write, || self.refuse_all(&mut repliers)).await;
                 self.memory.lock().placed(&pages);
                 self.placed.store(last.number, SeqCst);
@@ -150,13 +201,8 @@ impl Blocks {
         }
     }
 
-    /// Writes `pages` in place, and adds their batches to the list of writes.
-    async fn place(&self, pages: &[Page], batches: &[Batch]) -> Result<(), ServerError> {
+    async fn place(&self, pages: &[Page]) -> Result<(), ServerError> {
         let extents = Arc::new(self.files.extents(pages)?);
-        let listed = self.changes.clone().map(|changes| {
-            let (run, batches) = (self.health.run, batches.to_vec());
-            baton_host::blocking(move || changes.record(run, &batches))
-        });
         let share = |thread: usize| {
             let (files, extents) = (self.files.clone(), extents.clone());
             baton_host::blocking(move || {
@@ -165,7 +211,7 @@ impl Blocks {
             })
         };
         let shares = join_all((0..WRITING_THREADS.min(extents.len())).map(share)).await;
-        shares.into_iter().chain(join_all(listed).await).collect::<Result<(), _>>()?;
+        shares.into_iter().collect::<Result<(), _>>()?;
         let mut by_file = extents.chunk_by(|a, b| a.file.path() == b.file.path());
         by_file.try_for_each(|extents| extents[0].file.sync())
     }

@@ -4,12 +4,16 @@
 //! It is a series of *groups*, each a frame stamped with its own position. A group is synced
 //! before the next is written, so only the last can be torn. The bytes live in numbered segment
 //! files, written in full ahead of need and renamed for reuse, so a sync has no metadata to flush.
+//!
+//! Nothing that the disk loses may pass for the journal's end. So the control record lists a segment
+//! before it is used, and every page of a segment starts with a sound sector, even an unused one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 
 use baton_host::disk::{self, ALIGNMENT, AlignedBuffer};
+use baton_host::planted;
 use baton_model::{LifeId, Lsn};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,12 +21,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::server::ServerError;
 use crate::server::file::{File, list_numbered, numbered, sync_folder};
-use crate::server::frame::{self, Flaw};
+use crate::server::frame::{self, Flaw, Sector, Stamp};
 
 /// How much a scan reads at a time.
 const READ_AHEAD: u64 = 1 << 20;
 /// How many used segments are kept for reuse. The rest are deleted.
 const KEPT_FOR_REUSE: usize = 16;
+/// The stamp of a page that no group has used yet. No group starts at this position.
+const UNUSED: Stamp = Stamp { run: 0, place: 1 };
+/// How many unused pages are written at a time.
+const UNUSED_AT_ONCE: usize = 64;
 
 /// A group's payload is a list of these.
 #[derive(Serialize, Deserialize)]
@@ -54,20 +62,28 @@ pub struct Journal {
 }
 
 impl Journal {
-    /// Opens a journal that is wanted from position `start`.
-    pub fn open(folder: PathBuf, segment_size: u64, start: u64) -> Result<Self, ServerError> {
+    /// Opens a journal whose segments must cover `wanted`.
+    pub fn open(
+        folder: PathBuf,
+        segment_size: u64,
+        wanted: Range<u64>,
+    ) -> Result<Self, ServerError> {
         let mut segments = BTreeMap::new();
-        let mut expected = start / segment_size;
+        let mut expected = wanted.start / segment_size;
+        let missing = |number| ServerError::damaged(&numbered(&folder, number), "it is missing");
         for number in list_numbered(&folder)? {
             let file = File::open(numbered(&folder, number), ALIGNMENT)?;
             if number > expected {
-                return Err(ServerError::damaged(&numbered(&folder, expected), "it is missing"));
+                return Err(missing(expected));
             }
             if file.size()? != segment_size {
                 return Err(ServerError::damaged(file.path(), "it has the wrong size"));
             }
             expected = expected.max(number + 1);
             segments.insert(number, file);
+        }
+        if expected * segment_size < wanted.end && !planted!("journal-segments-not-counted") {
+            return Err(missing(expected));
         }
         Ok(Self { folder, segment_size, segments: Mutex::new(segments) })
     }
@@ -118,7 +134,7 @@ impl Journal {
             Some(used) => numbered(&self.folder, used),
             None => {
                 let path = self.folder.join("new");
-                File::open(path.clone(), ALIGNMENT)?.fill_to(self.segment_size)?;
+                mark_unused(&File::open(path.clone(), ALIGNMENT)?, 0..self.segment_size)?;
                 path
             }
         };
@@ -189,19 +205,34 @@ impl Journal {
         Ok(position)
     }
 
-    /// Checks that no group was written after the one that is missing at `end`. If one was, the
-    /// missing group had been synced, and the disk has lost it.
-    pub fn check_tail(&self, end: u64) -> Result<(), ServerError> {
-        let bytes = self.read(end, 2 * self.segment_size as usize)?;
-        match frame::highest_place(&bytes) {
-            Some(place) if place > end => Err(self.damaged(end, "is lost, but later ones exist")),
+    /// Checks that the group that is missing at `end` had not been synced. It had, if a later one was
+    /// written. It may have, if the disk has zeroed its place, unless format 2 prepared that place.
+    pub fn check_tail(&self, end: u64, is_format_2: bool) -> Result<(), ServerError> {
+        let tail = self.read(end, self.limit().saturating_sub(end) as usize)?;
+        let is_blank = |page: &[u8]| frame::sectors(page).next() == Some(Sector::Blank);
+        let begun = frame::peek(&tail).ok().filter(|(stamp, _)| stamp.place == end);
+        let pages = begun.map_or(1, |(_, len)| frame::size(len) / ALIGNMENT);
+        let is_zeroed = tail.chunks(ALIGNMENT).take(pages).any(is_blank);
+        if is_zeroed && !is_format_2 && !planted!("journal-zeros-taken-for-its-end") {
+            return Err(self.damaged(end, "has been zeroed"));
+        }
+        match frame::highest_place(&tail).filter(|&place| place != UNUSED.place) {
+            Some(place) if place > end => {
+                return Err(self.damaged(end, "is lost, but later ones exist"));
+            }
             Some(place) if place == end => {
                 baton_host::rare!("storage-torn-log-tail");
                 tracing::info!("dropped a torn write at the end of the journal");
-                Ok(())
             }
-            _ => Ok(()),
+            _ => {}
         }
+        // Zeros further on have cost nothing yet, but a later start would take them for a loss.
+        if tail.chunks(ALIGNMENT).any(is_blank) {
+            for (file, offset, share) in self.parts(end, tail.len()) {
+                mark_unused(&file, offset..offset + share.len() as u64)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn damaged(&self, position: u64, how: &str) -> ServerError {
@@ -209,4 +240,15 @@ impl Journal {
         let offset = position % self.segment_size;
         ServerError::damaged(&path, format!("the group of appends at byte {offset} {how}"))
     }
+}
+
+/// Fills part of a segment with unused pages, and syncs it.
+fn mark_unused(file: &File, range: Range<u64>) -> Result<(), ServerError> {
+    let (page, mut pages) =
+        (frame::seal(UNUSED, &[0]), AlignedBuffer::zeroed(UNUSED_AT_ONCE * ALIGNMENT));
+    pages.chunks_mut(ALIGNMENT).for_each(|place| place.copy_from_slice(&page));
+    for offset in range.clone().step_by(pages.len()) {
+        file.write(&pages[..pages.len().min((range.end - offset) as usize)], offset)?;
+    }
+    file.sync()
 }

@@ -40,6 +40,8 @@ pub struct Logs {
     work: Notify,
     /// Wakes the task that prepares segments.
     room_wanted: Notify,
+    /// Wakes the task that has them recorded.
+    segment_added: Notify,
     /// Wakes those who wait for a group to finish.
     committed: Notify,
 }
@@ -52,6 +54,8 @@ struct State {
     queued_bytes: usize,
     /// The part of the journal that is durable and still wanted.
     extent: Range<u64>,
+    /// The control record lists the segments up to here, and only those may be written.
+    recorded_limit: u64,
     /// The journal must reach this far for the first queued append to fit.
     needed: u64,
     /// How much of the extent only backups want, as of the last save.
@@ -67,8 +71,8 @@ impl Logs {
         fence: &Fence,
         health: &Arc<Health>,
     ) -> Result<Self, ServerError> {
-        let start = record.log_starts.journal;
-        let journal = Journal::open(config.dir.join("journal"), record.segment_size, start)?;
+        let LogStarts { journal: start, limit, .. } = record.log_starts;
+        let journal = Journal::open(config.dir.join("journal"), record.segment_size, start..limit)?;
         let mut index = Index::new(config.log_memory);
         index.keep(&record.log_starts.lives);
         let mut last_group = start;
@@ -81,7 +85,7 @@ impl Logs {
         if end < record.progress.journal {
             return Err(journal.damaged(end, "is lost, though it was once durable"));
         }
-        journal.check_tail(end)?;
+        journal.check_tail(end, record.versions.is_none())?;
         // The last server may have been killed between a write and its sync.
         journal.sync(last_group, (end - last_group) as usize)?;
         health.journal.store(end, SeqCst);
@@ -92,6 +96,7 @@ impl Logs {
             queue: VecDeque::new(),
             queued_bytes: 0,
             extent: start..end,
+            recorded_limit: 0,
             needed: 0,
             held_bytes: 0,
             pause: None,
@@ -105,6 +110,7 @@ impl Logs {
             state: Mutex::new(state),
             work: Notify::new(),
             room_wanted: Notify::new(),
+            segment_added: Notify::new(),
             committed: Notify::new(),
         })
     }
@@ -126,8 +132,9 @@ impl Logs {
 
     /// Where the logs that `view` or a backup needs start, once the trims so far take effect.
     pub fn starts_to_save(&self, view: &View, holds: &Holds) -> LogStarts {
+        let limit = self.journal.limit();
         let mut state = self.state.lock();
-        let mut starts = LogStarts { journal: state.extent.end, lives: BTreeMap::new() };
+        let mut starts = LogStarts { journal: state.extent.end, limit, lives: BTreeMap::new() };
         for life in view.lives().chain(view.unretired.iter().copied()) {
             let (start, group) = state.start(life);
             starts.lives.insert(life, start);
@@ -153,13 +160,21 @@ impl Logs {
         self.state.lock().held_bytes
     }
 
+    /// Waits until there is a segment that the next save would make usable.
+    pub async fn until_segment_added(&self) {
+        let is_added = || self.journal.limit() > self.state.lock().recorded_limit;
+        baton_host::until_true(&self.segment_added, is_added).await;
+    }
+
     /// Drops what the saved record no longer needs.
     pub fn saved(&self, starts: &LogStarts) {
         let mut state = self.state.lock();
         let retired = state.index.keep(&starts.lives);
         state.match_intakes(starts);
         state.extent.start = starts.journal;
+        state.recorded_limit = starts.limit;
         drop(state);
+        self.work.notify_one();
         self.committed.notify_waiters();
         if !retired.is_empty() {
             drop(baton_host::blocking(move || drop(retired)));

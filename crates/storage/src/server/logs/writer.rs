@@ -53,7 +53,7 @@ impl Logs {
         }
     }
 
-    /// Takes as many queued appends as fit in one group and in the prepared segments.
+    /// Takes as many queued appends as fit in one group and in the recorded segments.
     fn take_group(&self) -> Option<(u64, Vec<Append>)> {
         let limit = self.journal.limit();
         let mut state = self.state.lock();
@@ -64,7 +64,7 @@ impl Logs {
         {
             payload_len += len + Append::OVERHEAD;
             state.needed = position + frame::size(payload_len) as u64;
-            if state.needed > limit {
+            if state.needed > state.recorded_limit {
                 break;
             }
             state.queued_bytes -= len;
@@ -121,7 +121,7 @@ impl Logs {
                 })
             };
             self.health.persist(step, || ()).await;
-            self.work.notify_one();
+            self.segment_added.notify_waiters();
         }
     }
 }

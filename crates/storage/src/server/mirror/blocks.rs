@@ -1,7 +1,7 @@
 //! Copying from another mirror the blocks that it has in a later version.
 //!
 //! A *cursor* says how far this mirror has followed the other's list of writes. If the list no longer
-//! reaches back to it, all versions are compared. One step is under way at a time, which leaves the
+//! reaches back to it, their tables of versions are compared. One step is under way at a time, which leaves the
 //! other's disk to its commits.
 
 use std::sync::Arc;
@@ -89,7 +89,7 @@ impl Service {
     async fn compare_all(&self, fan: &Fan, seat: usize) -> Result<Vec<BlockId>, Error> {
         let (mut from, mut unreadable) = (BlockId(0), Vec::new());
         loop {
-            let scan = match fan.ask(seat, Request::ScanBlocks(from)).await? {
+            let scan = match fan.ask(seat, Request::ListBlocks(from)).await? {
                 Answer::Scanned(Some(scan)) => scan,
                 Answer::Scanned(None) => return Ok(unreadable),
                 other => other.mismatched(),
@@ -116,12 +116,10 @@ impl Service {
     ) -> Result<Vec<BlockId>, Error> {
         let mut unreadable = Vec::new();
         for part in theirs.chunks(MAX_VERSIONS) {
-            let ids: Vec<_> = part.iter().map(|&(id, _)| id).collect();
-            let ours = self.blocks.versions(&ids).await;
-            let is_newer = |(&(id, theirs), ours): (&(BlockId, Version), Result<_, _>)| {
-                (!ours.is_ok_and(|ours: Version| ours >= theirs)).then_some(id)
+            let is_newer = |&(id, theirs): &(BlockId, Version)| {
+                (!self.blocks.recorded(id).is_ok_and(|ours| ours >= theirs)).then_some(id)
             };
-            let mut wanted: Vec<_> = part.iter().zip(ours).filter_map(is_newer).collect();
+            let mut wanted: Vec<_> = part.iter().filter_map(is_newer).collect();
             wanted.sort_unstable();
             wanted.dedup();
             unreadable.extend(self.copy_blocks(fan, seat, &wanted).await?);
@@ -146,7 +144,7 @@ impl Service {
                     Err(_) => unreadable.push(id),
                 }
             }
-            // A damaged block of this mirror's own is rewritten by the repair, from both others.
+            // A block whose version this mirror does not know is rewritten by the repair.
             while let Err(error) = self.blocks.store(Author::Copy, pages.clone()).await {
                 tracing::debug!(%error, "blocks could not be copied");
                 baton_host::sleep(PERIOD).await;

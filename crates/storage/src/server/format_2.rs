@@ -1,0 +1,51 @@
+//! The control record as format 2 stored it.
+
+use std::collections::BTreeMap;
+
+use baton_model::{LifeId, Lsn};
+use serde::Deserialize;
+
+use super::control::{self, LogStarts};
+use super::holds::Holds;
+use super::mirror::Place;
+use crate::agreement::Acceptor;
+use crate::history::{History, Progress, Witness};
+use crate::seats::MAX_MIRRORS;
+
+#[derive(Deserialize)]
+pub struct Record {
+    history: History,
+    progress: Progress,
+    block_size: usize,
+    segment_size: u64,
+    block_files: usize,
+    place: Place,
+    acceptor: Acceptor,
+    cursors: [Option<Witness>; MAX_MIRRORS],
+    ceiling: u64,
+    journal_start: u64,
+    log_starts: BTreeMap<LifeId, Lsn>,
+    holds: Holds,
+}
+
+impl Record {
+    pub fn upgrade(self) -> control::Record {
+        // It did not count its segments. But a server that has stored a life's blocks has one at least.
+        let has_journal = self.progress.blocks > 0 && !self.log_starts.is_empty();
+        let limit = self.journal_start + u64::from(has_journal);
+        control::Record {
+            history: self.history,
+            progress: self.progress,
+            block_size: self.block_size,
+            segment_size: self.segment_size,
+            block_files: self.block_files,
+            versions: None,
+            place: self.place,
+            acceptor: self.acceptor,
+            cursors: self.cursors,
+            ceiling: self.ceiling,
+            log_starts: LogStarts { journal: self.journal_start, limit, lives: self.log_starts },
+            holds: self.holds,
+        }
+    }
+}

@@ -1,0 +1,33 @@
+# Telling a lost write from one that was never made
+
+In 0.1.0 a block that the disk zeroed read as "never written", and one that it rolled back passed its checksum. Both gave
+wrong answers with no error, and so did a folder without its journal files. A block with a flipped bit had no known version,
+so it refused the good copy that a node kept sending, until all of that node's writers were stuck.
+
+## A table of versions
+
+| Option | Verdict |
+| --- | --- |
+| Each version in its parent block, as in ZFS | Storage knows nothing of trees, and each write would reach the root. |
+| A paged table, updated with each batch | At 2 TB every block of a batch has its own page of the table, so writes double again. |
+| A snapshot of the table now and then | 2 GB each time, however little changed, and it needs free room. |
+| A table in memory, a list of changes, and dirty pages written twice a lap (chosen) | 0.1% of the data in memory. Rule 2 and a mirror's catch-up need no reads. |
+
+The others were set aside by this arithmetic, and not built.
+
+Mirrors already had a list of writes, in a file with a sync of its own. It now lies in the staging file, so a lone server gains no sync
+for each batch, and a mirror loses one.
+
+The table can be lost just as a block can. A tree of checksums would need its pages written in order, and never in place. A sum
+needs neither: each batch carries the sum of every block's version times a weight, and a restart, which reads the whole table anyway,
+compares it. The sum doesn't say what is wrong, so the server then reads every block. If the sum still differs, two things were lost,
+and it refuses to start. Accepting a table that is merely no lower would let a newer block hide an older one.
+
+A place may hold a newer version than the table, if the staging file lost its last batches. The control record is saved before any log is
+trimmed, so those batches are still in the logs. Such a block is recorded before it is served.
+
+## The journal
+
+The control record is saved when a segment is added, two segments ahead of need, so no commit waits for it. New segments are filled with
+sound sectors in place of zeros. A torn write then never leaves a page that starts blank, and one that does was zeroed by the disk. A tail
+that is rolled back to its earlier bytes is still the same as one that was never written.
