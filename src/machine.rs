@@ -30,6 +30,7 @@ pub fn become_server() -> Result<()> {
         Some("json") => {
             log.json().flatten_event(true).init();
             std::panic::set_hook(Box::new(|panic| tracing::error!("{panic}")));
+            abort_on_panic();
         }
         _ => log.with_ansi(std::io::stderr().is_terminal()).init(),
     }
@@ -47,6 +48,11 @@ pub fn become_server() -> Result<()> {
         tracing::warn!("{advice}");
     }
     Ok(())
+}
+
+/// A broken invariant must stop the process, and not just one of its tasks.
+pub fn abort_on_panic() {
+    baton_host::abort_on_panic(baton_pgwire::SESSION_CRATES);
 }
 
 /// Catches SIGINT and SIGTERM from now on. The future ends at the first of them.

@@ -48,6 +48,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    machine::abort_on_panic();
     let arguments = Arguments::try_parse();
     let arguments = arguments.unwrap_or_else(|error| usage::exit(&error, &Arguments::command()));
     let result = match arguments.command {

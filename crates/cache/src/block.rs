@@ -153,8 +153,9 @@ impl Deref for BlockMut {
 
 impl Drop for BlockMut {
     fn drop(&mut self) {
-        // A panic may have left the edits half done, and the node is stopping anyway.
-        if self.copy.is_some() && !std::thread::panicking() {
+        // A crash may have left the edits half done. A contained panic comes from a caller's
+        // callback, at a point where that could as well have returned an error.
+        if self.copy.is_some() && !baton_host::is_crashing() {
             Self::unpin(std::slice::from_mut(self));
         }
     }

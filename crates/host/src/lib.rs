@@ -6,6 +6,7 @@
 //! A process is a few *workers*, each a single-threaded async loop. [`run`] starts them on the
 //! operating system. Clocks, randomness and [`disk`] also work outside [`run`].
 
+mod bugs;
 pub mod disk;
 mod marks;
 mod net;
@@ -16,6 +17,7 @@ mod task;
 mod time;
 mod until;
 
+pub use bugs::{Bug, abort_on_panic, computing, contain, is_crashing};
 pub use net::{TcpListener, TcpStream, UdpSocket, bind_udp, connect, listen, resolve};
 pub use os::{cores, run};
 pub use random::{fill_random, random_u64};

@@ -9,8 +9,8 @@ use baton_sql::{Bind, CancelKey, Format, Formats, Request};
 use baton_values::{Result, SqlError, sql_error};
 use bytes::{Buf, Bytes, BytesMut};
 
-/// The longest message that carries SQL or data.
-pub const MAX_MESSAGE: usize = 64 << 20;
+/// The longest message that carries SQL or data, as in PostgreSQL.
+pub const MAX_MESSAGE: usize = 1 << 30;
 /// The longest of any other kind, and of any before log-in. PostgreSQL has the same limit.
 pub const MAX_SMALL_MESSAGE: usize = 10_000;
 
@@ -120,10 +120,11 @@ pub fn copy_data(input: &mut BytesMut) -> Option<Bytes> {
 pub fn request(kind: u8, mut body: Body, into: &mut VecDeque<Request>) {
     match body.request(kind).and_then(|request| body.end().map(|()| request)) {
         Ok(request) => into.push_back(request),
+        Err(error) if matches!(kind, b'Q' | b'F') => into.push_back(Request::InvalidQuery(error)),
         Err(error) => {
             into.push_back(Request::Invalid(error));
-            // The sender of these waits for `ReadyForQuery`, whatever happens.
-            if matches!(kind, b'Q' | b'F' | b'S') {
+            // A malformed `Sync` still ends its pipeline.
+            if kind == b'S' {
                 into.push_back(Request::Sync);
             }
         }

@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use baton_host::{TcpListener, TcpStream};
 use baton_sql::Engine;
+pub use baton_sql::SESSION_CRATES;
 
 use crate::admission::{Door, Pass};
 use crate::login::Login;
@@ -72,7 +73,8 @@ pub async fn serve(listener: TcpListener, engine: Arc<Engine>, config: Config) {
 
 async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
     // Boxed, so that an idle session doesn't keep the memory of its log-in.
-    if let Some((connection, session)) = Box::pin(login.run(socket, &mut pass)).await {
+    let logged_in = baton_host::contain(Box::pin(login.run(socket, &mut pass)).as_mut()).await;
+    if let Ok(Some((connection, session))) = logged_in {
         let connection = watch::serve(session, connection, &login.engine).await;
         Box::pin(connection.close()).await;
     }

@@ -81,7 +81,7 @@ impl Login {
                     break (minor_version, parameters);
                 }
                 Opening::Cancel(key) => {
-                    self.engine.cancel(key);
+                    self.engine.cancel(key).await;
                     return Err(NoSession::Over);
                 }
                 Opening::Gss if !asked_for_gss && tls.is_none() => {

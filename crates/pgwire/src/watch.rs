@@ -22,7 +22,8 @@ pub async fn serve(session: Session, connection: Connection, engine: &Engine) ->
         poll_fn(|cx| connection.borrow_mut().poll_abandoned(cx)).await;
         loop {
             baton_host::sleep(GRACE).await;
-            connection.borrow().key.into_iter().for_each(|key| engine.cancel(key));
+            let Some(key) = connection.borrow().key else { continue };
+            engine.cancel(key).await;
         }
     };
     // The session is polled first, so the watch costs nothing unless the session has to wait.

@@ -69,7 +69,7 @@ pub(crate) async fn prepare_with(
         runs && plan.has(|op| matches!(op, Operator::Insert(_) | Operator::Change(_)));
     let locks_rows = runs && plan.has(|op| matches!(op, Operator::Lock(_)));
     let names_relations = plan.names_relations();
-    let failure = planner::plan(env, &mut plan).err();
+    let failure = baton_host::computing(|| planner::plan(env, &mut plan)).err();
     let (command, columns) = match explain {
         Some(options) => (Command::Explain, Some(vec![options.column()])),
         None => (command, columns),
@@ -110,6 +110,11 @@ impl Prepared {
     /// Whether running it may turn a `regclass` into a name, or a name into one.
     pub fn names_relations(&self) -> bool {
         self.names_relations
+    }
+
+    /// Whether it is a `SELECT` that changes no rows, though it may lock them.
+    pub fn is_plain_select(&self) -> bool {
+        self.command == Command::Select && !self.changes_rows
     }
 
     /// Whether it changes or locks rows, which a read-only transaction may not.

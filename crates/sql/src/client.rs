@@ -11,6 +11,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+/// The most that the body of a message can hold, since its length has 31 bits and counts itself.
+pub(crate) const MAX_REPLY_BYTES: usize = i32::MAX as usize - 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Format {
     Text,
@@ -48,6 +51,8 @@ pub enum Request {
     CopyFail(Bytes),
     /// A well-framed message that can't be served. The session reports the error in its turn.
     Invalid(SqlError),
+    /// The same, for a message that is answered with `ReadyForQuery` unless it is skipped.
+    InvalidQuery(SqlError),
 }
 
 #[derive(Clone, Debug)]

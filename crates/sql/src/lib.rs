@@ -27,6 +27,9 @@ pub use client::{
 pub use engine::{Attached, Config, Engine, Statistics, Waits};
 pub use session::Session;
 
+/// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].
+pub const SESSION_CRATES: &[&str] = &["catalog", "pgwire", "query", "sql", "syntax", "values"];
+
 /// A cluster has one database.
 const DATABASE: &str = "baton";
 const FIRST_SUPERUSER: &str = "baton";

@@ -240,9 +240,13 @@ impl Connection {
         reserved.get_or_insert_with(|| self.node().writers.begin(self.0.session.id)).xid
     }
 
+    pub fn holds_advisory_locks(&self) -> bool {
+        !self.0.advisory.borrow().is_empty()
+    }
+
     /// Whether it holds an advisory lock or an unused `next_xid`, and so can't outlive this life.
     pub fn is_tied_to_life(&self) -> bool {
-        self.0.reserved.borrow().is_some() || !self.0.advisory.borrow().is_empty()
+        self.0.reserved.borrow().is_some() || self.holds_advisory_locks()
     }
 
     /// The ID for a transaction that is about to write.

@@ -26,6 +26,18 @@ fn an_error_in_a_pipeline_skips_to_sync_and_undoes_it() {
 }
 
 #[test]
+fn no_skipped_message_is_taken_for_a_sync() {
+    with_table(async |mut client, _| {
+        for skipped in [message(b'F', &[0; 10]), message(b'Q', b"no terminator"), query("COMMIT")] {
+            let insert = extended("INSERT INTO t VALUES (1)");
+            let pipeline = [insert.clone(), insert.clone(), skipped, insert, sync()].concat();
+            assert_eq!(client.ask(&pipeline).await, "1 2 C 1 2 E(23505) Z(I)");
+            assert_eq!(client.ask(&query("SELECT count(*) FROM t")).await, "T D(0) C Z(I)");
+        }
+    });
+}
+
+#[test]
 fn a_message_may_arrive_a_byte_at_a_time() {
     with_table(async |mut client, _| {
         for byte in [extended("SELECT 7"), sync()].concat() {

@@ -166,7 +166,7 @@ impl<'v> Inputs<'v> {
             (Op::Cast(cast), [arg]) => {
                 let value = self.eval(arg, progress)?;
                 turn::meet(std::slice::from_ref(&value))?;
-                cast.apply(self.context, value)?
+                baton_host::computing(|| cast.apply(self.context, value))?
             }
             (Op::IsNull, [arg]) => Value::Bool(self.borrow(arg, progress)?.is_null()),
             (Op::Not, [arg]) => match self.eval(arg, progress)? {
@@ -180,7 +180,7 @@ impl<'v> Inputs<'v> {
     #[inline]
     fn call(&self, function: &Function, args: &[Value]) -> Result<Value> {
         turn::meet(args)?;
-        let result = function.call(self.context, args)?;
+        let result = baton_host::computing(|| function.call(self.context, args))?;
         turn::meet(std::slice::from_ref(&result)).map(|()| result)
     }
 

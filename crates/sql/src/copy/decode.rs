@@ -7,7 +7,10 @@ use baton_values::{Result, SqlError, sql_error};
 use super::options::{Header, Layout, Options};
 
 pub(super) const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
-const MAX_RECORD_BYTES: usize = 64 << 20;
+/// Whatever can be stored must load again, and a row's text is larger than the row.
+const MAX_RECORD_BYTES: usize = 4 << 30;
+/// A buffer that has grown beyond this is given up as soon as it has been used.
+const LARGE_BYTES: usize = 4 << 20;
 /// More than any table has, so the rest of a line needn't be split.
 const MAX_FIELDS: usize = 2000;
 
@@ -64,13 +67,18 @@ impl<'o> Decoder<'o> {
         self.input.drain(..self.start);
         self.start = 0;
         if self.input.len() > MAX_RECORD_BYTES {
-            let megabytes = MAX_RECORD_BYTES >> 20;
+            let gigabytes = MAX_RECORD_BYTES >> 30;
             return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
-                "a COPY record may have at most {megabytes} MiB"
+                "a COPY record may have at most {gigabytes} GiB"
             ));
         }
-        baton_values::check_room(2 * (self.input.len() + data.len()))?;
+        // Loading a row should need no more memory than storing it did, so this grows by little.
+        if self.input.capacity() - self.input.len() < data.len() {
+            let growth = data.len() + self.input.len() / 4;
+            baton_values::check_room(self.input.len() + growth)?;
+            self.input.reserve_exact(growth);
+        }
         self.input.extend_from_slice(data);
         Ok(())
     }
@@ -82,8 +90,21 @@ impl<'o> Decoder<'o> {
 
     /// Moves to the next record, if all of it has arrived. `last` says that nothing more will.
     pub fn advance(&mut self, last: bool) -> Result<bool> {
+        self.forget_record();
+        let found = self.next_record(last)?;
+        if self.start > LARGE_BYTES && self.input.len() - self.start < self.start {
+            (self.input, self.start) = (self.input.split_off(self.start), 0);
+        }
+        Ok(found)
+    }
+
+    pub fn forget_record(&mut self) {
         self.bytes.clear();
+        self.bytes.shrink_to(LARGE_BYTES);
         self.fields.clear();
+    }
+
+    fn next_record(&mut self, last: bool) -> Result<bool> {
         if !self.ended {
             self.line = self.next_line;
         }
@@ -99,6 +120,8 @@ impl<'o> Decoder<'o> {
             self.line += memchr::memchr_iter(counted, &self.input[line.clone()]).count() as u64;
         }
         self.next_line = self.line + 1;
+        baton_values::check_room(line.len())?;
+        self.bytes.reserve(line.len());
         self.ended = &self.input[line.clone()] == b"\\.";
         match self.options.layout {
             _ if self.ended => return Ok(false),
@@ -241,6 +264,7 @@ impl<'o> Decoder<'o> {
             return if rest.is_empty() { Ok(false) } else { incomplete() };
         };
         let count = i16::from_be_bytes([count[0], count[1]]);
+        let body = rest;
         for _ in 0..count {
             let field = match integer(&mut rest) {
                 Some(-1) => None,
@@ -250,10 +274,13 @@ impl<'o> Decoder<'o> {
                     field => field,
                 },
             };
-            let from = self.bytes.len();
-            self.bytes.extend_from_slice(field.unwrap_or_default());
-            self.fields.push(field.map(|_| from..self.bytes.len()));
+            let end = body.len() - rest.len();
+            self.fields.push(field.map(|field| end - field.len()..end));
         }
+        // Nothing is copied until the whole record is here, or a long one would be copied often.
+        let body = &body[..body.len() - rest.len()];
+        baton_values::check_room(body.len())?;
+        self.bytes.extend_from_slice(body);
         (self.start, self.ended) = (self.input.len() - rest.len(), count == -1);
         self.next_line += 1;
         if self.ended { self.binary_record(last) } else { Ok(true) }

@@ -18,6 +18,7 @@ use decode::{BINARY_SIGNATURE, Decoder};
 use encode::Encoder;
 use options::{Header, Layout, Options};
 
+use crate::client::MAX_REPLY_BYTES;
 use crate::ddl::column_position;
 use crate::environment::Environment;
 use crate::session::{Conversation, Outcome, Plan, Stop};
@@ -132,7 +133,8 @@ async fn copy_out(
     };
     while let Some(row) = rows.next().await? {
         baton_values::check_row(row)?;
-        send(session, encoder.row(&**env, &types, row));
+        let record = baton_host::computing(|| encoder.row(&**env, &types, row));
+        record.chunks(MAX_REPLY_BYTES / 2).for_each(|piece| send(session, piece));
         count += 1;
         session.flush_if_full().await?;
     }
@@ -171,7 +173,9 @@ impl Import<'_> {
                     why.escape_ascii()
                 )),
                 Request::Sync | Request::Flush => continue,
-                Request::Invalid(error) => return Err(Stop::Fatal(error)),
+                Request::Invalid(error) | Request::InvalidQuery(error) => {
+                    return Err(Stop::Fatal(error));
+                }
                 _ => {
                     return Err(Stop::Fatal(sql_error!(
                         PROTOCOL_VIOLATION,
@@ -214,7 +218,10 @@ impl Import<'_> {
             match std::mem::replace(header, Header::Absent) {
                 Header::Absent => match self.values(decoder).await? {
                     None => {}
-                    values => return Ok(values),
+                    values => {
+                        decoder.forget_record();
+                        return Ok(values);
+                    }
                 },
                 Header::Match => self.match_header(decoder)?,
                 Header::Present => {}
@@ -255,10 +262,12 @@ impl Import<'_> {
 
     fn parse(&self, at: usize, field: &[u8]) -> Result<Value> {
         let (column, binary) = (&self.table.columns[at], self.options.layout == Layout::Binary);
-        let value = match binary {
-            true => parse_binary(self.env, column.ty, field),
-            false => parse_text(self.env, column.ty, check_utf8(field)?),
-        };
+        baton_values::check_room(field.len())?;
+        let text = (!binary).then(|| check_utf8(field)).transpose()?;
+        let value = baton_host::computing(|| match text {
+            None => parse_binary(self.env, column.ty, field),
+            Some(text) => parse_text(self.env, column.ty, text),
+        });
         let context = baton_values::CastContext::Assignment;
         value
             .and_then(|value| baton_values::apply_typmod(value, column.ty, column.typmod, context))

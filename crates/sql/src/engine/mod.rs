@@ -160,11 +160,12 @@ impl Engine {
         Session::new(self, &directory, user, client, parameters)
     }
 
-    /// Cancels the statement of a session, which may be on another node.
-    pub fn cancel(&self, key: CancelKey) {
+    /// Cancels the statement of a session, which may be on another node. A client takes the end of
+    /// its cancel request to mean that its next statement is safe, so this waits for that node.
+    pub async fn cancel(&self, key: CancelKey) {
         match (self.sessions.find(key.pid), self.service()) {
             (Some(session), _) => session.cancel_with(key),
-            (None, Some(service)) => service.peers.cancel(key),
+            (None, Some(service)) => service.peers.cancel(key).await,
             (None, None) => {}
         }
     }

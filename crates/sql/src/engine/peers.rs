@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::registry::may_have_pid;
 use super::{Activity, Registry, Signal, WaitTable, Waits, Which};
 use crate::CancelKey;
 
@@ -30,6 +31,10 @@ pub(crate) enum Question {
     Interrupt {
         pid: i32,
         terminate: bool,
+    },
+    Cancel {
+        pid: i32,
+        secret: i32,
     },
 }
 
@@ -50,7 +55,6 @@ pub(crate) enum Answer {
 enum Message {
     Ask(u64, Question),
     Answer(u64, Answer),
-    Cancel { pid: i32, secret: i32 },
 }
 
 pub(crate) struct Peers {
@@ -106,10 +110,12 @@ impl Peers {
             .collect())
     }
 
-    pub fn cancel(&self, CancelKey { pid, secret }: CancelKey) {
-        for life in self.life.view().lives().filter(|life| *life != self.life.id()) {
-            self.life.send(life, Channel::Sql, &Message::Cancel { pid, secret });
-        }
+    /// Only the session's node is asked, so that a slow bystander holds up nothing.
+    pub async fn cancel(&self, CancelKey { pid, secret }: CancelKey) {
+        let view = self.life.view();
+        let owners = view.members.iter().filter(|member| may_have_pid(member.node, pid));
+        let answers = owners.map(|owner| self.ask(owner.life, Question::Cancel { pid, secret }));
+        let _evicted = self.life.until_ended(join_all(answers)).await;
     }
 
     async fn ask(&self, member: LifeId, question: Question) -> Option<Answer> {
@@ -146,11 +152,6 @@ impl Peers {
                     let _ = asker.send(answer);
                 }
             }
-            Message::Cancel { pid, secret } => {
-                if let Some(session) = self.sessions.find(pid) {
-                    session.cancel_with(CancelKey { pid, secret });
-                }
-            }
         }
     }
 
@@ -176,6 +177,12 @@ impl Peers {
                     Some(session) if terminate => session.send(Signal::Terminate),
                     Some(session) => session.cancel(),
                     None => {}
+                }
+                Answer::Done
+            }
+            Question::Cancel { pid, secret } => {
+                if let Some(session) = self.sessions.find(pid) {
+                    session.cancel_with(CancelKey { pid, secret });
                 }
                 Answer::Done
             }

@@ -99,6 +99,14 @@ pub(crate) enum Phase {
     IdleInFailedTransaction,
 }
 
+fn pid_base(node: NodeId) -> i32 {
+    i32::from(node.0) % (i32::MAX / PIDS_PER_NODE) * PIDS_PER_NODE
+}
+
+pub(super) fn may_have_pid(node: NodeId, pid: i32) -> bool {
+    pid_base(node) == pid - pid % PIDS_PER_NODE
+}
+
 impl Registry {
     pub fn new(node: NodeId) -> Self {
         Self { node, sessions: Mutex::default(), emptied: Notify::new() }
@@ -106,7 +114,7 @@ impl Registry {
 
     pub fn add(&self, role: Oid, now: i64) -> Arc<Handle> {
         let secret = baton_host::random_u64() as i32;
-        let base = i32::from(self.node.0) % (i32::MAX / PIDS_PER_NODE) * PIDS_PER_NODE;
+        let base = pid_base(self.node);
         let mut sessions = self.sessions.lock();
         let pid = loop {
             sessions.last_serial = sessions.last_serial % (PIDS_PER_NODE - 1) + 1;

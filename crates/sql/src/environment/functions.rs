@@ -113,7 +113,8 @@ impl Environment {
                 self.set(args[0].as_str(), Some(args[1].as_str()), scope)?;
                 self.session.settings.borrow().get(args[0].as_str())?.1.into()
             }
-            "pg_client_encoding" | "getdatabaseencoding" => "UTF8".into(),
+            "pg_client_encoding" => self.session.settings.borrow().get("client_encoding")?.1.into(),
+            "getdatabaseencoding" => "UTF8".into(),
             "pg_is_in_recovery" => false.into(),
             "pg_backend_pid" => self.session.handle.key.pid.into(),
             "baton_node_id" => i32::from(self.service.life.node().0).into(),

@@ -282,6 +282,7 @@ impl Context for Environment {
     }
 
     fn random_u64(&self) -> u64 {
+        assert!(!baton_host::planted!("a-function-panics"), "a planted bug");
         baton_host::random_u64()
     }
 

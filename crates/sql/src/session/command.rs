@@ -17,7 +17,7 @@ use super::portal::Prepared;
 use super::{Conversation, Outcome};
 use crate::environment::Environment;
 use crate::settings::{Form, KNOWN, Known};
-use crate::syntax::{Command, Name, SettingScope};
+use crate::syntax::{Command, Fetch, Name, SettingScope};
 use crate::{TransactionStatus, ddl};
 
 impl Conversation<'_> {
@@ -35,7 +35,10 @@ impl Conversation<'_> {
                 Some(vec![text(&self.state.settings.borrow().get(name)?.0)])
             }
             Command::Fetch(fetch) if !fetch.discard => {
-                self.cursors.get(fetch.cursor.as_bytes()).map(|cursor| cursor.columns().to_vec())
+                let name = fetch.cursor.as_bytes();
+                let of_portal = || self.portals.get(name)?.statement.last_plan();
+                let plan = self.cursors.get(name).map(|it| it.plan.clone()).or_else(of_portal);
+                plan.and_then(|plan| Some(plan.prepared.columns()?.to_vec()))
             }
             // What `PREPARE` made is a query, so this goes no deeper.
             Command::Execute { name, .. } => {
@@ -53,7 +56,7 @@ impl Conversation<'_> {
         params: Vec<Value>,
         sink: &mut Sink,
     ) -> Outcome<Ran> {
-        // What these do to the session stays done, so no earlier reply may be taken back after.
+        // A held cursor can go back by one `FETCH` only, so earlier replies must stand.
         self.confirm().await?;
         let env = &self.start_statement().await?;
         let in_block = self.block.status != TransactionStatus::Idle || sink.among_several;
@@ -104,11 +107,11 @@ impl Conversation<'_> {
             }
             Command::Deallocate(Some(name)) => {
                 self.statement(name.as_bytes())?;
-                self.statements.remove(name.as_bytes());
+                self.close_statement(name.as_bytes());
                 "DEALLOCATE"
             }
             Command::Deallocate(None) => {
-                self.statements.retain(|name, _| name.is_empty());
+                self.close_named_statements();
                 "DEALLOCATE ALL"
             }
             Command::Declare(declare) => {
@@ -118,14 +121,18 @@ impl Conversation<'_> {
                 let plan = plan_for(env, &declare.query, prepared).await?;
                 self.declare(env, declare, plan, params).await.map(|()| "DECLARE CURSOR")?
             }
-            Command::Fetch(fetch) => return self.fetch(env, fetch, sink).await,
+            Command::Fetch(Fetch { cursor, movement, discard }) => {
+                let sink = Some(sink).filter(|_| !discard);
+                let count = self.fetch(env, cursor.as_bytes(), *movement, sink).await?;
+                return Ok(Ran::counted(if *discard { "MOVE" } else { "FETCH" }, count));
+            }
             Command::Close(Some(name)) => {
-                let portal = self.portals.remove(name.as_bytes()).map(drop);
-                let cursor = self.cursors.remove(name.as_bytes()).map(drop);
-                cursor.or(portal).map(|()| "CLOSE CURSOR").ok_or_else(|| no_cursor(name))?
+                let name = name.as_bytes();
+                let found = self.portals.remove(name).is_some() || self.close_cursor(name);
+                found.then_some("CLOSE CURSOR").ok_or_else(|| no_cursor(name))?
             }
             Command::Close(None) => {
-                self.cursors.clear();
+                self.close_all_cursors();
                 "CLOSE CURSOR ALL"
             }
             Command::DiscardAll => {
@@ -192,8 +199,7 @@ impl Conversation<'_> {
         sink: &mut Sink,
     ) -> Outcome<Ran> {
         let prepared = self.statement(name.as_bytes())?;
-        if !matches!(prepared.source.statement.as_deref(), Some(crate::syntax::Statement::Query(_)))
-        {
+        if !prepared.is_query() {
             return Err(
                 baton_values::SqlError::unsupported("EXECUTE of a utility statement").into()
             );
@@ -216,8 +222,9 @@ impl Conversation<'_> {
     }
 
     fn discard_all(&mut self, env: &Environment) -> Result<()> {
-        self.cursors.clear();
-        self.statements.retain(|name, _| name.is_empty());
+        self.expect_data(env);
+        self.close_all_cursors();
+        self.close_named_statements();
         self.state.drawn.take();
         env.connection.advisory_unlock_all();
         env.set("session_authorization", None, SettingScope::Session)?;

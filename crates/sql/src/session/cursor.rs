@@ -2,6 +2,7 @@
 //!
 //! A cursor reads its query only as far as it is moved. It keeps the rows behind it if it was
 //! declared `SCROLL`, and reads all those ahead at the commit if it was declared `WITH HOLD`.
+//! Cursors and the protocol's portals share their names, and each can be read in the other's way.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -9,23 +10,28 @@ use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
 use baton_query::{Column, Execution};
-use baton_values::{Result, SqlError, Value, sql_error};
+use baton_values::{Result, SqlError, SqlState, Value, sql_error};
 
 use super::execute::Ran;
 use super::output::{MAX_KEPT_BYTES, Sink, too_much_kept};
-use super::{Conversation, Outcome, Plan};
-use crate::Format;
+use super::portal::{Portal, Progress};
+use super::unconfirmed::Undo;
+use super::{Conversation, Outcome, Plan, Stop};
 use crate::environment::Environment;
-use crate::syntax::{Declare, Fetch, Movement};
+use crate::syntax::{Declare, Movement};
+use crate::{Format, Formats, Reply};
 
 pub(super) struct Cursor {
-    pub format: Format,
+    /// That of a `FETCH` in a simple query.
+    format: Format,
+    /// Those of an `Execute`.
+    pub formats: Formats,
     pub hold: bool,
     /// Zero once the cursor has outlived its transaction.
     pub epoch: u64,
     held: bool,
     scroll: bool,
-    plan: Arc<Plan>,
+    pub plan: Arc<Plan>,
     /// `None` once it has given its last row.
     execution: Option<Execution>,
     /// The last of the rows that were read. Rows are numbered from 1.
@@ -34,9 +40,50 @@ pub(super) struct Cursor {
     read: i64,
     /// The current row: 0 before the first, and one more than `read` after the last.
     position: i64,
+    /// The position before the last movement. A held cursor can still return there.
+    start: i64,
 }
 
 impl Cursor {
+    fn new(plan: Arc<Plan>, execution: Option<Execution>, epoch: u64) -> Self {
+        Self {
+            format: Format::Text,
+            formats: Formats::new(),
+            hold: false,
+            epoch,
+            held: false,
+            scroll: false,
+            plan,
+            execution,
+            kept: VecDeque::new(),
+            kept_bytes: 0,
+            read: 0,
+            position: 0,
+            start: 0,
+        }
+    }
+
+    /// One that goes on from where the portal stands.
+    fn of_portal(Portal { statement, formats, progress, epoch }: Portal) -> Result<Self> {
+        const PAST_ANY_ROW: i64 = 1 << 62;
+        let plan = statement.last_plan().filter(|_| statement.is_query());
+        let (plan, read, execution) = match (progress, plan) {
+            (Progress::Suspended(execution, plan), _) if plan.prepared.is_plain_select() => {
+                (plan, execution.count() as i64, Some(*execution))
+            }
+            (Progress::Finished, Some(plan)) => (plan, PAST_ANY_ROW, None),
+            _ => {
+                return Err(SqlError::unsupported("FETCH or MOVE in a portal other than a SELECT"));
+            }
+        };
+        Ok(Self { formats, read, position: read, ..Self::new(plan, execution, epoch) })
+    }
+
+    /// Takes back a held cursor's last movement.
+    pub fn return_to(&mut self, position: i64) {
+        self.position = position;
+    }
+
     pub fn columns(&self) -> &[Column] {
         self.plan.prepared.columns().unwrap_or_default()
     }
@@ -71,11 +118,13 @@ impl Cursor {
 
     /// Moves to a row, or as near as there is one, and says whether that is a row.
     async fn seek(&mut self, target: i64) -> Result<bool> {
-        if target < self.position && !self.scroll {
+        let is_forgotten = (1..self.first_kept()).contains(&target);
+        if is_forgotten || target < self.position && !self.scroll {
             return Err(only_forward());
         }
+        let needed = if self.held { self.start } else { target };
         loop {
-            while !self.scroll && !self.kept.is_empty() && self.first_kept() < target {
+            while !self.scroll && !self.kept.is_empty() && self.first_kept() < needed {
                 self.kept_bytes -= self.kept.pop_front().map_or(0, |row| size_of_row(&row));
             }
             if self.read >= target || !self.read_one().await? {
@@ -125,52 +174,107 @@ impl Conversation<'_> {
         }
         let statement = env.statement();
         statement.snapshot().await.or_sql()?;
+        let execution = plan.start(env, params, statement).await?;
+        let format = if declare.binary { Format::Binary } else { Format::Text };
         let cursor = Cursor {
-            format: if declare.binary { Format::Binary } else { Format::Text },
+            format,
+            formats: Formats::from_slice(&[format]),
             hold: declare.hold,
-            epoch: self.block.epoch,
-            held: false,
             scroll: declare.scroll,
-            execution: Some(plan.start(env, params, statement).await?),
-            plan,
-            kept: VecDeque::new(),
-            kept_bytes: 0,
-            read: 0,
-            position: 0,
+            ..Cursor::new(plan, Some(execution), self.block.epoch)
         };
         self.cursors.insert(declare.name.as_bytes().into(), cursor);
         Ok(())
     }
 
-    /// A cursor whose query fails is closed.
+    /// Says whether there was one.
+    pub(super) fn close_cursor(&mut self, name: &[u8]) -> bool {
+        let Some(cursor) = self.cursors.remove(name) else { return false };
+        if cursor.held {
+            self.note_undo(name, Undo::Cursor(Box::new(cursor)));
+        }
+        true
+    }
+
+    pub(super) fn close_all_cursors(&mut self) {
+        self.portals.retain(|name, _| name.is_empty());
+        for name in self.cursors.keys().cloned().collect::<Vec<_>>() {
+            self.close_cursor(&name);
+        }
+    }
+
+    /// Serves an `Execute` that names a cursor.
+    pub(super) async fn execute_cursor(&mut self, name: &[u8], max_rows: u32) -> Outcome {
+        self.confirm().await?;
+        let env = self.start_statement().await?;
+        let cursor = self.cursors.get(name).ok_or_else(|| no_cursor(name))?;
+        let mut sink = Sink::portal(&cursor.formats, 0);
+        let wanted = if max_rows == 0 { i64::MAX } else { max_rows.into() };
+        let count = self.fetch(&env, name, Movement::By(wanted), Some(&mut sink)).await?;
+        if count == wanted as u64 {
+            self.send_notices();
+            self.client.reply(Reply::PortalSuspended);
+        } else {
+            self.complete(Ran::counted("SELECT", count), sink);
+        }
+        Ok(())
+    }
+
+    /// Moves a cursor or a portal, and counts the rows that it passes, which go to `sink` if there
+    /// is one. A failure closes the cursor, unless it is held and the client is told to retry.
     pub(super) async fn fetch(
         &mut self,
         env: &Environment,
-        fetch: &Fetch,
-        sink: &mut Sink,
-    ) -> Outcome<Ran> {
-        let found = self.cursors.remove_entry(fetch.cursor.as_bytes());
-        let (name, mut cursor) = found.ok_or_else(|| no_cursor(&fetch.cursor))?;
+        name: &[u8],
+        movement: Movement,
+        sink: Option<&mut Sink>,
+    ) -> Outcome<u64> {
+        let mut cursor = match self.cursors.remove(name) {
+            Some(cursor) => cursor,
+            None => Cursor::of_portal(self.portals.remove(name).ok_or_else(|| no_cursor(name))?)?,
+        };
+        cursor.start = cursor.position;
+        let moved = self.move_cursor(env, &mut cursor, movement, sink).await;
+        match &moved {
+            Ok(_) if cursor.held => self.note_undo(name, Undo::CursorPosition(cursor.start)),
+            Ok(_) => {}
+            Err(Stop::Error(error))
+                if cursor.held && error.state == SqlState::SERIALIZATION_FAILURE =>
+            {
+                cursor.return_to(cursor.start);
+            }
+            Err(_) => return moved,
+        }
+        self.cursors.insert(name.into(), cursor);
+        moved
+    }
+
+    async fn move_cursor(
+        &mut self,
+        env: &Environment,
+        cursor: &mut Cursor,
+        movement: Movement,
+        mut sink: Option<&mut Sink>,
+    ) -> Outcome<u64> {
         let plan = cursor.plan.clone();
         let columns = plan.prepared.columns().unwrap_or_default();
         if plan.names_relations {
             env.listing().await?;
         }
-        if sink.describes && !fetch.discard {
+        if let Some(sink) = sink.as_mut().filter(|sink| sink.describes) {
             sink.formats.push(cursor.format);
             self.begin_rows(columns, sink);
         }
-        let (mut target, step, count) = cursor.route(env, fetch.movement).await?;
+        let (mut target, step, count) = cursor.route(env, movement).await?;
         let mut visited = 0;
         while visited < count && cursor.seek(target).await? {
-            if !fetch.discard {
+            if let Some(sink) = &mut sink {
                 self.send_row(env, columns, cursor.current(), sink)?;
                 self.flush_if_full().await?;
             }
             (target, visited) = (target + step, visited + 1);
         }
-        self.cursors.insert(name, cursor);
-        Ok(Ran::counted(if fetch.discard { "MOVE" } else { "FETCH" }, visited))
+        Ok(visited)
     }
 }
 
@@ -178,7 +282,8 @@ fn size_of_row(row: &[Value]) -> usize {
     size_of::<Vec<Value>>() + row.iter().map(Value::memory_size).sum::<usize>()
 }
 
-pub(super) fn no_cursor(name: &str) -> SqlError {
+pub(super) fn no_cursor(name: &[u8]) -> SqlError {
+    let name = String::from_utf8_lossy(name);
     sql_error!(INVALID_CURSOR_NAME, "cursor \"{name}\" does not exist")
 }
 

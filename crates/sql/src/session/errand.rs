@@ -22,7 +22,7 @@ use smallvec::SmallVec;
 
 use super::plan::Plan;
 use super::portal::{Prepared, decode, needs_catalog};
-use super::{Conversation, Outcome, Stop};
+use super::{Conversation, LastCommit, Outcome, Stop};
 use crate::environment::{Drawn, Environment};
 use crate::syntax::{Control, Statement};
 use crate::{Bind, Formats, Reply, Request, TransactionStatus};
@@ -87,11 +87,9 @@ impl Bound {
     }
 
     fn can_travel(&self) -> bool {
-        let is_query =
-            matches!(self.prepared.source.statement.as_deref(), Some(Statement::Query(_)));
         let is_plain =
             |plan: &Arc<Plan>| plan.is_portable && plan.prepared.command() != Command::Explain;
-        is_query
+        self.prepared.is_query()
             && self.plan.as_ref().is_some_and(is_plain)
             && !self.prepared.types.iter().copied().any(needs_catalog)
             && !self.prepared.source.is_grounded()
@@ -234,7 +232,12 @@ impl Conversation<'_> {
         plans().next_back().inspect(|(last, _)| self.show_activity(&last.prepared.source.text));
         env.start_clock();
         match env.connection.send_errand(leaf, home, order, writes).await {
-            Ok(Delivery::Committed(reply) | Delivery::Read(reply)) => {
+            Ok(Delivery::Committed(reply)) => {
+                self.last_commit = LastCommit::Unanswered;
+                self.answer_from(pipeline, &reply);
+                Ok(())
+            }
+            Ok(Delivery::Read(reply)) => {
                 self.answer_from(pipeline, &reply);
                 Ok(())
             }

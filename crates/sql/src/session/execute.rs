@@ -41,9 +41,9 @@ impl Ran {
 
 impl Conversation<'_> {
     pub(super) async fn simple_query(&mut self, sql: &str) -> Outcome {
-        self.statements.remove(&b""[..]);
+        self.close_statement(b"");
         self.portals.remove(&b""[..]);
-        let statements = syntax::parse(sql)?;
+        let statements = baton_host::computing(|| syntax::parse(sql))?;
         if statements.is_empty() {
             self.client.reply(Reply::EmptyQuery);
         }

@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -18,7 +19,7 @@ use smallvec::SmallVec;
 use super::errand::{Order, Output, Raw, Step};
 use super::output::Sink;
 use super::portal::{Prepared, decode};
-use super::{Conversation, Outcome, Session, Stop};
+use super::{Conversation, LastCommit, Outcome, Session, Stop};
 use crate::engine::{Engine, Service, Turnstile};
 use crate::environment::Environment;
 use crate::settings::Settings;
@@ -51,24 +52,26 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
         service.life.spawn(async move {
             let session = &guest.session;
             session.stopwatch.add(Cause::Admission, errand.arrived.elapsed());
-            session.run(std::pin::pin!(run(&guest, &lodge, errand))).await;
+            let is_sound = session.run(pin!(run(&guest, &lodge, errand))).await;
             session.engine.waits.enter(&session.stopwatch, true);
             let guests = &mut lodge.borrow_mut().guests;
-            if guests.len() < MAX_KEPT {
+            if is_sound && guests.len() < MAX_KEPT {
                 guests.push(guest);
             }
         });
     }
 }
 
-async fn run(guest: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand) {
+/// Says whether the guest can be used again.
+async fn run(guest: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand) -> bool {
     let request = errand.request.clone();
     let order: Order = baton_wire::decode(&request).expect("a member sends valid errands");
     let settings = {
         let known = &mut lodge.borrow_mut().settings;
         if !known.contains_key(order.settings) {
             let Some(settings) = Settings::of_guest(order.settings) else {
-                return errand.decline(Bytes::new());
+                errand.decline(Bytes::new());
+                return true;
             };
             if known.len() == MAX_KEPT {
                 known.clear();
@@ -86,7 +89,18 @@ async fn run(guest: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand
     let mut conversation = Conversation::new(guest.session.clone(), &mut clerk);
     conversation.env = Some(guest.clone());
     let mut step = 0;
-    match conversation.run_errand(&order, &mut errand, &written, &mut step).await {
+    let ran = baton_host::contain(pin!(conversation.run_errand(
+        &order,
+        &mut errand,
+        &written,
+        &mut step
+    )))
+    .await;
+    let is_sound = ran.is_ok();
+    match ran.unwrap_or(Err(Stop::Close)) {
+        Err(_) if conversation.last_commit == LastCommit::Unanswered => {
+            guest.service.life.end("it could not answer an errand that it had committed");
+        }
         Ok(Some(reply)) => errand.answer(reply),
         // This life has ended, and the origin will read the receipt.
         Ok(None) => {}
@@ -100,6 +114,7 @@ async fn run(guest: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand
             errand.decline(if will_recur { vec![step].into() } else { Bytes::new() });
         }
     }
+    is_sound
 }
 
 fn unfit(what: &str) -> Stop {

@@ -1,9 +1,4 @@
 //! One client's conversation: its requests in order, and what a failure does to them.
-//!
-//! Replies wait in the client's buffer. Those that show data are *unconfirmed* until a storage
-//! round trip that began after their statement has succeeded (rules 17 and 18), and the buffer is
-//! flushed only when none is. If that round trip fails they are taken back, and the client sees
-//! an error where the first of them stood.
 
 mod command;
 mod cursor;
@@ -16,16 +11,18 @@ mod portal;
 mod prefetch;
 mod startup;
 mod transaction;
+mod unconfirmed;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
 
 use baton_catalog::OrSqlError;
+use baton_host::Instant;
 use baton_model::HashMap;
 use baton_model::waits::Cause;
-use baton_transactions::Connection;
 use baton_values::{SqlError, SqlState, check_utf8, sql_error};
 use futures::FutureExt;
 
@@ -36,13 +33,14 @@ pub(crate) use output::write_value;
 pub(crate) use plan::{Plan, PlanCache};
 use portal::{Portal, Prepared};
 use transaction::Block;
+use unconfirmed::Unconfirmed;
 
 use crate::engine::{Phase, Signal};
 use crate::environment::{Environment, SessionState, wall_clock};
 use crate::settings::Values;
 use crate::{Client, Disconnected, Reply, Request, TransactionStatus};
 
-/// How long a leaving node waits for an idle session's next statement.
+/// How long a session that must end waits for its idle client's next statement.
 const PARTING_SILENCE: std::time::Duration = std::time::Duration::from_millis(500);
 const LEAVING: &str = "this node is leaving the cluster";
 
@@ -87,6 +85,9 @@ pub(crate) struct Conversation<'c> {
     cursors: ByName<Cursor>,
     block: Block,
     unconfirmed: Option<Unconfirmed>,
+    /// Replies were taken back from a client that may thus count on locks that it no longer has.
+    lost_locks: bool,
+    last_commit: LastCommit,
     /// The settings that the client was last told of.
     reported: Option<Rc<Values>>,
     /// Room for encoding one row.
@@ -96,13 +97,14 @@ pub(crate) struct Conversation<'c> {
     state: Rc<SessionState>,
 }
 
-/// How things stood before the first reply that awaits its round trip.
-struct Unconfirmed {
-    connection: Connection,
-    buffered: usize,
-    status: TransactionStatus,
-    /// The statements that were prepared since.
-    prepared: Vec<Box<[u8]>>,
+/// A client reads any error as an abort, so none may be mistaken for the answer to a stored commit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LastCommit {
+    /// Neither this exchange nor the one before it has stored anything.
+    Settled,
+    /// The client has yet to get its `ReadyForQuery`.
+    Unanswered,
+    AnsweredAt(Instant),
 }
 
 impl Session {
@@ -110,7 +112,13 @@ impl Session {
     /// connection.
     pub async fn serve(self, client: &mut dyn Client) {
         let mut conversation = Conversation::new(self.0.clone(), client);
-        let Err(stop) = self.0.run(std::pin::pin!(conversation.converse())).await;
+        let stop = {
+            let conversing = pin!(conversation.converse());
+            match self.0.run(pin!(baton_host::contain(conversing))).await {
+                Ok(Err(stop)) => stop,
+                Err(bug) => Stop::Fatal(sql_error!(INTERNAL_ERROR, "internal error: {bug}")),
+            }
+        };
         conversation.end(stop).await;
     }
 }
@@ -134,6 +142,8 @@ impl<'c> Conversation<'c> {
             cursors: ByName::default(),
             block: Block::default(),
             unconfirmed: None,
+            lost_locks: false,
+            last_commit: LastCommit::Settled,
             reported: None,
             scratch: Vec::new(),
             env: None,
@@ -145,7 +155,10 @@ impl<'c> Conversation<'c> {
         self.client.reply(Reply::BackendKey(self.state.handle.key));
         self.ready().await?;
         loop {
-            self.wait_for_request().await?;
+            if let Err(stop) = self.wait_for_request().await {
+                Box::pin(self.let_commit_sink_in()).await;
+                return Err(stop);
+            }
             self.state.statement_time.set(wall_clock());
             if self.prefetched == 0 && !self.skipping {
                 match self.try_errand().await {
@@ -161,7 +174,7 @@ impl<'c> Conversation<'c> {
             let ends_exchange = match request {
                 Request::Sync => true,
                 _ if self.skipping => continue,
-                ref other => matches!(other, Request::Query(_)),
+                ref other => matches!(other, Request::Query(_) | Request::InvalidQuery(_)),
             };
             let mut outcome = self.handle(request).await;
             if ends_exchange && outcome.is_ok() {
@@ -191,18 +204,22 @@ impl<'c> Conversation<'c> {
             }
             Request::DescribeStatement(name) => self.describe_statement(&name)?,
             Request::CloseStatement(name) => {
-                self.statements.remove(&name[..]);
+                self.close_statement(&name);
                 self.client.reply(Reply::CloseComplete);
             }
             Request::ClosePortal(name) => {
                 self.portals.remove(&name[..]);
-                self.cursors.remove(&name[..]);
+                self.close_cursor(&name);
                 self.client.reply(Reply::CloseComplete);
             }
             Request::Flush => self.flush().await?,
             // What is left of a COPY that has failed.
             Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => {}
-            Request::Invalid(error) => return Err(error.into()),
+            Request::Invalid(error) | Request::InvalidQuery(error) => return Err(error.into()),
+        }
+        // A statement's tag waits for a `Sync` that has arrived, and so for the commit's outcome.
+        if matches!(self.requests.front(), Some(Request::Sync)) {
+            return Ok(());
         }
         self.flush_if_full().await
     }
@@ -220,6 +237,10 @@ impl<'c> Conversation<'c> {
         if self.block.is_idle() {
             self.state.engine.waits.enter(&self.state.stopwatch, false);
         }
+        self.last_commit = match self.last_commit {
+            LastCommit::Unanswered => LastCommit::AnsweredAt(baton_host::now()),
+            _ => LastCommit::Settled,
+        };
         self.report_settings();
         self.client.reply(Reply::ReadyForQuery(self.block.status));
         {
@@ -240,6 +261,10 @@ impl<'c> Conversation<'c> {
     /// Rolls back what the error spoils, and reports it.
     async fn fail(&mut self, mut error: SqlError) -> Outcome {
         self.check_signal()?;
+        // The client will retry, and must find its cursors and statements as it left them.
+        if error.state == SqlState::SERIALIZATION_FAILURE && self.is_unconfirmed_by_dead_life() {
+            self.retract();
+        }
         self.abort_statement().await;
         // An error is data too: that a key is taken, or that a table is missing.
         if let Err(unconfirmed) = self.confirm().await {
@@ -249,49 +274,13 @@ impl<'c> Conversation<'c> {
         if error.state == SqlState::SERIALIZATION_FAILURE {
             self.notice_end_of_life()?;
         }
+        if self.lost_locks {
+            return Err(terminated("this node lost its advisory locks"));
+        }
         self.send_notices();
         self.client.reply(Reply::Error(&error));
         self.skipping = true;
         Ok(())
-    }
-
-    /// Notes that the replies from here on show data.
-    fn expect_data(&mut self, env: &Environment) {
-        if self.unconfirmed.is_none() {
-            self.unconfirmed = Some(Unconfirmed {
-                connection: env.connection.clone(),
-                buffered: self.client.buffered(),
-                status: self.block.status,
-                prepared: Vec::new(),
-            });
-        }
-    }
-
-    /// Makes the buffered replies fit to be sent, or takes them back.
-    async fn confirm(&mut self) -> Result<(), SqlError> {
-        let Some(unconfirmed) = &self.unconfirmed else { return Ok(()) };
-        let confirmed = match baton_host::planted!("rule-17-reply-unconfirmed") {
-            true => Ok(()),
-            false => unconfirmed.connection.confirm().await.or_sql(),
-        };
-        match confirmed {
-            Ok(()) => self.unconfirmed = None,
-            Err(_) => {
-                baton_host::rare!("sql: replies taken back");
-                self.retract();
-            }
-        }
-        confirmed
-    }
-
-    fn retract(&mut self) {
-        let Some(unconfirmed) = self.unconfirmed.take() else { return };
-        self.client.retract(unconfirmed.buffered);
-        self.state.notices.take();
-        self.block.status = unconfirmed.status;
-        for name in unconfirmed.prepared {
-            self.statements.remove(&name);
-        }
     }
 
     /// Sends the buffered replies. What follows them in the same statement is unconfirmed again.
@@ -332,6 +321,12 @@ impl<'c> Conversation<'c> {
 
     /// Waits for the client, as long as the session may last.
     async fn wait_for_request(&mut self) -> Outcome {
+        // A stored commit gets the rest of its answer, even if the session has been told to end.
+        if self.last_commit == LastCommit::Unanswered
+            && matches!(self.requests.front(), Some(Request::Sync))
+        {
+            return Ok(());
+        }
         self.check_signal()?;
         if !self.requests.is_empty() {
             return self.refuse_if_dismissed();
@@ -382,8 +377,18 @@ impl<'c> Conversation<'c> {
         self.state.handle.has(Signal::Drain) && self.block.is_idle()
     }
 
-    /// A leaving node says so in answer to the next statement. Sent right behind the last reply, the
-    /// error can reach a driver first, and make it report a failure for a commit that succeeded.
+    /// Sent right behind the answer to a commit, a fatal error can reach a driver's caller first,
+    /// as the failure of that commit. So it waits a moment for the client's next request.
+    async fn let_commit_sink_in(&mut self) {
+        if let LastCommit::AnsweredAt(answered) = self.last_commit
+            && self.requests.is_empty()
+        {
+            let next = poll_fn(|cx| self.client.poll_receive(cx, &mut self.requests));
+            let _ = baton_host::timeout_at(answered + PARTING_SILENCE, next).await;
+        }
+    }
+
+    /// A leaving node says so in answer to the next statement.
     fn refuse_if_dismissed(&self) -> Outcome {
         use Request::{Bind, Parse, Query};
         let is_statement = matches!(self.requests.front(), Some(Query(_) | Parse { .. } | Bind(_)));
@@ -410,7 +415,9 @@ impl<'c> Conversation<'c> {
     async fn end(mut self, stop: Stop) {
         self.retract();
         self.roll_back();
-        if let Stop::Fatal(error) | Stop::Error(error) = &stop {
+        if let Stop::Fatal(error) | Stop::Error(error) = &stop
+            && self.last_commit != LastCommit::Unanswered
+        {
             self.client.reply(Reply::Fatal(error));
         }
         // Earlier exchanges of a pipeline have their answers, whatever became of the last.

@@ -7,6 +7,7 @@ use baton_query::Column;
 use baton_values::{Context, Result, Type, Value, sql_error, write_binary, write_text};
 
 use super::Conversation;
+use crate::client::MAX_REPLY_BYTES;
 use crate::settings::KNOWN;
 use crate::{Client, Field, Format, Formats, Reply};
 
@@ -38,10 +39,10 @@ pub(crate) fn write_value(
     out.extend((-1i32).to_be_bytes());
     if !value.is_null() {
         let start = out.len();
-        match format {
+        baton_host::computing(|| match format {
             Format::Text => write_text(cx, ty, value, out),
             Format::Binary => write_binary(cx, ty, value, out),
-        }
+        });
         let length = (out.len() - start) as i32;
         out[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
@@ -113,7 +114,10 @@ impl Conversation<'_> {
         for (at, (column, value)) in columns.iter().zip(row).enumerate() {
             write_value(cx, column.ty, value, format_of(&sink.formats, at), &mut self.scratch);
         }
-        let sent = sink.put(self.client, &self.scratch);
+        let sent = match self.scratch.len() {
+            ..=MAX_REPLY_BYTES => sink.put(self.client, &self.scratch),
+            _ => Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "a row's text may have at most 2 GiB")),
+        };
         // An idle session must not keep the room of its largest row.
         if self.scratch.capacity() > 4096 {
             self.scratch = Vec::new();

@@ -184,7 +184,7 @@ impl PlanCache {
         if let Some(source) = self.find(text, oids) {
             return Ok(source);
         }
-        let mut statements = syntax::parse(text)?;
+        let mut statements = baton_host::computing(|| syntax::parse(text))?;
         if statements.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(sql_error!(SYNTAX_ERROR, "{message}"));

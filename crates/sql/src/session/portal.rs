@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use baton_catalog::OrSqlError;
 use baton_query::{Column, Execution};
 use baton_values::{
     FIRST_USER_OID, Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, sql_error,
@@ -13,10 +14,11 @@ use baton_values::{
 use super::output::{Sink, format_of};
 use super::plan::{Plan, Source};
 use super::transaction::in_failed_block;
+use super::unconfirmed::Undo;
 use super::{Conversation, Outcome};
 use crate::environment::Environment;
 use crate::syntax::{Control, Statement};
-use crate::{Bind, Format, Formats, Reply, TransactionStatus};
+use crate::{Bind, Format, Formats, Reply, Request, TransactionStatus};
 
 /// Bounds what a session can keep under names, of each kind.
 pub(super) const MAX_NAMED: usize = 100_000;
@@ -29,15 +31,15 @@ pub(super) struct Prepared {
 }
 
 pub(super) struct Portal {
-    statement: Rc<Prepared>,
-    formats: Formats,
-    progress: Progress,
+    pub statement: Rc<Prepared>,
+    pub formats: Formats,
+    pub progress: Progress,
     pub epoch: u64,
 }
 
 pub(super) enum Progress {
     Bound(Vec<Value>),
-    /// A query that stopped at the client's limit.
+    /// A query that has its snapshot, and waits for the client to ask for rows.
     Suspended(Box<Execution>, Arc<Plan>),
     /// A statement that has run, with its encoded rows beyond the limit, and its tag.
     Overflowed(VecDeque<Vec<u8>>, String),
@@ -64,6 +66,10 @@ impl Prepared {
     fn unplanned(source: Arc<Source>) -> Self {
         let types = source.declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
         Self { source, types, plan: None }
+    }
+
+    pub fn is_query(&self) -> bool {
+        matches!(self.source.statement.as_deref(), Some(Statement::Query(_)))
     }
 
     /// The plan as it was last made, for its parameters and columns.
@@ -103,7 +109,7 @@ impl Prepared {
 impl Conversation<'_> {
     pub(super) async fn parse(&mut self, name: &[u8], sql: &str, oids: &[u32]) -> Outcome {
         if name.is_empty() {
-            self.statements.remove(name);
+            self.close_statement(name);
         }
         let source = self.state.engine.worker().plans.lock().source(sql, oids)?;
         self.refuse_if_failed(&source)?;
@@ -125,10 +131,19 @@ impl Conversation<'_> {
         }
         check_count(self.statements.len(), "prepared statements")?;
         self.statements.insert(name.into(), Rc::new(prepared));
-        if let Some(unconfirmed) = self.unconfirmed.as_mut().filter(|_| !name.is_empty()) {
-            unconfirmed.prepared.push(name.into());
-        }
+        self.note_undo(name, Undo::Statement(None));
         Ok(())
+    }
+
+    pub(super) fn close_statement(&mut self, name: &[u8]) {
+        if let Some(closed) = self.statements.remove(name) {
+            self.note_undo(name, Undo::Statement(Some(closed)));
+        }
+    }
+
+    pub(super) fn close_named_statements(&mut self) {
+        let names: Vec<_> = self.statements.keys().filter(|it| !it.is_empty()).cloned().collect();
+        names.iter().for_each(|name| self.close_statement(name));
     }
 
     pub(super) fn statement(&self, name: &[u8]) -> Result<Rc<Prepared>> {
@@ -185,11 +200,35 @@ impl Conversation<'_> {
                 bind.params.iter().map(Option::as_deref),
             )?;
         }
-        let (formats, progress) = (bind.result_formats, Progress::Bound(params));
+        let progress = match statement.is_query() && !self.is_executed_next(&bind.portal) {
+            true => Box::pin(self.open_portal(&statement, params)).await?,
+            false => Progress::Bound(params),
+        };
+        let formats = bind.result_formats;
         let portal = Portal { statement, formats, progress, epoch: self.block.epoch };
         self.portals.insert(bind.portal[..].into(), portal);
         self.client.reply(Reply::BindComplete);
         Ok(())
+    }
+
+    /// If so, no client can tell whether the portal took its snapshot at `Bind` or at `Execute`.
+    fn is_executed_next(&self, name: &[u8]) -> bool {
+        let next = self.requests.iter().find(|it| !matches!(it, Request::DescribePortal(_)));
+        matches!(next, Some(Request::Execute { portal, .. }) if portal == name)
+    }
+
+    /// As in PostgreSQL, a `SELECT` sees the database as it was at `Bind`. Any other query takes its
+    /// locks now, and its transaction's one snapshot, but a snapshot of its own only when it runs.
+    async fn open_portal(&mut self, prepared: &Prepared, params: Vec<Value>) -> Outcome<Progress> {
+        let env = self.start_statement().await?;
+        let statement = env.statement();
+        env.note_query(&statement).await?;
+        let plan = prepared.plan(&env).await?;
+        if !plan.prepared.is_plain_select() {
+            return Ok(Progress::Bound(params));
+        }
+        statement.snapshot().await.or_sql()?;
+        Ok(Progress::Suspended(Box::new(plan.start(&env, params, statement).await?), plan))
     }
 
     async fn start_statement_with_names(&mut self, types: &[Type]) -> Outcome<Rc<Environment>> {
@@ -221,8 +260,8 @@ impl Conversation<'_> {
             return self.describe(&statement, &formats);
         }
         let cursor = self.cursors.get(name).ok_or_else(|| no_portal(name))?;
-        let (columns, format) = (cursor.columns().to_vec(), cursor.format);
-        self.describe_columns(Some(&columns), &[format]);
+        let (columns, formats) = (cursor.columns().to_vec(), cursor.formats.clone());
+        self.describe_columns(Some(&columns), &formats);
         Ok(())
     }
 
@@ -251,6 +290,9 @@ impl Conversation<'_> {
 
     pub(super) async fn execute(&mut self, name: &[u8], max_rows: u32) -> Outcome {
         let Some(portal) = self.portals.get_mut(name) else {
+            if self.cursors.contains_key(name) {
+                return Box::pin(self.execute_cursor(name, max_rows)).await;
+            }
             // A portal goes with a failed or lost transaction, which is the better thing to report.
             if !self.block.is_idle() {
                 self.enter().await?;
@@ -321,11 +363,11 @@ pub(super) fn decode<'p>(
     check_formats(formats, types.len(), "parameters")?;
     let mut params = Vec::with_capacity(types.len());
     for (at, (bytes, &ty)) in encoded.zip(types).enumerate() {
-        let value = match (bytes, format_of(formats, at)) {
+        let value = baton_host::computing(|| match (bytes, format_of(formats, at)) {
             (None, _) => Ok(Value::Null),
             (Some(bytes), Format::Text) => check_utf8(bytes).and_then(|it| parse_text(env, ty, it)),
             (Some(bytes), Format::Binary) => parse_binary(env, ty, bytes),
-        };
+        });
         params.push(value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))?);
     }
     Ok(params)

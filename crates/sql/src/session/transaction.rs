@@ -10,7 +10,7 @@ use baton_host::Instant;
 use baton_transactions::{CommitError, Error};
 use baton_values::{Result, SqlError, sql_error};
 
-use super::{Conversation, Outcome, Stop, terminated};
+use super::{Conversation, LastCommit, Outcome, Stop, terminated};
 use crate::TransactionStatus::{self, Failed, Idle, InTransaction};
 use crate::environment::Environment;
 use crate::settings::Settings;
@@ -295,7 +295,11 @@ impl Conversation<'_> {
             Box::pin(self.finish_deferred_work(&env)).await?;
         }
         self.savepoints().drain(..).rev().for_each(drop);
+        let stores = env.transaction().xid_if_assigned().is_some();
         match env.transaction().commit().await {
+            Ok(()) if stores => {
+                (self.unconfirmed, self.last_commit) = (None, LastCommit::Unanswered)
+            }
             Ok(()) => self.unconfirmed = None,
             Err(CommitError::Aborted(error)) => return Err(to_sql_error(error).into()),
             Err(CommitError::Unknown(_))

@@ -29,6 +29,7 @@ pub(crate) enum Form {
     Names,
     TimeZone,
     DateStyle,
+    Encoding,
     FloatDigits,
 }
 
@@ -57,7 +58,7 @@ pub(crate) static KNOWN: &[Known] = &[
     quiet("array_nulls", "on", Form::Fixed(TRUE)),
     quiet("bytea_output", "hex", Form::Fixed(&[])),
     quiet("check_function_bodies", "on", Form::Bool),
-    reported("client_encoding", "UTF8", Form::Fixed(&["utf-8", "'utf-8'", "unicode", "sql_ascii"])),
+    reported("client_encoding", "UTF8", Form::Encoding),
     quiet("client_min_messages", "notice", Form::Choice(MESSAGE_LEVELS)),
     reported("DateStyle", "ISO, MDY", Form::DateStyle),
     quiet("deadlock_timeout", "1s", Form::Milliseconds),
@@ -177,6 +178,11 @@ impl Known {
                 let mut words = lower.split(',').map(str::trim);
                 supported(words.all(|word| matches!(word, "iso" | "mdy" | "us")), self.default)
             }
+            // Neither needs any conversion, but a driver gives its caller bytes for `SQL_ASCII`.
+            Form::Encoding => match &*lower.replace(|c: char| !c.is_alphanumeric(), "") {
+                "sqlascii" => Ok("SQL_ASCII".to_owned()),
+                other => supported(matches!(other, "utf8" | "unicode"), self.default),
+            },
             Form::FloatDigits => match value.parse() {
                 Ok(digits @ -15..=3) => supported(digits > 0, value),
                 _ => Err(invalid()),

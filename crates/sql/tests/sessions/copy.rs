@@ -74,3 +74,15 @@ fn an_error_names_its_line_and_column_and_loads_nothing() {
         assert_eq!(session.ask("SELECT count(*) FROM t").await, "0, SELECT 1");
     });
 }
+
+#[test]
+fn the_largest_value_that_a_function_makes_loads_again() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (k int, v bytea)").await;
+        let size = baton_values::MAX_VALUE_SIZE;
+        let data = [&b"1\t\\\\x"[..], &b"78".repeat(size), b"\n2\t\\N\n"].concat();
+        // The simulated cache is too small to be worth filling, so the large row is only read.
+        let condition = format!("WHERE v IS NULL OR length(v) <> {size}");
+        assert_eq!(load(session, &condition, &data, 1 << 16).await, "COPY 1");
+    });
+}

@@ -10,7 +10,7 @@ use baton_membership::{Life, Membership};
 use baton_model::{Lsn, NodeId};
 use baton_simhost::Machine;
 use baton_sql::{
-    Bind, Client, Config, Disconnected, Engine, Formats, Reply, Request, SqlError,
+    Bind, CancelKey, Client, Config, Disconnected, Engine, Formats, Reply, Request, SqlError,
     TransactionStatus,
 };
 use baton_storage::{MAX_LOG_READ, Storage};
@@ -126,7 +126,7 @@ impl Node {
         let mut parameters: Vec<_> =
             parameters.iter().map(|(name, value)| (name.to_string(), value.to_string())).collect();
         let (_, user) = parameters.extract_if(.., |(name, _)| name == "user").last().unwrap();
-        let ((requests, incoming), (outgoing, replies)) =
+        let ((requests, incoming), (outgoing, mut replies)) =
             (unbounded_channel(), unbounded_channel());
         let engine = self.engine.clone();
         let connected = self.machine.call(async move {
@@ -136,7 +136,10 @@ impl Node {
             Ok(())
         });
         connected.await.expect("the node is running")?;
-        let mut connection = Connection { requests, replies };
+        let key = replies.recv().await.expect("a session starts with its key");
+        let (pid, secret) = key.split_once(' ').unwrap();
+        let key = CancelKey { pid: pid.parse().unwrap(), secret: secret.parse().unwrap() };
+        let mut connection = Connection { key, requests, replies };
         connection.until_ready().await;
         Ok(connection)
     }
@@ -215,6 +218,7 @@ fn spell(reply: Reply<'_>) -> String {
                 fields.iter().map(|it| format!("{}:{}", it.name, it.type_oid)).collect();
             format!("<columns {}>", fields.join(" "))
         }
+        Reply::BackendKey(key) => format!("{} {}", key.pid, key.secret),
         Reply::ParameterDescription(oids) => format!("<parameters {oids:?}>"),
         Reply::ParameterStatus { name, value } => format!("<{name}={value}>"),
         Reply::ReadyForQuery(TransactionStatus::Idle) => "<ready>".into(),
@@ -225,6 +229,7 @@ fn spell(reply: Reply<'_>) -> String {
 }
 
 pub struct Connection {
+    pub key: CancelKey,
     requests: UnboundedSender<Vec<Request>>,
     replies: UnboundedReceiver<String>,
 }

@@ -160,3 +160,75 @@ fn a_drain_lets_an_open_transaction_commit() {
         futures::future::join(drained, clients).await;
     });
 }
+
+#[test]
+fn a_stored_commit_is_never_answered_with_an_error() {
+    with_nodes(async |_, nodes| {
+        let (mut admin, mut stored) = (nodes[0].connect().await, 0);
+        // Somewhere among these delays, the session is told to end while its commit is under way.
+        for (micros, rest) in (0..3000).step_by(50).zip([&[][..], &["SELECT 1"]].iter().cycle()) {
+            let mut session = nodes[0].connect().await;
+            let pid = session.ask("BEGIN; UPDATE t SET v = v + 1; SELECT pg_backend_pid()").await;
+            let pid = pid.split(", ").nth(2).unwrap();
+            session.send(pipeline(&[&["COMMIT"], *rest].concat()));
+            sleep(Duration::from_micros(micros)).await;
+            admin.send([query(&format!("SELECT pg_terminate_backend({pid})"))]);
+            admin.answer().await;
+            let answer = session.answer().await;
+            if answer.starts_with("COMMIT") {
+                stored += 1;
+                assert!(!answer.contains("FATAL"), "{answer}");
+                assert!(!rest.is_empty() || answer == "COMMIT", "{answer}");
+            }
+            assert_eq!(admin.ask("SELECT v FROM t").await, format!("{stored}, SELECT 1"));
+        }
+        assert!(stored > 0);
+    });
+}
+
+#[test]
+fn replies_that_are_taken_back_take_their_effects_back() {
+    let cursor = "DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 9); MOVE 2 IN c";
+    // The life ends while the last statement sleeps, before any reply has left the node.
+    for first in ["FETCH 3 FROM c", "CLOSE c", "CLOSE ALL", "DEALLOCATE ALL", "SELECT 1"] {
+        with_nodes(async move |_, nodes| {
+            let mut session = nodes[0].connect().await;
+            session.run(cursor).await;
+            session.exchange([parse("kept", "SELECT 7"), Sync]).await;
+            let mut requests = pipeline(&[first, "SELECT pg_sleep(1)"]);
+            requests.insert(3, baton_sql::Request::CloseStatement(bytes("kept")));
+            session.send(requests);
+            sleep(Duration::from_millis(100)).await;
+            nodes[0].end_life().await;
+            assert_eq!(session.answer().await, "ERROR:  40001", "{first}");
+            assert_eq!(session.ask("FETCH c; EXECUTE kept").await, "3, FETCH 1, 7, SELECT 1");
+        });
+    }
+}
+
+#[test]
+fn a_session_whose_unlock_is_taken_back_is_closed() {
+    with_nodes(async |_, nodes| {
+        let mut session = nodes[0].connect().await;
+        session.run("SELECT pg_advisory_lock(1)").await;
+        session.send(pipeline(&["SELECT 1", "SELECT pg_advisory_unlock(1), pg_sleep(1)"]));
+        sleep(Duration::from_millis(100)).await;
+        nodes[0].end_life().await;
+        assert_eq!(session.answer().await, "FATAL:  57P01, <closed>");
+    });
+}
+
+#[test]
+fn a_cancel_through_another_node_has_acted_when_it_returns() {
+    with_nodes(async |_, nodes| {
+        let mut session = nodes[0].connect().await;
+        let (engine, key) = (nodes[1].engine.clone(), session.key);
+        session.run("SELECT 1").await;
+        nodes[1].machine.call(async move { engine.cancel(key).await }).await;
+        assert_eq!(session.ask("SELECT pg_sleep(1)").await, ", SELECT 1");
+        session.start_waiting("SELECT pg_sleep(100)").await;
+        let engine = nodes[1].engine.clone();
+        nodes[1].machine.call(async move { engine.cancel(key).await }).await;
+        assert_eq!(session.answer().await, "ERROR:  57014");
+    });
+}

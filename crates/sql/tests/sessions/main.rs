@@ -11,6 +11,7 @@ mod lives;
 mod observing;
 mod parameters;
 mod plans;
+mod portals;
 mod protocol;
 mod query_limits;
 mod rechecks;

@@ -260,3 +260,15 @@ fn what_is_not_implemented_is_refused_as_such() {
         }
     });
 }
+
+#[test]
+fn the_clients_encoding_is_what_it_asked_for() {
+    with_session(async |session| {
+        for (asked, shown) in [("sql_ascii", "SQL_ASCII"), ("utf-8", "UTF8")] {
+            let lines = session.exchange([query(&format!("SET NAMES '{asked}'"))]).await;
+            assert_eq!(lines[1], format!("<client_encoding={shown}>"));
+            let answer = session.ask("SELECT pg_client_encoding()").await;
+            assert_eq!(answer, format!("{shown}, SELECT 1"));
+        }
+    });
+}

@@ -1,0 +1,48 @@
+//! When a portal takes its snapshot, and how portals and cursors stand in for each other.
+
+use baton_sql::Request::Sync;
+
+use crate::harness::*;
+
+#[test]
+fn a_select_takes_its_snapshot_at_bind_and_a_write_at_execute() {
+    baton_simhost::run(1, async {
+        let node = Cluster::new().start_node(1).await;
+        let (mut session, mut other) = (node.connect().await, node.connect().await);
+        other.run("CREATE TABLE t (k int); INSERT INTO t VALUES (1)").await;
+        for (isolation, deleted) in [("READ COMMITTED", 3), ("REPEATABLE READ", 2)] {
+            other.run("DELETE FROM t WHERE k > 1").await;
+            session.run(&format!("BEGIN ISOLATION LEVEL {isolation}")).await;
+            let write = [parse("", "DELETE FROM t"), bind("write", "", &[])];
+            let read = [parse("", "SELECT sum(k) FROM t"), bind("read", "", &[]), Sync];
+            session.exchange(write.into_iter().chain(read)).await;
+            other.run("INSERT INTO t VALUES (2)").await;
+            session.run("INSERT INTO t VALUES (3)").await;
+            session.send([execute("write", 0), execute("read", 0), Sync]);
+            assert_eq!(session.answer().await, format!("DELETE {deleted}, 1, SELECT 1"));
+            session.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn a_portal_can_be_fetched_from_and_a_cursor_executed() {
+    with_session(async |session| {
+        session.run("BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 4)").await;
+        assert_eq!(
+            session.exchange([execute("c", 2), Sync]).await,
+            ["1", "2", "<PortalSuspended>", "<ready in block>"]
+        );
+        assert_eq!(session.ask("FETCH c").await, "3, FETCH 1");
+        session.send([execute("c", 0), Sync]);
+        assert_eq!(session.answer().await, "4, SELECT 1");
+
+        let select = parse("", "SELECT generate_series(1, 6)");
+        session.exchange([select, bind("p", "", &[]), execute("p", 1), Sync]).await;
+        session.send(pipeline(&["FETCH p", "FETCH ABSOLUTE 4 FROM p", "MOVE p"]));
+        assert_eq!(session.answer().await, "2, FETCH 1, 4, FETCH 1, MOVE 1");
+        session.send([execute("p", 0), Sync]);
+        assert_eq!(session.answer().await, "6, SELECT 1");
+        assert_eq!(session.ask("DECLARE p CURSOR FOR SELECT 1").await, "ERROR:  42P03");
+    });
+}
