@@ -341,6 +341,11 @@ impl Access {
         Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}"))
     }
 
+    /// Whether an error may show the session values from this relation.
+    pub fn may_read(&self, relation: &Header) -> bool {
+        self.directory.borrow().1.allows_on(self.role(), Privileges::SELECT, relation)
+    }
+
     /// Like [`Access::require`], but one of `wanted` is enough.
     pub fn require_any(&self, role: Oid, wanted: Privileges, relation: &Relation) -> Result<()> {
         let directory = &self.directory.borrow().1;

@@ -140,7 +140,7 @@ pub async fn query_types(env: &dyn Environment, query: &StoredSql) -> Result<Vec
 
 /// The expressions and predicates of a table's indexes, for building and checking those.
 pub struct TableExpressions<'a> {
-    context: &'a dyn Context,
+    env: &'a dyn Environment,
     indexes: std::borrow::Cow<'a, [IndexExprs]>,
 }
 
@@ -148,11 +148,11 @@ impl<'a> TableExpressions<'a> {
     pub async fn bind(env: &'a dyn Environment, table: &Arc<Table>) -> Result<Self> {
         let bind = |binder: &mut Binder| binder.rules(table);
         let rules = bind::run(Lookups::new(env), bind).await?;
-        Ok(Self { context: env, indexes: rules.computed_indexes.into() })
+        Ok(Self { env, indexes: rules.computed_indexes.into() })
     }
 
-    pub(crate) fn new(context: &'a dyn Context, indexes: &'a [IndexExprs]) -> Self {
-        Self { context, indexes: indexes.into() }
+    pub(crate) fn new(env: &'a dyn Environment, indexes: &'a [IndexExprs]) -> Self {
+        Self { env, indexes: indexes.into() }
     }
 
     fn index(&self, index: usize) -> &IndexExprs {
@@ -163,16 +163,20 @@ impl<'a> TableExpressions<'a> {
 
 impl IndexExpressions for TableExpressions<'_> {
     fn context(&self) -> &dyn Context {
-        self.context
+        self.env
+    }
+
+    fn may_show(&self, table: &Table) -> bool {
+        self.env.access().may_read(table)
     }
 
     fn part(&self, index: usize, part: usize, row: &[Value]) -> Result<Value> {
-        exec::eval_immutable(self.context, &self.index(index).parts[part], row)
+        exec::eval_immutable(self.env, &self.index(index).parts[part], row)
     }
 
     fn predicate(&self, index: usize, row: &[Value]) -> Result<bool> {
         for condition in &self.index(index).predicate {
-            if !exec::eval_immutable(self.context, condition, row)?.is_true() {
+            if !exec::eval_immutable(self.env, condition, row)?.is_true() {
                 return Ok(false);
             }
         }

@@ -17,8 +17,8 @@ mod prepared;
 pub use bind::resolve_type;
 pub use environment::{Environment, SessionFunction};
 pub use exec::{
-    DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, check_foreign_key, hottest_leaf,
-    prefetch, taking_turns,
+    DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, can_refer, hottest_leaf, prefetch,
+    taking_turns, validate_foreign_key,
 };
 pub use expression::{Expression, Purpose, TableExpressions, define_query, query_types};
 pub use prepared::{Column, Command, Prepared, prepare};

@@ -66,6 +66,12 @@ impl Acl {
         }
     }
 
+    /// An owner's rights go with the object. If a grant to it were kept, it would outlast them.
+    pub fn change_owner(&mut self, owner: &mut Oid, new: Oid) {
+        self.0.retain(|(grantee, _)| ![*owner, new].contains(grantee));
+        *owner = new;
+    }
+
     pub fn revoke(&mut self, grantee: Oid, privileges: Privileges) {
         self.0.retain_mut(|grant| {
             if grant.0 == grantee {

@@ -140,6 +140,24 @@ pub enum ReferentialAction {
     Cascade,
     SetNull,
     SetDefault,
+    /// `SET NULL (columns)`, with a bit for each place in [`ForeignKey::columns`].
+    SetNullIn(u32),
+    SetDefaultIn(u32),
+}
+
+impl ReferentialAction {
+    /// Whether it assigns to the child's column at this place in the key, if it updates the child.
+    pub fn sets(self, place: usize) -> bool {
+        self.listed().is_none_or(|places| places >> place & 1 == 1)
+    }
+
+    /// The bits of its list of columns, if it has one.
+    pub fn listed(self) -> Option<u32> {
+        match self {
+            Self::SetNullIn(places) | Self::SetDefaultIn(places) => Some(places),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -257,6 +275,14 @@ impl Index {
     /// The key's columns, unless a part is an expression.
     pub fn key_columns(&self) -> Option<Vec<usize>> {
         self.parts.iter().map(IndexPart::column).collect()
+    }
+}
+
+impl ForeignKey {
+    /// The columns in the list of `ON DELETE SET NULL` or `SET DEFAULT`, if it has one.
+    pub fn columns_set_on_delete(&self) -> Option<Vec<usize>> {
+        let set = self.columns.iter().enumerate().filter(|(place, _)| self.on_delete.sets(*place));
+        self.on_delete.listed().map(|_| set.map(|(_, column)| *column).collect())
     }
 }
 

@@ -3,7 +3,7 @@
 use baton_transactions::Inserted;
 use baton_values::{SqlError, Value, encode_row};
 
-use super::{IndexExpressions, Rows, layout};
+use super::{IndexExpressions, RowKey, Rows, layout};
 use crate::to_sql_error;
 
 /// Why one of several rows could not be inserted.
@@ -41,7 +41,7 @@ impl Rows<'_> {
         &self,
         rows: &[Vec<Value>],
         expressions: &dyn IndexExpressions,
-    ) -> Result<(), Refused> {
+    ) -> Result<Vec<RowKey>, Refused> {
         let mut table = Entries::default();
         for (at, row) in rows.iter().enumerate() {
             assert_eq!(row.len(), self.table.columns.len(), "a row is as wide as its table");
@@ -58,7 +58,7 @@ impl Rows<'_> {
             }
             self.insert_entries(Some(index), &entries, rows, expressions).await?;
         }
-        Ok(())
+        Ok(table.bounds.iter().map(|bounds| table.get(bounds).0.into()).collect())
     }
 
     /// Inserts into a secondary index, or else into the table itself.

@@ -33,6 +33,8 @@ pub type RowKey = SmallVec<[u8; 24]>;
 pub trait IndexExpressions {
     /// For spelling values in error messages.
     fn context(&self) -> &dyn Context;
+    /// Whether error messages may show values from this table.
+    fn may_show(&self, table: &Table) -> bool;
     /// Asked only about parts that are expressions.
     fn part(&self, index: usize, part: usize, row: &[Value]) -> Result<Value>;
     /// Whether the row belongs in a partial index.
@@ -99,6 +101,11 @@ impl<'a> Rows<'a> {
     pub fn key<'v>(&self, values: impl IntoIterator<Item = &'v Value>) -> RowKey {
         let index = self.table.clustered().expect("only a table with a primary key has keys");
         layout::key_prefix(index, values).into()
+    }
+
+    /// The key of a row, unless the table is stored under hidden row IDs.
+    pub fn key_of(&self, row: &[Value]) -> Option<Vec<u8>> {
+        layout::row_key(self.table, row)
     }
 
     pub async fn get(

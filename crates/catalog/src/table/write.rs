@@ -50,8 +50,12 @@ pub enum Modified {
 }
 
 impl Rows<'_> {
-    /// Fails with `23505` if a unique index has the row's key.
-    pub async fn insert(&self, row: &[Value], expressions: &dyn IndexExpressions) -> Result<()> {
+    /// Fails with `23505` if a unique index has the row's key. Returns its key in the table's tree.
+    pub async fn insert(
+        &self,
+        row: &[Value],
+        expressions: &dyn IndexExpressions,
+    ) -> Result<Vec<u8>> {
         let key = self.new_key(row);
         self.insert_row(&key, row, expressions).await?;
         for (at, _) in self.table.secondary_indexes() {
@@ -59,7 +63,7 @@ impl Rows<'_> {
                 self.insert_entry(at, &entry, row, expressions).await?;
             }
         }
-        Ok(())
+        Ok(key)
     }
 
     /// Like [`Rows::insert`], but a duplicate in one of `arbiters`, which are positions in
@@ -69,7 +73,7 @@ impl Rows<'_> {
         row: &[Value],
         arbiters: &[usize],
         expressions: &dyn IndexExpressions,
-    ) -> Result<Option<Conflict>> {
+    ) -> Result<Result<Vec<u8>, Conflict>> {
         let (table, key) = (self.table, self.new_key(row));
         let mut claimed = Vec::<(_, Entry)>::new();
         for &at in arbiters {
@@ -93,7 +97,7 @@ impl Rows<'_> {
                 true => key.into(),
                 false => layout::read_entry(&entry.key, &value)?.0,
             };
-            return Ok(Some(Conflict { key, already_written, after_snapshot }));
+            return Ok(Err(Conflict { key, already_written, after_snapshot }));
         }
         if !claimed.iter().any(|(tree, _)| *tree == table.tree) {
             self.insert_row(&key, row, expressions).await?;
@@ -103,7 +107,7 @@ impl Rows<'_> {
                 self.insert_entry(at, &entry, row, expressions).await?;
             }
         }
-        Ok(None)
+        Ok(Ok(key))
     }
 
     /// Waits for a row's lock and does what `decide` says, in one visit to its leaf. `decide` gets
@@ -330,11 +334,13 @@ impl Rows<'_> {
         expressions: &dyn IndexExpressions,
         fault: &str,
     ) -> SqlError {
+        let error =
+            error.with_table(&self.table.name).with_constraint(&self.table.indexes[at].name);
+        if !expressions.may_show(self.table) {
+            return error;
+        }
         match layout::describe_key(self.table, at, row, expressions) {
-            Ok(key) => error
-                .with_detail(format!("{key} {fault}."))
-                .with_table(&self.table.name)
-                .with_constraint(&self.table.indexes[at].name),
+            Ok(key) => error.with_detail(format!("{key} {fault}.")),
             Err(error) => error,
         }
     }

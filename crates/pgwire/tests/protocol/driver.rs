@@ -42,6 +42,21 @@ fn pipelined_statements_carry_nulls_and_large_values() {
 }
 
 #[test]
+fn a_unique_violation_shows_its_key_only_to_a_role_that_may_read_it() {
+    with_table(async |client, _| {
+        let prepare =
+            "INSERT INTO t VALUES (1), (2); CREATE ROLE writer; GRANT UPDATE ON t TO writer";
+        client.batch_execute(prepare).await.unwrap();
+        for (role, detail) in [("baton", Some("Key (k)=(1) already exists.")), ("writer", None)] {
+            let update = format!("SET ROLE {role}; UPDATE t SET k = 1");
+            let error = client.batch_execute(&update).await.unwrap_err();
+            let error = error.as_db_error().unwrap();
+            assert_eq!((error.detail(), error.constraint()), (detail, Some("t_pkey")));
+        }
+    });
+}
+
+#[test]
 fn an_error_carries_its_fields() {
     with_table(async |client, _| {
         let error = client.execute("INSERT INTO t VALUES (1), (1)", &[]).await.unwrap_err();

@@ -204,6 +204,8 @@ impl Binder<'_, '_> {
                 ));
             }
             (Some(ConflictTarget::OnConstraint(constraint)), _) => {
+                // Whether there is a conflict tells of the values in the constraint's columns.
+                self.require(Privileges::SELECT, &Relation::Table(table.clone()))?;
                 let name = qualified_name(constraint)?.1;
                 let is_named = |at: &usize| {
                     table.indexes[*at].is_constraint() && table.indexes[*at].name == *name

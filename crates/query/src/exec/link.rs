@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, ForeignKey, KeyRange, Rows, Scan, Table, Wanted};
+use baton_catalog::{Column, ForeignKey, KeyRange, RowKey, Rows, Scan, Table, Wanted};
 use baton_transactions::{
     Approach, Direction, Isolation, RowLock, Sight, Statement, TableLock, Wait,
 };
-use baton_values::{Cast, CastContext, Result, SqlError, Value, quote_ident, sql_error};
+use baton_values::{Cast, CastContext, Result, SqlError, Type, Value, quote_ident, sql_error};
 
 use super::writer::{naming, show};
 use crate::Environment;
 
 /// The table that a key's values were taken from.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Side {
     Child,
     Parent,
@@ -21,8 +21,31 @@ pub(super) enum Side {
 pub(super) struct Link<'a> {
     env: &'a dyn Environment,
     child: &'a Table,
-    key: &'a ForeignKey,
+    pub key: &'a ForeignKey,
     parent: Arc<Table>,
+}
+
+/// Whether two types have an equality of their own, so that neither is cast to the other.
+fn are_kin(a: Type, b: Type) -> bool {
+    use Type::*;
+    let families: [&[Type]; 4] = [
+        &[Int2, Int4, Int8],
+        &[Float4, Float8],
+        &[Date, Timestamp, Timestamptz],
+        &[Text, Varchar, Name],
+    ];
+    a == b || families.iter().any(|family| family.contains(&a) && family.contains(&b))
+}
+
+/// The type that a child's value is cast to, to be compared with a parent's of another kind.
+fn compared_as(parent: Type) -> Type {
+    if parent == Type::Varchar { Type::Text } else { parent }
+}
+
+/// Whether a column of one type can have a foreign key to a column of another.
+pub fn can_refer(child: Type, parent: Type) -> bool {
+    let cast = Cast::find(child, compared_as(parent), CastContext::Implicit);
+    are_kin(child, parent) || cast.is_some_and(|it| parent.element().is_none() || it.is_identity())
 }
 
 pub(super) fn pick(row: &[Value], columns: &[usize]) -> Vec<Value> {
@@ -55,12 +78,22 @@ impl<'a> Link<'a> {
         columns.iter().map(|column| &table.columns[*column])
     }
 
-    /// `column = value` for each of the child's columns.
-    pub fn equations(&self, value: &dyn Fn(usize) -> String) -> Vec<String> {
-        let equation = |(at, column): (usize, &Column)| {
-            format!("{} = {}", quote_ident(&column.name), value(at))
+    /// The name of one of the child's columns, for use in SQL.
+    pub fn child_column(&self, at: usize) -> String {
+        quote_ident(&self.child.columns[self.key.columns[at]].name)
+    }
+
+    /// The condition that a child has the parent whose key is in the first parameters.
+    pub fn child_conditions(&self) -> String {
+        let equation = |(at, (child, parent)): (usize, (&Column, &Column))| {
+            let (column, number, ty) = (self.child_column(at), at + 1, compared_as(parent.ty));
+            match are_kin(child.ty, parent.ty) || ty.element().is_some() || ty.is_oid_alias() {
+                true => format!("{column} = ${number}"),
+                false => format!("{column}::{} = ${number}", ty.name()),
+            }
         };
-        self.columns(Side::Child).enumerate().map(equation).collect()
+        let pairs = self.columns(Side::Child).zip(self.columns(Side::Parent));
+        pairs.enumerate().map(equation).collect::<Vec<_>>().join(" AND ")
     }
 
     pub fn needs_parent(&self, values: &[Value]) -> Result<bool> {
@@ -73,6 +106,82 @@ impl<'a> Link<'a> {
         Ok(nulls == 0)
     }
 
+    /// A value as a column of type `to` would hold it, unless no value of that type equals it.
+    fn convert(&self, value: &Value, from: Type, to: Type) -> Result<Option<Value>> {
+        // Integers compare as they are, even one that is beyond the parent's range.
+        if from == to || from.is_integer() && to.is_integer() {
+            return Ok(Some(value.clone()));
+        }
+        let converted = Cast { from, to }.apply(self.env, value.clone());
+        if !are_kin(from, to) {
+            return converted.map(Some);
+        }
+        // A cast to the narrower of two kindred types may round, or find the value out of range.
+        let narrows = to == Type::Name || Cast::find(from, to, CastContext::Implicit).is_none();
+        let back = Cast { from: to, to: from };
+        let is_same = |it: &Value| back.apply(self.env, it.clone()).is_ok_and(|it| it == *value);
+        Ok(converted.ok().filter(|converted| !narrows || is_same(converted)))
+    }
+
+    /// The position of the parent's index, and the values to seek in it, if any could be there.
+    fn sought(&self, values: &[Value], side: Side) -> Result<Option<(usize, Vec<Value>)>> {
+        let (parent, (source, source_columns)) = (&self.parent, self.side(side));
+        let index = parent.indexes.iter().position(|index| index.oid == self.key.parent_index);
+        let index = index.ok_or_else(|| {
+            sql_error!(DATA_CORRUPTED, "constraint \"{}\" has lost its index", self.key.name)
+        })?;
+        let mut prefix = Vec::new();
+        for column in parent.indexes[index].parts.iter().filter_map(|part| part.column()) {
+            let at = self.key.parent_columns.iter().position(|own| *own == column);
+            let at = at.expect("the index is on the key");
+            let (from, to) = (source.columns[source_columns[at]].ty, parent.columns[column].ty);
+            let Some(value) = self.convert(&values[at], from, to)? else { return Ok(None) };
+            prefix.push(value);
+        }
+        Ok(Some((index, prefix)))
+    }
+
+    async fn look_up(
+        &self,
+        statement: &Statement,
+        range: KeyRange<'_>,
+        sight: Sight,
+    ) -> Result<Option<RowKey>> {
+        let mut entries = Scan::new(
+            &self.parent,
+            statement,
+            Some(range),
+            Direction::Forward,
+            sight,
+            Wanted::NONE,
+        );
+        Ok(entries.next_into(&mut []).await?.then(|| entries.key().clone()))
+    }
+
+    /// Whether a child with these values has a parent now, which is not locked.
+    pub async fn has_parent(&self, statement: &Statement, values: &[Value]) -> Result<bool> {
+        let Some((at, prefix)) = self.sought(values, Side::Child)? else { return Ok(false) };
+        let range = KeyRange::with_prefix(at, &prefix);
+        Ok(self.look_up(statement, range, Sight::Latest).await?.is_some())
+    }
+
+    /// Locks the parent of the child that is at this key now, if there is such a child.
+    pub async fn check_row(&self, statement: &Statement, row: &[u8]) -> Result<()> {
+        let (rows, wanted) = (Rows::new(self.child, statement), self.key.columns.iter().copied());
+        let wanted = wanted.collect();
+        let Some(found) = rows.get(row, Sight::Latest, wanted).await? else { return Ok(()) };
+        let values = pick(&found, &self.key.columns);
+        if !self.needs_parent(&values)? || self.lock_parent(statement, &values, Side::Child).await?
+        {
+            return Ok(());
+        }
+        // A row that another transaction wrote may have gone with its parent during a wait.
+        match rows.get(row, Sight::Latest, wanted).await? == Some(found) {
+            true => Err(self.violation(&values, Side::Child)),
+            false => Ok(()),
+        }
+    }
+
     /// Locks the parent with this key, and says whether there is one.
     pub async fn lock_parent(
         &self,
@@ -80,50 +189,24 @@ impl<'a> Link<'a> {
         values: &[Value],
         side: Side,
     ) -> Result<bool> {
-        let (parent, (source, source_columns)) = (&self.parent, self.side(side));
-        let at = parent.indexes.iter().position(|index| index.oid == self.key.parent_index);
-        let at = at.ok_or_else(|| {
-            sql_error!(DATA_CORRUPTED, "constraint \"{}\" has lost its index", self.key.name)
-        })?;
-        let (columns, mut prefix) =
-            (parent.indexes[at].key_columns().unwrap_or_default(), Vec::new());
-        for column in &columns {
-            let at = self
-                .key
-                .parent_columns
-                .iter()
-                .position(|own| own == column)
-                .expect("the index is on the key");
-            let (from, to) = (source.columns[source_columns[at]].ty, parent.columns[*column].ty);
-            // Integers compare as they are, even one that is beyond the parent's range.
-            let converts = from != to && !(from.is_integer() && to.is_integer());
-            prefix.push(
-                match converts.then(|| Cast::find(from, to, CastContext::Assignment)).flatten() {
-                    Some(cast) => cast.apply(self.env, values[at].clone())?,
-                    None => values[at].clone(),
-                },
-            );
-        }
+        let Some((at, prefix)) = self.sought(values, side)? else { return Ok(false) };
+        let (parent, index) = (&self.parent, &self.parent.indexes[at]);
         let is_fresh = statement.transaction().isolation() == Isolation::ReadCommitted;
         let (rows, sight) =
             (Rows::new(parent, statement), if is_fresh { Sight::Latest } else { Sight::Snapshot });
-        let key = if parent.indexes[at].tree == parent.tree {
-            rows.key(&prefix)
+        let key = if index.tree == parent.tree {
+            Some(rows.key(&prefix))
         } else {
-            let range = Some(KeyRange::with_prefix(at, &prefix));
-            let mut entries =
-                Scan::new(parent, statement, range, Direction::Forward, sight, Wanted::NONE);
-            if entries.next().await?.is_none() {
-                return Ok(false);
-            }
-            entries.key().clone()
+            self.look_up(statement, KeyRange::with_prefix(at, &prefix), sight).await?
         };
+        let Some(key) = key else { return Ok(false) };
         if baton_host::planted!("rule-22-parent-not-locked") {
             return Ok(rows.get(&key, sight, Wanted::NONE).await?.is_some());
         }
         let locked =
             rows.lock(&key, Approach { sight, lock: RowLock::KeyShare, wait: Wait::Block }).await?;
-        Ok(locked.is_some_and(|locked| pick(&locked.row, &columns) == prefix))
+        let columns = index.parts.iter().filter_map(|part| part.column());
+        Ok(locked.is_some_and(|locked| columns.map(|at| &locked.row[at]).eq(&prefix)))
     }
 
     pub fn violation(&self, values: &[Value], side: Side) -> SqlError {

@@ -16,6 +16,7 @@ mod insert;
 mod join;
 mod link;
 mod memory;
+mod pending;
 mod prefetch;
 mod relay;
 mod scan;
@@ -38,9 +39,11 @@ use futures::FutureExt;
 
 pub(crate) use eval::eval_immutable;
 pub use execution::Execution;
-pub use foreign::{DeferredChecks, DeferredMark, check_foreign_key};
+pub use foreign::validate_foreign_key;
 pub use insert::Loader;
+pub use link::can_refer;
 pub use memory::MemoryPool;
+pub use pending::{DeferredChecks, DeferredMark};
 pub use prefetch::{hottest_leaf, prefetch};
 pub use turn::taking_turns;
 
@@ -68,7 +71,11 @@ pub(crate) struct Run<'a> {
     frame: RefCell<Vec<Value>>,
     /// Each subquery's last result.
     results: RefCell<Vec<Option<wait::Kept>>>,
-    references: foreign::References,
+    references: pending::References,
+    /// Whether a query in its `WITH` changes a table.
+    writes_in_with: bool,
+    /// Whether it may update or delete.
+    changes_old_rows: bool,
     computed: computed::ComputedTables,
     relay: Relay,
     steps: Cell<u32>,
@@ -97,7 +104,9 @@ impl<'a> Run<'a> {
             subqueries: &[],
             frame: RefCell::default(),
             results: RefCell::default(),
-            references: foreign::References::default(),
+            references: pending::References::default(),
+            writes_in_with: false,
+            changes_old_rows: false,
             computed: computed::ComputedTables::default(),
             relay: Relay::default(),
             steps: Cell::new(0),
@@ -120,6 +129,8 @@ impl<'a> Run<'a> {
             subqueries: &plan.subqueries,
             frame: RefCell::new(vec![Value::Null; plan.slots]),
             results: RefCell::new(plan.subqueries.iter().map(|_| None).collect()),
+            writes_in_with: matches!(&plan.root.operator, Operator::With { ctes, .. } if ctes.iter().any(|cte| cte.writes)),
+            changes_old_rows: !matches!(&plan.root.operator, Operator::Insert(insert) if insert.on_conflict.is_none()),
             ..Self::bare(env)
         }
     }

@@ -1,7 +1,7 @@
 //! Writes single rows of one table under its rules: generated columns, NOT NULL, CHECK and
 //! foreign keys.
 
-use baton_catalog::{Column, Conflict, Edit, Modified, Privileges, Refused, Rows, Table};
+use baton_catalog::{Column, Conflict, Edit, Modified, Refused, Rows, Table};
 use baton_transactions::{Approach, RowLock, Sight, Wait};
 use baton_values::{Result, SqlError, Value, sql_error, to_text};
 
@@ -40,9 +40,7 @@ pub(super) fn show<'v>(
         let text = if value.is_null() { "null".to_owned() } else { to_text(env, column.ty, value) };
         if text.len() > 64 { format!("{}...", &text[..text.floor_char_boundary(64)]) } else { text }
     };
-    let may_read =
-        env.access().directory().allows_on(env.access().role(), Privileges::SELECT, table);
-    may_read.then(|| values.map(show).collect::<Vec<_>>().join(", "))
+    env.access().may_read(table).then(|| values.map(show).collect::<Vec<_>>().join(", "))
 }
 
 pub(super) fn naming(env: &dyn Environment, table: &Table, error: SqlError) -> SqlError {
@@ -99,22 +97,27 @@ impl<'a> Writer<'a> {
     }
 
     /// What is left to do once a row is written. An error takes the write back with the statement.
-    async fn follow_up(&self, old: Option<&[Value]>, new: Option<&[Value]>) -> Result<()> {
+    async fn follow_up(
+        &self,
+        key: &[u8],
+        old: Option<&[Value]>,
+        new: Option<&[Value]>,
+    ) -> Result<()> {
         for (name, check) in self.rules.checks.iter().filter(|(_, check)| check.may_wait()) {
             if let Some(new) = new {
                 self.judge(name, &Box::pin(self.cx.eval_on(check, new)).await?, new)?;
             }
         }
         if !self.table.foreign_keys.is_empty() || !self.table.referenced_by.is_empty() {
-            Box::pin(self.cx.note_write(self.table, old, new)).await?;
+            Box::pin(self.cx.note_write(self.table, key, old, new)).await?;
         }
         Ok(())
     }
 
     pub async fn insert(&self, row: &mut [Value]) -> Result<()> {
         self.complete(row)?;
-        self.rows.insert(row, &self.expressions).await?;
-        self.follow_up(None, Some(row)).await
+        let key = self.rows.insert(row, &self.expressions).await?;
+        self.follow_up(&key, None, Some(row)).await
     }
 
     pub fn gather(&self, mut row: Vec<Value>, batch: &mut Batch) -> Result<()> {
@@ -127,11 +130,14 @@ impl<'a> Writer<'a> {
     /// Inserts the rows of a batch, which is much faster than one by one, and returns them.
     pub async fn insert_all(&self, batch: &mut Batch) -> Result<Vec<Vec<Value>>, Refused> {
         let Batch { rows, .. } = std::mem::take(batch);
-        if !rows.is_empty() {
-            self.rows.insert_all(&rows, &self.expressions).await?;
+        if rows.is_empty() {
+            return Ok(rows);
         }
-        for (at, row) in rows.iter().enumerate() {
-            self.follow_up(None, Some(row)).await.map_err(|error| Refused { row: at, error })?;
+        let keys = self.rows.insert_all(&rows, &self.expressions).await?;
+        for (at, (row, key)) in rows.iter().zip(keys).enumerate() {
+            self.follow_up(&key, None, Some(row))
+                .await
+                .map_err(|error| Refused { row: at, error })?;
         }
         Ok(rows)
     }
@@ -143,11 +149,10 @@ impl<'a> Writer<'a> {
         arbiters: &[usize],
     ) -> Result<Option<Conflict>> {
         self.complete(row)?;
-        let conflict = self.rows.try_insert(row, arbiters, &self.expressions).await?;
-        if conflict.is_none() {
-            self.follow_up(None, Some(row)).await?;
+        match self.rows.try_insert(row, arbiters, &self.expressions).await? {
+            Ok(key) => self.follow_up(&key, None, Some(row)).await.map(|()| None),
+            Err(conflict) => Ok(Some(conflict)),
         }
-        Ok(conflict)
     }
 
     /// Like `Rows::modify`, starting with `lock`. It takes the strongest lock if a key's value does
@@ -179,8 +184,8 @@ impl<'a> Writer<'a> {
                     lock = RowLock::Update;
                     continue;
                 }
-                Modified::Updated { old, new } => self.follow_up(Some(old), Some(new)).await?,
-                Modified::Deleted { old } => self.follow_up(Some(old), None).await?,
+                Modified::Updated { old, new } => self.follow_up(key, Some(old), Some(new)).await?,
+                Modified::Deleted { old } => self.follow_up(key, Some(old), None).await?,
                 Modified::Kept | Modified::Absent | Modified::AlreadyWritten => {}
             }
             return Ok(modified);

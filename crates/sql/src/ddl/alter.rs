@@ -53,6 +53,15 @@ fn pass(change: &TableChange) -> u8 {
 }
 
 pub(super) async fn run(env: &Env, table: &Table, changes: &[TableChange]) -> Result<()> {
+    let is_rename = |change: &TableChange| {
+        matches!(
+            change,
+            TableChange::RenameConstraint { .. } | TableChange::Column(_, ColumnChange::Rename(_))
+        )
+    };
+    if !changes.iter().all(is_rename) {
+        super::require_no_pending_checks(env, "ALTER TABLE", table)?;
+    }
     let mut draft = Draft::of(env, table);
     draft.require_independent_retypes(changes).await?;
     let mut changes: Vec<_> = changes.iter().collect();

@@ -9,8 +9,8 @@ use baton_catalog::{
     Check, ForeignKey, IndexKind, IndexState, KeyRange, OrSqlError, Rows, Scan, Table, TreeBuilder,
     Wanted, to_sql_error,
 };
-use baton_query::{Environment, Expression, Purpose, TableExpressions, check_foreign_key};
-use baton_transactions::{Direction, Error, Isolation, Sight, Statement, TableLock};
+use baton_query::{Environment, Expression, Purpose, TableExpressions, validate_foreign_key};
+use baton_transactions::{Direction, Error, Isolation, Sight, Statement};
 use baton_values::{Oid, Result, Value, sql_error};
 
 use super::Draft;
@@ -56,6 +56,7 @@ impl Draft<'_> {
         old: &Arc<Table>,
         fill: Option<(usize, Fill)>,
     ) -> Result<()> {
+        super::require_no_pending_checks(self.env, "rewrite", old)?;
         self.require_current_snapshot(old).await?;
         self.replace_trees(true).await?;
         self.save().await?;
@@ -171,36 +172,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Looks each row's parent up without locking it. Only a row that seems to have none gets the
-    /// full check, which makes sure and words the error.
     pub(super) async fn verify_foreign_key(&self, key: &ForeignKey) -> Result<()> {
-        let (table, statement) = (self.snapshot(), self.env.statement());
-        let parent = self.env.access.table(key.parent, TableLock::RowShare).await?;
-        let index = parent.indexes.iter().position(|index| index.oid == key.parent_index);
-        let index = index.expect("a foreign key keeps its index from being dropped");
-        let in_index_order = parent.indexes[index].parts.iter().filter_map(|part| {
-            Some(key.columns[key.parent_columns.iter().position(|at| Some(*at) == part.column())?])
-        });
-        let columns: Vec<_> = in_index_order.collect();
-        let wanted = columns.iter().copied().collect();
-        let mut rows = scan(&table, &statement, None, wanted);
-        while let Some(row) = rows.next().await? {
-            let values: Vec<_> = columns.iter().map(|&at| row[at].clone()).collect();
-            let range = Some(KeyRange::with_prefix(index, &values));
-            let passes = match values.iter().filter(|value| value.is_null()).count() {
-                0 => scan(&parent, &statement, range, Wanted::NONE).next_into(&mut []).await?,
-                nulls => !key.match_full || nulls == values.len(),
-            };
-            if !passes && let Err(error) = check_foreign_key(&**self.env, &table, key, &row).await {
-                // Beside writers, the row and its parent may have gone together since it was read.
-                let now =
-                    Rows::new(&table, &statement).get(rows.key(), Sight::Latest, wanted).await?;
-                if now == Some(row) || error.state != baton_values::SqlState::FOREIGN_KEY_VIOLATION
-                {
-                    return Err(error);
-                }
-            }
-        }
-        Ok(())
+        validate_foreign_key(&**self.env, &self.snapshot(), key).await
     }
 }

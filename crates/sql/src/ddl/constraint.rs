@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use baton_catalog::{
-    Check, ForeignKey, Index, IndexKind, IndexPart, IndexState, Key, Privileges, Table,
+    Check, ForeignKey, Index, IndexKind, IndexPart, IndexState, Key, Privileges, ReferentialAction,
+    Table,
 };
 use baton_query::Purpose;
 use baton_transactions::TableLock;
-use baton_values::{Cast, CastContext, Function, Oid, Result, SortOrder, SqlError, sql_error};
+use baton_values::{Oid, Result, SortOrder, SqlError, sql_error};
 
 use super::naming::has_constraint;
 use super::{Draft, drop, granted_table};
@@ -225,6 +226,7 @@ impl Draft<'_> {
             return Err(sql_error!(INVALID_FOREIGN_KEY, "{message}"));
         }
         let Reference { match_full, on_update, on_delete, deferral, .. } = *to;
+        let on_delete = narrowed(on_delete, &self.table, &columns, &to.set_columns)?;
         let name = self.name_or(name, &columns, "fkey").await?;
         let key = ForeignKey {
             oid: env.access.new_oid().await?,
@@ -287,6 +289,10 @@ impl Draft<'_> {
         dropping: &drop::Dropping,
     ) -> Result<()> {
         self.table.checks.retain(|check| check.name != name);
+        if let Some(key) = self.table.foreign_keys.iter().find(|key| key.name == name) {
+            let parent = self.env.access.table(key.parent, TableLock::AccessExclusive).await?;
+            super::require_no_pending_checks(self.env, "ALTER TABLE", &parent)?;
+        }
         self.drop_foreign_keys(|key| key.name == name).await?;
         let index = self.table.indexes.iter().find(|it| it.is_constraint() && it.name == name);
         match index.map(|index| index.oid) {
@@ -337,19 +343,35 @@ fn referenced_key(parent: &Table, names: &[String]) -> Result<(Oid, Vec<usize>)>
     }
 }
 
-/// A child's values are looked up in the parent's index as they are, and the other way round.
+/// An action with the list of the key's columns that it sets, if one is given.
+fn narrowed(
+    action: ReferentialAction,
+    table: &Table,
+    key: &[usize],
+    names: &[String],
+) -> Result<ReferentialAction> {
+    let mut places = 0;
+    for (name, column) in names.iter().zip(positions(table, names)?) {
+        let place = key.iter().position(|own| *own == column).ok_or_else(|| {
+            sql_error!(
+                INVALID_COLUMN_REFERENCE,
+                "column \"{name}\" referenced in ON DELETE SET action must be part of foreign key"
+            )
+        })?;
+        places |= 1 << place;
+    }
+    Ok(match action {
+        ReferentialAction::SetNull if places != 0 => ReferentialAction::SetNullIn(places),
+        ReferentialAction::SetDefault if places != 0 => ReferentialAction::SetDefaultIn(places),
+        other => other,
+    })
+}
+
 pub(super) fn check_key_types(child: &Table, key: &ForeignKey, parent: &Table) -> Result<()> {
     for (&from, &to) in key.columns.iter().zip(&key.parent_columns) {
         let (from, to) = (child.columns[from].ty, parent.columns[to].ty);
-        let same =
-            |a, b| Cast::find(a, b, CastContext::Implicit).is_some_and(|cast| cast.is_identity());
-        if from == to || same(from, to) || same(to, from) {
+        if baton_query::can_refer(from, to) {
             continue;
-        }
-        if Cast::find(from, to, CastContext::Implicit).is_some()
-            && Function::operator("=", &[from, to]).is_ok()
-        {
-            return Err(SqlError::unsupported(format_args!("a foreign key from {from} to {to}")));
         }
         let message = format!("foreign key constraint \"{}\" cannot be implemented", key.name);
         return Err(sql_error!(DATATYPE_MISMATCH, "{message}")

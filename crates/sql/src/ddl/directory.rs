@@ -82,7 +82,8 @@ pub(super) async fn alter_schema(env: &Env, name: &str, how: &Alteration) -> Res
         }
         Alteration::SetOwner(role) => {
             let owner = new_owner(env, role, schema.owner, None).await?;
-            change_schema(env, name, |schema| schema.owner = owner).await
+            change_schema(env, name, |schema| schema.acl.change_owner(&mut schema.owner, owner))
+                .await
         }
         Alteration::Rename(to) => {
             env.access.seize(schema.oid).await?;

@@ -60,6 +60,10 @@ pub(super) async fn run(
     Ok(())
 }
 
+pub(super) async fn index_concurrently(env: &Env, name: &Name, if_exists: bool) -> Result<()> {
+    run(env, Kind::Index, std::slice::from_ref(name), if_exists, false).await
+}
+
 /// The inner error says that the object does not exist, which `IF EXISTS` passes over.
 pub(super) type Found<T = ()> = Result<Result<T>>;
 
@@ -143,6 +147,7 @@ impl Dropping {
         }
         match &relation {
             Relation::Table(table) => {
+                super::require_no_pending_checks(env, "DROP TABLE", table)?;
                 let mut draft = Draft::of(env, table);
                 draft.drop_foreign_keys(|_| true).await?;
                 draft.table.columns.iter_mut().for_each(|column| column.default = None);

@@ -67,6 +67,9 @@ pub(crate) async fn run(env: &Env, ddl: &Ddl) -> Result<String> {
         Ddl::Drop { kind, names, if_exists, cascade } => {
             Box::pin(drop::run(env, *kind, names, *if_exists, *cascade)).await?;
         }
+        Ddl::DropIndexConcurrently { name, if_exists } => {
+            Box::pin(drop::index_concurrently(env, name, *if_exists)).await?;
+        }
         Ddl::Truncate { tables, restart_identity, cascade } => {
             Box::pin(table::truncate(env, tables, *restart_identity, *cascade)).await?;
         }
@@ -89,6 +92,7 @@ fn tag(ddl: &Ddl) -> String {
         Ddl::CreateRole { .. } => ("CREATE", Some(Kind::Role)),
         Ddl::Alter { kind, .. } => ("ALTER", Some(*kind)),
         Ddl::Drop { kind, .. } => ("DROP", Some(*kind)),
+        Ddl::DropIndexConcurrently { .. } => ("DROP", Some(Kind::Index)),
         Ddl::Truncate { .. } => ("TRUNCATE", Some(Kind::Table)),
         Ddl::Comment { .. } => ("COMMENT", None),
         Ddl::Reindex { .. } => ("REINDEX", None),
@@ -203,6 +207,18 @@ fn require_owner(env: &Env, owner: Oid, kind: &str, name: &str) -> Result<()> {
         return Ok(());
     }
     Err(sql_error!(INSUFFICIENT_PRIVILEGE, "must be owner of {kind} {name}"))
+}
+
+/// A pending check names a row by its key, and would miss it once the table has changed.
+fn require_no_pending_checks(env: &Env, action: &str, table: &Table) -> Result<()> {
+    if env.deferred.concern(table.oid) {
+        let message =
+            format!("cannot {action} \"{}\" because it has pending trigger events", table.name);
+        return Err(sql_error!(OBJECT_IN_USE, "{message}").with_hint(
+            "Run the deferred foreign-key checks first, with SET CONSTRAINTS ALL IMMEDIATE.",
+        ));
+    }
+    Ok(())
 }
 
 fn require_kind(named: &Named, kind: Kind, name: &Name) -> Result<()> {

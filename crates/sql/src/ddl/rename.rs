@@ -34,7 +34,8 @@ pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Resul
         Alteration::Rename(name) => header.name.clone_from(name),
         Alteration::SetSchema(schema) => header.schema = creation_schema(env, Some(schema)).await?,
         Alteration::SetOwner(name) => {
-            header.owner = new_owner(env, name, header.owner, Some(header.schema)).await?
+            let owner = new_owner(env, name, header.owner, Some(header.schema)).await?;
+            header.acl.change_owner(&mut header.owner, owner);
         }
         _ => unreachable!("the other alterations are of one kind of object each"),
     }
@@ -50,7 +51,8 @@ pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Resul
         let owned = |relation: &Relation| is_owned_by(relation, after.oid);
         change_relations(env, LOCK, owned, |sequence| {
             let header = sequence.header_mut();
-            (header.schema, header.owner) = (after.schema, after.owner);
+            header.schema = after.schema;
+            header.acl.change_owner(&mut header.owner, after.owner);
             Ok(())
         })
         .await?;

@@ -78,8 +78,10 @@ async fn define(
     // A limit that was its type's own follows a change of type.
     let (least, most) = range(it.ty)?;
     let retyped = options.iter().any(|option| matches!(option, SequenceOption::Type(_)));
-    let kept = |limit, of_type| (!(is_new || retyped && limit == of_type)).then_some(limit);
-    let (mut min, mut max) = (kept(it.min, least), kept(it.max, most));
+    let follows = |limit, of_type| !is_new && retyped && limit == of_type;
+    let (min_follows, max_follows) = (follows(it.min, least), follows(it.max, most));
+    let mut min = (!is_new && !min_follows).then_some(it.min);
+    let mut max = (!is_new && !max_follows).then_some(it.max);
     let (mut start, mut restart) = ((!is_new).then_some(it.start), is_new.then_some(None));
     for option in options {
         match option {
@@ -110,8 +112,8 @@ async fn define(
         }
     }
     let ((least, most), rises) = (range(it.ty)?, it.increment > 0);
-    it.min = min.unwrap_or(if rises { 1 } else { least });
-    it.max = max.unwrap_or(if rises { most } else { -1 });
+    it.min = min.unwrap_or(if rises && !min_follows { 1 } else { least });
+    it.max = max.unwrap_or(if rises || max_follows { most } else { -1 });
     if it.min < least || it.max > most {
         return Err(invalid(format!("a limit is out of range for sequence data type {}", it.ty)));
     }

@@ -118,8 +118,8 @@ impl Conversation<'_> {
                 Ok(Ran::counted("COPY", Box::pin(copy::run(self, &env, statement)).await?))
             }
             Statement::Ddl(statement) => {
-                if statement.commits_by_itself() {
-                    Box::pin(self.stand_alone("CREATE INDEX CONCURRENTLY", sink)).await?;
+                if let Some(what) = statement.commits_by_itself() {
+                    Box::pin(self.stand_alone(what, sink)).await?;
                 }
                 let env = self.start_statement().await?;
                 Ok(Box::pin(ddl::run(&env, statement)).await?.as_str().into())

@@ -123,10 +123,7 @@ impl Values {
     fn put(&mut self, name: &str, value: &str, directory: &Directory) -> Result<()> {
         self.encoded.take();
         let limit = || duration(value).filter(|limit| !limit.is_zero());
-        let role = || {
-            let missing = || sql_error!(INVALID_PARAMETER_VALUE, "role \"{value}\" does not exist");
-            directory.role_named(value).map(|role| role.oid).ok_or_else(missing)
-        };
+        let role = || role_named(directory, value);
         match name {
             "TimeZone" => self.time_zone = TimeZone::parse(value)?,
             "statement_timeout" => self.statement_timeout = limit(),
@@ -140,10 +137,7 @@ impl Values {
                 let path = read_name_list(value, ',').unwrap_or_default();
                 Arc::make_mut(&mut self.viewpoint).search_path = path;
             }
-            "session_authorization" => {
-                self.session_role = role()?;
-                self.put("role", "none", directory)?;
-            }
+            "session_authorization" => self.put("role", "none", directory)?,
             "role" => {
                 let (me, role) = (self.session_role, (value != "none").then(role).transpose()?);
                 let role = role.unwrap_or(me);
@@ -222,6 +216,12 @@ impl Settings {
             None if name.contains('.') => name.to_lowercase(),
             None => return Err(unrecognized(name)),
         };
+        // The role that logged in is known by its OID, because its name may have passed to another.
+        let session_role = match value {
+            _ if name != "session_authorization" => None,
+            Some(value) => Some(role_named(directory, value)?),
+            None => Some(self.initial.session_role),
+        };
         let value = match (value, known) {
             (Some(value), Some(known)) => known.normalize(value)?,
             (Some(value), None) => value.to_owned(),
@@ -233,20 +233,22 @@ impl Settings {
             self.modes.set(mode, &value);
             return Ok(());
         }
-        if name == "session_authorization"
-            && self.initial.get(&name) != Some(&value)
+        if session_role.is_some_and(|role| role != self.initial.session_role)
             && !directory.is_superuser(self.initial.session_role)
         {
             let denied = "permission denied to set session authorization";
             return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{denied}"));
         }
         let alike = Rc::ptr_eq(&self.current, &self.lasting);
-        Rc::make_mut(&mut self.current).put(&name, &value, directory)?;
+        let put = |values: &mut Rc<Values>| {
+            let values = Rc::make_mut(values);
+            values.session_role = session_role.unwrap_or(values.session_role);
+            values.put(&name, &value, directory)
+        };
+        put(&mut self.current)?;
         match scope {
             SettingScope::Session if alike => self.lasting = self.current.clone(),
-            SettingScope::Session => {
-                Rc::make_mut(&mut self.lasting).put(&name, &value, directory)?
-            }
+            SettingScope::Session => put(&mut self.lasting)?,
             SettingScope::Transaction => {}
         }
         Ok(())
@@ -265,6 +267,11 @@ impl Settings {
         self.current = self.lasting.clone();
         self.modes = self.current.default_modes;
     }
+}
+
+fn role_named(directory: &Directory, name: &str) -> Result<Oid> {
+    let missing = || sql_error!(INVALID_PARAMETER_VALUE, "role \"{name}\" does not exist");
+    directory.role_named(name).map(|role| role.oid).ok_or_else(missing)
 }
 
 fn unrecognized(name: &str) -> SqlError {

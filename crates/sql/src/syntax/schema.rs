@@ -52,6 +52,7 @@ pub enum Ddl {
     CreateRole { name: String, options: Vec<RoleOption> },
     Alter { kind: Kind, name: Name, if_exists: bool, alteration: Alteration },
     Drop { kind: Kind, names: Vec<Name>, if_exists: bool, cascade: bool },
+    DropIndexConcurrently { name: Name, if_exists: bool },
     Truncate { tables: Vec<Name>, restart_identity: bool, cascade: bool },
     Comment { target: CommentTarget, text: Option<String> },
     Reindex { kind: Kind, name: Name },
@@ -59,9 +60,13 @@ pub enum Ddl {
 }
 
 impl Ddl {
-    /// Whether it runs as several transactions.
-    pub fn commits_by_itself(&self) -> bool {
-        matches!(self, Ddl::CreateIndex(CreateIndex { concurrently: true, .. }))
+    /// What it is called, if it runs as several transactions.
+    pub fn commits_by_itself(&self) -> Option<&'static str> {
+        match self {
+            Ddl::CreateIndex(create) if create.concurrently => Some("CREATE INDEX CONCURRENTLY"),
+            Ddl::DropIndexConcurrently { .. } => Some("DROP INDEX CONCURRENTLY"),
+            _ => None,
+        }
     }
 
     pub fn may_hold_password(&self) -> bool {
@@ -358,10 +363,15 @@ impl Reader {
 
     fn drop(&mut self) -> Result<Ddl> {
         let kind = self.kind("DROP")?;
-        if kind == Kind::Index {
-            self.take("CONCURRENTLY");
-        }
+        let concurrently = kind == Kind::Index && self.take("CONCURRENTLY");
         let if_exists = self.take("IF EXISTS");
+        if concurrently {
+            let name = self.name()?;
+            if self.at_token(&Token::Comma) || self.cascade() {
+                return unsupported("DROP INDEX CONCURRENTLY with CASCADE, or of several indexes,");
+            }
+            return Ok(Ddl::DropIndexConcurrently { name, if_exists });
+        }
         Ok(Ddl::Drop { kind, if_exists, names: self.list(Self::name)?, cascade: self.cascade() })
     }
 

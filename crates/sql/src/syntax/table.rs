@@ -67,6 +67,8 @@ pub struct Reference {
     pub match_full: bool,
     pub on_update: ReferentialAction,
     pub on_delete: ReferentialAction,
+    /// The list after `ON DELETE SET NULL` or `SET DEFAULT`. Empty for all columns.
+    pub set_columns: Vec<String>,
     pub deferral: Deferral,
 }
 
@@ -264,7 +266,7 @@ impl Reader {
         let (table, columns) = (self.name()?, self.optional_columns()?);
         self.refuse(&["MATCH PARTIAL"])?;
         let match_full = !self.take("MATCH SIMPLE") && self.take("MATCH FULL");
-        let mut actions = [ReferentialAction::NoAction; 2];
+        let (mut actions, mut set_columns) = ([ReferentialAction::NoAction; 2], Vec::new());
         while let Some(event) = self.choose(&[("ON UPDATE", 0), ("ON DELETE", 1)]) {
             let action = self.choose(&[
                 ("NO ACTION", ReferentialAction::NoAction),
@@ -274,12 +276,17 @@ impl Reader {
                 ("SET DEFAULT", ReferentialAction::SetDefault),
             ]);
             actions[event] = action.ok_or_else(|| self.unexpected())?;
-            if self.at_token(&Token::LParen) {
-                return unsupported("a column list in a foreign key's action");
+            if matches!(action, Some(ReferentialAction::SetNull | ReferentialAction::SetDefault))
+                && self.at_token(&Token::LParen)
+            {
+                if event == 0 {
+                    return unsupported("a column list in ON UPDATE");
+                }
+                set_columns = self.optional_columns()?;
             }
         }
         let ([on_update, on_delete], deferral) = (actions, Deferral::NotDeferrable);
-        Ok(Reference { table, columns, match_full, on_update, on_delete, deferral })
+        Ok(Reference { table, columns, match_full, on_update, on_delete, set_columns, deferral })
     }
 
     /// What ends a constraint: when it is checked, and whether it says `NOT VALID`.

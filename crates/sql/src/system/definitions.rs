@@ -28,8 +28,8 @@ pub fn action_name(action: ReferentialAction) -> &'static str {
         ReferentialAction::NoAction => "NO ACTION",
         ReferentialAction::Restrict => "RESTRICT",
         ReferentialAction::Cascade => "CASCADE",
-        ReferentialAction::SetNull => "SET NULL",
-        ReferentialAction::SetDefault => "SET DEFAULT",
+        ReferentialAction::SetNull | ReferentialAction::SetNullIn(_) => "SET NULL",
+        ReferentialAction::SetDefault | ReferentialAction::SetDefaultIn(_) => "SET DEFAULT",
     }
 }
 
@@ -122,25 +122,27 @@ impl Source<'_> {
                 let sql = if pretty { sql } else { enclosed(&sql) };
                 (format!("CHECK ({sql})"), check.validated)
             }
-            Constraint::Foreign(key) => {
-                (format!("FOREIGN KEY ({columns}) {}", self.reference_text(key)?), key.validated)
-            }
+            Constraint::Foreign(key) => (
+                format!("FOREIGN KEY ({columns}) {}", self.reference_text(table, key)?),
+                key.validated,
+            ),
         };
         Some(text + when(!validated, " NOT VALID"))
     }
 
-    fn reference_text(&self, key: &ForeignKey) -> Option<String> {
+    fn reference_text(&self, table: &Table, key: &ForeignKey) -> Option<String> {
         let action = |event, action| match action {
             ReferentialAction::NoAction => String::new(),
             action => format!(" ON {event} {}", action_name(action)),
         };
+        let set = key.columns_set_on_delete().map(|set| format!(" ({})", column_list(table, &set)));
         Some(format!(
             "REFERENCES {}({}){}{}{}{}{}",
             self.listing.spell(&self.names, key.parent)?,
             column_list(self.listing.table(key.parent)?, &key.parent_columns),
             when(key.match_full, " MATCH FULL"),
             action("UPDATE", key.on_update),
-            action("DELETE", key.on_delete),
+            action("DELETE", key.on_delete) + &set.unwrap_or_default(),
             when(key.deferral != Deferral::NotDeferrable, " DEFERRABLE"),
             when(key.deferral == Deferral::InitiallyDeferred, " INITIALLY DEFERRED"),
         ))

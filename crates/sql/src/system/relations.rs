@@ -40,8 +40,8 @@ fn action_code(action: ReferentialAction) -> &'static str {
         ReferentialAction::NoAction => "a",
         ReferentialAction::Restrict => "r",
         ReferentialAction::Cascade => "c",
-        ReferentialAction::SetNull => "n",
-        ReferentialAction::SetDefault => "d",
+        ReferentialAction::SetNull | ReferentialAction::SetNullIn(_) => "n",
+        ReferentialAction::SetDefault | ReferentialAction::SetDefaultIn(_) => "d",
     }
 }
 
@@ -203,6 +203,7 @@ impl Source<'_> {
                     confkey = numbers(&key.parent_columns),
                     confupdtype = action_code(key.on_update),
                     confdeltype = action_code(key.on_delete),
+                    confdelsetcols = key.columns_set_on_delete().map(|set| numbers(&set)),
                     confmatchtype = if key.match_full { "f" } else { "s" },
                 ),
             }

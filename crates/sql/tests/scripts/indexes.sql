@@ -128,3 +128,20 @@ SELECT column_default FROM information_schema.columns WHERE table_name = 'd' ORD
 -- => false
 -- => 'y'::bpchar
 -- => 7
+-- An index is dropped concurrently alone, and outside a transaction.
+CREATE TABLE online (a int);
+CREATE INDEX online_a ON online (a);
+CREATE INDEX IF NOT EXISTS online_a ON online (missing);
+-- => ERROR:  42703
+BEGIN;
+DROP INDEX CONCURRENTLY online_a;
+-- => ERROR:  25001
+ROLLBACK;
+DROP INDEX CONCURRENTLY online_a, online_b;
+-- => ERROR:  0A000
+DROP INDEX CONCURRENTLY online_a CASCADE;
+-- => ERROR:  0A000
+DROP INDEX CONCURRENTLY online_a;
+DROP INDEX CONCURRENTLY online_a;
+-- => ERROR:  42704
+DROP INDEX CONCURRENTLY IF EXISTS online_a;

@@ -317,3 +317,25 @@ SELECT count(*) FROM child;
 DROP SCHEMA own, vault, public CASCADE;
 DROP ROLE eve, bob;
 CREATE SCHEMA public;
+-- A conflict on a named constraint tells of its columns.
+RESET ROLE;
+CREATE ROLE first_owner;
+CREATE TABLE public.handed (k int PRIMARY KEY);
+GRANT INSERT ON public.handed TO first_owner;
+SET ROLE first_owner;
+INSERT INTO public.handed VALUES (1) ON CONFLICT DO NOTHING;
+-- => ERROR:  42501
+INSERT INTO public.handed VALUES (1) ON CONFLICT ON CONSTRAINT handed_pkey DO NOTHING;
+-- => ERROR:  42501
+RESET ROLE;
+-- A grant to a role ends when that role has owned the object and given it up.
+CREATE SCHEMA handed;
+GRANT CREATE ON SCHEMA handed TO first_owner;
+ALTER TABLE public.handed OWNER TO first_owner;
+ALTER TABLE public.handed OWNER TO baton;
+ALTER SCHEMA handed OWNER TO first_owner;
+ALTER SCHEMA handed OWNER TO baton;
+SELECT has_table_privilege('first_owner', 'public.handed', 'INSERT'), has_schema_privilege('first_owner', 'handed', 'CREATE');
+-- => f|f
+DROP SCHEMA handed;
+DROP ROLE first_owner;

@@ -83,3 +83,13 @@ INSERT INTO t DEFAULT VALUES RETURNING *;
 DROP TABLE t;
 SELECT nextval('keys');
 -- => ERROR:  42P01
+-- A limit that was its type's own follows the type, and only values that were drawn count.
+CREATE SEQUENCE widened AS smallint MINVALUE -32768;
+SELECT nextval('widened');
+-- => -32768
+ALTER SEQUENCE widened AS int;
+ALTER SEQUENCE widened MAXVALUE -32766;
+SELECT min_value, max_value FROM pg_sequences WHERE sequencename = 'widened';
+-- => -2147483648|-32766
+SELECT nextval('widened');
+-- => -32767

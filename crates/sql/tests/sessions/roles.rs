@@ -126,3 +126,19 @@ fn a_pipeline_that_runs_on_another_node_keeps_its_role() {
         join(work(&mut a, 5, "ERROR:  42501"), work(&mut b, 5, "ERROR:  42501")).await;
     });
 }
+
+#[test]
+fn a_session_does_not_become_the_next_role_of_its_name() {
+    for replace in ["DROP ROLE guest", "ALTER ROLE guest RENAME TO former"] {
+        with_two(1, async move |nodes, admin, _| {
+            admin.run(ACCOUNTS).await;
+            let mut old = guest(&nodes[1]).await;
+            admin.run(&format!("{replace}; CREATE USER guest SUPERUSER")).await;
+            for attempt in ["RESET SESSION AUTHORIZATION", "DISCARD ALL", "RESET ROLE"] {
+                old.run(attempt).await;
+                assert_eq!(old.ask("TABLE accounts").await, "ERROR:  42501", "{attempt}");
+            }
+            assert_eq!(old.ask("SET SESSION AUTHORIZATION guest").await, "ERROR:  42501");
+        });
+    }
+}

@@ -137,6 +137,7 @@ scripts!(
     create_table,
     cursors,
     enums_and_schemas,
+    foreign_key_checks,
     indexes,
     privileges,
     query_evaluation,
