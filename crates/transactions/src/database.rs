@@ -44,7 +44,8 @@ pub mod system {
 }
 
 /// The version of this crate's stored formats, kept in [`system::SEQUENCES`] under the empty key.
-const FORMAT: u8 = 1;
+/// Format 2 added recipes to format 1, which therefore needs no conversion.
+const FORMAT: u8 = 2;
 const MIN_BODY_SIZE: usize = 512 - baton_model::BLOCK_HEADER;
 
 #[derive(Clone, Debug)]
@@ -179,7 +180,7 @@ impl NodeState {
         let stored = forest.read(system::SEQUENCES, &[]).await?.get(&[]).map(<[u8]>::to_vec);
         match stored.as_deref() {
             Some([FORMAT]) => Ok(()),
-            None => Ok(forest.put(system::SEQUENCES, &[], &[FORMAT]).await?),
+            None | Some([1]) => Ok(forest.put(system::SEQUENCES, &[], &[FORMAT]).await?),
             Some(other) => Err(Error::Format(format!(
                 "the database's rows have format {other:?}, and this program reads {FORMAT}"
             ))),

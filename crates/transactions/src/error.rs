@@ -2,7 +2,7 @@
 
 use baton_cache::CacheError;
 use baton_model::{Evicted, heap};
-use baton_tree::{OverflowId, TreeError};
+use baton_tree::TreeError;
 use serde::{Deserialize, Serialize};
 
 use crate::Xid;
@@ -63,8 +63,8 @@ impl Error {
     }
 
     /// A row that is read from overflow is copied about twice on its way.
-    pub(crate) fn unless_room_for(value: OverflowId) -> Result<()> {
-        heap::has_room(3 * value.value_len()).then_some(()).ok_or(Self::OutOfMemory)
+    pub(crate) fn unless_room_for(len: usize) -> Result<()> {
+        heap::has_room(3 * len).then_some(()).ok_or(Self::OutOfMemory)
     }
 }
 

@@ -20,7 +20,6 @@ use tokio::sync::Notify;
 
 use crate::commit::outcomes;
 use crate::database::NodeState;
-use crate::row::history;
 use crate::watched::Watched;
 use crate::{Error, Result};
 
@@ -206,7 +205,6 @@ impl NodeState {
             self.scratch.retire(id, expiry(&block));
             return Ok(Some(expiry(&block)));
         }
-        history::free_overflows(self, &block)?;
         self.scratch.spare.update(|spare| spare.push_back(id));
         Ok(None)
     }

@@ -29,19 +29,27 @@ const CONCURRENT_SWEEPS: usize = 16;
 pub struct Sweeper {
     max_spans: usize,
     max_values: usize,
-    chores: Mutex<Chores>,
+    /// Spans with intents to be stamped or dropped, which need not wait for a long snapshot.
+    spans: Mutex<Spans>,
+    /// Spans to be tidied once the horizon has reached a timestamp. New ones join the last round.
+    rounds: Mutex<VecDeque<(Timestamp, Spans)>>,
+    values: Mutex<Values>,
+    objects: Mutex<Objects>,
+}
+
+/// Values in overflow.
+#[derive(Default)]
+struct Values {
+    /// Each is to be freed once the horizon has reached its timestamp.
+    unneeded: BTreeSet<(Timestamp, Tree, OverflowId)>,
+    /// Those that their cells may or may not refer to.
+    doubtful: Vec<(Tree, OverflowId)>,
+    /// There were more than may wait.
+    has_forgotten: bool,
 }
 
 #[derive(Default)]
-struct Chores {
-    /// Spans with intents to be stamped or dropped, which need not wait for a long snapshot.
-    spans: Spans,
-    /// Spans to be tidied once the horizon has reached a timestamp. New ones join the last round.
-    rounds: VecDeque<(Timestamp, Spans)>,
-    /// Values to be freed once the horizon has reached a timestamp.
-    overflows: BTreeSet<(Timestamp, Tree, OverflowId)>,
-    /// There were more of those than may wait.
-    has_forgotten: bool,
+struct Objects {
     sequences: Vec<u64>,
     /// Trees that may have lost their owners.
     trees: Vec<Tree>,
@@ -49,17 +57,18 @@ struct Chores {
 }
 
 impl Sweeper {
-    pub fn new(&Config { max_spans, max_values_to_free, .. }: &Config) -> Self {
-        Self { max_spans, max_values: max_values_to_free, chores: Mutex::default() }
+    pub fn new(&Config { max_spans, max_values_to_free: max_values, .. }: &Config) -> Self {
+        let (spans, rounds, values, objects) = Default::default();
+        Self { max_spans, max_values, spans, rounds, values, objects }
     }
 
     pub fn sweep_soon(&self, spans: impl IntoIterator<Item = Span>) {
-        let mut chores = self.chores.lock();
-        spans.into_iter().for_each(|span| chores.spans.add(span, self.max_spans));
+        let mut waiting = self.spans.lock();
+        spans.into_iter().for_each(|span| waiting.add(span, self.max_spans));
     }
 
     pub fn sweep_after(&self, at: Timestamp, spans: impl IntoIterator<Item = Span>) {
-        let rounds = &mut self.chores.lock().rounds;
+        let mut rounds = self.rounds.lock();
         if rounds.is_empty() {
             rounds.push_back(Default::default());
         }
@@ -85,40 +94,53 @@ impl Sweeper {
     #[inline]
     pub fn free_after(&self, at: Timestamp, tree: Tree, ids: &[OverflowId]) {
         for &id in ids {
-            let mut chores = self.chores.lock();
-            if chores.overflows.len() < self.max_values {
-                chores.overflows.insert((at, tree, id));
-            } else {
-                chores.has_forgotten = true;
-            }
+            self.note_value(|values| values.unneeded.extend([(at, tree, id)]));
+        }
+    }
+
+    /// The transaction that stored the value must have ended.
+    pub fn check_value(&self, tree: Tree, id: OverflowId) {
+        self.note_value(|values| values.doubtful.push((tree, id)));
+    }
+
+    fn note_value(&self, note: impl FnOnce(&mut Values)) {
+        let mut values = self.values.lock();
+        if values.unneeded.len() + values.doubtful.len() < self.max_values {
+            note(&mut values);
+        } else {
+            values.has_forgotten = true;
         }
     }
 
     pub fn remove_sequence(&self, id: u64) {
-        self.chores.lock().sequences.push(id);
+        self.objects.lock().sequences.push(id);
     }
 
     pub fn check_tree(&self, tree: Tree) {
-        self.chores.lock().trees.push(tree);
+        self.objects.lock().trees.push(tree);
     }
 
     /// Has every tree checked, since a life may have died between making one and owning it.
     pub fn audit_trees(&self) {
-        self.chores.lock().audit = true;
+        self.objects.lock().audit = true;
     }
 
-    /// Takes the chores that are due.
-    fn take(&self, horizon: Timestamp) -> Chores {
-        let mut chores = self.chores.lock();
-        let mut due = std::mem::take(&mut *chores);
-        if let Some(&first_kept) = due.overflows.iter().find(|(at, ..)| *at > horizon) {
-            chores.overflows = due.overflows.split_off(&first_kept);
+    fn take_due_values(&self, horizon: Timestamp) -> Values {
+        let mut values = self.values.lock();
+        let mut due = std::mem::take(&mut *values);
+        if let Some(&first_kept) = due.unneeded.iter().find(|(at, ..)| *at > horizon) {
+            values.unneeded = due.unneeded.split_off(&first_kept);
         }
-        let ready = due.rounds.iter().take_while(|(at, _)| *at <= horizon).count();
-        chores.rounds = due.rounds.split_off(ready);
-        let open = chores.rounds.back().is_some_and(|(_, spans)| !spans.0.is_empty());
-        if open && chores.rounds.len() < MAX_ROUNDS {
-            chores.rounds.push_back(Default::default());
+        due
+    }
+
+    fn take_due_rounds(&self, horizon: Timestamp) -> Vec<Spans> {
+        let mut rounds = self.rounds.lock();
+        let ready = rounds.iter().take_while(|(at, _)| *at <= horizon).count();
+        let due = rounds.drain(..ready).map(|(_, spans)| spans).collect();
+        let open = rounds.back().is_some_and(|(_, spans)| !spans.0.is_empty());
+        if open && rounds.len() < MAX_ROUNDS {
+            rounds.push_back(Default::default());
         }
         due
     }
@@ -136,37 +158,64 @@ impl NodeState {
         Ok(())
     }
 
+    /// Each kind of chore goes on by itself, so that a big rollback holds up no other.
     pub async fn sweep(self: &Arc<Self>) -> Result<()> {
-        let carry_on = |result| self.carry_on(result);
+        let sweeper = &self.sweeper;
+        futures::try_join!(
+            self.repeat(async || self.free_values().await),
+            self.repeat(async || self.remove_objects().await),
+            self.repeat(async || self.tidy_all(sweeper.take_due_rounds(self.horizon.get())).await),
+            self.repeat(async || {
+                let spans = std::mem::take(&mut *sweeper.spans.lock());
+                self.tidy_all(vec![spans]).await
+            }),
+        )
+        .map(drop)
+    }
+
+    async fn repeat(&self, chore: impl AsyncFn() -> Result<()>) -> Result<()> {
         loop {
             baton_host::sleep(self.config.gossip_period).await;
-            let chores = self.sweeper.take(self.horizon.get());
-            if chores.has_forgotten {
-                baton_host::rare!("sweeper-forgets-values");
-                self.vacuum.ask();
-            }
-            for (_, tree, id) in chores.overflows {
-                carry_on(self.forest().free_overflow(tree, id).await.map_err(Error::from))?;
-            }
-            for id in chores.sequences {
-                let removed = self.forest().remove(system::SEQUENCES, &id.to_be_bytes()).await;
-                carry_on(removed.map(drop).map_err(Error::from))?;
-            }
-            carry_on(self.drop_unowned(&chores.trees).await)?;
-            if chores.audit {
-                carry_on(self.drop_old_receipts().await)?;
-                carry_on(self.audit_trees().await)?;
-            }
-            for mut spans in chores.rounds.into_iter().map(|(_, spans)| spans).chain([chores.spans])
-            {
-                spans.merge_neighbours();
-                let tidy = async |span| carry_on(self.tidy_span(&span, async || ()).await);
-                stream::iter(spans.0)
-                    .map(Ok)
-                    .try_for_each_concurrent(CONCURRENT_SWEEPS, tidy)
-                    .await?;
-            }
+            chore().await?;
         }
+    }
+
+    async fn free_values(&self) -> Result<()> {
+        let values = self.sweeper.take_due_values(self.horizon.get());
+        if values.has_forgotten {
+            baton_host::rare!("sweeper-forgets-values");
+            self.vacuum.ask();
+        }
+        for (_, tree, id) in values.unneeded {
+            self.carry_on(self.forest().free_overflow(tree, id).await.map_err(Error::from))?;
+        }
+        for (tree, id) in values.doubtful {
+            self.carry_on(self.free_if_lost(tree, id).await)?;
+        }
+        Ok(())
+    }
+
+    async fn remove_objects(self: &Arc<Self>) -> Result<()> {
+        let objects = std::mem::take(&mut *self.sweeper.objects.lock());
+        for id in objects.sequences {
+            let removed = self.forest().remove(system::SEQUENCES, &id.to_be_bytes()).await;
+            self.carry_on(removed.map(drop).map_err(Error::from))?;
+        }
+        self.carry_on(self.drop_unowned(&objects.trees).await)?;
+        if objects.audit {
+            self.carry_on(self.drop_old_receipts().await)?;
+            self.carry_on(self.audit_trees().await)?;
+        }
+        Ok(())
+    }
+
+    async fn tidy_all(&self, rounds: Vec<Spans>) -> Result<()> {
+        for mut spans in rounds {
+            spans.merge_neighbours();
+            let tidy = async |span| self.carry_on(self.tidy_span(&span, async || ()).await);
+            stream::iter(spans.0).map(Ok).try_for_each_concurrent(CONCURRENT_SWEEPS, tidy).await?;
+        }
+        Ok(())
     }
 
     /// Calls `rest` after each leaf.

@@ -84,9 +84,8 @@ impl State {
             if !spans.is_empty() {
                 node.sweeper.sweep_soon(spans);
             }
-            let mut shelf = self.shelf.take();
-            for (tree, key) in shelf.keys() {
-                node.sweeper.free_later(tree, &shelf.take_from(tree, &key, Step(0)));
+            for (tree, id) in self.shelf.take().into_held() {
+                node.sweeper.check_value(tree, id);
             }
             self.trees.take().into_iter().for_each(|tree| node.sweeper.check_tree(tree));
         }
@@ -326,14 +325,13 @@ impl Transaction {
     async fn restore_from_shelf(&self, step: Step) -> Result<()> {
         let keys = self.0.shelf.borrow().keys();
         for (tree, key) in keys {
-            let undone = self.0.shelf.borrow_mut().take_from(tree, &key, step);
-            self.node().sweeper.free_later(tree, &undone);
+            self.0.shelf.borrow_mut().remove_from(tree, &key, step);
             let Some(version) = self.0.shelf.borrow().get(tree, &key, step) else { continue };
             if !self.has_own_version_before(tree, &key, step).await? {
                 baton_host::rare!("own-version-restored");
                 let request = Request::new(tree, &key, Expects::Anything, RowLock::NoKeyUpdate);
                 self.write(request, |_| Ok::<_, Error>(Edit::Restore(version.clone()))).await?;
-                self.0.shelf.borrow_mut().take_from(tree, &key, version.step);
+                self.0.shelf.borrow_mut().remove_from(tree, &key, version.step);
             }
         }
         Ok(())

@@ -3,9 +3,9 @@
 //! The oldest member makes one after a life has ended, since that life's lists have gone with it.
 //! So does any node whose own sweeper has met a full disk or a full list.
 //!
-//! A value in overflow is labelled with its row and the transaction that stored it. Only that
-//! transaction ever makes a cell refer to the value. So once it has ended, a value that the cell
-//! lacks is needed at most by the snapshots that exist already, through a version block.
+//! A value in overflow is labelled with its row and the transaction that stored it. Any other one
+//! can refer to the value only by sharing it with a version in the cell. So once that transaction has
+//! ended, a value that the cell lacks is needed at most by the snapshots that exist already.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -93,11 +93,26 @@ impl NodeState {
         let mut last = None;
         while let Some(id) = self.next_lost_value(tree, last, async || sleep(REST).await).await? {
             rare!("vacuum-finds-a-lost-value");
-            let now = self.pipeline.snapshot().await?.0;
-            let at = if planted!("vacuum-ignores-snapshots") { Default::default() } else { now };
-            self.sweeper.free_after(at, tree, &[id]);
+            self.free_after_snapshots(tree, id).await?;
             last = Some(id);
         }
+        Ok(())
+    }
+
+    /// Frees a value whose transaction has ended, unless its row's cell refers to it.
+    pub async fn free_if_lost(&self, tree: Tree, id: OverflowId) -> Result<()> {
+        match self.forest().overflow_note(tree, id).await? {
+            Some(note) if self.is_lost(tree, id, &note).await? => {
+                self.free_after_snapshots(tree, id).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn free_after_snapshots(&self, tree: Tree, id: OverflowId) -> Result<()> {
+        let now = self.pipeline.snapshot().await?.0;
+        let at = if planted!("vacuum-ignores-snapshots") { Default::default() } else { now };
+        self.sweeper.free_after(at, tree, &[id]);
         Ok(())
     }
 
@@ -110,8 +125,7 @@ impl NodeState {
     ) -> Result<Option<OverflowId>> {
         while let Some((id, note)) = self.forest().next_overflow(tree, last).await? {
             rest().await;
-            let (writer, key) = note.split_first_chunk().ok_or(Error::malformed("label"))?;
-            if self.is_lost(tree, key, id, Xid(u64::from_le_bytes(*writer))).await? {
+            if self.is_lost(tree, id, &note).await? {
                 return Ok(Some(id));
             }
             last = Some(id);
@@ -120,11 +134,13 @@ impl NodeState {
     }
 
     /// Whether the row's cell lacks the value, and always will.
-    async fn is_lost(&self, tree: Tree, key: &[u8], id: OverflowId, writer: Xid) -> Result<bool> {
+    async fn is_lost(&self, tree: Tree, id: OverflowId, note: &[u8]) -> Result<bool> {
+        let (writer, key) = note.split_first_chunk().ok_or(Error::malformed("label"))?;
+        let writer = Xid(u64::from_le_bytes(*writer));
         let mut has_ended = planted!("vacuum-ignores-writers");
         loop {
             let leaf = self.forest().read(tree, key).await?;
-            if Cell::parse(leaf.get(key).unwrap_or_default())?.overflows().contains(&id) {
+            if Cell::parse(leaf.get(key).unwrap_or_default())?.refers_to(id) {
                 return Ok(false);
             } else if has_ended {
                 return Ok(true);

@@ -7,7 +7,7 @@
 //! Piece 0 is the value's *label*: its length, and a note in which the caller says what refers to
 //! it. It is written first and removed last, so whatever a crash leaves of a value can be found.
 
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{Bound, Range, RangeInclusive};
 
 use crate::node::CELL_OVERHEAD;
 use crate::{Direction, Forest, Result, Tree, TreeError};
@@ -70,24 +70,55 @@ impl Forest {
 
     /// The value, or `None` if it has been freed.
     pub async fn read_overflow(&self, tree: Tree, id: OverflowId) -> Result<Option<Vec<u8>>> {
-        let Some(side) = self.side_tree(tree).await? else { return Ok(None) };
         let mut value = Vec::with_capacity(id.value_len());
-        let (first, last) = (id.key(LABEL + 1), id.key(*self.pieces(id).end()));
+        self.read_overflow_part(tree, id, 0..id.value_len(), &mut value).await?;
+        Ok((value.len() == id.value_len()).then_some(value))
+    }
+
+    /// Appends a range of a value's bytes to `out`, or fewer if the value has been freed.
+    pub async fn read_overflow_part(
+        &self,
+        tree: Tree,
+        id: OverflowId,
+        range: Range<usize>,
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        let Some(side) = self.side_tree(tree).await? else { return Ok(()) };
+        let len = self.piece_len();
+        let [first, last] =
+            [range.start / len + 1, range.end.div_ceil(len)].map(|piece| id.key(piece as u32));
         let mut scan = self.scan(side, &first[..]..=&last[..], Direction::Forward);
         while let Some((leaf, pieces)) = scan.next().await? {
-            pieces.for_each(|index| value.extend_from_slice(leaf.value(index)));
+            for (key, bytes) in pieces.map(|index| leaf.entry(index)) {
+                let piece = u32::from_be_bytes(key[8..].try_into().expect("four bytes"));
+                let start = (piece as usize - 1) * len;
+                let end = bytes.len().min(range.end - start);
+                out.extend_from_slice(&bytes[range.start.saturating_sub(start)..end]);
+            }
         }
-        Ok((value.len() == id.value_len()).then_some(value))
+        Ok(())
     }
 
     /// Frees a value, unless that has been done.
     pub async fn free_overflow(&self, tree: Tree, id: OverflowId) -> Result<()> {
-        if let Some(side) = self.side_tree(tree).await? {
-            for piece in self.pieces(id).chain([LABEL]) {
-                self.remove(side, &id.key(piece)).await?;
+        let Some(side) = self.side_tree(tree).await? else { return Ok(()) };
+        let mut keys = self.pieces(id).chain([LABEL]).map(|piece| id.key(piece)).peekable();
+        while let Some(first) = keys.peek() {
+            let mut leaf = self.write(side, first).await?;
+            while let Some(key) = keys.next_if(|key| leaf.covers(key)) {
+                if let Ok(index) = leaf.search(&key) {
+                    leaf.remove(index);
+                }
             }
         }
         Ok(())
+    }
+
+    /// The note that a value was stored with, unless it has been freed.
+    pub async fn overflow_note(&self, tree: Tree, id: OverflowId) -> Result<Option<Vec<u8>>> {
+        let Some(side) = self.side_tree(tree).await? else { return Ok(None) };
+        let leaf = self.read(side, &id.key(LABEL)).await?;
+        Ok(leaf.get(&id.key(LABEL)).map(|label| label[4..].to_vec()))
     }
 
     /// The first of a tree's values, or the one that follows `after`, with its note.

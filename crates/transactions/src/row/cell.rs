@@ -22,6 +22,7 @@ use smallvec::SmallVec;
 
 use crate::locks::mode::Mode;
 use crate::row::fields::{Input, put_bytes, put_number};
+use crate::row::recipe::{self, Part};
 use crate::{Error, Result, RowLock, Xid};
 
 const LOCKER: u8 = 0x80;
@@ -32,6 +33,7 @@ const STAMPED: u8 = 0x08;
 const WHOLE: u8 = 0x00;
 const DELTA: u8 = 0x10;
 const OVERFLOW: u8 = 0x20;
+const RECIPE: u8 = 0x30;
 
 /// The most that a version takes besides the bytes of its value.
 pub const VERSION_OVERHEAD: usize = 24;
@@ -109,6 +111,8 @@ pub enum Body<'a> {
         middle: Cow<'a, [u8]>,
     },
     Overflow(OverflowId),
+    /// Parts of values in overflow, and a few bytes of its own. See [`recipe`].
+    Recipe(Cow<'a, [u8]>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -228,6 +232,7 @@ impl<'a> Cell<'a> {
                 middle: input.bytes()?.into(),
             },
             OVERFLOW => Body::Overflow(OverflowId::from_bytes(input.array()?)),
+            RECIPE => Body::Recipe(input.bytes().filter(|it| recipe::is_well_formed(it))?.into()),
             _ => return None,
         };
         let author = match tag & STAMPED {
@@ -294,9 +299,9 @@ impl<'a> Cell<'a> {
         removed
     }
 
-    pub fn move_to_overflow(&mut self, index: usize, id: OverflowId) {
+    pub fn move_to_overflow(&mut self, index: usize, body: Body<'a>) {
         self.detach_below(index);
-        self.versions[index].body = Body::Overflow(id);
+        self.versions[index].body = body;
     }
 
     /// Makes the version below this one, if any, independent of it.
@@ -322,8 +327,13 @@ impl<'a> Cell<'a> {
         }
     }
 
-    pub fn overflows(&self) -> Vec<OverflowId> {
-        self.versions.iter().filter_map(Version::overflow).collect()
+    pub fn refers_to(&self, id: OverflowId) -> bool {
+        self.versions.iter().flat_map(Version::overflows).any(|other| other == id)
+    }
+
+    /// The values in overflow that versions which have left the cell refer to, and it does not.
+    pub fn left_by(&self, gone: &[Version<'_>]) -> Vec<OverflowId> {
+        gone.iter().flat_map(Version::overflows).filter(|&id| !self.refers_to(id)).collect()
     }
 
     /// The transactions whose versions are not stamped.
@@ -342,6 +352,7 @@ impl Body<'_> {
         match self {
             Self::Whole(value) => Body::Whole(value.into_owned().into()),
             Self::Overflow(id) => Body::Overflow(id),
+            Self::Recipe(recipe) => Body::Recipe(recipe.into_owned().into()),
             Self::Delta { .. } => panic!("a delta means nothing outside its cell"),
         }
     }
@@ -362,17 +373,21 @@ impl Version<'_> {
         }
     }
 
-    pub fn overflow(&self) -> Option<OverflowId> {
-        match self.body {
-            Body::Overflow(id) => Some(id),
-            _ => None,
-        }
+    #[inline]
+    pub fn is_big(&self) -> bool {
+        matches!(self.body, Body::Overflow(_) | Body::Recipe(_))
+    }
+
+    pub fn overflows(&self) -> impl Iterator<Item = OverflowId> {
+        self.body.parts().filter_map(Part::id)
     }
 
     /// How many bytes of value it keeps in the cell.
     pub fn inline_len(&self) -> usize {
         match &self.body {
-            Body::Whole(bytes) | Body::Delta { middle: bytes, .. } => bytes.len(),
+            Body::Whole(bytes) | Body::Delta { middle: bytes, .. } | Body::Recipe(bytes) => {
+                bytes.len()
+            }
             Body::Overflow(_) => 0,
         }
     }
@@ -395,12 +410,13 @@ impl Version<'_> {
             Body::Whole(_) => WHOLE,
             Body::Delta { .. } => DELTA,
             Body::Overflow(_) => OVERFLOW,
+            Body::Recipe(_) => RECIPE,
         };
         out.push(form | stamped | self.kind as u8);
         out.extend_from_slice(&author.to_le_bytes());
         put_number(out, self.step.0);
         match &self.body {
-            Body::Whole(value) => put_bytes(out, value),
+            Body::Whole(bytes) | Body::Recipe(bytes) => put_bytes(out, bytes),
             Body::Delta { prefix, suffix, middle } => {
                 put_number(out, *prefix as u64);
                 put_number(out, *suffix as u64);
@@ -411,7 +427,7 @@ impl Version<'_> {
     }
 }
 
-fn shared<'b>(a: impl Iterator<Item = &'b u8>, b: impl Iterator<Item = &'b u8>) -> usize {
+pub fn shared<'b>(a: impl Iterator<Item = &'b u8>, b: impl Iterator<Item = &'b u8>) -> usize {
     a.zip(b).take_while(|(a, b)| a == b).count()
 }
 

@@ -8,7 +8,7 @@ use baton_tree::{LeafMut, OverflowId};
 use crate::commit::knowledge::Standing;
 use crate::row::cell::{Body, Cell, VERSION_OVERHEAD};
 use crate::row::tidy::Litter;
-use crate::row::write::{Attempt, Next};
+use crate::row::write::{Attempt, Next, Stored};
 use crate::spans::Span;
 use crate::{Error, Result};
 
@@ -37,7 +37,7 @@ impl Attempt<'_> {
         match cell.versions.first().map_or(0, |new| new.inline_len()) {
             len if len > MAX_VALUE => return Err(Error::ValueTooLong { len, max: MAX_VALUE }),
             len if len > max_inline(limits) => {
-                if let Some(next) = self.move_to_overflow(cell, 0) {
+                if let Some(next) = self.move_to_overflow(cell, 0, self.builds_on_fetched) {
                     return Ok(Some(next));
                 }
             }
@@ -53,13 +53,16 @@ impl Attempt<'_> {
             }
             cell.encode(&mut encoded);
         }
+        // The new version may share values with those that have just gone.
+        let overflows = litter.overflows.iter().copied().filter(|&id| !cell.refers_to(id));
+        let litter = &Litter { overflows: overflows.collect(), ..*litter };
         if !self.node.store(tree, leaf, key, &encoded, litter) {
             self.tidy_neighbours(leaf)?;
             if !self.node.store(tree, leaf, key, &encoded, litter) {
                 return Ok(Some(Next::Split(encoded.len())));
             }
         }
-        self.stored.retain(|&(id, _)| !cell.overflows().contains(&id));
+        self.stored.retain(|stored| !stored.own.iter().any(|&id| cell.refers_to(id)));
         Ok(None)
     }
 
@@ -87,14 +90,16 @@ impl Attempt<'_> {
         {
             return Ok(Some(Next::AwaitRecord(xid)));
         }
-        let worth_moving =
-            cell.versions.iter().rposition(|any| any.inline_len() > OverflowId::ENCODED_LEN);
+        let worth_moving = cell
+            .versions
+            .iter()
+            .rposition(|any| !any.is_big() && any.inline_len() > OverflowId::ENCODED_LEN);
         let holders = cell.lockers.iter().filter(|locker| !locker.waiting).map(|locker| locker.xid);
         let other = holders.into_iter().find(|&xid| self.look(xid) != Standing::Own);
         let crowded = cell.lockers.len() * LOCKER_LEN > max / 2;
         match (worth_moving, other) {
             (Some(index), _) if !crowded || other.is_none() => {
-                Ok(self.move_to_overflow(cell, index))
+                Ok(self.move_to_overflow(cell, index, false))
             }
             // A claim only keeps the queue fair, so it can go.
             _ if let Some(claim) = cell.lockers.iter().rposition(|locker| locker.waiting) => {
@@ -109,15 +114,15 @@ impl Attempt<'_> {
         }
     }
 
-    fn move_to_overflow(&self, cell: &mut Cell<'_>, index: usize) -> Option<Next> {
+    fn move_to_overflow(&self, cell: &mut Cell<'_>, index: usize, shares: bool) -> Option<Next> {
         let Body::Whole(value) = cell.full_body(index) else { unreachable!("it is inline") };
-        match self
-            .stored
-            .iter()
-            .find(|(id, stored)| **stored == *value && !cell.overflows().contains(id))
-        {
-            Some(&(id, _)) => cell.move_to_overflow(index, id),
-            None => return Some(Next::Store(value.into_owned())),
+        let suits = |stored: &&Stored| {
+            let is_used = stored.own.iter().any(|&id| cell.refers_to(id));
+            (shares || !stored.shares) && !is_used && stored.value == *value
+        };
+        match self.stored.iter().filter(suits).find_map(|stored| stored.body.clone()) {
+            Some(body) => cell.move_to_overflow(index, body),
+            None => return Some(Next::Store(value.into_owned(), shares)),
         }
         None
     }

@@ -50,10 +50,10 @@ impl NodeState {
         put_bytes(&mut chunk, &encoded);
         let Some(place) = self.append_chunk(&chunk, superseded) else { return false };
 
-        self.sweeper.free_after(superseded, tree, &older.overflows());
         let breaks = older.versions.iter().filter(|version| version.kind.is_break());
         let inherited = older.spill.map(|spill| spill.last_break);
         cell.versions.truncate(last_kept + 1);
+        self.sweeper.free_after(superseded, tree, &cell.left_by(&older.versions));
         cell.spill = Some(Spill {
             block: place.block,
             generation: place.generation,
@@ -190,13 +190,4 @@ fn chunks(block: &[u8]) -> impl Iterator<Item = Chunk> {
 pub fn chunk_at(block: &[u8], offset: usize) -> Result<&[u8]> {
     let chunk = Chunk::at(block, offset).ok_or_else(|| Error::malformed("version block"))?;
     if chunk.tree.id == WIPED { Err(Error::SnapshotTooOld) } else { Ok(&block[chunk.cell]) }
-}
-
-/// Frees the values in overflow that an expired scratch block refers to. The life that spilled them
-/// has done so, unless it died first.
-pub fn free_overflows(node: &NodeState, block: &[u8]) -> Result<()> {
-    for Chunk { tree, cell, .. } in chunks(block) {
-        node.sweeper.free_later(tree, &Cell::parse(&block[cell])?.overflows());
-    }
-    Ok(())
 }

@@ -8,6 +8,7 @@ pub mod history;
 pub mod own;
 mod queue;
 pub mod read;
+pub mod recipe;
 pub mod scan;
 pub mod tidy;
 mod visit;

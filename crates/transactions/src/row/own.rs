@@ -5,7 +5,7 @@
 //! plain run of statements needs. Any others go on the transaction's *shelf*, in memory, since
 //! nobody else can ever see them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_tree::{OverflowId, Tree};
 use smallvec::SmallVec;
@@ -52,6 +52,9 @@ pub struct Shelf {
     /// Each row's versions, the oldest first. All are older than those in its cell.
     rows: BTreeMap<(Tree, Vec<u8>), Vec<Version<'static>>>,
     bytes: usize,
+    /// The values in overflow of every version that has been here. Versions in the cell may share
+    /// them, so whether they are needed is settled once the transaction has ended.
+    held: BTreeSet<(Tree, OverflowId)>,
 }
 
 fn weight(key: &[u8], version: &Version<'_>) -> usize {
@@ -69,6 +72,7 @@ impl Shelf {
     pub fn put(&mut self, tree: Tree, key: &[u8], version: Version<'static>) {
         baton_host::rare!("own-version-shelved");
         self.bytes += weight(key, &version);
+        self.held.extend(version.overflows().map(|id| (tree, id)));
         self.rows.entry((tree, key.to_vec())).or_default().push(version);
     }
 
@@ -84,15 +88,22 @@ impl Shelf {
         self.rows.keys().cloned().collect()
     }
 
-    /// Removes a row's versions from `step` on, and returns their values in overflow.
-    pub fn take_from(&mut self, tree: Tree, key: &[u8], step: Step) -> Vec<OverflowId> {
+    pub fn has_held(&self, tree: Tree, id: OverflowId) -> bool {
+        self.held.contains(&(tree, id))
+    }
+
+    pub fn into_held(self) -> BTreeSet<(Tree, OverflowId)> {
+        self.held
+    }
+
+    /// Removes a row's versions from `step` on.
+    pub fn remove_from(&mut self, tree: Tree, key: &[u8], step: Step) {
         let row = (tree, key.to_vec());
-        let Some(versions) = self.rows.get_mut(&row) else { return Vec::new() };
+        let Some(versions) = self.rows.get_mut(&row) else { return };
         let taken = versions.split_off(versions.partition_point(|version| version.step < step));
         if versions.is_empty() {
             self.rows.remove(&row);
         }
         self.bytes -= taken.iter().map(|version| weight(key, version)).sum::<usize>();
-        taken.iter().filter_map(Version::overflow).collect()
     }
 }

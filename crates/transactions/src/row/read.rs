@@ -54,9 +54,8 @@ impl<'a> Picked<'a> {
     pub async fn value(self, node: &NodeState, tree: Tree) -> Result<Cow<'a, [u8]>> {
         match self.body {
             Body::Whole(value) => Ok(value),
-            Body::Overflow(id) => {
-                Error::unless_room_for(id)?;
-                let value = Box::pin(node.forest().read_overflow(tree, id)).await?;
+            Body::Overflow(_) | Body::Recipe(_) => {
+                let value = Box::pin(node.read_big_value(tree, &self.body)).await?;
                 value.map(Cow::Owned).ok_or(Error::SnapshotTooOld)
             }
             Body::Delta { .. } => unreachable!("a picked body is full"),

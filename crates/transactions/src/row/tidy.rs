@@ -7,7 +7,7 @@ use baton_tree::{LeafMut, OverflowId, Tree};
 
 use crate::commit::knowledge::Standing;
 use crate::database::NodeState;
-use crate::row::cell::{Author, Cell, Settled};
+use crate::row::cell::{Author, Cell, Settled, Version};
 use crate::spans::Span;
 use crate::{Result, Xid};
 
@@ -59,7 +59,10 @@ impl Cell<'_> {
     }
 
     pub fn discard(&mut self, index: usize, litter: &mut Litter) {
-        litter.overflows.extend(self.remove(index).overflow());
+        let gone = self.remove(index);
+        if gone.is_big() {
+            litter.overflows.extend(self.left_by(&[gone]));
+        }
     }
 
     /// Drops what lies below the newest version that every snapshot sees.
@@ -70,7 +73,10 @@ impl Cell<'_> {
         let keep = index + usize::from(self.versions[index].kind.is_live());
         if self.spill.take().is_some() | (keep < self.versions.len()) {
             litter.pruned = litter.pruned.max(at);
-            litter.overflows.extend(self.versions.drain(keep..).filter_map(|old| old.overflow()));
+            let gone = Vec::from_iter(self.versions.drain(keep..).filter(Version::is_big));
+            if !gone.is_empty() {
+                litter.overflows.extend(self.left_by(&gone));
+            }
         }
     }
 }

@@ -40,6 +40,7 @@ impl Attempt<'_> {
             self.place = None;
             return Ok(Next::Gather);
         }
+        self.builds_on_fetched = false;
         let stored = smallvec::SmallVec::<[u8; 256]>::from_slice(
             leaf.get(self.request.key).unwrap_or_default(),
         );
@@ -89,18 +90,21 @@ impl Attempt<'_> {
                 return Ok(next);
             }
             let body = live.map(|(index, _)| cell.full_body(index));
-            let value = match (&body, &self.fetched) {
-                (Some(Body::Whole(value)), _) => &value[..],
-                (Some(Body::Overflow(id)), Some((fetched, value))) if id == fetched => value,
-                (Some(Body::Overflow(id)), _) => return Ok(Next::Fetch(*id)),
-                _ => &[],
+            let (value, is_fetched) = match (&body, &self.fetched) {
+                (Some(Body::Whole(value)), _) => (&value[..], false),
+                (Some(big), Some((fetched, value))) if big == fetched => (&value[..], true),
+                (Some(big), _) => return Ok(Next::Fetch(big.clone().into_owned())),
+                (None, _) => (&[][..], false),
             };
             match decide(live.map(|(_, origin)| Base { value, origin, changed }))? {
                 Edit::Leave => return Ok(Next::Done(Found::Row(()))),
                 Edit::Write(kind, _) if !self.request.mode.covers(kind.lock()) => {
                     self.request.mode = kind.lock();
                 }
-                edit => return Ok(self.apply(leaf, cell, litter, edit)?),
+                edit => {
+                    self.builds_on_fetched = is_fetched && matches!(edit, Edit::Write(..));
+                    return Ok(self.apply(leaf, cell, litter, edit)?);
+                }
             }
         }
     }
@@ -192,6 +196,11 @@ impl Attempt<'_> {
                 cell.push(version);
             }
         }
+        if !litter.overflows.is_empty() {
+            let shelf = self.transaction.0.shelf.borrow();
+            let is_shelved = |id| shelved.iter().flat_map(Version::overflows).any(|it| it == id);
+            litter.overflows.retain(|&id| !is_shelved(id) && !shelf.has_held(tree, id));
+        }
         if let Some(next) = self.fit_and_store(leaf, &mut cell, &litter)? {
             return Ok(next);
         }
@@ -199,7 +208,7 @@ impl Attempt<'_> {
             self.transaction.0.shelf.borrow_mut().put(tree, key, version);
         }
         let ends_row = cell.versions.first().is_some_and(|new| !new.kind.is_live());
-        let has_overflow = cell.versions.iter().skip(1).any(|old| old.overflow().is_some());
+        let has_overflow = cell.versions.iter().skip(1).any(Version::is_big);
         self.transaction.note_write(tree, key, leaf, ends_row || has_overflow);
         self.leaves().note_write(tree, key, leaf, self.request.expects == Expects::NoRow);
         self.claimed = false;

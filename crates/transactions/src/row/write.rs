@@ -20,7 +20,7 @@ use crate::gather::Gathering;
 use crate::locks::deadlock::{Awaited, Party};
 use crate::locks::gate::Place;
 use crate::locks::mode::{Mode, Modes};
-use crate::row::cell::{Cell, Kind, Step, Version};
+use crate::row::cell::{Body, Cell, Kind, Step, Version};
 use crate::row::read::Picked;
 use crate::row::tidy::Litter;
 use crate::spans::Span;
@@ -115,8 +115,9 @@ pub enum Next {
     Await(Xid),
     /// Wait until this local transaction can be stamped.
     AwaitRecord(Xid),
-    Fetch(OverflowId),
-    Store(Vec<u8>),
+    Fetch(Body<'static>),
+    /// Put this value in overflow. With `true`, it may share parts with the one that was fetched.
+    Store(Vec<u8>, bool),
     Split(usize),
     ReadyHistory,
     /// Some leaf or row of the pipeline is not at hand.
@@ -139,10 +140,12 @@ pub struct Attempt<'a> {
     pub let_through: bool,
     /// Where the row was at the last visit.
     leaf: Option<BlockId>,
-    pub fetched: Option<(OverflowId, Vec<u8>)>,
-    missing: Option<OverflowId>,
+    pub fetched: Option<(Body<'static>, Vec<u8>)>,
+    /// This visit is adding a version on top of that one.
+    pub builds_on_fetched: bool,
+    missing: Option<Body<'static>>,
     /// Values that it has put in overflow, and that no cell refers to yet.
-    pub stored: Vec<(OverflowId, Vec<u8>)>,
+    pub stored: Vec<Stored>,
     awaited: Awaited,
     /// The one that it took for [`Request::holds_to_row`].
     snapshot: Option<Arc<Snapshot>>,
@@ -152,10 +155,19 @@ pub struct Attempt<'a> {
     pub is_urgent: bool,
 }
 
+pub struct Stored {
+    pub value: Vec<u8>,
+    /// `None` if it could not be stored, or shares parts with a version that has been replaced.
+    pub body: Option<Body<'static>>,
+    pub shares: bool,
+    /// The values in overflow that were made for it.
+    pub own: Vec<OverflowId>,
+}
+
 impl Drop for Attempt<'_> {
     fn drop(&mut self) {
-        for (id, _) in &self.stored {
-            self.node.sweeper.free_later(self.request.tree, &[*id]);
+        for stored in &self.stored {
+            self.node.sweeper.free_later(self.request.tree, &stored.own);
         }
     }
 }
@@ -182,6 +194,7 @@ impl Transaction {
             let_through: false,
             leaf: None,
             fetched: None,
+            builds_on_fetched: false,
             missing: None,
             stored: Vec::new(),
             awaited: Awaited::default(),
@@ -295,18 +308,20 @@ impl<'a> Attempt<'a> {
                     connection.interruptible(logged).await?;
                 }
             }
-            Next::Fetch(id) => {
-                Error::unless_room_for(id)?;
+            Next::Fetch(body) => {
+                self.stored.iter_mut().filter(|it| it.shares).for_each(|it| it.body = None);
                 // If it has been freed, the row has changed, and the next visit will see that.
-                let value = connection.interruptible(forest.read_overflow(tree, id)).await??;
-                if value.is_none() && self.missing.replace(id) == Some(id) {
+                let value = connection.interruptible(node.read_big_value(tree, &body)).await??;
+                if value.is_none() && self.missing.replace(body.clone()).as_ref() == Some(&body) {
                     return Err(Error::Damaged("a row's value is missing from overflow".into()));
                 }
-                self.fetched = value.map(|value| (id, value));
+                self.fetched = value.map(|value| (body, value));
             }
-            Next::Store(value) => {
-                let id = self.transaction.put_overflow(tree, key, &value).await?;
-                self.stored.push((id, value));
+            Next::Store(value, shares) => {
+                let new = self.stored.push_mut(Stored { value, body: None, shares, own: vec![] });
+                let (row, base) = ((tree, key), self.fetched.as_ref().filter(|_| shares));
+                let body = self.transaction.store_big_value(row, &new.value, base, &mut new.own);
+                new.body = Some(body.await?);
             }
             Next::Split(len) => {
                 connection.interruptible(forest.make_room(tree, key, len)).await??

@@ -42,7 +42,13 @@ async fn check(statement: &Statement, tree: Tree, sight: Sight, map: &Map, keys:
 }
 
 async fn write(statement: &Statement, tree: Tree, map: &mut Map, keys: usize) {
-    let (at, value) = (any_key(keys), any_value());
+    let (at, mut value) = (any_key(keys), any_value());
+    // A small edit of a big value shares the rest with it.
+    if let Some(old) = map.get(&at).filter(|old| old.len() > 100 && !one_in(4)) {
+        let cut = pick(&[0, 3, below(old.len() - 4)]);
+        value =
+            [&old[..cut], &value[..value.len().min(pick(&[2, 2, 40]))], &old[cut + 4..]].concat();
+    }
     match below(5) {
         0 => assert_eq!(statement.delete(tree, &at).await, Ok(map.remove(&at).is_some())),
         1 => match statement.insert(tree, &at, &value).await.unwrap() {

@@ -227,3 +227,32 @@ fn a_new_life_skips_the_versions_that_an_old_snapshot_keeps_in_its_slot() {
         assert_eq!(old.get(1).await, Ok(Some(10)));
     });
 }
+
+#[test]
+fn a_small_change_to_a_big_value_does_not_copy_it() {
+    near_and_far(async |cluster| {
+        let [writer, old] = cluster.clients(RepeatableRead).await;
+        let value = |count: u32| {
+            let filler = (0..5000u32).flat_map(|n| (n * n).to_le_bytes());
+            Vec::from_iter(count.to_string().bytes().chain(filler))
+        };
+        let put = async |count| {
+            writer
+                .run(async move |it, tree| it.put(tree, &key(7), &value(count)).await)
+                .await
+                .unwrap();
+            writer.commit().await.unwrap();
+        };
+        put(0).await;
+        assert_eq!(get_big(&old, 7).await, Ok(value(0)));
+        let before = census(&cluster, 0).await;
+        for count in 1..200 {
+            put(count).await;
+        }
+        assert_eq!(census(&cluster, 0).await, before);
+        assert_eq!(get_big(&old, 7).await, Ok(value(0)));
+        old.rollback();
+        assert_eq!(census(&cluster, 0).await, before);
+        assert_eq!(get_big(&old, 7).await, Ok(value(199)));
+    });
+}
