@@ -94,11 +94,14 @@ fn a_life_that_one_mirror_sealed_in_vain_is_served_there_again() {
         let (Set([a, b, c]), storage) = Set::start().await;
         let session = admit(&storage).await;
         let life = session.life();
+        // The admission needed only two mirrors, and a may be the third.
+        pause(100).await;
         // Only a hears of the wish to evict the life, and it can tell nobody.
         [b.machine, c.machine].iter().for_each(|&other| a.machine.link_to(other).cut_both_ways());
         let local = a.clone();
         let _hopeless = a.machine.call(async move {
             let storage = local.connect().await;
+            assert!(storage.roster().view.has(life), "a cannot seal a life that it does not know");
             storage
                 .swap_view(next_view(&storage.roster().view, |view| view.members.clear()), &[])
                 .await
