@@ -143,8 +143,7 @@ impl Cluster {
     }
 
     pub fn with_three_mirrors(self) -> Self {
-        let storage = [(); 3].map(|()| free_address()).join(",");
-        Self { storage, servers: vec![None, None, None], ..self }
+        self.with_storage_at(&[(); 3].map(|()| free_address()))
     }
 
     pub fn start(size: usize) -> Self {
@@ -157,6 +156,11 @@ impl Cluster {
         self.start_storage();
         (0..self.nodes.len()).for_each(|id| self.start_node(id));
         (0..self.nodes.len()).for_each(|id| self.await_health(id, 200));
+    }
+
+    pub fn with_storage_at(self, addresses: &[String]) -> Self {
+        let servers = addresses.iter().map(|_| None).collect();
+        Self { storage: addresses.join(","), servers, ..self }
     }
 
     /// The first storage server's.

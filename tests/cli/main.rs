@@ -11,3 +11,4 @@ mod monitoring;
 mod nodes;
 mod security;
 mod up;
+mod upgrade;

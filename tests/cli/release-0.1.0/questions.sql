@@ -1,0 +1,43 @@
+-- One statement on each line. `answers.txt` has what release 0.1.0 itself answered.
+SELECT * FROM freight.carriers ORDER BY "Full Name" DESC LIMIT 9;
+SELECT count(*), sum(kilos), sum(tonnes), count(DISTINCT ticket), max(due) FROM freight.loads;
+SELECT md5(string_agg(concat_ws(' ', carrier, stage, kilos, tags, extra), ',' ORDER BY kilos)) FROM freight.loads;
+SELECT stage, count(*) FROM freight.loads GROUP BY 1 ORDER BY 1;
+SELECT count(*) FROM freight.loads WHERE kilos % 97 = 5 AND stage <> 'delivered';
+SELECT id FROM freight.carriers WHERE lower("Full Name") = 'carrier 12';
+SELECT * FROM busiest ORDER BY kilos DESC LIMIT 3;
+SELECT * FROM late_codes;
+SELECT id, length(body), md5(body), md5(scan) FROM papers ORDER BY id;
+SELECT line FROM notes ORDER BY 1;
+SELECT * FROM kinds;
+SELECT * FROM wallets ORDER BY id;
+SELECT name, baton_outcome(id::xid8) FROM outcomes ORDER BY name;
+SELECT bool_and(id::numeric <> pg_current_xact_id()::text::numeric) FROM outcomes;
+SELECT obj_description('freight.loads'::regclass, 'pg_class');
+-- Defaults, sequences and constraints still act.
+INSERT INTO freight.carriers ("Full Name") VALUES ('New') RETURNING id > 20, credit, motto, rating;
+INSERT INTO freight.loads (carrier, kilos) VALUES (1, 2500) RETURNING stage, tonnes, due;
+SELECT count(*) - count(DISTINCT ticket) FROM freight.loads;
+SELECT nextval('freight.untouched');
+INSERT INTO late DEFAULT VALUES RETURNING code;
+INSERT INTO late (code) VALUES ('lower');
+INSERT INTO freight.carriers ("Full Name") VALUES ('CARRIER 3');
+UPDATE freight.carriers SET credit = -101 WHERE id = 1;
+INSERT INTO freight.loads (carrier, stage, kilos) VALUES (1, 'held', 5);
+INSERT INTO freight.loads (carrier, kilos) VALUES (9, 5);
+UPDATE wallets SET balance = balance - 71 WHERE id = 1;
+DELETE FROM freight.carriers WHERE id = 7;
+SELECT count(*) FROM freight.loads;
+UPDATE papers SET id = id + 10 RETURNING md5(body) = md5(body || '');
+SELECT id, md5(body), md5(scan) FROM papers ORDER BY id;
+DROP TABLE freight.loads;
+DROP TYPE freight.stage;
+DROP ROLE clerk;
+-- So do privileges.
+SET ROLE clerk;
+SELECT count(*) FROM busiest;
+INSERT INTO notes VALUES ('by a clerk') RETURNING line;
+DELETE FROM notes;
+SELECT count(*) FROM papers;
+DROP TABLE diary;
+RESET ROLE;

@@ -1,0 +1,80 @@
+//! Folders and backups that release 0.1.0 made open whole. `release-0.1.0/make` made the archives.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+
+use postgres::{Client, NoTls, SimpleQueryMessage};
+
+use crate::harness::{Cluster, baton, eventually, number, output};
+
+const QUESTIONS: &str = include_str!("release-0.1.0/questions.sql");
+const ANSWERS: &str = include_str!("release-0.1.0/answers.txt");
+/// The folders remember their servers' ports, which follow this one. Whoever listens here has them.
+const GUARD_PORT: u16 = 7590;
+
+fn unpack(servers: u16, into: &Path) {
+    let archive = format!("tests/cli/release-0.1.0/servers-{servers}.tar.xz");
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(archive);
+    output(Command::new("tar").arg("-xJf").arg(archive).arg("-C").arg(into));
+}
+
+/// What psql prints for a statement.
+fn answer(client: &mut Client, statement: &str) -> String {
+    let line = |message: &SimpleQueryMessage| {
+        let SimpleQueryMessage::Row(row) = message else { return None };
+        let values: Vec<_> = (0..row.len()).map(|index| row.get(index).unwrap_or("")).collect();
+        Some(values.join("|") + "\n")
+    };
+    match client.simple_query(statement) {
+        Ok(messages) => messages.iter().filter_map(line).collect(),
+        Err(error) => format!("ERROR:  {}\n", error.code().expect("the node answers").code()),
+    }
+}
+
+fn assert_whole(cluster: &mut Cluster) {
+    cluster.start_all();
+    assert!(cluster.operate("check").ends_with("sound\n"));
+    // The migration's own results must survive a crash too.
+    cluster.nodes.iter_mut().for_each(|node| node.process = None);
+    (0..cluster.storage.split(',').count()).for_each(|index| cluster.kill_mirror(index));
+    cluster.start_all();
+
+    let mut client = cluster.connect(0);
+    let statements = QUESTIONS.lines().filter(|line| !line.starts_with("--"));
+    let answers: String = statements.map(|statement| answer(&mut client, statement)).collect();
+    for (ours, theirs) in answers.lines().zip(ANSWERS.lines()) {
+        assert_eq!(ours, theirs);
+    }
+    assert_eq!(answers.lines().count(), ANSWERS.lines().count());
+
+    let mut login = postgres::Config::from(cluster.login(1));
+    let mut clerk = login.user("clerk").password("a clerk's password").connect(NoTls).unwrap();
+    assert_eq!(number(&mut clerk, "SELECT count(*) FROM notes"), 5);
+    assert!(cluster.operate("check").ends_with("sound\n"));
+}
+
+#[test]
+fn the_folders_of_one_server_and_of_three_mirrors_open_whole() {
+    let _guard = eventually("the ports", || TcpListener::bind(("127.0.0.1", GUARD_PORT)).ok());
+    for servers in [1, 3] {
+        let address = |number| format!("127.0.0.1:{}", GUARD_PORT + number);
+        let addresses: Vec<_> = (1..=servers).map(address).collect();
+        let mut cluster = Cluster::plan(2).with_storage_at(&addresses);
+        unpack(servers, cluster.folder().parent().unwrap());
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn their_backups_restore_whole() {
+    for (servers, mut cluster) in
+        [(1, Cluster::plan(2).with_three_mirrors()), (3, Cluster::plan(2))]
+    {
+        let unpacked = tempfile::tempdir().unwrap();
+        unpack(servers, unpacked.path());
+        let backup = unpacked.path().join("backup");
+        output(baton("restore --from").arg(backup).arg("--dir").arg(cluster.folder()));
+        assert_whole(&mut cluster);
+    }
+}
