@@ -118,6 +118,7 @@ fn copy_response(out: &mut Vec<u8>, kind: u8, format: Format, columns: usize) {
 }
 
 fn report(out: &mut Vec<u8>, kind: u8, severity: &str, error: &SqlError) {
+    let position = error.position.map(|position| position.to_string());
     let fields = [
         (b'S', Some(severity)),
         (b'V', Some(severity)),
@@ -125,6 +126,7 @@ fn report(out: &mut Vec<u8>, kind: u8, severity: &str, error: &SqlError) {
         (b'M', Some(&error.message)),
         (b'D', error.detail.as_deref()),
         (b'H', error.hint.as_deref()),
+        (b'P', position.as_deref()),
         (b'W', error.context.as_deref()),
         (b's', error.schema.as_deref()),
         (b't', error.table.as_deref()),

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use baton_catalog::{IndexExpressions, StoredSql, Table};
+use baton_syntax::ast;
 use baton_values::{Context, Oid, Result, Type, Typmod, Value, Volatility};
-use sqlparser::ast;
 
+use crate::Environment;
 use crate::bind::{self, Binder, Lookups};
 use crate::exec::{self, Run};
 use crate::plan::{Expr, IndexExprs, Kind, Op};
-use crate::{Environment, parse};
 
 /// Where an expression stands, which decides what it may contain. None may have a subquery, an
 /// aggregate or a parameter.
@@ -64,7 +64,8 @@ impl Expression {
         purpose: Purpose,
         target: Option<(Type, Typmod)>,
     ) -> Result<StoredSql> {
-        let (text, expr) = parse::bare_expression(text)?;
+        let text = baton_syntax::without_parentheses(text)?;
+        let expr = baton_syntax::expression(text)?;
         let bind = |binder: &mut Binder| {
             binder.recording(text, |binder| {
                 binder.stand_alone(table, &expr, purpose, target).map(|_| Vec::new())
@@ -127,7 +128,7 @@ impl Expression {
 
 /// Like [`Expression::define`], for the query of a view. It checks no privileges.
 pub async fn define_query(env: &dyn Environment, text: &str) -> Result<StoredSql> {
-    let query = parse::query(text)?;
+    let query = baton_syntax::query(text)?;
     let bind = |binder: &mut Binder| binder.define_query(text, &query);
     bind::run(Lookups::without_privileges(env), bind).await
 }

@@ -1,15 +1,15 @@
 //! SELECT, VALUES, INSERT, UPDATE, DELETE and EXPLAIN, with PostgreSQL 15's meaning.
 //!
-//! A statement goes through `parse`, `bind` (names and types), `planner` (indexes and joins) and
-//! `exec`, and the last three share the tree in `plan`. [`prepare`] does the middle two, and
-//! [`Execution`] the last. The session supplies what they need through [`Environment`].
+//! A parsed statement goes through `bind` (names and types), `planner` (indexes and joins) and
+//! `exec`, which share the tree in `plan`. [`prepare`] does the first two, and
+//! //! [`Execution`] the last. The session supplies what they need through [`Environment`].
 
 mod bind;
 mod environment;
 mod exec;
 mod explain;
 mod expression;
-pub mod parse;
+
 mod plan;
 mod planner;
 mod prepared;

@@ -1,8 +1,8 @@
 //! A statement that is bound and planned, and can be run any number of times.
 
 use baton_catalog::Relation;
+use baton_syntax::{Explain, Query};
 use baton_values::{Oid, Result, SqlError, Text, Type, Typmod};
-use sqlparser::ast;
 
 use crate::bind::{self, Binder, Lookups};
 use crate::plan::{Operator, Plan};
@@ -36,7 +36,7 @@ pub struct Prepared {
     pub(crate) columns: Option<Vec<Column>>,
     pub(crate) relations: Vec<Relation>,
     pub(crate) plan: Plan,
-    pub(crate) explain: Option<explain::Options>,
+    pub(crate) explain: Option<Explain>,
     pub(crate) changes_rows: bool,
     pub(crate) locks_rows: bool,
     names_relations: bool,
@@ -49,7 +49,7 @@ pub struct Prepared {
 /// A parameter that is `None` or beyond `parameters` gets its type from where it stands.
 pub async fn prepare(
     env: &dyn Environment,
-    statement: &ast::Statement,
+    statement: &Query,
     parameters: &[Option<Type>],
 ) -> Result<Prepared> {
     prepare_with(Lookups::new(env), statement, parameters).await
@@ -57,11 +57,11 @@ pub async fn prepare(
 
 pub(crate) async fn prepare_with(
     lookups: Lookups<'_>,
-    statement: &ast::Statement,
+    statement: &Query,
     parameters: &[Option<Type>],
 ) -> Result<Prepared> {
     let env = lookups.env;
-    let (statement, explain) = explain::Options::split(statement)?;
+    let (statement, explain) = (&statement.tree, statement.explain);
     let bound = bind::run(lookups, |binder: &mut Binder| binder.statement(statement, parameters));
     let bind::Statement { mut plan, command, parameters, columns, relations } = bound.await?;
     let runs = explain.is_none_or(|options| options.analyze);
@@ -71,7 +71,7 @@ pub(crate) async fn prepare_with(
     let names_relations = plan.names_relations();
     let failure = baton_host::computing(|| planner::plan(env, &mut plan)).err();
     let (command, columns) = match explain {
-        Some(options) => (Command::Explain, Some(vec![options.column()])),
+        Some(_) => (Command::Explain, Some(vec![explain::column()])),
         None => (command, columns),
     };
     Ok(Prepared {

@@ -14,10 +14,10 @@ mod environment;
 mod password;
 mod session;
 mod settings;
-mod syntax;
 mod system;
 
 pub use baton_catalog::ScramVerifier;
+use baton_syntax::DATABASE;
 pub use baton_values::SqlError;
 pub use check::check_indexes;
 pub use client::{
@@ -30,6 +30,4 @@ pub use session::Session;
 /// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].
 pub const SESSION_CRATES: &[&str] = &["catalog", "pgwire", "query", "sql", "syntax", "values"];
 
-/// A cluster has one database.
-const DATABASE: &str = "baton";
 const FIRST_SUPERUSER: &str = "baton";

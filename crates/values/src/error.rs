@@ -25,6 +25,8 @@ pub struct ErrorFields {
     pub message: String,
     pub detail: Option<String>,
     pub hint: Option<String>,
+    /// Where in the client's text it arose, counting characters from 1.
+    pub position: Option<usize>,
     /// What was being done, such as the line and column of a COPY.
     pub context: Option<String>,
     pub schema: Option<String>,
@@ -53,6 +55,7 @@ impl SqlError {
             message: message.into(),
             detail: None,
             hint: None,
+            position: None,
             context: None,
             schema: None,
             table: None,

@@ -42,7 +42,7 @@ pub use number::parse_number_literal;
 pub use numeric::Numeric;
 pub use overload::{Overload, Signature, resolve_overload};
 pub use postgres::Postgres;
-pub use quote::{quote_ident, quote_literal};
+pub use quote::{KeywordClass, keyword_class, quote_ident, quote_literal};
 pub use state::SqlState;
 pub use time::{Interval, TimeZone, timestamp_from_unix_micros};
 pub use types::{Category, FIRST_USER_OID, Oid, Type};

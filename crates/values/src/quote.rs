@@ -1,4 +1,8 @@
-//! Quotes names and strings for use in SQL text.
+//! SQL's keywords, and the quoting of names and strings for use in SQL text.
+
+use std::sync::LazyLock;
+
+use baton_model::HashMap;
 
 /// PostgreSQL's keywords, under their classes' letters. Only the unreserved can be any name.
 pub(crate) const KEYWORDS: [(&str, &str); 4] = [
@@ -59,14 +63,33 @@ pub(crate) const KEYWORDS: [(&str, &str); 4] = [
     ),
 ];
 
+/// What a word may name without quotes. Any word may follow a dot, or `AS` in a select list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeywordClass {
+    /// Anything. A word that is no keyword is of this class too.
+    Unreserved,
+    /// Anything but a function or a type.
+    ColumnName,
+    /// Only a function or a type.
+    FunctionName,
+    Reserved,
+}
+
+/// The class of a word in lower case.
+pub fn keyword_class(word: &str) -> KeywordClass {
+    use KeywordClass::*;
+    static CLASSES: LazyLock<HashMap<&str, KeywordClass>> = LazyLock::new(|| {
+        let classes = KEYWORDS.iter().zip([Reserved, FunctionName, ColumnName]);
+        classes.flat_map(|(it, class)| it.1.split(' ').map(move |word| (word, class))).collect()
+    });
+    CLASSES.get(word).copied().unwrap_or(Unreserved)
+}
+
 /// Quotes a name if SQL needs it to be.
 pub fn quote_ident(name: &str) -> String {
     let is_plain = name.starts_with(|c| matches!(c, 'a'..='z' | '_'))
         && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'))
-        && !KEYWORDS[..3]
-            .iter()
-            .flat_map(|class| class.1.split(' '))
-            .any(|keyword| keyword == name);
+        && keyword_class(name) == KeywordClass::Unreserved;
     if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 

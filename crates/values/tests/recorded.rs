@@ -5,10 +5,8 @@
 
 use std::sync::Arc;
 
+use baton_syntax::ast::{self, Expr, Literal};
 use baton_values::*;
-use sqlparser::ast::{self, Expr};
-use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
 
 const MOOD: Type = Type::Enum(FIRST_USER_OID);
 
@@ -94,30 +92,24 @@ fn rows(name: &str, args: &[&Expr]) -> Result<Typed> {
     Ok((Type::TEXT_ARRAY, Value::array(rows)))
 }
 
-fn call(function: &ast::Function) -> Result<Typed> {
-    let ast::FunctionArguments::List(list) = &function.args else { panic!("{function}") };
-    let args = list.args.iter().map(|arg| match arg {
-        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => expr,
-        other => panic!("{other}"),
-    });
-    let (name, args) = (function.name.to_string().replace('"', ""), args.collect::<Vec<_>>());
-    match function_kind(&name) {
-        Some(FunctionKind::Aggregate) => aggregate(&name, &args),
-        Some(FunctionKind::Set) => rows(&name, &args),
-        _ => apply(Function::scalar, &name, &args),
+fn call(call: &ast::Call) -> Result<Typed> {
+    let (name, args) = (&call.name.name, call.args.iter().collect::<Vec<_>>());
+    match function_kind(name) {
+        Some(FunctionKind::Aggregate) => aggregate(name, &args),
+        Some(FunctionKind::Set) => rows(name, &args),
+        _ => apply(Function::scalar, name, &args),
     }
 }
 
 fn evaluate(expr: &Expr) -> Result<Typed> {
     match expr {
         Expr::Nested(inner) => evaluate(inner),
-        Expr::Value(literal) => match &literal.value {
-            ast::Value::Number(text, _) => parse_number_literal(text),
-            ast::Value::Boolean(truth) => Ok((Type::Bool, (*truth).into())),
-            other => Ok((Type::Unknown, other.clone().into_string().into())),
-        },
-        Expr::Cast { expr, data_type, .. } => {
-            let name = data_type.to_string();
+        Expr::Literal(Literal::Null) => Ok((Type::Unknown, Value::Null)),
+        Expr::Literal(Literal::Bool(truth)) => Ok((Type::Bool, (*truth).into())),
+        Expr::Literal(Literal::Number(digits)) => parse_number_literal(digits),
+        Expr::Literal(Literal::String(text, _)) => Ok((Type::Unknown, text.clone().into())),
+        Expr::Cast(expr, ty) => {
+            let name = ty.to_string();
             let (ty, typmod) = match name.as_str() {
                 "mood" => (MOOD, NO_TYPMOD),
                 "mood[]" => (MOOD.array().unwrap(), NO_TYPMOD),
@@ -133,22 +125,18 @@ fn evaluate(expr: &Expr) -> Result<Typed> {
             Ok((ty, value?))
         }
         Expr::Array(array) => {
-            let (items, types) = evaluate_all(&array.elem)?;
+            let (items, types) = evaluate_all(array)?;
             let ty = common_type("ARRAY", &types)?;
             Ok((ty.array().unwrap(), Value::array(coerce(items, &vec![ty; types.len()])?)))
         }
-        Expr::Tuple(fields) => {
+        Expr::Row { fields, .. } => {
             let (fields, types) = evaluate_all(fields)?;
             let shape = types.iter().zip(1..).map(|(ty, n)| (format!("f{n}").into(), *ty));
             Ok((Type::Record, Value::record(shape.collect(), coerce(fields, &types)?)))
         }
-        Expr::UnaryOp { op, expr } => apply(Function::operator, &op.to_string(), &[expr]),
-        Expr::BinaryOp { left, op, right } => {
-            let name = op.to_string();
-            let name = name.trim_start_matches("OPERATOR(").trim_end_matches(')');
-            apply(Function::operator, name, &[left, right])
-        }
-        Expr::Function(function) => call(function),
+        Expr::Prefix(operator, operand) => apply(Function::operator, operator, &[operand]),
+        Expr::Binary(left, operator, right) => apply(Function::operator, operator, &[left, right]),
+        Expr::Call(function) => call(function),
         other => panic!("the test can't evaluate {other:?}"),
     }
 }
@@ -170,9 +158,7 @@ fn check_round_trips(ty: Type, value: &Value) {
 }
 
 fn answer(sql: &str) -> String {
-    let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql);
-    let expr = parser.and_then(|mut parser| parser.parse_expr());
-    match evaluate(&expr.unwrap_or_else(|error| panic!("{sql}: {error}"))) {
+    match baton_syntax::expression(sql).and_then(|expr| evaluate(&expr)) {
         Err(error) => format!("ERROR {}", error.state),
         Ok((ty, Value::Null)) => format!("{} NULL", format_type(&Session, ty, NO_TYPMOD)),
         Ok((ty, value)) => {

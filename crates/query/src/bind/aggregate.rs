@@ -1,9 +1,8 @@
 //! Aggregate calls, GROUP BY, and the rule that nothing ungrouped is read after grouping.
 
-use baton_values::{Aggregate, Result, SqlError, Type, sql_error};
-use sqlparser::ast;
+use baton_syntax::ast::{self, Call};
+use baton_values::{Aggregate, Result, Type, sql_error};
 
-use super::call::Call;
 use super::coerce::types_of;
 use super::compare::into_fields;
 use super::order::Targets;
@@ -21,10 +20,10 @@ pub(super) struct Grouping {
 impl Binder<'_, '_> {
     /// Resolves an aggregate and binds its arguments, in a window or not.
     pub(super) fn aggregate(&mut self, call: &Call) -> Result<AggregateCall> {
-        let mut args = self.arguments(call.args)?;
+        let mut args = self.arguments(call)?;
         let direct = args.len();
         args.extend(self.exprs(call.within_group.iter().map(|item| &item.expr))?);
-        let function = Aggregate::resolve(&call.name, &types_of(&args))?;
+        let function = Aggregate::resolve(&call.name.name, &types_of(&args))?;
         if function.is_ordered_set() || !call.within_group.is_empty() {
             let is_plain = !call.distinct && call.order.is_empty() && call.within_group.len() == 1;
             if !function.is_ordered_set() || !is_plain {
@@ -50,7 +49,7 @@ impl Binder<'_, '_> {
         for (item, sorted) in call.within_group.iter().zip(&args[direct..]) {
             order.push(self.sort_key(sorted.clone(), item)?);
         }
-        for item in call.order {
+        for item in &call.order {
             let expr = self.expr(&item.expr)?;
             if call.distinct && !written.iter().any(|arg| arg.same_as(&expr)) {
                 return Err(sql_error!(
@@ -65,7 +64,7 @@ impl Binder<'_, '_> {
                 *arg = self.comparable(arg.take())?;
             }
         }
-        let filter = call.filter.map(|filter| {
+        let filter = call.filter.as_ref().map(|filter| {
             self.in_place(Place::Clause("FILTER"), |binder| binder.boolean(filter, "FILTER"))
         });
         self.no_set_functions(&args, "the arguments of an aggregate")?;
@@ -122,18 +121,14 @@ impl Binder<'_, '_> {
     /// The keys of GROUP BY, or `None` if there is no such clause.
     pub(super) fn group_by(
         &mut self,
-        group_by: &ast::GroupByExpr,
+        items: &[ast::Expr],
         targets: &mut Targets,
     ) -> Result<Option<Vec<Expr>>> {
-        let ast::GroupByExpr::Expressions(items, modifiers) = group_by else {
-            return Err(SqlError::unsupported("GROUP BY ALL"));
-        };
-        refuse([(!modifiers.is_empty(), "GROUPING SETS")])?;
         let mut keys = Vec::new();
         for item in items {
             let key =
                 self.in_place(Place::GroupBy, |binder| binder.key(item, targets, "GROUP BY"))?;
-            let is_list = matches!(item, ast::Expr::Tuple(_));
+            let is_list = matches!(item, ast::Expr::Row { explicit: false, .. });
             let parts = match &key.kind {
                 Kind::Apply(_, fields) if is_list && fields.is_empty() => Vec::new(),
                 _ if is_list => into_fields(key),

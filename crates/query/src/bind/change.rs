@@ -3,48 +3,38 @@
 use std::sync::Arc;
 
 use baton_catalog::{Column, Identity, Privileges, Relation, Table};
+use baton_syntax::{Name, ast};
 use baton_transactions::TableLock;
 use baton_values::{Result, SET_ELEMENT, SqlError, Type, sql_error};
-use sqlparser::ast::{self, AssignmentTarget};
 
-use super::from::{Named, named, table_item};
-use super::{Binder, Bound, Output, Place, name, refuse};
-use crate::parse::{self, EXPRESSION_QUOTE};
-use crate::plan::{Change, Expr, Kind, Node, Operator, TableSlots};
+use super::from::table_item;
+use super::{Binder, Bound, Output, Place, refuse};
+use crate::plan::{Change, Expr, Node, Operator, TableSlots};
 
-pub(super) fn is_default(expr: &ast::Expr) -> bool {
-    matches!(expr, ast::Expr::Identifier(word)
-        if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
-}
-
-/// The position of a column that is assigned to.
-pub(super) fn target_column(table: &Table, column: &ast::ObjectName) -> Result<usize> {
-    let (name, is_plain) = match &column.0[..] {
-        [ast::ObjectNamePart::Identifier(first), rest @ ..] => (name(first), rest.is_empty()),
-        _ => return Err(SqlError::unsupported("a computed name")),
-    };
-    let at = table.column(&name).ok_or_else(|| {
+/// The position of a column that is assigned to, and the index if only one element is.
+pub(super) fn target_column<'x>(
+    table: &Table,
+    ast::Assignee { column: name, path }: &'x ast::Assignee,
+) -> Result<(usize, Option<&'x ast::Expr>)> {
+    let at = table.column(name).ok_or_else(|| {
         let table = &table.name;
         sql_error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{table}\" does not exist")
     })?;
-    if !is_plain {
-        return Err(sql_error!(DATATYPE_MISMATCH, "column \"{name}\" has no fields to assign to"));
+    match &path[..] {
+        [] => Ok((at, None)),
+        [ast::Access::Index(index)] => Ok((at, Some(index))),
+        [ast::Access::Field(_) | ast::Access::AllFields, ..] => {
+            Err(sql_error!(DATATYPE_MISMATCH, "column \"{name}\" has no fields to assign to"))
+        }
+        [ast::Access::Slice(..)] => Err(SqlError::unsupported("assigning to a slice")),
+        _ => Err(SqlError::unsupported("assigning through more than one subscript")),
     }
-    Ok(at)
 }
 
-/// The column and the index, if `target` is an array's element.
-fn target_element(table: &Table, target: &AssignmentTarget) -> Result<Option<(usize, ast::Expr)>> {
-    let AssignmentTarget::ColumnName(column) = target else { return Ok(None) };
-    let quoted = column.0[0].as_ident().filter(|ident| ident.quote_style == Some(EXPRESSION_QUOTE));
-    let Some(quoted) = quoted else { return Ok(None) };
-    if let ast::Expr::CompoundFieldAccess { root, access_chain } = parse::expression(&quoted.value)?
-        && let ast::Expr::Identifier(array) = *root
-        && let [ast::AccessExpr::Subscript(ast::Subscript::Index { index })] = &access_chain[..]
-    {
-        return Ok(Some((target_column(table, &array.into())?, index.clone())));
-    }
-    Err(SqlError::unsupported("assigning to a slice"))
+/// The position of a column in a list, which is assigned to as a whole.
+pub(super) fn whole_column(table: &Table, column: &ast::Assignee) -> Result<usize> {
+    let (at, index) = target_column(table, column)?;
+    refuse([(index.is_some(), "a subscript in a list of columns")]).map(|()| at)
 }
 
 fn assigned_twice(column: &Column) -> SqlError {
@@ -58,10 +48,10 @@ pub(super) fn only_default(column: &Column) -> SqlError {
 impl Binder<'_, '_> {
     pub(super) fn target_table(
         &mut self,
-        name: &ast::ObjectName,
+        name: &Name,
         privileges: Privileges,
     ) -> Result<Arc<Table>> {
-        match self.relation(name, TableLock::RowExclusive, privileges)? {
+        match self.relation(name, None, TableLock::RowExclusive, privileges)? {
             Relation::Table(table) => Ok(table),
             Relation::Sequence(_) => {
                 Err(sql_error!(WRONG_OBJECT_TYPE, "cannot change sequence \"{name}\""))
@@ -80,28 +70,14 @@ impl Binder<'_, '_> {
     }
 
     /// The rows of the target, joined with the other tables and filtered.
-    fn rows_to_change(
-        &mut self,
-        target: &ast::TableWithJoins,
-        privileges: Privileges,
-        others: &[ast::TableWithJoins],
-        selection: Option<&ast::Expr>,
-    ) -> Result<(TableSlots, Node)> {
-        let (Some(Named { name: table, alias, args: None, .. }), []) =
-            (named(&target.relation)?, &target.joins[..])
-        else {
-            return Err(sql_error!(SYNTAX_ERROR, "only one table can be changed"));
-        };
-        if alias.is_some_and(|alias| !alias.columns.is_empty() || alias.at.is_some()) {
-            return Err(sql_error!(
-                SYNTAX_ERROR,
-                "the alias of a table that is changed takes no columns"
-            ));
-        }
+    fn rows_to_change(&mut self, change: &ast::Change) -> Result<(TableSlots, Node)> {
+        let ast::Change { table, alias, assignments, others, condition, returning: _ } = change;
+        let privileges =
+            if assignments.is_some() { Privileges::UPDATE } else { Privileges::DELETE };
         let table = self.target_table(table, privileges)?;
         let row = self.table_slots(&table);
-        let scan = self.scan(&row, alias)?;
-        self.add_item(table_item(&row, alias.map(|alias| name(&alias.name))))?;
+        let scan = self.scan(&row, alias.as_ref())?;
+        self.add_item(table_item(&row, alias.clone()))?;
         let mut node = self.from(Some(scan), others)?;
         let mut is_lateral = false;
         node.each_expr(&mut |expr| is_lateral |= expr.reads(|slot| row.position(slot).is_some()));
@@ -112,88 +88,16 @@ impl Binder<'_, '_> {
                 "invalid reference to FROM-clause entry for table \"{table}\""
             ));
         }
-        Ok((row, node.filter(self.conditions(selection, Place::Clause("WHERE"))?)))
+        Ok((row, node.filter(self.conditions(condition.as_ref(), Place::Clause("WHERE"))?)))
     }
 
-    pub(super) fn update(&mut self, update: &ast::Update) -> Result<Bound> {
-        let ast::Update {
-            update_token: _,
-            optimizer_hints: _,
-            table,
-            on_cluster,
-            assignments,
-            from,
-            selection,
-            returning,
-            output,
-            or,
-            order_by,
-            limit,
-            settings,
-        } = update;
-        refuse([
-            (on_cluster.is_some(), "ON CLUSTER"),
-            (output.is_some(), "OUTPUT"),
-            (or.is_some(), "UPDATE OR"),
-            (!order_by.is_empty() || limit.is_some(), "ORDER BY or LIMIT in UPDATE"),
-            (settings.is_some(), "SETTINGS"),
-        ])?;
-        let others = match from {
-            None => &[][..],
-            Some(ast::UpdateTableFromKind::AfterSet(others)) => others,
-            Some(ast::UpdateTableFromKind::BeforeSet(_)) => {
-                return Err(SqlError::unsupported("FROM before SET"));
-            }
-        };
-        let (old, node) =
-            self.rows_to_change(table, Privileges::UPDATE, others, selection.as_ref())?;
-        self.change_rows(node, old, Some(assignments), returning.as_deref())
-    }
-
-    pub(super) fn delete(&mut self, delete: &ast::Delete) -> Result<Bound> {
-        let ast::Delete {
-            delete_token: _,
-            optimizer_hints: _,
-            tables,
-            from,
-            on_cluster,
-            using,
-            selection,
-            returning,
-            output,
-            order_by,
-            limit,
-            settings,
-        } = delete;
-        refuse([
-            (on_cluster.is_some(), "ON CLUSTER"),
-            (output.is_some(), "OUTPUT"),
-            (!order_by.is_empty() || limit.is_some(), "ORDER BY or LIMIT in DELETE"),
-            (settings.is_some(), "SETTINGS"),
-        ])?;
-        let target = match from {
-            ast::FromTable::WithFromKeyword(from) if from.len() == 1 && tables.is_empty() => {
-                &from[0]
-            }
-            _ => return Err(sql_error!(SYNTAX_ERROR, "DELETE takes FROM and one table")),
-        };
-        let others = using.as_deref().unwrap_or_default();
-        let (old, node) =
-            self.rows_to_change(target, Privileges::DELETE, others, selection.as_ref())?;
-        self.change_rows(node, old, None, returning.as_deref())
-    }
-
-    /// Updates the rows, or deletes them if there are no assignments.
-    fn change_rows(
-        &mut self,
-        rows: Node,
-        old: TableSlots,
-        assignments: Option<&[ast::Assignment]>,
-        returning: Option<&[ast::SelectItem]>,
-    ) -> Result<Bound> {
+    /// UPDATE or DELETE.
+    pub(super) fn change(&mut self, change: &ast::Change) -> Result<Bound> {
+        let (old, rows) = self.rows_to_change(change)?;
+        let (assignments, returning) = (change.assignments.as_ref(), &change.returning);
         let rules = self.rules(&old.table)?;
         let mut columns = Vec::new();
-        if returning.is_some() {
+        if !returning.is_empty() {
             let written = table_item(&rules.row, self.level().items[0].name.clone());
             let found = std::mem::replace(&mut self.level().items[0], written);
             columns = self.returning(returning)?;
@@ -206,11 +110,7 @@ impl Binder<'_, '_> {
         Ok(Bound { node: rows.then(Operator::Change(Box::new(change))), columns })
     }
 
-    pub(super) fn returning(&mut self, items: Option<&[ast::SelectItem]>) -> Result<Vec<Output>> {
-        let Some(items) = items else { return Ok(Vec::new()) };
-        if items.is_empty() {
-            return Err(sql_error!(SYNTAX_ERROR, "RETURNING needs a column"));
-        }
+    pub(super) fn returning(&mut self, items: &[ast::Target]) -> Result<Vec<Output>> {
         Ok(self.in_place(Place::Clause("RETURNING"), |binder| binder.targets(items))?.outputs)
     }
 
@@ -222,8 +122,10 @@ impl Binder<'_, '_> {
     ) -> Result<Vec<(usize, Expr)>> {
         let mut assignments = Vec::<(usize, Expr)>::new();
         let mut has_elements = Vec::new();
-        for ast::Assignment { target, value } in items {
-            if let Some((at, index)) = target_element(table, target)? {
+        for item in items {
+            if let ast::Assignment::One(column, value) = item
+                && let (at, Some(index)) = target_column(table, column)?
+            {
                 // Several elements of one array may be set, each on top of the one before.
                 let earlier = assignments.iter().position(|(other, _)| *other == at);
                 let array = match earlier {
@@ -231,25 +133,25 @@ impl Binder<'_, '_> {
                     Some(_) => return Err(assigned_twice(&table.columns[at])),
                     None => self.target_value(at),
                 };
-                let set = |binder: &mut Self| {
-                    binder.set_element(&table.columns[at], array, &index, value)
-                };
+                let set =
+                    |binder: &mut Self| binder.set_element(&table.columns[at], array, index, value);
                 assignments.push((at, self.in_place(Place::Clause("UPDATE"), set)?));
                 has_elements.push(at);
                 self.deepen(has_elements.len())?;
                 self.depth -= has_elements.len();
                 continue;
             }
-            let columns = match target {
-                AssignmentTarget::ColumnName(column) => std::slice::from_ref(column),
-                AssignmentTarget::Tuple(columns) => columns,
-            };
-            let values = self.in_place(Place::Clause("UPDATE"), |binder| match target {
-                AssignmentTarget::ColumnName(_) => Ok(vec![binder.value_or_default(value)?]),
-                AssignmentTarget::Tuple(_) => binder.row_of_values(value, columns.len()),
-            })?;
-            for (column, value) in columns.iter().zip(values) {
-                let at = target_column(table, column)?;
+            let (columns, values) = self.in_place(Place::Clause("UPDATE"), |binder| match item {
+                ast::Assignment::One(column, value) => (
+                    std::slice::from_ref(column),
+                    binder.value_or_default(value).map(|it| vec![it]),
+                ),
+                ast::Assignment::Row(columns, row) => {
+                    (&columns[..], binder.row_of_values(row, columns.len()))
+                }
+            });
+            for (column, value) in columns.iter().zip(values?) {
+                let at = whole_column(table, column)?;
                 let column = &table.columns[at];
                 if assignments.iter().any(|(earlier, _)| *earlier == at) {
                     return Err(assigned_twice(column));
@@ -298,7 +200,7 @@ impl Binder<'_, '_> {
 
     /// `None` for DEFAULT.
     pub(super) fn value_or_default(&mut self, value: &ast::Expr) -> Result<Option<Expr>> {
-        (!is_default(value)).then(|| self.expr(value)).transpose()
+        (*value.unnested() != ast::Expr::Default).then(|| self.expr(value)).transpose()
     }
 
     /// Converts a value for a column, or takes the column's default.
@@ -317,21 +219,16 @@ impl Binder<'_, '_> {
 
     /// The right side of `SET (a, b) = ...`.
     fn row_of_values(&mut self, value: &ast::Expr, width: usize) -> Result<Vec<Option<Expr>>> {
-        let values: Vec<_> = match value {
-            ast::Expr::Subquery(query) => {
+        let values: Vec<_> = match value.unnested() {
+            ast::Expr::Subquery(ast::SubqueryKind::Scalar, query) => {
                 self.row_subquery(query, width)?.into_iter().map(Some).collect()
             }
-            ast::Expr::Tuple(values) => self.row_items(values, Self::value_or_default)?,
-            other => match self.expr(other)?.kind {
-                Kind::Apply(crate::plan::Op::Row(_), fields) => {
-                    fields.into_iter().map(Some).collect()
-                }
-                _ => {
-                    return Err(SqlError::unsupported(
-                        "assigning several columns from anything but a row or a subquery",
-                    ));
-                }
-            },
+            ast::Expr::Row { fields, .. } => self.row_items(fields, Self::value_or_default)?,
+            _ => {
+                return Err(SqlError::unsupported(
+                    "assigning several columns from anything but a row or a subquery",
+                ));
+            }
         };
         if values.len() != width {
             return Err(sql_error!(

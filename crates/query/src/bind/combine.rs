@@ -1,42 +1,28 @@
 //! UNION, INTERSECT and EXCEPT.
 
-use baton_values::{Result, SqlError, sql_error};
-use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
+use baton_syntax::ast::{self, SetOperator};
+use baton_values::{Result, sql_error};
 
-use super::query::Tail;
 use super::scope::Source;
 use super::{Binder, Bound, Output};
 use crate::plan::{Combine, CombineKind, Expr, Node, Operator};
 
-pub(super) fn keeps_duplicates(quantifier: SetQuantifier) -> Result<bool> {
-    match quantifier {
-        SetQuantifier::All => Ok(true),
-        SetQuantifier::Distinct | SetQuantifier::None => Ok(false),
-        SetQuantifier::ByName | SetQuantifier::AllByName | SetQuantifier::DistinctByName => {
-            Err(SqlError::unsupported("BY NAME"))
-        }
-    }
-}
-
 impl Binder<'_, '_> {
-    /// A chain of set operations, which may be too long to recurse on.
-    pub(super) fn set_operation(&mut self, mut body: &SetExpr) -> Result<Bound> {
-        let mut steps = Vec::new();
-        while let SetExpr::SetOperation { left, op, set_quantifier, right } = body {
-            let kind = match op {
+    /// A chain of set operations.
+    pub(super) fn set_operations(
+        &mut self,
+        first: &ast::Query,
+        rest: &[ast::SetOperation],
+    ) -> Result<Bound> {
+        let (depth, mut bound) = (self.depth, self.query(first)?);
+        for ast::SetOperation { operator, all, right } in rest {
+            let kind = match operator {
                 SetOperator::Union => CombineKind::Union,
                 SetOperator::Intersect => CombineKind::Intersect,
                 SetOperator::Except => CombineKind::Except,
-                SetOperator::Minus => return Err(SqlError::unsupported("MINUS")),
             };
-            steps.push((kind, keeps_duplicates(*set_quantifier)?, right));
-            body = left;
-        }
-        let depth = self.depth;
-        let mut bound = self.body(body, Tail::default())?;
-        for (kind, all, right) in steps.into_iter().rev() {
-            let right = self.body(right, Tail::default())?;
-            bound = self.combine(kind, all, bound, right)?;
+            let right = self.query(right)?;
+            bound = self.combine(kind, *all, bound, right)?;
         }
         self.depth = depth;
         Ok(bound)

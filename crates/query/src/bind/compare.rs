@@ -1,40 +1,15 @@
 //! Operators, and the comparisons that are built from them: rows, IN, ANY, ALL, BETWEEN and LIKE.
 
-use std::borrow::Cow;
-
+use baton_syntax::ast;
 use baton_values::{
     Cast, CastContext, Comparison, Function, Result, SqlError, Type, common_type, sql_error,
 };
-use sqlparser::ast::{self, BinaryOperator};
 
+use super::Binder;
 use super::coerce::types_of;
 use super::literal::array_of;
-use super::{Binder, refuse};
 
 use crate::plan::{Expr, Kind, Op};
-
-pub(super) fn operator_name(op: &BinaryOperator) -> Result<Cow<'static, str>> {
-    use BinaryOperator::*;
-    Ok(match op {
-        Eq => "=".into(),
-        Plus => "+".into(),
-        Minus => "-".into(),
-        PGCustomBinaryOperator(path) => match &path[..] {
-            [name] => standard_spelling(name),
-            [schema, name] if schema.eq_ignore_ascii_case("pg_catalog") => standard_spelling(name),
-            _ => return Err(sql_error!(UNDEFINED_FUNCTION, "operator does not exist: {op}")),
-        },
-        Overlaps => "overlaps".into(),
-        Xor | MyIntegerDivide | Match | Regexp | Glob | Assignment | Is | IsNot | And | Or => {
-            return Err(sql_error!(SYNTAX_ERROR, "syntax error at or near \"{op}\""));
-        }
-        other => other.to_string().into(),
-    })
-}
-
-fn standard_spelling(name: &str) -> Cow<'static, str> {
-    if name == "!=" { "<>".into() } else { name.to_owned().into() }
-}
 
 /// The fields of a row constructor, or else the expression alone.
 pub(super) fn into_fields(mut expr: Expr) -> Vec<Expr> {
@@ -64,10 +39,6 @@ impl Binder<'_, '_> {
     }
 
     pub(super) fn binary(&mut self, name: &str, left: Expr, right: Expr) -> Result<Expr> {
-        if name == "overlaps" {
-            let periods = [left, right].into_iter().flat_map(into_fields);
-            return self.scalar(name, periods.collect());
-        }
         if is_row(&left) && is_row(&right) {
             return self.compare_rows(name, into_fields(left), into_fields(right));
         }
@@ -178,15 +149,12 @@ impl Binder<'_, '_> {
 
     pub(super) fn between(
         &mut self,
-        value: &ast::Expr,
-        low: &ast::Expr,
-        high: &ast::Expr,
+        [value, low, high]: [&ast::Expr; 3],
         negated: bool,
+        symmetric: bool,
     ) -> Result<Expr> {
         let (names, junction, either) =
             if negated { (["<", ">"], Op::Or, Op::And) } else { ([">=", "<="], Op::And, Op::Or) };
-        let symmetric = lone_argument(low).filter(|call| call.0 == "symmetric");
-        let low = symmetric.as_ref().map_or(low, |call| call.1);
         let values = vec![self.expr(value)?, self.expr(low)?, self.expr(high)?];
         let test = |binder: &mut Self, value: &Expr, bounds: [&Expr; 2]| {
             let mut terms = Vec::new();
@@ -196,7 +164,7 @@ impl Binder<'_, '_> {
             }
             Ok(Expr::test(junction.clone(), terms))
         };
-        if symmetric.is_none() {
+        if !symmetric {
             // The bounds are used once, and stay in sight of the planner.
             let (value, bounds) = (values[..1].to_vec(), [&values[1], &values[2]]);
             return self.sharing(value, |binder, value| test(binder, &value[0], bounds));
@@ -263,7 +231,7 @@ impl Binder<'_, '_> {
         right: &ast::Expr,
         all: bool,
     ) -> Result<Expr> {
-        if let ast::Expr::Subquery(query) = right {
+        if let ast::Expr::Subquery(ast::SubqueryKind::Scalar, query) = right {
             return self.compare_with_query(value, name, query, all);
         }
         let (value, array) = (self.expr(value)?, self.expr(right)?);
@@ -303,42 +271,20 @@ impl Binder<'_, '_> {
         Ok(Expr::test(Op::Quantified { all }, [value, array, apply_operator(function, operands)]))
     }
 
-    /// LIKE or ILIKE, whose operator and its negation are `names`.
+    /// LIKE, ILIKE or SIMILAR TO.
     pub(super) fn like(
         &mut self,
-        names: [&str; 2],
+        kind: ast::LikeKind,
         negated: bool,
-        any: bool,
         [text, pattern]: [&ast::Expr; 2],
         escape: Option<&ast::Expr>,
     ) -> Result<Expr> {
-        let name = names[usize::from(negated)];
-        if let Some((array, all)) = quantifier(pattern).or(any.then_some((pattern, false))) {
-            refuse([(escape.is_some(), "ESCAPE with ANY or ALL")])?;
-            return self.quantified(text, name, array, all);
-        }
-        let (text, mut pattern) = (self.expr(text)?, self.expr(pattern)?);
-        if let Some(escape) = escape {
-            let args = vec![pattern, self.expr(escape)?];
-            pattern = self.scalar("like_escape", args)?;
-        }
-        self.operator(name, vec![text, pattern])
+        let (text, mut args) = (self.expr(text)?, self.exprs([pattern].into_iter().chain(escape))?);
+        let pattern = match (kind, escape) {
+            (ast::LikeKind::Similar, _) => self.scalar("similar_to_escape", args)?,
+            (_, Some(_)) => self.scalar("like_escape", args)?,
+            (_, None) => args.swap_remove(0),
+        };
+        self.operator(kind.operator(negated), vec![text, pattern])
     }
-}
-
-/// The name, in lower case, and the argument of a call that has one argument.
-fn lone_argument(call: &ast::Expr) -> Option<(String, &ast::Expr)> {
-    use ast::{FunctionArg::Unnamed, FunctionArgExpr, FunctionArguments};
-    let ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) = call
-    else {
-        return None;
-    };
-    let [Unnamed(FunctionArgExpr::Expr(argument))] = &list.args[..] else { return None };
-    Some((name.to_string().to_lowercase(), argument))
-}
-
-/// After LIKE, sqlparser takes `ALL (x)` and `SOME (x)` for calls.
-fn quantifier(pattern: &ast::Expr) -> Option<(&ast::Expr, bool)> {
-    let (word, array) = lone_argument(pattern)?;
-    matches!(word.as_str(), "all" | "some").then_some((array, word == "all"))
 }

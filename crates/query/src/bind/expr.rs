@@ -1,18 +1,19 @@
 //! Scalar expressions.
 
+use baton_syntax::{Name, ast};
 use baton_values::{Category, Result, SqlError, Text, Type, sql_error};
-use sqlparser::ast::{self, AccessExpr, BinaryOperator, UnaryOperator};
 
-use super::compare::{is_row, operator_name};
+use super::compare::is_row;
 use super::literal;
-use super::{Binder, MAX_COLUMNS, Output, Place, name, qualified_name, refuse};
+use super::{Binder, MAX_COLUMNS, Output, Place, refuse};
 use crate::plan::{Expr, Op, SubqueryKind};
 
 impl Binder<'_, '_> {
     pub(super) fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
         match expr {
-            ast::Expr::Identifier(ident) => self.identifier(ident),
-            ast::Expr::Value(value) => self.literal(value),
+            ast::Expr::Column(parts) => self.written_column(parts),
+            ast::Expr::Literal(literal) => self.literal(literal),
+            ast::Expr::Parameter(number) => self.parameter(*number),
             _ => self.nested(|binder| binder.compound(expr)),
         }
     }
@@ -24,21 +25,25 @@ impl Binder<'_, '_> {
         exprs.into_iter().map(|expr| self.expr(expr)).collect()
     }
 
-    /// The columns that an item of a row stands for, if it is `table.*` or `(record).*`.
+    /// The columns that an item of a row stands for, if it is `*`, `table.*` or `(record).*`.
     pub(super) fn starred(&mut self, item: &ast::Expr) -> Result<Option<Vec<Output>>> {
-        let columns = match item {
-            ast::Expr::QualifiedWildcard(table, _) => {
-                let columns = self.item(&qualifier(table)?)?.columns.clone();
-                columns.iter().for_each(|column| self.note_read(column, false));
-                self.note_unwritten_columns();
+        let columns = match item.unnested() {
+            ast::Expr::Star(table, span) => {
+                let columns = match &table[..] {
+                    [] if self.level().items.is_empty() => {
+                        let message = "SELECT * with no tables specified is not valid";
+                        return Err(sql_error!(SYNTAX_ERROR, "{message}"));
+                    }
+                    [] => self.all_columns(),
+                    _ => self.item(&names(table))?.columns.clone(),
+                };
+                self.note_star(*span, !matches!(item, ast::Expr::Nested(_)), &columns);
                 columns
             }
-            ast::Expr::CompoundFieldAccess { root, access_chain }
-                if let [chain @ .., AccessExpr::Dot(ast::Expr::Identifier(last))] =
-                    &access_chain[..]
-                    && last.value == crate::parse::ALL_FIELDS =>
+            ast::Expr::Access(root, path)
+                if let [path @ .., ast::Access::AllFields] = &path[..] =>
             {
-                let record = self.access(root, chain)?;
+                let record = self.access(root, path)?;
                 self.fields(&record)?
             }
             _ => return Ok(None),
@@ -84,137 +89,80 @@ impl Binder<'_, '_> {
         Ok(self.in_place(place, |binder| binder.boolean(expr, place.name()))?.into_conditions())
     }
 
-    fn identifier(&mut self, ident: &ast::Ident) -> Result<Expr> {
-        let name = name(ident);
-        if ident.quote_style.is_none() {
-            if name == "default" {
-                return Err(sql_error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context"));
-            }
-            if let Some(value) = self.keyword_function(&name)? {
-                return Ok(value);
-            }
-        }
-        self.written_column(&[ident])
-    }
-
     fn compound(&mut self, expr: &ast::Expr) -> Result<Expr> {
         use ast::Expr::*;
         match expr {
-            Identifier(_) | Value(_) => self.expr(expr),
+            Column(_) | Literal(_) | Parameter(_) => self.expr(expr),
             Nested(inner) => self.expr(inner),
-            CompoundIdentifier(parts) => self.written_column(&parts.iter().collect::<Vec<_>>()),
-            CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
-            QualifiedWildcard(table, _) => self.whole_row(&qualifier(table)?),
-            IsTrue(arg) => self.truth(arg, true, false),
-            IsNotTrue(arg) => self.truth(arg, true, true),
-            IsFalse(arg) => self.truth(arg, false, false),
-            IsNotFalse(arg) => self.truth(arg, false, true),
-            IsUnknown(arg) => Ok(null_test(self.boolean(arg, "IS UNKNOWN")?, true)),
-            IsNotUnknown(arg) => Ok(null_test(self.boolean(arg, "IS NOT UNKNOWN")?, false)),
-            IsNull(arg) => Ok(null_test(self.expr(arg)?, true)),
-            IsNotNull(arg) => Ok(null_test(self.expr(arg)?, false)),
-            IsDistinctFrom(left, right) | IsNotDistinctFrom(left, right) => {
-                let (left, right) = (self.expr(left)?, self.expr(right)?);
-                Ok(self.not_distinct(left, right)?.negated_if(matches!(expr, IsDistinctFrom(..))))
+            Default => Err(sql_error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")),
+            Star(table, _) => self.whole_row(&names(table)),
+            Access(root, path) => self.access(root, path),
+            Prefix(operator, operand) => {
+                let operand = self.expr(operand)?;
+                self.operator(operator, vec![operand])
             }
-            In { expr, target, negated, global } => {
-                refuse([(*global, "GLOBAL IN")])?;
-                match target {
-                    ast::InTarget::List(list) => self.in_list(expr, list, *negated),
-                    ast::InTarget::Subquery(query) => {
-                        Ok(self.compare_with_query(expr, "=", query, false)?.negated_if(*negated))
-                    }
-                    _ => Err(sql_error!(SYNTAX_ERROR, "IN must be followed by parentheses")),
-                }
-            }
-            Between { expr, negated, low, high } => self.between(expr, low, high, *negated),
-            BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
-                self.junction(expr, op)
-            }
-            BinaryOp { left, op: BinaryOperator::Plus | BinaryOperator::Minus, right: _ }
-                if ends_in_loose_prefix(left) =>
-            {
-                Err(SqlError::unsupported("a sum after ~, @, |/ or ||/ without parentheses"))
-            }
-            BinaryOp { left, op, right } => {
-                let (name, left) = (operator_name(op)?, self.expr(left)?);
-                if let (true, Subquery(query)) = (is_row(&left), &**right) {
-                    return self.compare_with_row_query(left, &name, query);
+            Binary(left, operator, right) => {
+                let left = self.expr(left)?;
+                if let (true, Subquery(ast::SubqueryKind::Scalar, query)) =
+                    (is_row(&left), &**right)
+                {
+                    return self.compare_with_row_query(left, operator, query);
                 }
                 let right = self.expr(right)?;
-                self.binary(&name, left, right)
+                self.binary(operator, left, right)
             }
-            UnaryOp { op, expr } => self.unary(op, expr),
-            Like { negated, any, expr, pattern, escape_char } => {
-                self.like(["~~", "!~~"], *negated, *any, [expr, pattern], escape_char.as_deref())
+            Not(operand) => Ok(self.boolean(operand, "NOT")?.negated_if(true)),
+            And(terms) => self.junction(terms, Op::And, "AND"),
+            Or(terms) => self.junction(terms, Op::Or, "OR"),
+            Is { value, negated, test } => match test {
+                ast::Test::Null => Ok(null_test(self.expr(value)?, !negated)),
+                ast::Test::Unknown => Ok(null_test(self.boolean(value, "IS UNKNOWN")?, !negated)),
+                ast::Test::True => self.truth(value, true, *negated),
+                ast::Test::False => self.truth(value, false, *negated),
+            },
+            IsDistinct { left, negated, right } => {
+                let (left, right) = (self.expr(left)?, self.expr(right)?);
+                Ok(self.not_distinct(left, right)?.negated_if(!negated))
             }
-            ILike { negated, any, expr, pattern, escape_char } => {
-                self.like(["~~*", "!~~*"], *negated, *any, [expr, pattern], escape_char.as_deref())
+            Between { value, negated, symmetric, low, high } => {
+                self.between([value, low, high], *negated, *symmetric)
             }
-            SimilarTo { negated, expr, pattern, escape_char } => {
-                let text = self.expr(expr)?;
-                let args = self.exprs([&**pattern].into_iter().chain(escape_char.as_deref()))?;
-                let pattern = self.scalar("similar_to_escape", args)?;
-                self.binary(if *negated { "!~" } else { "~" }, text, pattern)
+            InList { value, negated, list } => self.in_list(value, list, *negated),
+            InQuery { value, negated, query } => {
+                Ok(self.compare_with_query(value, "=", query, false)?.negated_if(*negated))
             }
-            AnyOp { left, compare_op, right, is_some: _ } => {
-                self.quantified(left, &operator_name(compare_op)?, right, false)
+            Like { value, negated, kind, pattern, escape } => {
+                self.like(*kind, *negated, [value, pattern], escape.as_deref())
             }
-            AllOp { left, compare_op, right } => {
-                self.quantified(left, &operator_name(compare_op)?, right, true)
+            Quantified { value, operator, all, among } => {
+                self.quantified(value, operator, among, *all)
             }
-            Cast { kind, expr, data_type, format } => {
-                let is_plain = matches!(kind, ast::CastKind::Cast | ast::CastKind::DoubleColon);
-                refuse([(!is_plain, "TRY_CAST"), (format.is_some(), "CAST with FORMAT")])?;
-                self.cast_expr(expr, data_type)
+            Overlaps(ends) => {
+                let ends = self.exprs(&**ends)?;
+                self.scalar("overlaps", ends)
             }
-            TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: _ }) => {
-                let value = self.literal(value)?;
-                let (ty, typmod) = self.written_type(data_type)?;
-                // Here alone, `char` without a length doesn't mean `char(1)`.
-                let is_unbounded = ty == Type::Bpchar && !data_type.to_string().contains('(');
-                self.cast(value, (ty, if is_unbounded { baton_values::NO_TYPMOD } else { typmod }))
+            AtTimeZone(time, zone) => {
+                let args = self.exprs([&**zone, time])?;
+                self.scalar("timezone", args)
             }
-            Interval(interval) => self.interval(interval),
-            Array(array) => self.array(array, None),
-            Tuple(fields) => {
+            Cast(value, ty) => self.cast_expr(value, ty),
+            Collate(value, collation) => self.collate(value, collation),
+            Case { operand, branches, otherwise } => {
+                self.case(operand.as_deref(), branches, otherwise.as_deref())
+            }
+            Array(elements) => self.array(elements, None),
+            Row { fields, explicit: _ } => {
                 let fields = self.row_items(fields, Self::expr)?;
                 Ok(self.row(fields))
             }
-            Collate { expr, collation } => self.collate(expr, collation),
-            Function(function) => self.function(function),
-            Case { case_token: _, end_token: _, operand, conditions, else_result } => {
-                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            Subquery(ast::SubqueryKind::Scalar, query) => {
+                self.subquery(query, SubqueryKind::Scalar)
             }
-            Exists { subquery, negated } => {
-                Ok(self.subquery(subquery, SubqueryKind::Exists)?.negated_if(*negated))
+            Subquery(ast::SubqueryKind::Exists, query) => {
+                self.subquery(query, SubqueryKind::Exists)
             }
-            Subquery(query) => self.subquery(query, SubqueryKind::Scalar),
-            AtTimeZone { .. }
-            | Extract { .. }
-            | Ceil { .. }
-            | Floor { .. }
-            | Position { .. }
-            | Substring { .. }
-            | Trim { .. }
-            | Overlay { .. } => self.special_form(expr),
-            GroupingSets(_) | Cube(_) | Rollup(_) => Err(SqlError::unsupported("GROUPING SETS")),
-            Wildcard(_) => Err(sql_error!(SYNTAX_ERROR, "syntax error at or near \"*\"")),
-            JsonAccess { .. }
-            | IsJson { .. }
-            | IsNormalized { .. }
-            | RLike { .. }
-            | Convert { .. }
-            | Prefixed { .. }
-            | Struct { .. }
-            | Named { .. }
-            | Dictionary(_)
-            | Map(_)
-            | MatchAgainst { .. }
-            | OuterJoin(_)
-            | Prior(_)
-            | Lambda(_)
-            | MemberOf(_) => Err(SqlError::unsupported(format!("the expression {expr}"))),
+            Subquery(ast::SubqueryKind::Array, query) => self.subquery(query, SubqueryKind::Array),
+            Call(call) => self.function(call),
         }
     }
 
@@ -223,58 +171,23 @@ impl Binder<'_, '_> {
         Ok(Expr::test(Op::Is(value), [arg]).negated_if(negated))
     }
 
-    /// A chain of ANDs or of ORs, which may be too long to recurse on.
-    fn junction(&mut self, mut chain: &ast::Expr, junction: &BinaryOperator) -> Result<Expr> {
-        let mut terms = Vec::new();
-        while let ast::Expr::BinaryOp { left, op, right } = chain
-            && op == junction
-        {
-            terms.push(&**right);
-            chain = left;
-        }
-        terms.push(chain);
-        let (op, name) =
-            if *junction == BinaryOperator::And { (Op::And, "AND") } else { (Op::Or, "OR") };
-        let terms = terms.into_iter().rev().map(|term| self.boolean(term, name));
+    /// A chain of ANDs or of ORs.
+    fn junction(&mut self, terms: &[ast::Expr], op: Op, name: &str) -> Result<Expr> {
+        let terms = terms.iter().map(|term| self.boolean(term, name));
         Ok(Expr::test(op, terms.collect::<Result<Vec<_>>>()?))
-    }
-
-    fn unary(&mut self, op: &UnaryOperator, arg: &ast::Expr) -> Result<Expr> {
-        match (op, arg) {
-            (UnaryOperator::Not, _) => Ok(self.boolean(arg, "NOT")?.negated_if(true)),
-            (UnaryOperator::Minus, _) if let Some(digits) = signed_number(arg) => {
-                literal::number(&negate(&digits))
-            }
-            // sqlparser binds `^` tighter than a sign, and PostgreSQL the other way round.
-            (
-                UnaryOperator::Minus | UnaryOperator::Plus,
-                ast::Expr::BinaryOp { left, op: BinaryOperator::PGExp, right },
-            ) => {
-                let base = self.nested(|binder| binder.unary(op, left))?;
-                let exponent = self.expr(right)?;
-                self.binary("^", base, exponent)
-            }
-            (UnaryOperator::PGPostfixFactorial, _) => {
-                Err(sql_error!(SYNTAX_ERROR, "syntax error at or near \"!\""))
-            }
-            _ => {
-                let arg = self.expr(arg)?;
-                self.operator(&op.to_string(), vec![arg])
-            }
-        }
     }
 
     fn case(
         &mut self,
         operand: Option<&ast::Expr>,
-        branches: &[ast::CaseWhen],
+        branches: &[(ast::Expr, ast::Expr)],
         otherwise: Option<&ast::Expr>,
     ) -> Result<Expr> {
         let operand = operand.map(|operand| self.expr(operand).and_then(|expr| self.known(expr)));
         let operand = operand.transpose()?;
         self.sharing(operand.into_iter().collect(), |binder, operand| {
             let mut args = Vec::new();
-            for ast::CaseWhen { condition, result } in branches {
+            for (condition, result) in branches {
                 let mut condition = binder.expr(condition)?;
                 if let [operand] = &operand[..] {
                     condition = binder.binary("=", operand.clone(), condition)?;
@@ -295,45 +208,30 @@ impl Binder<'_, '_> {
         })
     }
 
-    fn collate(&mut self, expr: &ast::Expr, collation: &ast::ObjectName) -> Result<Expr> {
+    fn collate(&mut self, expr: &ast::Expr, collation: &Name) -> Result<Expr> {
         let expr = self.expr(expr)?;
         let ty = expr.ty.element().unwrap_or(expr.ty);
         if !matches!(ty.category(), Category::String | Category::Unknown) {
             return Err(sql_error!(DATATYPE_MISMATCH, "collations are not supported by type {ty}"));
         }
-        match qualified_name(collation)?.1.as_str() {
-            "default" | "C" | "POSIX" | "ucs_basic" => Ok(expr),
-            _ => Err(SqlError::unsupported(format!("the collation {collation}"))),
-        }
+        collation.require_collation().map(|()| expr)
     }
 
-    /// Subscripts and fields. Names straight after a bare name are part of a column's name.
-    pub(super) fn access(&mut self, root: &ast::Expr, mut chain: &[AccessExpr]) -> Result<Expr> {
-        let mut value = match root {
-            ast::Expr::Identifier(first) => {
-                let mut names = vec![first];
-                while let [AccessExpr::Dot(ast::Expr::Identifier(part)), rest @ ..] = chain {
-                    names.push(part);
-                    chain = rest;
-                }
-                self.written_column(&names)?
-            }
-            other => self.taken_apart(other)?,
-        };
-        self.deepen(chain.len())?;
-        self.depth -= chain.len();
+    /// Subscripts and fields.
+    fn access(&mut self, root: &ast::Expr, path: &[ast::Access]) -> Result<Expr> {
+        let mut value = self.taken_apart(root)?;
+        self.deepen(path.len())?;
+        self.depth -= path.len();
         let mut in_array = false;
-        for access in chain {
+        for access in path {
             refuse([(in_array, "an array of more than one dimension")])?;
             in_array = value.ty.element().is_some() && value.ty.element() != Some(Type::Record);
             value = match access {
-                AccessExpr::Subscript(subscript) => self.subscript(value, subscript)?,
-                AccessExpr::Dot(ast::Expr::Identifier(field)) => {
-                    self.field(&value, &name(field))?
+                ast::Access::Field(name) => self.field(&value, name)?,
+                ast::Access::AllFields => {
+                    return Err(SqlError::unsupported("\".*\" in this place"));
                 }
-                AccessExpr::Dot(other) => {
-                    return Err(sql_error!(SYNTAX_ERROR, "syntax error at or near \"{other}\""));
-                }
+                subscript => self.subscript(value, subscript)?,
             };
         }
         Ok(value)
@@ -351,24 +249,23 @@ impl Binder<'_, '_> {
         self.argument(index, Type::Int4, "an array subscript")
     }
 
-    fn subscript(&mut self, base: Expr, subscript: &ast::Subscript) -> Result<Expr> {
+    fn subscript(&mut self, base: Expr, subscript: &ast::Access) -> Result<Expr> {
         let (ty, typmod) = (base.ty, base.typmod);
         match (subscript, ty.element()) {
-            (ast::Subscript::Index { index }, Some(element)) => {
+            (ast::Access::Index(index), Some(element)) => {
                 let args = vec![base, self.array_index(index)?];
                 Ok(Expr::apply(Op::Subscript, args, element).with_typmod(typmod))
             }
-            (ast::Subscript::Index { index }, None) if ty == Type::Jsonb => {
+            (ast::Access::Index(index), None) if ty == Type::Jsonb => {
                 let index = self.expr(index)?;
                 let key = if index.ty.is_integer() { Type::Int4 } else { Type::Text };
                 let args = vec![base, self.argument(index, key, "a jsonb subscript")?];
                 Ok(Expr::apply(Op::Subscript, args, ty))
             }
-            (ast::Subscript::Index { index }, None) if ty == Type::Name => {
+            (ast::Access::Index(index), None) if ty == Type::Name => {
                 Ok(Expr::apply(Op::Subscript, vec![base, self.array_index(index)?], Type::Char))
             }
-            (ast::Subscript::Slice { lower_bound, upper_bound, stride }, Some(element)) => {
-                refuse([(stride.is_some(), "a stride in a slice")])?;
+            (ast::Access::Slice(lower_bound, upper_bound), Some(element)) => {
                 let mut args = vec![base];
                 for bound in lower_bound.iter().chain(upper_bound) {
                     args.push(self.array_index(bound)?);
@@ -384,22 +281,9 @@ impl Binder<'_, '_> {
     }
 }
 
-/// The `table` or `schema.table` before `.*`.
-pub(super) fn qualifier(table: &ast::ObjectName) -> Result<Vec<Text>> {
-    let (schema, name) = qualified_name(table)?;
-    Ok(schema.into_iter().chain([name]).collect())
-}
-
-/// PostgreSQL reads `~a + b` as `~(a + b)`, and sqlparser as `(~a) + b`.
-fn ends_in_loose_prefix(mut expr: &ast::Expr) -> bool {
-    use UnaryOperator::{Minus, Plus};
-    loop {
-        match expr {
-            ast::Expr::BinaryOp { right: last, .. }
-            | ast::Expr::UnaryOp { op: Minus | Plus, expr: last } => expr = last,
-            other => return matches!(other, ast::Expr::UnaryOp { .. }),
-        }
-    }
+/// The parts of a dotted name.
+pub(super) fn names(parts: &[ast::Ident]) -> Vec<Text> {
+    parts.iter().map(|part| part.name.clone()).collect()
 }
 
 fn null_test(arg: Expr, null: bool) -> Expr {
@@ -407,23 +291,4 @@ fn null_test(arg: Expr, null: bool) -> Expr {
         Type::Record => Expr::test(Op::FieldsNull(null), [arg]),
         _ => Expr::test(Op::IsNull, [arg]).negated_if(!null),
     }
-}
-
-/// The text of a number with any minus signs and parentheses around it. PostgreSQL reads it as one
-/// literal, so `-2147483648` is an integer.
-pub(super) fn signed_number(expr: &ast::Expr) -> Option<String> {
-    match expr {
-        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(text, false), .. }) => {
-            Some(text.clone())
-        }
-        ast::Expr::Nested(inner) => signed_number(inner),
-        ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
-            Some(negate(&signed_number(expr)?))
-        }
-        _ => None,
-    }
-}
-
-fn negate(digits: &str) -> String {
-    digits.strip_prefix('-').map_or_else(|| format!("-{digits}"), str::to_owned)
 }

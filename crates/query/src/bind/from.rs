@@ -3,25 +3,22 @@
 use std::sync::Arc;
 
 use baton_catalog::{Column, Privileges, Relation, Sequence, Table, View};
-use baton_values::{FunctionKind, Oid, Result, SqlError, Text, Type, function_kind, sql_error};
-use sqlparser::ast::{self, TableFactor};
+use baton_syntax::Name;
+use baton_syntax::ast::{self, CallForm, Span};
+use baton_values::{FunctionKind, Oid, Result, Text, Type, function_kind, sql_error};
 
 use super::call::function_name;
 use super::json::record_source;
 use super::scope::{Item, Source};
-use super::{Binder, Bound, Output, Place, name, qualified_name, refuse};
-use crate::parse;
+use super::{Binder, Bound, Output, Place, refuse};
 use crate::plan::{Expr, Node, Operator, Scan, Slot, TableSlots};
 
 /// Gives the first columns the names that an alias lists.
-pub(super) fn rename(columns: &mut [Output], alias: Option<&ast::TableAlias>) -> Result<()> {
-    let Some(ast::TableAlias { explicit: _, name: table, columns: names, at }) = alias else {
+pub(super) fn rename(columns: &mut [Output], alias: Option<&ast::Alias>) -> Result<()> {
+    let Some(ast::Alias { name: table, columns: names, types, span: _ }) = alias else {
         return Ok(());
     };
-    refuse([
-        (at.is_some(), "AT in an alias"),
-        (names.iter().any(|column| column.data_type.is_some()), "a column definition list"),
-    ])?;
+    refuse([(!types.is_empty(), "a column definition list")])?;
     if names.len() > columns.len() {
         let (available, specified) = (columns.len(), names.len());
         return Err(sql_error!(
@@ -29,7 +26,7 @@ pub(super) fn rename(columns: &mut [Output], alias: Option<&ast::TableAlias>) ->
             "table \"{table}\" has {available} columns available but {specified} columns specified"
         ));
     }
-    columns.iter_mut().zip(names).for_each(|(column, new)| column.name = name(&new.name));
+    columns.iter_mut().zip(names).for_each(|(column, new)| column.name = new.clone());
     Ok(())
 }
 
@@ -55,100 +52,34 @@ pub(super) fn table_item(row: &TableSlots, name: Option<Text>) -> Item {
     }
 }
 
-/// The name and alias of a table in FROM, or of a function with its arguments.
-pub(super) struct Named<'x> {
-    pub name: &'x ast::ObjectName,
-    pub alias: Option<&'x ast::TableAlias>,
-    pub args: Option<&'x [ast::FunctionArg]>,
-    pub with_ordinality: bool,
-}
-
-pub(super) fn named(factor: &TableFactor) -> Result<Option<Named<'_>>> {
-    let TableFactor::Table {
-        name,
-        alias,
-        args,
-        with_hints,
-        version,
-        with_ordinality,
-        partitions,
-        json_path,
-        sample,
-        index_directives,
-        // No table inherits from another, so ONLY changes nothing.
-        inheritance: _,
-    } = factor
-    else {
-        return Ok(None);
-    };
-    refuse([
-        (!with_hints.is_empty() || !index_directives.is_empty(), "a table hint"),
-        (version.is_some(), "a table's version"),
-        (!partitions.is_empty(), "PARTITION"),
-        (json_path.is_some(), "a JSON path after a table"),
-        (sample.is_some(), "TABLESAMPLE"),
-        (args.as_ref().is_some_and(|args| args.settings.is_some()), "SETTINGS"),
-        (*with_ordinality && args.is_none(), "WITH ORDINALITY after a table"),
-    ])?;
-    let args = args.as_ref().map(|args| &args.args[..]);
-    Ok(Some(Named { name, alias: alias.as_ref(), args, with_ordinality: *with_ordinality }))
-}
-
 impl Binder<'_, '_> {
     /// Binds one item, and brings its names into sight.
-    pub(super) fn factor(&mut self, factor: &TableFactor) -> Result<Node> {
-        let (first, in_function) = (self.slots.len(), Place::Clause("functions in FROM"));
-        let call = |binder: &mut Self, name, args, with_ordinality, alias| {
-            let args = binder.in_place(in_function, |binder| binder.arguments(args))?;
-            binder.function_item(function_name(name)?, args, with_ordinality, alias)
-        };
-        let ((node, mut item), alias) = match (named(factor)?, factor) {
-            (Some(Named { name, alias, args: None, .. }), _) => {
-                (self.relation_item(name, alias)?, alias)
-            }
-            (Some(Named { name, alias, args: Some(args), with_ordinality }), _) => {
-                (call(self, name, args, with_ordinality, alias)?, alias)
-            }
-            (_, TableFactor::Function { lateral: _, name, args, with_ordinality, alias }) => {
-                (call(self, name, args, *with_ordinality, alias.as_ref())?, alias.as_ref())
-            }
-            (
-                _,
-                TableFactor::UNNEST {
-                    alias,
-                    array_exprs,
-                    with_offset,
-                    with_offset_alias: _,
-                    with_ordinality,
-                },
-            ) => {
-                refuse([(*with_offset, "WITH OFFSET")])?;
-                let args = self.in_place(in_function, |binder| binder.exprs(array_exprs))?;
-                (
-                    self.function_item("unnest".into(), args, *with_ordinality, alias.as_ref())?,
-                    alias.as_ref(),
-                )
-            }
-            (_, TableFactor::Derived { lateral, subquery, alias, sample }) => {
-                refuse([(sample.is_some(), "TABLESAMPLE")])?;
-                if alias.is_none() {
-                    return Err(sql_error!(SYNTAX_ERROR, "subquery in FROM must have an alias"));
-                }
+    pub(super) fn factor(
+        &mut self,
+        ast::FromItem { source, alias }: &ast::FromItem,
+    ) -> Result<Node> {
+        let (first, alias) = (self.slots.len(), alias.as_ref());
+        let (node, mut item) = match source {
+            ast::Source::Relation(name, span) => self.relation_item(name, *span, alias)?,
+            ast::Source::Function { call, with_ordinality } => self
+                .in_place(Place::Clause("functions in FROM"), |binder| {
+                    binder.function_item(call, *with_ordinality, alias)
+                })?,
+            ast::Source::Subquery { lateral, query } => {
                 let first_visible = if *lateral { 0 } else { usize::MAX };
                 let bound = self.in_place(Place::Clause("FROM"), |binder| {
-                    binder.seeing_from(first_visible, |binder| binder.query(subquery))
+                    binder.seeing_from(first_visible, |binder| binder.query(query))
                 })?;
-                (self.expose(bound, first)?, alias.as_ref())
+                self.expose(bound, first)?
             }
-            (_, TableFactor::NestedJoin { table_with_joins, alias }) => {
-                return self.nested(|binder| binder.nested_join(table_with_joins, alias.as_ref()));
+            ast::Source::Joined(left, joins) => {
+                return self.nested(|binder| binder.joined(left, joins, alias));
             }
-            (_, other) => return Err(SqlError::unsupported(format!("{other} in FROM"))),
         };
         if item.relation.is_some() || item.name.as_deref().and_then(record_source).is_none() {
             rename(&mut item.columns, alias)?;
         }
-        item.name = alias.map(|alias| name(&alias.name)).or(item.name);
+        item.name = alias.map(|alias| alias.name.clone()).or(item.name);
         item.slots = first..self.slots.len();
         self.add_item(item)?;
         Ok(node)
@@ -165,14 +96,10 @@ impl Binder<'_, '_> {
         first
     }
 
-    pub(super) fn scan(
-        &mut self,
-        row: &TableSlots,
-        alias: Option<&ast::TableAlias>,
-    ) -> Result<Node> {
+    pub(super) fn scan(&mut self, row: &TableSlots, alias: Option<&Text>) -> Result<Node> {
         let scan = Scan {
             row: row.clone(),
-            alias: alias.map(|alias| parse::name(&alias.name)),
+            alias: alias.map(Text::to_string),
             computed_indexes: self.computed_indexes(row)?,
             wanted: Vec::new(),
             path: None,
@@ -182,15 +109,17 @@ impl Binder<'_, '_> {
 
     fn relation_item(
         &mut self,
-        object: &ast::ObjectName,
-        alias: Option<&ast::TableAlias>,
+        written: &Name,
+        span: Span,
+        alias: Option<&ast::Alias>,
     ) -> Result<(Node, Item)> {
-        if let (None, name) = qualified_name(object)?
-            && let Some(Bound { node, columns }) = self.cte_scan(&name)?
+        if written.schema.is_none()
+            && let Some(Bound { node, columns }) = self.cte_scan(&written.name)?
         {
-            return Ok((node, Item::new(Some(name), columns)));
+            return Ok((node, Item::new(Some(written.name.as_str().into()), columns)));
         }
-        let relation = self.relation(object, self.table_lock, Privileges::SELECT)?;
+        let recorded = self.recorded_relation(span).map(|source| source.oid);
+        let relation = self.relation(written, recorded, self.table_lock, Privileges::SELECT)?;
         let mut computed = |columns: &[Column]| {
             let first = self.new_slots(columns.len());
             let slots = (first.0..first.0 + columns.len()).map(Slot).collect();
@@ -203,12 +132,12 @@ impl Binder<'_, '_> {
             Relation::View(view) => self.view(view)?,
             Relation::Table(table) => {
                 let row = self.table_slots(table);
-                (self.scan(&row, alias)?, table_item(&row, None))
+                (self.scan(&row, alias.map(|alias| &alias.name))?, table_item(&row, None))
             }
         };
         let name = Some(relation.name.as_str().into());
         let item = Item { name, relation: Some((relation.oid, relation.schema)), ..item };
-        Ok((node, self.stored_item(&relation, object, alias, item)?))
+        Ok((node, self.stored_item(&relation, span, alias, item)?))
     }
 
     fn view(&mut self, view: &View) -> Result<(Node, Item)> {
@@ -246,21 +175,30 @@ impl Binder<'_, '_> {
 
     fn function_item(
         &mut self,
-        function: Text,
-        args: Vec<Expr>,
+        written: &ast::Expr,
         with_ordinality: bool,
-        alias: Option<&ast::TableAlias>,
+        alias: Option<&ast::Alias>,
     ) -> Result<(Node, Item)> {
-        let own_name = alias.map_or(function.clone(), |alias| name(&alias.name));
+        let (function, mut args) = match written {
+            ast::Expr::Call(call)
+                if call.form == CallForm::Plain && !call.has_aggregate_clause() =>
+            {
+                (Text::from(function_name(&call.name)?), Some(self.arguments(call)?))
+            }
+            _ => (self.target_name(written, &None), None),
+        };
+        let own_name = alias.map_or(function.clone(), |alias| alias.name.clone());
         let plain = |name: &Text, expr| Output { name: name.clone(), expr, origin: None };
         let ordinality = with_ordinality.then(|| self.new_slot(Source::Input));
         let (mut columns, mut values) = (Vec::new(), Vec::new());
-        let node = if let Some(source) = record_source(&function) {
+        let node = if let (Some(source), Some(args)) = (record_source(&function), &mut args) {
             refuse([(with_ordinality, "WITH ORDINALITY after a column definition list")])?;
             let node;
-            (node, columns) = self.json_records(source, args, alias)?;
+            (node, columns) = self.json_records(source, std::mem::take(args), alias)?;
             node
-        } else if function_kind(&function) == Some(FunctionKind::Set) {
+        } else if let Some(args) =
+            args.take_if(|_| function_kind(&function) == Some(FunctionKind::Set))
+        {
             // `unnest(a, b)` is `unnest(a)` beside `unnest(b)`.
             let is_zip = function == "unnest" && args.len() > 1;
             let lists =
@@ -279,7 +217,11 @@ impl Binder<'_, '_> {
             }
             Node::single().then(Operator::Expand { calls, ordinality })
         } else {
-            columns.push(plain(&own_name, self.scalar(&function, args)?));
+            let value = match args {
+                Some(args) => self.scalar(&function, args)?,
+                None => self.expr(written)?,
+            };
+            columns.push(plain(&own_name, value));
             values.extend(ordinality.map(|slot| (slot, Expr::constant(1, Type::Int8))));
             Node::single()
         };

@@ -1,16 +1,14 @@
 //! INSERT, with ON CONFLICT.
 
 use baton_catalog::{Identity, IndexState, Privileges, Relation, Table};
-use baton_values::{Result, SqlError, Text, sql_error};
-use sqlparser::ast::{self, ConflictTarget, InsertOverriding, OnConflictAction};
+use baton_syntax::ast::{self, Arbiter, Overriding};
+use baton_values::{Result, Text, sql_error};
 
-use super::change::{only_default, target_column};
+use super::change::{only_default, whole_column};
 use super::from::table_item;
-use super::query::Tail;
 use super::scope::Source;
 use super::select::expand;
-use super::{Binder, Bound, Place, name, qualified_name, refuse};
-use crate::parse::{self, EXPRESSION_QUOTE};
+use super::{Binder, Bound, Place};
 use crate::plan::{
     ConflictUpdate, Expr, IndexExprs, Insert, Node, OnConflict, Operator, Rules, TableSlots,
 };
@@ -21,7 +19,7 @@ struct Columns<'t> {
     table: &'t Table,
     positions: Vec<usize>,
     are_listed: bool,
-    overriding: Option<&'t InsertOverriding>,
+    overriding: Option<Overriding>,
 }
 
 impl Columns<'_> {
@@ -44,61 +42,17 @@ impl Columns<'_> {
 
 impl Binder<'_, '_> {
     pub(super) fn insert(&mut self, insert: &ast::Insert) -> Result<Bound> {
-        let ast::Insert {
-            insert_token: _,
-            optimizer_hints: _,
-            or,
-            ignore,
-            into,
-            table,
-            table_alias,
-            columns,
-            by_name,
-            overwrite,
-            source,
-            assignments,
-            partitioned,
-            after_columns,
-            overriding,
-            has_table_keyword,
-            on,
-            returning,
-            output,
-            replace_into,
-            priority,
-            insert_alias,
-            settings,
-            format_clause,
-            multi_table_insert_type,
-            multi_table_into_clauses: _,
-            multi_table_when_clauses: _,
-            multi_table_else_clause: _,
-        } = insert;
-        refuse([
-            (or.is_some() || *ignore || *replace_into, "INSERT OR, INSERT IGNORE or REPLACE"),
-            (*by_name, "BY NAME"),
-            (*overwrite, "INSERT OVERWRITE"),
-            (!assignments.is_empty(), "INSERT with SET"),
-            (partitioned.is_some() || !after_columns.is_empty(), "PARTITION"),
-            (output.is_some(), "OUTPUT"),
-            (priority.is_some(), "a priority"),
-            (insert_alias.is_some(), "an alias for the inserted row"),
-            (settings.is_some(), "SETTINGS"),
-            (format_clause.is_some(), "FORMAT"),
-            (multi_table_insert_type.is_some(), "INSERT into several tables"),
-        ])?;
-        let (ast::TableObject::TableName(table), true, false) = (table, into, has_table_keyword)
-        else {
-            return Err(sql_error!(SYNTAX_ERROR, "INSERT takes INTO and a table's name"));
-        };
+        let ast::Insert { table, alias, columns, overriding, source, on_conflict, returning } =
+            insert;
         let table = self.target_table(table, Privileges::INSERT)?;
         let mut positions = Vec::new();
         for column in columns {
-            let at = target_column(&table, column)?;
+            let at = whole_column(&table, column)?;
             if positions.contains(&at) {
                 return Err(sql_error!(
                     DUPLICATE_COLUMN,
-                    "column \"{column}\" specified more than once"
+                    "column \"{}\" specified more than once",
+                    column.column
                 ));
             }
             positions.push(at);
@@ -107,9 +61,8 @@ impl Binder<'_, '_> {
         if !are_listed {
             positions = table.live_columns().map(|(at, _)| at).collect();
         }
-        let columns =
-            Columns { table: &table, positions, are_listed, overriding: overriding.as_ref() };
-        let (node, given) = self.source(source.as_deref(), &columns)?;
+        let columns = Columns { table: &table, positions, are_listed, overriding: *overriding };
+        let (node, given) = self.source(source.as_ref(), &columns)?;
         let mut values = vec![None; table.columns.len()];
         columns.positions.iter().zip(given).for_each(|(at, value)| values[*at] = Some(value));
         let values = (0..)
@@ -118,13 +71,14 @@ impl Binder<'_, '_> {
         let values = values.collect::<Result<_>>()?;
 
         let rules = self.rules(&table)?;
-        let alias = table_alias.as_ref().map(|alias| name(&alias.alias));
-        let on_conflict =
-            on.as_ref().map(|on| self.on_conflict(on, &rules, alias.clone())).transpose()?;
+        let on_conflict = on_conflict
+            .as_ref()
+            .map(|on| self.on_conflict(on, &rules, alias.clone()))
+            .transpose()?;
         let mut columns = Vec::new();
-        if returning.is_some() {
-            self.add_item(table_item(&rules.row, alias))?;
-            columns = self.returning(returning.as_deref())?;
+        if !returning.is_empty() {
+            self.add_item(table_item(&rules.row, alias.clone()))?;
+            columns = self.returning(returning)?;
             self.require_select(&[&rules.row])?;
         }
         let insert = Insert { rules, values, on_conflict, may_batch: false };
@@ -138,12 +92,8 @@ impl Binder<'_, '_> {
         columns: &Columns,
     ) -> Result<(Node, Vec<Expr>)> {
         let Some(query) = query else { return Ok((Node::single(), Vec::new())) };
-        let values = match &*query.body {
-            ast::SetExpr::Values(values)
-                if query.with.is_none() && Tail::default().and(query)?.is_empty() =>
-            {
-                values
-            }
+        let values = match &query.body {
+            ast::Body::Values(values) if query.with.is_none() && query.tail.is_empty() => values,
             _ => {
                 let Bound { node, columns: mut outputs } = self.query(query)?;
                 let node = self.compute_volatile(node, &mut outputs);
@@ -152,7 +102,7 @@ impl Binder<'_, '_> {
             }
         };
         // A single row is a select list, which may have set-returning functions.
-        let place = if values.rows.len() == 1 { Place::SingleRow } else { Place::Clause("VALUES") };
+        let place = if values.len() == 1 { Place::SingleRow } else { Place::Clause("VALUES") };
         let rows = self.value_rows(values, place, Self::value_or_default)?;
         let rows = rows.into_iter().map(|row| self.given_row(row, columns));
         let mut rows = rows.collect::<Result<Vec<_>>>()?;
@@ -175,7 +125,7 @@ impl Binder<'_, '_> {
                 _ if !is_given => Ok(value),
                 _ if column.is_generated() => Err(only_default(column)),
                 (Some(Identity::Always), None) => Err(only_default(column)),
-                (Some(_), Some(InsertOverriding::User)) => self.default_value(columns.table, at),
+                (Some(_), Some(Overriding::User)) => self.default_value(columns.table, at),
                 _ => Ok(value),
             }
         };
@@ -184,31 +134,27 @@ impl Binder<'_, '_> {
 
     fn on_conflict(
         &mut self,
-        on: &ast::OnInsert,
+        ast::OnConflict { arbiter, assignments, condition }: &ast::OnConflict,
         rules: &Rules,
         alias: Option<Text>,
     ) -> Result<OnConflict> {
-        let ast::OnInsert::OnConflict(ast::OnConflict { conflict_target, action }) = on else {
-            return Err(SqlError::unsupported("ON DUPLICATE KEY"));
-        };
         let table = &rules.row.table;
         let existing = self.table_slots(table);
         self.add_item(table_item(&existing, alias))?;
         let mut unique = (0..table.indexes.len()).filter(|at| table.indexes[*at].is_unique());
-        let arbiters = match (conflict_target, action) {
-            (None, OnConflictAction::DoNothing) => unique.collect(),
-            (None, OnConflictAction::DoUpdate(_)) => {
+        let arbiters = match arbiter {
+            None if assignments.is_empty() => unique.collect(),
+            None => {
                 return Err(sql_error!(
                     SYNTAX_ERROR,
                     "ON CONFLICT DO UPDATE requires inference specification or constraint name"
                 ));
             }
-            (Some(ConflictTarget::OnConstraint(constraint)), _) => {
+            Some(Arbiter::Constraint(name)) => {
                 // Whether there is a conflict tells of the values in the constraint's columns.
                 self.require(Privileges::SELECT, &Relation::Table(table.clone()))?;
-                let name = qualified_name(constraint)?.1;
                 let is_named = |at: &usize| {
-                    table.indexes[*at].is_constraint() && table.indexes[*at].name == *name
+                    table.indexes[*at].is_constraint() && table.indexes[*at].name == **name
                 };
                 let table = &table.name;
                 vec![unique.find(is_named).ok_or_else(|| {
@@ -218,16 +164,16 @@ impl Binder<'_, '_> {
                     )
                 })?]
             }
-            (Some(ConflictTarget::Columns { columns, predicate }), _) => {
-                self.infer_arbiters(&existing, columns, predicate.as_ref())?
+            Some(Arbiter::Index { keys, predicate }) => {
+                self.infer_arbiters(&existing, keys, predicate.as_ref())?
             }
         };
         let mut update = None;
-        if let OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action {
+        if !assignments.is_empty() {
             self.require(Privileges::UPDATE, &Relation::Table(table.clone()))?;
             self.add_item(table_item(&rules.row, Some("excluded".into())))?;
             let assignments = self.assignments(table, assignments)?;
-            let conditions = self.conditions(selection.as_ref(), Place::Clause("WHERE"))?;
+            let conditions = self.conditions(condition.as_ref(), Place::Clause("WHERE"))?;
             update = Some(ConflictUpdate { existing: existing.clone(), conditions, assignments });
         }
         self.require_select(&[&existing, &rules.row])?;
@@ -239,19 +185,12 @@ impl Binder<'_, '_> {
     fn infer_arbiters(
         &mut self,
         row: &TableSlots,
-        items: &[ast::Ident],
+        keys: &[ast::Expr],
         predicate: Option<&ast::Expr>,
     ) -> Result<Vec<usize>> {
         let mut computed = self.computed_indexes(row)?;
         let place = Place::Schema("index expressions");
-        let mut keys = Vec::new();
-        for item in items {
-            let key = match item.quote_style {
-                Some(EXPRESSION_QUOTE) => parse::expression(&item.value)?,
-                _ => ast::Expr::Identifier(item.clone()),
-            };
-            keys.push(self.in_place(place, |binder| binder.expr(&key))?);
-        }
+        let mut keys = self.in_place(place, |binder| binder.exprs(keys))?;
         let mut given = self.conditions(predicate, place)?;
         let in_indexes = computed.iter_mut().flat_map(IndexExprs::exprs);
         for expr in in_indexes.chain(&mut keys).chain(&mut given) {

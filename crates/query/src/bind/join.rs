@@ -1,11 +1,11 @@
 //! Lists of FROM items, and joins.
 
-use baton_values::{Result, SqlError, Text, Type, sql_error};
-use sqlparser::ast::{self, JoinConstraint, JoinOperator};
+use baton_syntax::ast::{self, JoinCondition};
+use baton_values::{Result, Text, Type, sql_error};
 
 use super::from::rename;
 use super::scope::{Item, Source, column_among};
-use super::{Binder, Output, Place, name, qualified_name, refuse};
+use super::{Binder, Output, Place};
 use crate::plan::{Expr, JoinKind, Node, Op};
 
 /// Which inputs keep their rows that match nothing.
@@ -20,12 +20,12 @@ impl Binder<'_, '_> {
     pub(super) fn from(
         &mut self,
         mut first: Option<Node>,
-        items: &[ast::TableWithJoins],
+        items: &[ast::FromItem],
     ) -> Result<Node> {
         let depth = self.depth;
         for item in items {
             self.deepen(1)?;
-            let right = self.joins(item)?;
+            let right = self.factor(item)?;
             first = Some(match first {
                 Some(left) => left.join(JoinKind::Inner, right, Vec::new()),
                 None => right,
@@ -35,49 +35,36 @@ impl Binder<'_, '_> {
         Ok(first.unwrap_or_else(Node::single))
     }
 
-    /// A join in parentheses, whose alias hides the names within.
-    pub(super) fn nested_join(
+    /// A chain of joins, whose alias hides the names within.
+    pub(super) fn joined(
         &mut self,
-        joins: &ast::TableWithJoins,
-        alias: Option<&ast::TableAlias>,
+        left: &ast::FromItem,
+        joins: &[ast::Join],
+        alias: Option<&ast::Alias>,
     ) -> Result<Node> {
         let (first_item, first_slot) = (self.level().items.len(), self.slots.len());
-        let node = self.joins(joins)?;
+        let node = self.joins(left, joins)?;
         if let Some(alias) = alias {
             let mut columns = self.seeing_from(first_item, |binder| binder.all_columns());
             rename(&mut columns, Some(alias))?;
             self.level().items.truncate(first_item);
             let slots = first_slot..self.slots.len();
-            self.add_item(Item { slots, ..Item::new(Some(name(&alias.name)), columns) })?;
+            self.add_item(Item { slots, ..Item::new(Some(alias.name.clone()), columns) })?;
         }
         Ok(node)
     }
 
-    fn joins(&mut self, item: &ast::TableWithJoins) -> Result<Node> {
-        let ast::TableWithJoins { relation, joins } = item;
-        let first = self.level().items.len();
-        let mut left = self.factor(relation)?;
-        for ast::Join { relation, global, join_operator } in joins {
-            use JoinOperator::*;
-            refuse([(*global, "GLOBAL JOIN")])?;
+    fn joins(&mut self, left: &ast::FromItem, joins: &[ast::Join]) -> Result<Node> {
+        use ast::JoinKind::{Full, Left, Right};
+        let (first, mut left) = (self.level().items.len(), self.factor(left)?);
+        for ast::Join { kind, right, condition } in joins {
             self.deepen(2)?;
-            let (constraint, kept) = match join_operator {
-                Join(on) | Inner(on) | CrossJoin(on) => (on, Kept { left: false, right: false }),
-                Left(on) | LeftOuter(on) => (on, Kept { left: true, right: false }),
-                Right(on) | RightOuter(on) => (on, Kept { left: false, right: true }),
-                FullOuter(on) => (on, Kept { left: true, right: true }),
-                _ => return Err(SqlError::unsupported("this kind of join")),
-            };
-            if matches!(join_operator, CrossJoin(_)) != (*constraint == JoinConstraint::None) {
-                return Err(sql_error!(
-                    SYNTAX_ERROR,
-                    "every join but CROSS JOIN needs ON or USING"
-                ));
-            }
+            let kept =
+                Kept { left: matches!(kind, Left | Full), right: matches!(kind, Right | Full) };
             let middle = self.level().items.len();
-            let mut right = self.factor(relation)?;
+            let mut right = self.factor(right)?;
             let end = self.level().items.len();
-            let conditions = self.join_conditions(constraint, kept, first, middle)?;
+            let conditions = self.join_conditions(condition, kept, first, middle)?;
             if kept.right {
                 let mut is_lateral = false;
                 right.each_expr(&mut |expr| is_lateral |= left.feeds(expr));
@@ -114,32 +101,29 @@ impl Binder<'_, '_> {
     /// The left input's items start at `first`, and the right's at `middle`.
     fn join_conditions(
         &mut self,
-        constraint: &JoinConstraint,
+        condition: &JoinCondition,
         kept: Kept,
         first: usize,
         middle: usize,
     ) -> Result<Vec<Expr>> {
-        let (written, alias) = match constraint {
-            JoinConstraint::None => return Ok(Vec::new()),
-            JoinConstraint::On(on) => {
+        let (written, alias) = match condition {
+            JoinCondition::Cross => return Ok(Vec::new()),
+            JoinCondition::On(on) => {
                 let place = Place::Clause("JOIN/ON");
                 return self.seeing_from(first, |binder| binder.conditions(Some(on), place));
             }
-            JoinConstraint::Natural => {
+            JoinCondition::Natural => {
                 self.note_unwritten_columns();
                 (None, None)
             }
-            JoinConstraint::Using(names) => (Some(names), None),
-            JoinConstraint::UsingAlias(names, alias) => (Some(names), Some(name(alias))),
+            JoinCondition::Using { columns, alias } => (Some(columns), alias.clone()),
         };
         let mut left = self.seeing_from(first, |binder| binder.all_columns());
         let right =
             left.split_off(left.len() - self.seeing_from(middle, |b| b.all_columns()).len());
         let mut sides = [Item::new(None, left), Item::new(None, right)];
         let names: Vec<Text> = match written {
-            Some(names) => {
-                names.iter().map(|name| Ok(qualified_name(name)?.1)).collect::<Result<_>>()?
-            }
+            Some(names) => names.clone(),
             None => {
                 let left = sides[0].columns.iter().map(|column| column.name.clone());
                 left.filter(|name| sides[1].columns.iter().any(|c| c.name == *name)).collect()

@@ -1,10 +1,10 @@
 //! `json_to_record` and its kin, whose columns are defined where they are called.
 
+use baton_syntax::ast;
 use baton_values::{RECORD_FIELD, Result, Type, sql_error};
-use sqlparser::ast;
 
 use super::scope::Source;
-use super::{Binder, Output, name};
+use super::{Binder, Output};
 use crate::plan::{Expr, Node, Operator};
 
 /// The type of such a function's argument, and whether that is an array of objects.
@@ -23,7 +23,7 @@ impl Binder<'_, '_> {
         &mut self,
         (ty, is_set): (Type, bool),
         args: Vec<Expr>,
-        alias: Option<&ast::TableAlias>,
+        alias: Option<&ast::Alias>,
     ) -> Result<(Node, Vec<Output>)> {
         let json = match <[Expr; 1]>::try_from(args) {
             Ok([json]) if json.ty == ty || json.ty == Type::Unknown => self.coerce(json, ty)?,
@@ -37,11 +37,10 @@ impl Binder<'_, '_> {
             Node::single().extend(vec![(slot, json)])
         };
         let undefined = || sql_error!(SYNTAX_ERROR, "a column definition list is required");
-        let definitions = alias.map(|alias| &alias.columns).filter(|list| !list.is_empty());
+        let alias = alias.filter(|alias| !alias.types.is_empty()).ok_or_else(undefined)?;
         let mut columns = Vec::new();
-        for definition in definitions.ok_or_else(undefined)? {
-            let target = self.written_type(definition.data_type.as_ref().ok_or_else(undefined)?)?;
-            let name = name(&definition.name);
+        for (name, written) in alias.columns.iter().cloned().zip(&alias.types) {
+            let target = self.written_type(written)?;
             let key = Expr::constant(name.clone(), Type::Text);
             let field =
                 self.scalar(RECORD_FIELD, vec![Expr::slot(slot, ty), key, Expr::null(target.0)])?;

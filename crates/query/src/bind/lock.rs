@@ -3,12 +3,11 @@
 use std::ops::Range;
 
 use baton_catalog::{Privileges, Relation};
+use baton_syntax::ast;
 use baton_transactions::{RowLock, Wait};
-use baton_values::{Result, SqlError, sql_error};
-use sqlparser::ast::{self, LockType, NonBlock};
+use baton_values::{Result, SqlError, Text, sql_error};
 
 use super::Binder;
-use crate::parse::{WEAKER_LOCK, name_parts};
 use crate::plan::{CombineKind, JoinKind, LockTarget, Node, Operator};
 
 /// A clause, which applies to the tables whose slots are in `slots`.
@@ -19,54 +18,30 @@ struct Clause {
 }
 
 impl Binder<'_, '_> {
-    pub(super) fn lock_rows(&mut self, node: Node, written: &[&ast::LockClause]) -> Result<Node> {
+    pub(super) fn lock_rows(&mut self, node: Node, written: &[ast::Lock]) -> Result<Node> {
         if written.is_empty() {
             return Ok(node);
         }
-        let clauses = written.iter().map(|clause| self.lock_clause(clause));
-        let clauses = clauses.collect::<Result<Vec<_>>>()?;
+        let mut clauses = Vec::new();
+        for &ast::Lock { mode: lock, ref of, wait } in written {
+            if of.is_empty() {
+                clauses.push(Clause { slots: 0..usize::MAX, lock, wait });
+            }
+            for name in of {
+                clauses.push(Clause { slots: self.locked_slots(name)?, lock, wait });
+            }
+        }
         self.lock_above(node, &clauses, false)
     }
 
-    fn lock_clause(&mut self, clause: &ast::LockClause) -> Result<Clause> {
-        let ast::LockClause { lock_type, of, nonblock } = clause;
-        let names = of.as_ref().map(name_parts).transpose()?.unwrap_or_default();
-        let (weaker, names) = match names.split_first() {
-            Some((first, rest)) if first == WEAKER_LOCK => (true, rest),
-            _ => (false, &names[..]),
-        };
-        let slots = match names {
-            [] => 0..usize::MAX,
-            [name] => {
-                let mut items = self.level().items.iter();
-                let item =
-                    items.find(|item| item.name.as_deref() == Some(name)).ok_or_else(|| {
-                        sql_error!(
-                            UNDEFINED_TABLE,
-                            "relation \"{name}\" in FOR UPDATE clause not found in FROM clause"
-                        )
-                    })?;
-                item.slots.clone()
-            }
-            _ => {
-                return Err(sql_error!(
-                    SYNTAX_ERROR,
-                    "FOR UPDATE must specify unqualified relation names"
-                ));
-            }
-        };
-        let lock = match (lock_type, weaker) {
-            (LockType::Update, false) => RowLock::Update,
-            (LockType::Update, true) => RowLock::NoKeyUpdate,
-            (LockType::Share, false) => RowLock::Share,
-            (LockType::Share, true) => RowLock::KeyShare,
-        };
-        let wait = match nonblock {
-            None => Wait::Block,
-            Some(NonBlock::Nowait) => Wait::NoWait,
-            Some(NonBlock::SkipLocked) => Wait::SkipLocked,
-        };
-        Ok(Clause { slots, lock, wait })
+    fn locked_slots(&mut self, name: &Text) -> Result<Range<usize>> {
+        let item = self.level().items.iter().find(|item| item.name.as_ref() == Some(name));
+        item.map(|item| item.slots.clone()).ok_or_else(|| {
+            sql_error!(
+                UNDEFINED_TABLE,
+                "relation \"{name}\" in FOR UPDATE clause not found in FROM clause"
+            )
+        })
     }
 
     fn lock_above(&self, mut node: Node, clauses: &[Clause], nullable: bool) -> Result<Node> {

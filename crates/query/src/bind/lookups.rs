@@ -1,13 +1,13 @@
 //! Lets the synchronous binder use the catalog, whose look-ups may wait for a lock or a block.
 
 use baton_catalog::{Privileges, Relation};
+use baton_syntax::Name;
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Oid, Result, Text, sql_error};
+use baton_values::{Oid, Result, sql_error};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use sqlparser::ast;
 
-use super::{Binder, qualified_name};
+use super::Binder;
 use crate::Environment;
 
 #[derive(Clone, PartialEq)]
@@ -18,8 +18,7 @@ struct Question {
 
 #[derive(Clone, PartialEq)]
 enum Sought {
-    /// With its schema, if that is given.
-    Name(Option<Text>, Text),
+    Name(Name),
     Oid(Oid),
 }
 
@@ -46,8 +45,9 @@ impl<'e> Lookups<'e> {
     /// For a statement that runs with the rights of the owner of `relation`, and calls it `name`.
     /// The caller has locked it.
     pub fn as_owner(env: &'e dyn Environment, name: &str, relation: Relation) -> Self {
-        let answer =
-            |lock| (Question { about: Sought::Name(None, name.into()), lock }, relation.clone());
+        let answer = |lock| {
+            (Question { about: Sought::Name(Name::unqualified(name)), lock }, relation.clone())
+        };
         let answers = [TableLock::RowShare, TableLock::RowExclusive].map(answer).into();
         Self { role: relation.owner, answers, ..Self::new(env) }
     }
@@ -59,7 +59,7 @@ impl<'e> Lookups<'e> {
         let (access, Question { about, lock }) = (self.env.access(), question.clone());
         let find = async move {
             match about {
-                Sought::Name(schema, name) => access.relation(schema.as_deref(), &name, lock).await,
+                Sought::Name(name) => access.relation(name.qualifier(), &name.name, lock).await,
                 Sought::Oid(oid) => access.by_oid(oid, lock, Wait::Block).await?.ok_or_else(|| {
                     sql_error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist")
                 }),
@@ -88,17 +88,16 @@ pub(crate) async fn run<'e, T>(
 }
 
 impl Binder<'_, '_> {
-    /// Finds and locks a relation, on which the statement needs `privileges`.
+    /// Finds and locks a relation, on which the statement needs `privileges`. In stored text, it is
+    /// the one that was `recorded` for the name.
     pub(super) fn relation(
         &mut self,
-        object: &ast::ObjectName,
+        name: &Name,
+        recorded: Option<Oid>,
         lock: TableLock,
         privileges: Privileges,
     ) -> Result<Relation> {
-        let about = match self.recorded_relation(object) {
-            Some(source) => Sought::Oid(source.oid),
-            None => qualified_name(object).map(|(schema, name)| Sought::Name(schema, name))?,
-        };
+        let about = recorded.map_or_else(|| Sought::Name(name.clone()), Sought::Oid);
         let relation = self.lookups.ask(Question { about, lock })?;
         self.require(privileges, &relation)?;
         if !self.is_in_stored_text() && !self.relations.iter().any(|seen| seen.oid == relation.oid)

@@ -1,9 +1,7 @@
-//! Turns sqlparser's tree into a plan: resolves names, infers types and checks SQL's rules.
+//! Turns a syntax tree into a plan: resolves names, infers types and checks SQL's rules.
 //!
-//! sqlparser accepts many dialects, so every struct of its tree is taken apart without `..`: a
-//! clause is either implemented or refused, and a new one breaks the build. The binder is
-//! synchronous. When a look-up in the catalog has to wait, binding stops, and starts again once
-//! the answer is in.
+//! The binder is synchronous. When a look-up in the catalog has to wait, binding stops, and starts
+//! again once the answer is in.
 
 mod aggregate;
 mod call;
@@ -30,9 +28,9 @@ mod window;
 mod with;
 
 use baton_catalog::Relation;
+use baton_syntax::ast;
 use baton_transactions::TableLock;
 use baton_values::{NO_TYPMOD, Oid, Result, SqlError, Text, Type, sql_error};
-use sqlparser::ast;
 
 pub use literal::resolve_type;
 pub(crate) use lookups::{Lookups, run};
@@ -112,14 +110,11 @@ impl<'a, 'e> Binder<'a, 'e> {
 
     pub fn statement(
         &mut self,
-        statement: &ast::Statement,
+        statement: &ast::Query,
         parameters: &[Option<Type>],
     ) -> Result<Statement> {
         self.parameters = Some(parameters.iter().map(|ty| ty.unwrap_or(Type::Unknown)).collect());
-        let mut bound = match statement {
-            ast::Statement::Query(query) => self.top_query(query)?,
-            other => self.change(other)?,
-        };
+        let mut bound = self.top_query(statement)?;
         self.resolve_unknowns(&mut bound)?;
         let parameters = self.parameters.take().unwrap_or_default();
         if let Some(at) = parameters.iter().position(|ty| *ty == Type::Unknown) {
@@ -152,16 +147,6 @@ impl<'a, 'e> Binder<'a, 'e> {
         Ok(Statement { plan, command, parameters, columns, relations })
     }
 
-    fn change(&mut self, statement: &ast::Statement) -> Result<Bound> {
-        match statement {
-            ast::Statement::Insert(insert) => self.in_level(|binder| binder.insert(insert)),
-            ast::Statement::Update(update) => self.in_level(|binder| binder.update(update)),
-            ast::Statement::Delete(delete) => self.in_level(|binder| binder.delete(delete)),
-            ast::Statement::Merge(_) => Err(SqlError::unsupported("MERGE")),
-            _ => Err(sql_error!(SYNTAX_ERROR, "expected SELECT, INSERT, UPDATE or DELETE")),
-        }
-    }
-
     /// Counts a level of nesting, and gives it more stack if need be.
     fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.deepen(1)?;
@@ -173,7 +158,7 @@ impl<'a, 'e> Binder<'a, 'e> {
     fn deepen(&mut self, levels: usize) -> Result<()> {
         self.depth += levels;
         if self.depth > MAX_DEPTH || self.slots.len() > MAX_SLOTS {
-            return Err(crate::parse::too_deep());
+            return Err(baton_syntax::too_deep());
         }
         Ok(())
     }
@@ -195,22 +180,12 @@ fn check_all_typed(plan: &mut Plan) -> Result<()> {
     Ok(())
 }
 
-fn command(statement: &ast::Statement) -> Command {
-    match statement {
-        ast::Statement::Insert(_) => Command::Insert,
-        ast::Statement::Update(_) => Command::Update,
-        ast::Statement::Delete(_) => Command::Delete,
-        ast::Statement::Query(query) => as_change(&query.body).map_or(Command::Select, command),
+fn command(statement: &ast::Query) -> Command {
+    match &statement.body {
+        ast::Body::Insert(_) => Command::Insert,
+        ast::Body::Change(change) if change.assignments.is_some() => Command::Update,
+        ast::Body::Change(_) => Command::Delete,
         _ => Command::Select,
-    }
-}
-
-/// The statement after a WITH, if it changes a table.
-fn as_change(body: &ast::SetExpr) -> Option<&ast::Statement> {
-    use ast::SetExpr::{Delete, Insert, Merge, Update};
-    match body {
-        Insert(change) | Update(change) | Delete(change) | Merge(change) => Some(change),
-        _ => None,
     }
 }
 
@@ -219,21 +194,5 @@ fn refuse<const N: usize>(clauses: [(bool, &str); N]) -> Result<()> {
     match clauses.iter().find(|(present, _)| *present) {
         Some((_, clause)) => Err(SqlError::unsupported(clause)),
         None => Ok(()),
-    }
-}
-
-fn name(ident: &ast::Ident) -> Text {
-    let is_folded = ident.value.len() < 32 && !ident.value.bytes().any(|b| b.is_ascii_uppercase());
-    if is_folded { ident.value.as_str().into() } else { crate::parse::name(ident).into() }
-}
-
-/// A name with its schema, if it has one.
-fn qualified_name(object: &ast::ObjectName) -> Result<(Option<Text>, Text)> {
-    use ast::ObjectNamePart::Identifier;
-    match &object.0[..] {
-        [Identifier(own)] => Ok((None, name(own))),
-        [Identifier(schema), Identifier(own)] => Ok((Some(name(schema)), name(own))),
-        [_, _, _] => Err(SqlError::unsupported(format!("the database's name in {object}"))),
-        _ => Err(sql_error!(SYNTAX_ERROR, "improper qualified name: {object}")),
     }
 }

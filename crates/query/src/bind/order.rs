@@ -1,13 +1,11 @@
 //! The last steps of a query: DISTINCT, ORDER BY, row locks and LIMIT.
 
-use baton_values::{Result, SortOrder, SqlError, Type, sql_error};
-use sqlparser::ast;
+use baton_syntax::ast::{self, Literal, Tail};
+use baton_values::{Result, SortOrder, Type, sql_error};
 
-use super::expr::signed_number;
-use super::query::Tail;
 use super::scope::Source;
 use super::select::expand;
-use super::{Binder, Bound, Output, Place, name, refuse};
+use super::{Binder, Bound, Output, Place};
 use crate::plan::{Expr, Kind, Limit, Node, Operator, SetCall, Slot, SortKey};
 
 /// A query's columns, followed by whatever else it sorts by.
@@ -32,20 +30,8 @@ pub(super) enum Distinct {
     On(Vec<usize>),
 }
 
-fn sort_order(item: &ast::OrderByExpr) -> Result<SortOrder> {
-    let ast::OrderByExpr { expr: _, options: ast::OrderByOptions { sort, nulls_first }, with_fill } =
-        item;
-    refuse([(with_fill.is_some(), "WITH FILL")])?;
-    let descending = match sort {
-        None | Some(ast::OrderBySort::Asc) => false,
-        Some(ast::OrderBySort::Desc) => true,
-        Some(ast::OrderBySort::Using(operator)) => match operator.to_string().as_str() {
-            "<" => false,
-            ">" => true,
-            other => return Err(SqlError::unsupported(format!("ORDER BY USING {other}"))),
-        },
-    };
-    Ok(SortOrder { descending, nulls_first: nulls_first.unwrap_or(descending) })
+fn sort_order(&ast::SortItem { expr: _, descending, nulls_first }: &ast::SortItem) -> SortOrder {
+    SortOrder { descending, nulls_first: nulls_first.unwrap_or(descending) }
 }
 
 fn reads_set(expr: &Expr, sets: &[(Slot, SetCall)]) -> bool {
@@ -53,31 +39,27 @@ fn reads_set(expr: &Expr, sets: &[(Slot, SetCall)]) -> bool {
 }
 
 impl Binder<'_, '_> {
-    pub(super) fn sort_key(&mut self, expr: Expr, item: &ast::OrderByExpr) -> Result<SortKey> {
+    pub(super) fn sort_key(&mut self, expr: Expr, item: &ast::SortItem) -> Result<SortKey> {
         expr.ty.require_meaningful_order()?;
-        Ok(SortKey { expr: self.comparable(expr)?, order: sort_order(item)? })
+        Ok(SortKey { expr: self.comparable(expr)?, order: sort_order(item) })
     }
 
     /// The column that an item of `clause` stands for by its name, its number or its very text.
     fn named_target(
         &mut self,
-        mut item: &ast::Expr,
+        item: &ast::Expr,
         targets: &mut Targets,
         clause: &str,
     ) -> Result<Option<usize>> {
-        while let ast::Expr::Nested(inner) = item {
-            item = inner;
-        }
-        let columns = &targets.outputs[..targets.width];
-        let found = match (item, signed_number(item).map(|digits| digits.parse::<i32>())) {
-            (ast::Expr::Identifier(ident), _) => {
-                let name = name(ident);
-                self.note_bare_name(&name);
-                let input = self.unqualified_column(self.levels.len() - 1, &name);
+        let (item, columns) = (item.unnested(), &targets.outputs[..targets.width]);
+        let found = match item {
+            ast::Expr::Column(parts) if let [ast::Ident { name, span: _ }] = &parts[..] => {
+                self.note_bare_name(name);
+                let input = self.unqualified_column(self.levels.len() - 1, name);
                 if clause == "GROUP BY" && input?.is_some() {
                     return Ok(None);
                 }
-                let mut named = (0..columns.len()).filter(|at| columns[*at].name == name);
+                let mut named = (0..columns.len()).filter(|at| columns[*at].name == *name);
                 let first = named.next();
                 if first
                     .is_some_and(|first| named.any(|at| columns[at].expr != columns[first].expr))
@@ -86,19 +68,19 @@ impl Binder<'_, '_> {
                 }
                 first
             }
-            (_, Some(Ok(number))) if (1..=columns.len() as i32).contains(&number) => {
+            ast::Expr::Literal(Literal::Number(digits))
+                if let Ok(number) = digits.parse::<i32>() =>
+            {
+                if !(1..=columns.len() as i32).contains(&number) {
+                    return Err(sql_error!(
+                        INVALID_COLUMN_REFERENCE,
+                        "{clause} position {number} is not in select list"
+                    ));
+                }
                 Some(number as usize - 1)
             }
-            (_, Some(Ok(number))) => {
-                return Err(sql_error!(
-                    INVALID_COLUMN_REFERENCE,
-                    "{clause} position {number} is not in select list"
-                ));
-            }
-            (ast::Expr::Value(value), _) if matches!(value.value, ast::Value::Placeholder(_)) => {
-                None
-            }
-            (ast::Expr::Value(_), _) | (_, Some(Err(_))) => {
+            ast::Expr::Parameter(_) => None,
+            ast::Expr::Literal(_) => {
                 return Err(sql_error!(SYNTAX_ERROR, "non-integer constant in {clause}"));
             }
             // Stored text keeps a meaning for each literal, so each must be bound.
@@ -150,11 +132,11 @@ impl Binder<'_, '_> {
 
     pub(super) fn order_by(
         &mut self,
-        items: &[ast::OrderByExpr],
+        items: &[ast::SortItem],
         targets: &mut Targets,
     ) -> Result<Order> {
-        let key = |item: &ast::OrderByExpr| {
-            Ok((self.key_target(&item.expr, targets, "ORDER BY")?, sort_order(item)?))
+        let key = |item: &ast::SortItem| {
+            Ok((self.key_target(&item.expr, targets, "ORDER BY")?, sort_order(item)))
         };
         items.iter().map(key).collect()
     }
@@ -167,9 +149,9 @@ impl Binder<'_, '_> {
         order: &mut Order,
     ) -> Result<Option<Distinct>> {
         let items = match distinct {
-            None | Some(ast::Distinct::All) => return Ok(None),
+            None => return Ok(None),
             Some(ast::Distinct::On(items)) => items,
-            Some(ast::Distinct::Distinct) => {
+            Some(ast::Distinct::Rows) => {
                 if order.iter().any(|(at, _)| *at >= targets.width) {
                     return Err(sql_error!(
                         INVALID_COLUMN_REFERENCE,
@@ -283,19 +265,9 @@ impl Binder<'_, '_> {
             let value = self.fixed_value(expr, clause)?;
             self.argument(value, Type::Int8, clause)
         };
-        let offset = tail.offset.map(|offset| number(offset, "OFFSET")).transpose()?;
-        let one = || Ok(Expr::constant(1, Type::Int8));
-        let count =
-            tail.limit.map(|count| count.rows.map_or_else(one, |rows| number(rows, "LIMIT")));
-        let with_ties = tail.limit.is_some_and(|count| count.with_ties);
-        let ties: Vec<_> = order.filter(|_| with_ties).collect();
-        if with_ties && ties.is_empty() {
-            return Err(sql_error!(
-                SYNTAX_ERROR,
-                "WITH TIES cannot be specified without ORDER BY clause"
-            ));
-        }
-        Ok(Some(Limit { count: count.transpose()?, offset, ties }))
+        let offset = tail.offset.as_deref().map(|offset| number(offset, "OFFSET")).transpose()?;
+        let count = tail.limit.as_deref().map(|count| number(count, "LIMIT")).transpose()?;
+        Ok(Some(Limit { count, offset, ties: order.filter(|_| tail.with_ties).collect() }))
     }
 
     /// An expression that is the same for all of this query's rows.

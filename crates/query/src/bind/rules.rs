@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use baton_catalog::{ColumnDefault, Key, StoredSql, Table};
+use baton_syntax::ast;
 use baton_values::{Result, Type, Typmod, Volatility, sql_error};
-use sqlparser::ast;
 
 use super::from::table_item;
 use super::{Binder, Bound, Place};
+use crate::Purpose;
 use crate::plan::{Expr, IndexExprs, Op, Rules, Slot, TableSlots};
-use crate::{Purpose, parse};
 
 /// Makes an expression over `row`'s slots take the row alone as its frame.
 fn rebase(expr: &mut Expr, row: &TableSlots) {
@@ -96,7 +96,7 @@ impl Binder<'_, '_> {
         purpose: Purpose,
     ) -> Result<Expr> {
         self.replaying(sql, |binder| {
-            binder.schema_expr(row, &parse::expression(&sql.text)?, purpose)
+            binder.schema_expr(row, &baton_syntax::expression(&sql.text)?, purpose)
         })
     }
 
@@ -109,12 +109,12 @@ impl Binder<'_, '_> {
         target: Option<(Type, Typmod)>,
     ) -> Result<Expr> {
         self.replaying(sql, |binder| {
-            binder.stand_alone(table, &parse::expression(&sql.text)?, purpose, target)
+            binder.stand_alone(table, &baton_syntax::expression(&sql.text)?, purpose, target)
         })
     }
 
     pub(super) fn stored_query(&mut self, sql: &StoredSql) -> Result<Bound> {
-        self.replaying(sql, |binder| binder.view_query(&*parse::query(&sql.text)?))
+        self.replaying(sql, |binder| binder.view_query(&baton_syntax::query(&sql.text)?))
     }
 
     fn view_query(&mut self, query: &ast::Query) -> Result<Bound> {

@@ -1,14 +1,11 @@
 //! One SELECT, whose clauses apply in this order: FROM, WHERE, GROUP BY, HAVING, window functions,
 //! set-returning functions, and then those in `order`.
 
-use baton_values::{Result, SqlError, Text, sql_error};
-use sqlparser::ast::{self, SelectItem};
+use baton_syntax::ast::{self, Tail};
+use baton_values::{Result, Text, sql_error};
 
-use super::call::special_form_name;
-use super::expr::qualifier;
 use super::order::Targets;
-use super::query::Tail;
-use super::{Binder, Bound, MAX_COLUMNS, Output, Place, name, qualified_name, refuse};
+use super::{Binder, Bound, MAX_COLUMNS, Output, Place, refuse};
 use crate::plan::{AggregateCall, Expr, Node, Operator, SetCall, Slot, Window};
 
 /// The calls that a query's expressions make, which operators below them compute.
@@ -17,58 +14,22 @@ pub(super) struct Calls {
     pub aggregates: Vec<(Slot, AggregateCall)>,
     pub windows: Vec<Window>,
     pub sets: Vec<(Slot, SetCall)>,
-    pub named_windows: Vec<(Text, ast::WindowSpec)>,
+    pub named_windows: Vec<(Text, ast::Window)>,
 }
 
 impl Binder<'_, '_> {
     pub(super) fn select(&mut self, select: &ast::Select, tail: &Tail) -> Result<Bound> {
-        let ast::Select {
-            select_token: _,
-            optimizer_hints: _,
-            distinct,
-            select_modifiers,
-            top,
-            top_before_distinct: _,
-            projection,
-            exclude,
-            into,
-            from,
-            lateral_views,
-            prewhere,
-            selection,
-            connect_by,
-            group_by,
-            cluster_by,
-            distribute_by,
-            sort_by,
-            having,
-            named_window,
-            qualify,
-            window_before_qualify: _,
-            value_table_mode,
-            flavor,
-        } = select;
-        refuse([
-            (select_modifiers.is_some(), "a SELECT modifier"),
-            (top.is_some(), "TOP"),
-            (exclude.is_some(), "EXCLUDE"),
-            (into.is_some(), "SELECT INTO"),
-            (!lateral_views.is_empty(), "LATERAL VIEW"),
-            (prewhere.is_some(), "PREWHERE"),
-            (!connect_by.is_empty(), "CONNECT BY"),
-            (!cluster_by.is_empty(), "CLUSTER BY"),
-            (!distribute_by.is_empty(), "DISTRIBUTE BY"),
-            (!sort_by.is_empty(), "SORT BY"),
-            (qualify.is_some(), "QUALIFY"),
-            (value_table_mode.is_some(), "SELECT AS VALUE"),
-            (*flavor != ast::SelectFlavor::Standard, "FROM before SELECT"),
-        ])?;
+        let ast::Select { distinct, targets, into, from, condition, group_by, having, windows } =
+            select;
+        if into.is_some() {
+            return Err(sql_error!(SYNTAX_ERROR, "SELECT ... INTO is not allowed here"));
+        }
         let node = self.from(None, from)?;
-        self.name_windows(named_window)?;
-        let mut targets = self.targets(projection)?;
-        let mut node = node.filter(self.conditions(selection.as_ref(), Place::Clause("WHERE"))?);
+        self.name_windows(windows)?;
+        let mut targets = self.targets(targets)?;
+        let mut node = node.filter(self.conditions(condition.as_ref(), Place::Clause("WHERE"))?);
         let mut group_conditions = self.conditions(having.as_ref(), Place::Having)?;
-        let mut order = self.order_by(tail.order, &mut targets)?;
+        let mut order = self.order_by(&tail.order, &mut targets)?;
         let keys = self.group_by(group_by, &mut targets)?;
         let distinct = self.distinct(distinct.as_ref(), &mut targets, &mut order)?;
 
@@ -109,50 +70,15 @@ impl Binder<'_, '_> {
     }
 
     /// A select list or a RETURNING list.
-    pub(super) fn targets<'x>(&mut self, items: &'x [SelectItem]) -> Result<Targets<'x>> {
+    pub(super) fn targets<'x>(&mut self, items: &'x [ast::Target]) -> Result<Targets<'x>> {
         let (mut outputs, mut written) = (Vec::with_capacity(items.len()), Vec::new());
-        for item in items {
-            match item {
-                SelectItem::UnnamedExpr(expr) if let Some(columns) = self.starred(expr)? => {
-                    outputs.extend(columns);
-                }
-                SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
-                    let mut output = self.target(expr)?;
-                    if let SelectItem::ExprWithAlias { alias, expr: _ } = item {
-                        output.name = name(alias);
-                    }
-                    written.push((outputs.len(), expr));
-                    outputs.push(output);
-                }
-                SelectItem::Wildcard(options) => {
-                    plain_wildcard(options)?;
-                    if self.level().items.is_empty() {
-                        return Err(sql_error!(
-                            SYNTAX_ERROR,
-                            "SELECT * with no tables specified is not valid"
-                        ));
-                    }
-                    let columns = self.all_columns();
-                    self.note_star(None, options, &columns);
-                    outputs.extend(columns);
-                }
-                SelectItem::QualifiedWildcard(source, options) => {
-                    plain_wildcard(options)?;
-                    outputs.extend(match source {
-                        ast::SelectItemQualifiedWildcardKind::ObjectName(table) => {
-                            let columns = self.item(&qualifier(table)?)?.columns.clone();
-                            self.note_star(Some(table), options, &columns);
-                            columns
-                        }
-                        ast::SelectItemQualifiedWildcardKind::Expr(record) => {
-                            let record = self.taken_apart(record)?;
-                            self.fields(&record)?
-                        }
-                    });
-                }
-                SelectItem::ExprWithAliases { .. } => {
-                    return Err(SqlError::unsupported("several names for one column"));
-                }
+        for ast::Target { expr, alias } in items {
+            if let Some(columns) = self.starred(expr)? {
+                outputs.extend(columns);
+            } else {
+                let output = self.target(expr, alias)?;
+                written.push((outputs.len(), expr));
+                outputs.push(output);
             }
             if outputs.len() > MAX_COLUMNS {
                 return Err(sql_error!(
@@ -165,11 +91,11 @@ impl Binder<'_, '_> {
         Ok(Targets { written, ..Targets::new(outputs) })
     }
 
-    fn target(&mut self, expr: &ast::Expr) -> Result<Output> {
+    fn target(&mut self, expr: &ast::Expr, alias: &Option<Text>) -> Result<Output> {
         let bound = self.expr(expr)?;
-        let name = self.column_name(expr).map_or("?column?".into(), |(name, _)| name);
+        let name = self.target_name(expr, alias);
         let mut columns = self.level().items.iter().flat_map(|item| &item.columns);
-        let is_column = matches!(expr, ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_));
+        let is_column = matches!(expr.unnested(), ast::Expr::Column(_));
         let origin =
             columns.find(|column| is_column && column.expr == bound).and_then(|c| c.origin);
         Ok(Output { name, expr: bound, origin })
@@ -179,72 +105,50 @@ impl Binder<'_, '_> {
     fn column_name(&self, expr: &ast::Expr) -> Option<(Text, bool)> {
         use ast::Expr::*;
         let strong = |name: &str| Some((name.into(), true));
-        let type_name = |data_type| {
-            let ty = self.type_as_recorded(data_type).ok()?.0;
-            let ty = if let baton_values::Type::Array(_) = ty { ty.element()? } else { ty };
-            let written =
-                super::literal::type_name(data_type).and_then(|it| qualified_name(it).ok());
-            let named = self
-                .env
-                .enum_type(ty.oid())
-                .map(|found| written.map_or_else(|| found.name.as_str().into(), |(_, name)| name));
-            Some((named.unwrap_or(ty.name().into()), false))
+        let type_name = |written: &ast::TypeName| {
+            let ty = self.type_as_recorded(written).ok()?.0;
+            let name = match &written.base {
+                ast::BaseType::Named(name, _) => name.name.as_str(),
+                ast::BaseType::Keywords(_) if written.is_array => ty.element()?.name(),
+                ast::BaseType::Keywords(_) => ty.name(),
+            };
+            Some((name.into(), false))
         };
         let or_weak = |inner: Option<&ast::Expr>, weak: Option<(Text, bool)>| {
             inner.and_then(|inner| self.column_name(inner)).filter(|found| found.1).or(weak)
         };
         match expr {
-            Identifier(ident) => Some((name(ident), true)),
-            CompoundIdentifier(parts) => Some((name(parts.last()?), true)),
-            CompoundFieldAccess { root, access_chain } => {
-                let last_field = access_chain.iter().rev().find_map(|access| match access {
-                    ast::AccessExpr::Dot(field) => Some(field),
-                    ast::AccessExpr::Subscript(_) => None,
+            Column(parts) | Star(parts, _) => strong(&parts.last()?.name),
+            Access(root, path) => {
+                let mut fields = path.iter().rev().filter_map(|access| match access {
+                    ast::Access::Field(name) => strong(name),
+                    _ => None,
                 });
-                self.column_name(last_field.unwrap_or(root))
+                fields.next().or_else(|| self.column_name(root))
             }
-            Nested(inner) | Collate { expr: inner, .. } => self.column_name(inner),
-            Function(function) => Some((qualified_name(&function.name).ok()?.1, true)),
-            Cast { expr, data_type, .. } => or_weak(Some(expr), type_name(data_type)),
-            TypedString(typed) => type_name(&typed.data_type),
-            Interval(_) => Some(("interval".into(), false)),
-            Value(ast::ValueWithSpan { value: ast::Value::Boolean(_), .. }) => None,
-            Case { else_result, .. } => {
-                or_weak(else_result.as_deref(), Some(("case".into(), false)))
-            }
-            BinaryOp { op: ast::BinaryOperator::Overlaps, .. } => strong("overlaps"),
-            Array(_) => strong("array"),
-            Tuple(_) => strong("row"),
-            Exists { negated: false, .. } => strong("exists"),
-            Subquery(query) => {
-                Some((self.first_column_name(&query.body).unwrap_or("?column?".into()), true))
-            }
-            other => strong(special_form_name(other)?),
-        }
-    }
-
-    fn first_column_name(&self, mut body: &ast::SetExpr) -> Option<Text> {
-        loop {
-            body = match body {
-                ast::SetExpr::Query(query) => &query.body,
-                ast::SetExpr::SetOperation { left, .. } => left,
-                ast::SetExpr::Values(_) => return Some("column1".into()),
-                ast::SetExpr::Select(select) => {
-                    return match select.projection.first()? {
-                        SelectItem::ExprWithAlias { alias, .. } => Some(name(alias)),
-                        SelectItem::UnnamedExpr(expr) => Some(self.column_name(expr)?.0),
-                        _ => None,
-                    };
+            Nested(inner) | Collate(inner, _) => self.column_name(inner),
+            Call(call) => strong(&call.name.name),
+            Cast(value, ty) => or_weak(Some(value), type_name(ty)),
+            Case { otherwise, .. } => or_weak(otherwise.as_deref(), Some(("case".into(), false))),
+            Overlaps(_) => strong("overlaps"),
+            AtTimeZone(..) => strong("timezone"),
+            Array(_) | Subquery(ast::SubqueryKind::Array, _) => strong("array"),
+            Row { .. } => strong("row"),
+            Subquery(ast::SubqueryKind::Exists, _) => strong("exists"),
+            Subquery(ast::SubqueryKind::Scalar, query) => match &query.leftmost().body {
+                ast::Body::Select(select) => {
+                    let ast::Target { expr, alias } = select.targets.first()?;
+                    strong(&self.target_name(expr, alias))
                 }
-                _ => return None,
-            };
+                _ => strong("column1"),
+            },
+            _ => None,
         }
     }
-}
 
-fn plain_wildcard(options: &ast::WildcardAdditionalOptions) -> Result<()> {
-    let plain = ast::WildcardAdditionalOptions::default();
-    refuse([(*options != plain, "an option after *")])
+    pub(super) fn target_name(&self, expr: &ast::Expr, alias: &Option<Text>) -> Text {
+        alias.clone().or_else(|| Some(self.column_name(expr)?.0)).unwrap_or("?column?".into())
+    }
 }
 
 /// Takes out the calls that `exprs` read, and those that these read in turn.

@@ -9,20 +9,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_catalog::{Binding, Mark, Meaning, Relation, Source, SourceColumn, StoredSql};
+use baton_syntax::ast::{self, BaseType, Span};
 use baton_values::{
     Cast, CastContext, Oid, Result, Text, Type, Typmod, Value, quote_ident, sql_error,
 };
-use sqlparser::ast;
 
+use super::expr::names;
 use super::from::rename;
 use super::scope::{Item, column_among};
-use super::{Binder, Output, name};
-use crate::parse::{self, Offsets};
+use super::{Binder, Output};
 use crate::plan::{Expr, Kind, Op};
 
 /// The stored text that is being bound.
 pub(super) struct StoredText {
-    offsets: Offsets,
     /// The quoted literals that are still to get their types, each with its place in the text. They
     /// are told apart by address, since an expression has no room for a place.
     literals: BTreeMap<*const u8, (Text, Range<usize>)>,
@@ -67,9 +66,8 @@ impl Recording {
 }
 
 impl StoredText {
-    fn new(text: &str, mode: Mode) -> Self {
-        let offsets = Offsets::new(text);
-        Self { offsets, literals: BTreeMap::new(), takes_rows_apart: false, mode }
+    fn new(mode: Mode) -> Self {
+        Self { literals: BTreeMap::new(), takes_rows_apart: false, mode }
     }
 
     /// What was recorded for the text that starts here.
@@ -77,10 +75,6 @@ impl StoredText {
         let Mode::Replaying(binding) = &self.mode else { return None };
         let at = binding.marks.binary_search_by_key(&start, |mark| mark.bytes.start).ok()?;
         Some(&binding.marks[at].meaning)
-    }
-
-    fn name_bytes(&self, object: &ast::ObjectName) -> Range<usize> {
-        self.offsets.of_names(object.0.iter().filter_map(|part| part.as_ident()))
     }
 }
 
@@ -92,7 +86,7 @@ impl Binder<'_, '_> {
         bind: impl FnOnce(&mut Self) -> Result<Vec<String>>,
     ) -> Result<StoredSql> {
         let recording = Recording { text: text.to_owned(), ..Recording::default() };
-        self.stored = Some(StoredText::new(text, Mode::Recording(Box::new(recording))));
+        self.stored = Some(StoredText::new(Mode::Recording(Box::new(recording))));
         let results = bind(self)?;
         match self.stored.take().map(|stored| stored.mode) {
             Some(Mode::Recording(recording)) => Ok(recording.finish(results)),
@@ -112,15 +106,15 @@ impl Binder<'_, '_> {
                 .with_detail(format!("The upgrade from version 0.1 could not bind: {text}"))
                 .with_hint("Drop the view, index, constraint or default, and make it again."));
         };
-        let outer = self.stored.replace(StoredText::new(&sql.text, Mode::Replaying(binding)));
+        let outer = self.stored.replace(StoredText::new(Mode::Replaying(binding)));
         let bound = bind(self);
         self.stored = outer;
         bound
     }
 
-    fn recorder(&mut self) -> Option<(&mut Recording, &Offsets)> {
+    fn recorder(&mut self) -> Option<&mut Recording> {
         match &mut self.stored {
-            Some(StoredText { mode: Mode::Recording(it), offsets, .. }) => Some((it, offsets)),
+            Some(StoredText { mode: Mode::Recording(it), .. }) => Some(it),
             _ => None,
         }
     }
@@ -141,9 +135,8 @@ impl Binder<'_, '_> {
     }
 
     /// The relation that a name in `FROM` stood for.
-    pub(super) fn recorded_relation(&self, object: &ast::ObjectName) -> Option<&Source> {
-        let stored = self.stored.as_ref()?;
-        match stored.recorded(stored.name_bytes(object).start)? {
+    pub(super) fn recorded_relation(&self, name: Span) -> Option<&Source> {
+        match self.stored.as_ref()?.recorded(name.bytes().start)? {
             Meaning::Relation(source) => Some(source),
             _ => None,
         }
@@ -161,30 +154,22 @@ impl Binder<'_, '_> {
     pub(super) fn stored_item(
         &mut self,
         relation: &Relation,
-        object: &ast::ObjectName,
-        alias: Option<&ast::TableAlias>,
+        name: Span,
+        alias: Option<&ast::Alias>,
         mut item: Item,
     ) -> Result<Item> {
-        if let Some(source) = self.recorded_relation(object) {
+        if let Some(source) = self.recorded_relation(name) {
             // A later version may put a system table's columns in other places.
             return Ok(as_recorded(item, source, matches!(relation, Relation::Virtual(_))));
         }
-        let Some(stored) = self.stored.as_ref().filter(|_| self.is_recording()) else {
+        if !self.is_recording() {
             return Ok(item);
-        };
-        let mut bytes = stored.name_bytes(object);
-        rename(&mut item.columns, alias)?;
-        let known_as = alias.map_or(relation.name.as_str().into(), |alias| name(&alias.name));
-        let source = self.known_as(&item, &known_as, &item.columns);
-        let (recording, offsets) = self.recorder().expect("it is recording");
-        if let Some(alias) = alias {
-            let last = alias.columns.last();
-            bytes.end = offsets.of_names([last.map_or(&alias.name, |it| &it.name)]).end;
-            if last.is_some() {
-                bytes.end += parse::first_token(&recording.text[bytes.end..])?.end;
-            }
         }
-        recording.mark(bytes, Meaning::Relation(source));
+        rename(&mut item.columns, alias)?;
+        let known_as = alias.map_or(relation.name.as_str().into(), |alias| alias.name.clone());
+        let source = self.known_as(&item, &known_as, &item.columns);
+        let bytes = name.through(alias.map_or(name, |alias| alias.span)).bytes();
+        self.recorder().expect("it is recording").mark(bytes, Meaning::Relation(source));
         Ok(item)
     }
 
@@ -195,7 +180,7 @@ impl Binder<'_, '_> {
         }
         if self.is_recording() {
             let source = self.known_as(&item, item.name.as_deref().unwrap_or_default(), &[]);
-            self.recorder().expect("it is recording").0.own_table = Some(source);
+            self.recorder().expect("it is recording").own_table = Some(source);
         }
         item
     }
@@ -208,10 +193,10 @@ impl Binder<'_, '_> {
     }
 
     /// Resolves `column`, `table.column` or `schema.table.column`, as it is written.
-    pub(super) fn written_column(&mut self, parts: &[&ast::Ident]) -> Result<Expr> {
+    pub(super) fn written_column(&mut self, parts: &[ast::Ident]) -> Result<Expr> {
         let output = match parts {
-            [only] => self.column(&[name(only)]),
-            _ => self.column(&parts.iter().map(|part| name(part)).collect::<Vec<_>>()),
+            [only] => self.column(std::slice::from_ref(&only.name)),
+            _ => self.column(&names(parts)),
         }?;
         if self.is_recording() {
             self.record_column(parts, &output)?;
@@ -219,14 +204,15 @@ impl Binder<'_, '_> {
         Ok(output.expr)
     }
 
-    fn record_column(&mut self, parts: &[&ast::Ident], output: &Output) -> Result<()> {
+    fn record_column(&mut self, parts: &[ast::Ident], output: &Output) -> Result<()> {
         let in_schema = match parts {
-            [schema, table, _] => self.item(&[name(schema), name(table)])?.relation,
+            [table @ .., _] if table.len() > 1 => self.item(&names(table))?.relation,
             _ => None,
         };
         self.note_read(output, parts.len() == 1);
-        let (recording, offsets) = self.recorder().expect("it is recording");
-        let bytes = |parts: &[&ast::Ident]| offsets.of_names(parts.iter().copied());
+        let recording = self.recorder().expect("it is recording");
+        let bytes =
+            |parts: &[ast::Ident]| parts[0].span.through(parts[parts.len() - 1].span).bytes();
         match (&mut recording.own_table, source_column(output), in_schema) {
             (Some(own), Some(column), _) => {
                 let at = own_column(own, column);
@@ -239,7 +225,7 @@ impl Binder<'_, '_> {
                 recording.mark(bytes(parts), Meaning::OwnTable);
             }
             (None, _, Some((oid, _))) => {
-                let schema = bytes(&parts[..1]).start..bytes(&parts[1..]).start;
+                let schema = bytes(&parts[..1]).start..bytes(&parts[parts.len() - 2..]).start;
                 recording.mark(schema, Meaning::SchemaOf(oid));
             }
             _ => {}
@@ -249,7 +235,7 @@ impl Binder<'_, '_> {
 
     /// Notes that the text reads a column, and whether it names it without its table.
     pub(super) fn note_read(&mut self, column: &Output, is_bare: bool) {
-        if let Some((recording, _)) = self.recorder() {
+        if let Some(recording) = self.recorder() {
             recording.columns_read.extend(column.origin);
             recording.bare_names.extend(is_bare.then(|| column.name.to_string()));
         }
@@ -257,7 +243,7 @@ impl Binder<'_, '_> {
 
     /// Notes a name that stands for an output column only while no input column has it.
     pub(super) fn note_bare_name(&mut self, name: &str) {
-        if let Some((recording, _)) = self.recorder() {
+        if let Some(recording) = self.recorder() {
             recording.bare_names.insert(name.to_owned());
         }
     }
@@ -283,33 +269,28 @@ impl Binder<'_, '_> {
         self.note_unwritten_columns();
         for column in &then {
             self.note_read(column, false);
-            let own = self.recorder().and_then(|(recording, _)| recording.own_table.as_mut());
+            let own = self.recorder().and_then(|recording| recording.own_table.as_mut());
             own.zip(source_column(column)).map(|(own, column)| own_column(own, column));
         }
         then
     }
 
-    /// Records the columns that a `*` stands for, which comes after `table` if that is given.
-    pub(super) fn note_star(
-        &mut self,
-        table: Option<&ast::ObjectName>,
-        star: &ast::WildcardAdditionalOptions,
-        columns: &[Output],
-    ) {
-        let Some(stored) = self.stored.as_ref().filter(|_| self.is_recording()) else { return };
-        let mut bytes = stored.offsets.of(star.wildcard_token.0.span);
-        bytes.start = table.map_or(bytes.start, |table| stored.name_bytes(table).start);
+    /// Records the columns that a `*` stands for. `takes_list` says that a list could stand there.
+    pub(super) fn note_star(&mut self, star: Span, takes_list: bool, columns: &[Output]) {
+        if !self.is_recording() {
+            return;
+        }
         let list: Option<Vec<_>> = columns.iter().map(|it| self.reference_to(it)).collect();
         columns.iter().for_each(|column| self.note_read(column, false));
-        let (recording, _) = self.recorder().expect("it is recording");
-        let list =
-            list.filter(|list| !list.is_empty() && recording.text[bytes.clone()].ends_with('*'));
-        recording.mark(bytes, Meaning::Star(list.map(|list| list.join(", "))));
+        let recording = self.recorder().expect("it is recording");
+        let takes_list = takes_list && recording.text[star.bytes()].ends_with('*');
+        let list = list.filter(|list| !list.is_empty() && takes_list);
+        recording.mark(star.bytes(), Meaning::Star(list.map(|list| list.join(", "))));
     }
 
     /// Records that the text means columns which it does not name, as a natural join does.
     pub(super) fn note_unwritten_columns(&mut self) {
-        if let Some((recording, _)) = self.recorder() {
+        if let Some(recording) = self.recorder() {
             let end = recording.text.len();
             recording.mark(end..end, Meaning::Star(None));
         }
@@ -333,31 +314,35 @@ impl Binder<'_, '_> {
     }
 
     /// Like [`super::resolve_type`], for a type that may be named in stored text.
-    pub(super) fn written_type(&mut self, data_type: &ast::DataType) -> Result<(Type, Typmod)> {
-        let resolved = self.type_as_recorded(data_type)?;
+    pub(super) fn written_type(&mut self, written: &ast::TypeName) -> Result<(Type, Typmod)> {
+        let resolved = self.type_as_recorded(written)?;
         if let Type::Enum(oid) = resolved.0.element().unwrap_or(resolved.0)
-            && let Some(object) = super::literal::type_name(data_type)
-            && let Some(bytes) = self.stored.as_ref().map(|stored| stored.name_bytes(object))
-            && let Some((recording, _)) = self.recorder()
+            && let BaseType::Named(_, name) = &written.base
+            && let Some(recording) = self.recorder()
         {
-            recording.mark(bytes, Meaning::Enum(oid));
+            recording.mark(name.bytes(), Meaning::Enum(oid));
         }
         Ok(resolved)
     }
 
-    pub(super) fn type_as_recorded(&self, data_type: &ast::DataType) -> Result<(Type, Typmod)> {
-        let name = self.stored.as_ref().zip(super::literal::type_name(data_type));
-        let recorded = match name.and_then(|(it, name)| it.recorded(it.name_bytes(name).start)) {
-            Some(Meaning::Enum(oid)) => Some(*oid),
+    pub(super) fn type_as_recorded(&self, written: &ast::TypeName) -> Result<(Type, Typmod)> {
+        let recorded = match (&self.stored, &written.base) {
+            (Some(stored), BaseType::Named(_, name))
+                if let Some(Meaning::Enum(oid)) = stored.recorded(name.bytes().start) =>
+            {
+                Some(*oid)
+            }
             _ => None,
         };
-        super::literal::resolve_type_or(self.env, data_type, recorded)
+        super::literal::resolve_type_or(self.env, written, recorded)
     }
 
     /// A quoted literal. In stored text, it has the type and the value that it was first given.
-    pub(super) fn quoted(&mut self, text: &str, written: &ast::ValueWithSpan) -> Expr {
-        let Some(stored) = &mut self.stored else { return Expr::constant(text, Type::Unknown) };
-        let bytes = stored.offsets.of(written.span);
+    pub(super) fn quoted(&mut self, text: &Text, written: Span) -> Expr {
+        let Some(stored) = &mut self.stored else {
+            return Expr::constant(text.clone(), Type::Unknown);
+        };
+        let bytes = written.bytes();
         if let Some(Meaning::Constant { readings, .. }) = stored.recorded(bytes.start)
             && let [(ty, value)] = &readings[..]
         {
@@ -390,7 +375,7 @@ impl Binder<'_, '_> {
             return Ok(value.clone());
         }
         let env = self.env;
-        let Some((recording, _)) = self.recorder() else { return read(literal) };
+        let Some(recording) = self.recorder() else { return read(literal) };
         // Looking a relation up may wait, so its name is recorded, for the caller to replace.
         let (value, recorded) = match ty {
             Type::RegClass => (Value::Null, literal),

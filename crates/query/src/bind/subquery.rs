@@ -1,7 +1,7 @@
 //! Subqueries in expressions. Each becomes one value: a scalar, a boolean, an array or a set.
 
+use baton_syntax::ast;
 use baton_values::{Comparison, Function, Result, SqlError, Type, sql_error};
-use sqlparser::ast;
 
 use super::compare::into_fields;
 use super::literal::array_of;

@@ -1,13 +1,12 @@
 //! Window functions, their windows and their frames.
 
+use baton_syntax::ast::{self, Call, FrameBound, FrameUnits};
 use baton_values::{
     Category, FunctionKind, Result, SqlError, Text, Type, function_kind, sql_error,
 };
-use sqlparser::ast::{self, WindowFrameBound, WindowFrameUnits};
 
-use super::call::Call;
 use super::scope::Source;
-use super::{Binder, Place, name, refuse};
+use super::{Binder, Place, refuse};
 use crate::plan::{
     AggregateCall, Expr, FrameEdge, FrameOffset, Kind, Op, SortKey, Window, WindowCall,
     WindowFunction,
@@ -37,47 +36,43 @@ pub(super) fn is_window_function(name: &str) -> bool {
 
 impl Binder<'_, '_> {
     /// Notes the definitions of a WINDOW clause.
-    pub(super) fn name_windows(&mut self, windows: &[ast::NamedWindowDefinition]) -> Result<()> {
-        for ast::NamedWindowDefinition(ident, definition) in windows {
-            let ast::NamedWindowExpr::WindowSpec(spec) = definition else {
-                return Err(sql_error!(SYNTAX_ERROR, "a window's definition needs parentheses"));
-            };
-            let name = name(ident);
-            if self.named_window(&name).is_ok() {
+    pub(super) fn name_windows(&mut self, windows: &[(Text, ast::Window)]) -> Result<()> {
+        for (name, spec) in windows {
+            if self.named_window(name).is_ok() {
                 return Err(sql_error!(WINDOWING_ERROR, "window \"{name}\" is already defined"));
             }
             let spec = self.complete(spec)?;
-            self.level().calls.named_windows.push((name, spec));
+            self.level().calls.named_windows.push((name.clone(), spec));
         }
         Ok(())
     }
 
-    fn named_window(&mut self, name: &Text) -> Result<ast::WindowSpec> {
+    fn named_window(&mut self, name: &Text) -> Result<ast::Window> {
         let found = self.level().calls.named_windows.iter().find(|(known, _)| known == name);
         let missing = || sql_error!(UNDEFINED_OBJECT, "window \"{name}\" does not exist");
         found.map(|(_, spec)| spec.clone()).ok_or_else(missing)
     }
 
     /// A window with the clauses that it takes from the one that it names.
-    fn complete(&mut self, spec: &ast::WindowSpec) -> Result<ast::WindowSpec> {
-        let ast::WindowSpec { window_name, partition_by, order_by, window_frame } = spec;
-        let Some(base_name) = window_name.as_ref().map(name) else { return Ok(spec.clone()) };
-        let mut base = self.named_window(&base_name)?;
-        let overrides = !partition_by.is_empty()
-            || !order_by.is_empty() && !base.order_by.is_empty()
-            || base.window_frame.is_some();
+    fn complete(&mut self, spec: &ast::Window) -> Result<ast::Window> {
+        let ast::Window { base, partition, order, frame } = spec;
+        let Some(base_name) = base else { return Ok(spec.clone()) };
+        let mut base = self.named_window(base_name)?;
+        let overrides = !partition.is_empty()
+            || !order.is_empty() && !base.order.is_empty()
+            || base.frame.is_some();
         if overrides {
             return Err(sql_error!(
                 WINDOWING_ERROR,
                 "cannot override a clause of window \"{base_name}\""
             ));
         }
-        base.order_by.extend(order_by.iter().cloned());
-        base.window_frame = window_frame.clone();
+        base.order.extend(order.iter().cloned());
+        base.frame = frame.clone();
         Ok(base)
     }
 
-    pub(super) fn window_call(&mut self, call: &Call, over: &ast::WindowType) -> Result<Expr> {
+    pub(super) fn window_call(&mut self, call: &Call, over: &ast::Over) -> Result<Expr> {
         refuse([
             (call.distinct, "DISTINCT in a window function"),
             (!call.order.is_empty(), "ORDER BY in the arguments of a window function"),
@@ -93,12 +88,12 @@ impl Binder<'_, '_> {
         }
         self.no_set_functions(&args, "the arguments of a window function")?;
         let spec = match over {
-            ast::WindowType::NamedWindow(ident) => self.named_window(&name(ident))?,
-            ast::WindowType::WindowSpec(spec) => self.complete(spec)?,
+            ast::Over::Named(name) => self.named_window(name)?,
+            ast::Over::Window(spec) => self.complete(spec)?,
         };
         let (partition, order) =
             self.in_place(Place::WindowDefinition, |binder| binder.window_keys(&spec))?;
-        let (start, end) = self.frame(spec.window_frame.as_ref(), &order)?;
+        let (start, end) = self.frame(spec.frame.as_ref(), &order)?;
         let is_volatile = args.iter().chain(&filter).any(Expr::is_volatile);
         let call = WindowCall { function, args, filter, start, end };
 
@@ -117,13 +112,13 @@ impl Binder<'_, '_> {
         Ok(Expr::slot(same.unwrap_or(fresh), ty))
     }
 
-    fn window_keys(&mut self, spec: &ast::WindowSpec) -> Result<(Vec<Expr>, Vec<SortKey>)> {
+    fn window_keys(&mut self, spec: &ast::Window) -> Result<(Vec<Expr>, Vec<SortKey>)> {
         let (mut partition, mut order) = (Vec::new(), Vec::new());
-        for expr in &spec.partition_by {
+        for expr in &spec.partition {
             let expr = self.expr(expr)?;
             partition.push(self.comparable(expr)?);
         }
-        for item in &spec.order_by {
+        for item in &spec.order {
             let expr = self.expr(&item.expr)?;
             order.push(self.sort_key(expr, item)?);
         }
@@ -136,13 +131,13 @@ impl Binder<'_, '_> {
         call: &Call,
     ) -> Result<(WindowFunction, Vec<Expr>, Option<Expr>, Type)> {
         use WindowFunction::*;
-        let name = &call.name;
+        let name = &call.name.name;
         if function_kind(name) == Some(FunctionKind::Aggregate) {
             let AggregateCall { function, args, filter, .. } = self.aggregate(call)?;
             let ty = function.result;
             return Ok((Aggregate(function), args, filter, ty));
         }
-        let mut args = self.arguments(call.args)?;
+        let mut args = self.arguments(call)?;
         let Some(function) = window_function(name) else {
             self.scalar(name, args)?;
             return Err(sql_error!(
@@ -184,42 +179,26 @@ impl Binder<'_, '_> {
 
     fn frame(
         &mut self,
-        frame: Option<&ast::WindowFrame>,
+        frame: Option<&ast::Frame>,
         order: &[SortKey],
     ) -> Result<(FrameEdge, FrameEdge)> {
-        use WindowFrameBound::*;
-        let Some(ast::WindowFrame { units, start_bound, end_bound }) = frame else {
+        let Some(ast::Frame { units, start, end }) = frame else {
             return Ok((FrameEdge::Unbounded, FrameEdge::Groups(None)));
         };
-        let end_bound = end_bound.as_ref().unwrap_or(&CurrentRow);
-        let fault = match (start_bound, end_bound) {
-            (Following(None), _) => "frame start cannot be UNBOUNDED FOLLOWING",
-            (_, Preceding(None)) => "frame end cannot be UNBOUNDED PRECEDING",
-            (CurrentRow, Preceding(_)) | (Following(_), Preceding(_) | CurrentRow) => {
-                "frame cannot end before it starts"
-            }
-            _ if *units == WindowFrameUnits::Groups && order.is_empty() => {
-                "GROUPS mode requires an ORDER BY clause"
-            }
-            _ => {
-                return Ok((
-                    self.edge(*units, start_bound, order)?,
-                    self.edge(*units, end_bound, order)?,
-                ));
-            }
-        };
-        Err(sql_error!(WINDOWING_ERROR, "{fault}"))
+        if *units == FrameUnits::Groups && order.is_empty() {
+            return Err(sql_error!(WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause"));
+        }
+        Ok((self.edge(*units, start, order)?, self.edge(*units, end, order)?))
     }
 
     fn edge(
         &mut self,
-        units: WindowFrameUnits,
-        bound: &WindowFrameBound,
+        units: FrameUnits,
+        bound: &FrameBound,
         order: &[SortKey],
     ) -> Result<FrameEdge> {
-        use WindowFrameBound::*;
-        let counted =
-            if units == WindowFrameUnits::Rows { FrameEdge::Rows } else { FrameEdge::Groups };
+        use FrameBound::*;
+        let counted = if units == FrameUnits::Rows { FrameEdge::Rows } else { FrameEdge::Groups };
         let offset = match bound {
             Preceding(None) | Following(None) => return Ok(FrameEdge::Unbounded),
             CurrentRow => return Ok(counted(None)),
@@ -227,7 +206,7 @@ impl Binder<'_, '_> {
         };
         let following = matches!(bound, Following(_));
         let offset = self.fixed_value(offset, "a window frame")?;
-        if units != WindowFrameUnits::Range {
+        if units != FrameUnits::Range {
             let count = self.argument(offset, Type::Int8, "a window frame")?;
             return Ok(counted(Some(FrameOffset { count, following })));
         }

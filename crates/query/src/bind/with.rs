@@ -1,14 +1,12 @@
 //! WITH: named queries, which may be recursive or change tables.
 
+use baton_syntax::ast;
 use baton_transactions::TableLock;
 use baton_values::{Result, SqlError, Text, Type, sql_error};
-use sqlparser::ast::{self, SetExpr, SetOperator};
 
-use super::combine::keeps_duplicates;
 use super::from::rename;
-use super::query::Tail;
 use super::scope::Source;
-use super::{Binder, Bound, Output, as_change, name, refuse};
+use super::{Binder, Bound, Output, refuse};
 use crate::plan::{CombineKind, Cte, CteId, CteScan, Expr, Node, Operator, Slot};
 
 pub(super) struct VisibleCte {
@@ -28,16 +26,16 @@ impl Binder<'_, '_> {
         may_write: bool,
         body: impl FnOnce(&mut Self) -> Result<Bound>,
     ) -> Result<Bound> {
-        let Some(ast::With { with_token: _, recursive, cte_tables }) = with else {
+        let Some(ast::With { recursive, ctes: written }) = with else {
             return body(self);
         };
         self.in_level(|binder| {
             let generation = binder.new_slot(Source::Other);
             let lock = std::mem::replace(&mut binder.table_lock, TableLock::AccessShare);
             // Each may be put in place of its reader, which may be the next.
-            binder.deepen(2 * cte_tables.len())?;
+            binder.deepen(2 * written.len())?;
             let declare = |binder: &mut Self, cte: &ast::Cte| {
-                let name = name(&cte.alias.name);
+                let name = cte.alias.name.clone();
                 if binder.level().ctes.iter().any(|other| other.name == name) {
                     return Err(sql_error!(
                         DUPLICATE_ALIAS,
@@ -50,19 +48,16 @@ impl Binder<'_, '_> {
                 Ok(())
             };
             if *recursive {
-                cte_tables.iter().try_for_each(|cte| declare(binder, cte))?;
+                written.iter().try_for_each(|cte| declare(binder, cte))?;
             }
             let (mut ctes, mut inputs) = (Vec::new(), Vec::new());
-            for (at, cte) in cte_tables.iter().enumerate() {
-                let ast::Cte { alias, query, from, materialized, closing_paren_token: _ } = cte;
-                let writes = as_change(&query.body).is_some();
-                refuse([
-                    (from.is_some(), "FROM after a WITH query"),
-                    (
-                        writes && !may_write,
-                        "changing a table in a WITH that is not at the top level",
-                    ),
-                ])?;
+            for (at, cte) in written.iter().enumerate() {
+                let ast::Cte { alias, query, materialized } = cte;
+                let writes = query.body.changes_rows();
+                refuse([(
+                    writes && !may_write,
+                    "changing a table in a WITH that is not at the top level",
+                )])?;
                 let mut bound = binder.cte_query(cte, recursive.then_some(at))?;
                 binder.resolve_unknowns(&mut bound)?;
                 rename(&mut bound.columns, Some(alias))?;
@@ -77,7 +72,7 @@ impl Binder<'_, '_> {
                 bound.node.each_expr(&mut note);
                 outputs.iter_mut().for_each(note);
                 let inline = !is_correlated
-                    && *materialized != Some(ast::CteAsMaterialized::Materialized)
+                    && *materialized != Some(true)
                     && !bound.node.is_volatile()
                     && !outputs.iter().any(Expr::is_volatile);
                 let visible = &mut binder.level().ctes[at];
@@ -99,7 +94,7 @@ impl Binder<'_, '_> {
             }
             binder.table_lock = lock;
             let Bound { node, columns } = body(binder)?;
-            binder.depth -= 2 * cte_tables.len();
+            binder.depth -= 2 * written.len();
             for (cte, visible) in ctes.iter_mut().zip(&binder.level().ctes) {
                 cte.inline &= visible.readers == 1;
             }
@@ -120,7 +115,7 @@ impl Binder<'_, '_> {
 
     /// `recursive` is the position of the CTE in this level, if it may read itself.
     fn cte_query(&mut self, cte: &ast::Cte, recursive: Option<usize>) -> Result<Bound> {
-        let (query, name) = (&*cte.query, name(&cte.alias.name));
+        let (query, name) = (&cte.query, &cte.alias.name);
         let misplaced = || {
             sql_error!(
                 INVALID_RECURSION,
@@ -130,27 +125,25 @@ impl Binder<'_, '_> {
         if let Some(at) = recursive {
             self.level().ctes[at].columns = Err(misplaced());
         }
-        if as_change(&query.body).is_some() {
-            return self.top_query(query);
-        }
-        let (
-            Some(at),
-            SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right },
-        ) = (recursive, &*query.body)
+        let (Some(at), ast::Body::Combined(leftmost, rest)) = (recursive, &query.body) else {
+            return self.query(query);
+        };
+        let [rest @ .., ast::SetOperation { operator: ast::SetOperator::Union, all, right }] =
+            &rest[..]
         else {
             return self.query(query);
         };
-        let (level, has_tail) = (self.levels.len() - 1, !Tail::default().and(query)?.is_empty());
+        let (level, has_tail) = (self.levels.len() - 1, !query.tail.is_empty());
         let (own_id, work_id) = (self.level().ctes[at].id, self.new_cte_id());
         let (mut is_recursive, subqueries) = (true, self.subqueries.len());
         let bound = self.with(query.with.as_ref(), false, |binder| {
-            let mut first = binder.body(left, Tail::default())?;
+            let mut first = binder.in_level(|binder| binder.set_operations(leftmost, rest))?;
             binder.resolve_unknowns(&mut first)?;
             let mut columns = first.columns.clone();
             rename(&mut columns, Some(&cte.alias))?;
             let work = &mut binder.levels[level].ctes[at];
             (work.id, work.columns) = (work_id, Ok(columns));
-            let step = binder.body(right, Tail::default())?;
+            let step = binder.query(right)?;
             let readers = binder.levels[level].ctes[at].readers;
             is_recursive = readers > 0;
             if !is_recursive {
@@ -161,8 +154,8 @@ impl Binder<'_, '_> {
             }
             refuse([(has_tail, "ORDER BY, LIMIT or FOR UPDATE in a recursive query")])?;
             let types: Vec<_> = first.columns.iter().map(|c| (c.expr.ty, c.expr.typmod)).collect();
-            let (all, depth) = (keeps_duplicates(*set_quantifier)?, binder.depth);
-            let bound = binder.combine(CombineKind::Recursive(work_id), all, first, step)?;
+            let depth = binder.depth;
+            let bound = binder.combine(CombineKind::Recursive(work_id), *all, first, step)?;
             binder.depth = depth;
             for (number, (column, first)) in (1..).zip(bound.columns.iter().zip(types)) {
                 let (ty, overall) = (first.0, column.expr.ty);
@@ -184,9 +177,9 @@ impl Binder<'_, '_> {
     }
 
     /// A scan of the CTE of this name, if one is in sight.
-    pub(super) fn cte_scan(&mut self, name: &Text) -> Result<Option<Bound>> {
+    pub(super) fn cte_scan(&mut self, name: &str) -> Result<Option<Bound>> {
         let found = self.visible_levels().find_map(|level| {
-            Some((level, self.levels[level].ctes.iter().position(|cte| cte.name == *name)?))
+            Some((level, self.levels[level].ctes.iter().position(|cte| cte.name == name)?))
         });
         let Some((level, at)) = found else { return Ok(None) };
         let cte = &mut self.levels[level].ctes[at];

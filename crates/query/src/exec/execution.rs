@@ -111,7 +111,7 @@ impl Outlet {
         &self,
         run: &Run<'_>,
         prepared: &Prepared,
-        options: explain::Options,
+        options: baton_syntax::Explain,
     ) -> Result<()> {
         let mut totals = None;
         if options.analyze {

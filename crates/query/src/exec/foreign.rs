@@ -21,7 +21,7 @@ use super::{Cx, Run};
 use crate::bind::Lookups;
 use crate::plan::identical;
 use crate::prepared::prepare_with;
-use crate::{Environment, Prepared, parse};
+use crate::{Environment, Prepared};
 
 /// How much memory validation spends on remembering the parents that it has found.
 const FOUND_BYTES: usize = 16 << 20;
@@ -258,7 +258,7 @@ impl<'a> Settler<'a> {
             Some((_, prepared)) => prepared.clone(),
             None => {
                 let text = format!("{head} WHERE {} {tail}", link.child_conditions());
-                let statement = parse::statement(parse::tokenize(&text)?)?;
+                let statement = baton_syntax::query(&text)?.into();
                 let types = link.columns(Side::Parent).map(|column| Some(column.ty)).cycle();
                 let types: Vec<_> = types.take(parameters.len()).collect();
                 let lookups = Lookups::as_owner(self.env, "child", Relation::Table(child.clone()));

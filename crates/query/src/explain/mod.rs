@@ -7,72 +7,16 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use baton_model::HashMap;
-use baton_values::{Context, NO_TYPMOD, Result, SqlError, Type, quote_ident, sql_error};
-use sqlparser::ast;
+use baton_syntax::Explain;
+use baton_values::{Context, NO_TYPMOD, Type, quote_ident};
 
 use crate::Column;
 use crate::plan::*;
 use names::Names;
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Options {
-    pub analyze: bool,
-    timing: bool,
-    summary: bool,
-}
-
-impl Options {
-    /// Takes EXPLAIN and its options off a statement, if it has them.
-    pub fn split(whole: &ast::Statement) -> Result<(&ast::Statement, Option<Self>)> {
-        let ast::Statement::Explain {
-            describe_alias,
-            analyze,
-            verbose: _,
-            query_plan,
-            estimate,
-            statement,
-            format,
-            options,
-        } = whole
-        else {
-            return Ok((whole, None));
-        };
-        if *describe_alias != ast::DescribeAlias::Explain
-            || *query_plan
-            || *estimate
-            || format.is_some()
-        {
-            return Err(sql_error!(SYNTAX_ERROR, "syntax error in EXPLAIN"));
-        }
-        let mut chosen = Self { analyze: *analyze, timing: true, summary: true };
-        for ast::UtilityOption { name, arg } in options.iter().flatten() {
-            let value = arg.as_ref().map_or("on".to_owned(), |arg| arg.to_string().to_lowercase());
-            let (name, value) = (crate::parse::name(name), value.trim_matches('\''));
-            let flag = || match value {
-                "on" | "true" | "1" => Ok(true),
-                "off" | "false" | "0" => Ok(false),
-                _ => Err(sql_error!(SYNTAX_ERROR, "{name} requires a Boolean value")),
-            };
-            match name.as_str() {
-                "analyze" => chosen.analyze = flag()?,
-                "timing" => chosen.timing = flag()?,
-                "summary" => chosen.summary = flag()?,
-                "verbose" | "costs" | "buffers" | "settings" | "wal" => drop(flag()?),
-                "format" if value == "text" => {}
-                "format" => {
-                    return Err(SqlError::unsupported(format!("EXPLAIN in format {value}")));
-                }
-                _ => {
-                    return Err(sql_error!(SYNTAX_ERROR, "unrecognized EXPLAIN option \"{name}\""));
-                }
-            }
-        }
-        Ok((statement, Some(chosen)))
-    }
-
-    pub fn column(self) -> Column {
-        Column { name: "QUERY PLAN".into(), ty: Type::Text, typmod: NO_TYPMOD, origin: None }
-    }
+/// The one column of the result.
+pub(crate) fn column() -> Column {
+    Column { name: "QUERY PLAN".into(), ty: Type::Text, typmod: NO_TYPMOD, origin: None }
 }
 
 /// What one operator did, over all the times that it was started.
@@ -104,7 +48,7 @@ pub(crate) struct Totals {
 pub(crate) fn describe(
     context: &dyn Context,
     plan: &Plan,
-    options: Options,
+    options: Explain,
     measurements: Option<&Measurements>,
     totals: Option<Totals>,
 ) -> Vec<String> {
@@ -127,7 +71,7 @@ pub(crate) fn describe(
 
 struct Printer<'a> {
     names: Names<'a>,
-    options: Options,
+    options: Explain,
     measurements: Option<&'a Measurements>,
     lines: Vec<String>,
 }

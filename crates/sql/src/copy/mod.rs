@@ -8,7 +8,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_catalog::{OrSqlError, Privileges, Refused, Relation, Table};
-use baton_query::{Expression, Loader, Purpose, parse};
+use baton_query::{Expression, Loader, Purpose};
+use baton_syntax::{Copy, CopySource, Name, Query};
 use baton_transactions::TableLock;
 use baton_values::{
     Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, quote_ident, sql_error,
@@ -22,7 +23,6 @@ use crate::client::MAX_REPLY_BYTES;
 use crate::ddl::column_position;
 use crate::environment::Environment;
 use crate::session::{Conversation, Outcome, Plan, Stop};
-use crate::syntax::{Copy, CopySource, Name, Query};
 use crate::{Format, Reply, Request};
 
 /// Returns the number of rows copied.
@@ -94,10 +94,8 @@ fn copied_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
 
 fn select(name: &Name, table: &Table, columns: &[usize]) -> Result<Query> {
     let list: Vec<_> = columns.iter().map(|&at| quote_ident(&table.columns[at].name)).collect();
-    let from: Vec<_> =
-        name.schema.iter().chain([&name.name]).map(|part| quote_ident(part)).collect();
-    let query = parse::query(&format!("SELECT {} FROM {}", list.join(", "), from.join(".")))?;
-    Ok(Query { tree: sqlparser::ast::Statement::Query(query), mentions_regclass: false })
+    baton_syntax::query(&format!("SELECT {} FROM {}", list.join(", "), name.quoted()))
+        .map(Query::from)
 }
 
 fn format(options: &Options) -> Format {

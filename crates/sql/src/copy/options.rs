@@ -1,9 +1,9 @@
 //! The options of a `COPY`, checked against each other.
 
+use baton_syntax::CopyOption;
 use baton_values::{NoSession, Result, SqlError, Type, parse_text, sql_error};
 
 use crate::settings::Known;
-use crate::syntax::CopyOption;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Layout {

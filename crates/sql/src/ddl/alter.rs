@@ -1,13 +1,15 @@
 //! `ALTER TABLE`'s changes of columns. They are made one after another, in PostgreSQL's order.
 
 use baton_catalog::{Column, ColumnDefault, Key, Relation, Table};
-use baton_query::{Expression, Purpose, parse, resolve_type};
+use baton_query::{Expression, Purpose, resolve_type};
+use baton_syntax::ast::{Expr, TypeName};
+use baton_syntax::{
+    ColumnChange, ColumnDefinition, Constraint, ConstraintKind, SequenceOption, TableChange,
+};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{
-    Cast, CastContext, NO_TYPMOD, Result, SqlError, SqlState, Type, Value, Volatility, quote_ident,
-    sql_error,
+    Cast, CastContext, NO_TYPMOD, Result, SqlError, SqlState, Type, Value, Volatility, sql_error,
 };
-use sqlparser::ast::{DataType, Expr};
 
 use super::build::Fill;
 use super::column::{admit_type, require_identity_type};
@@ -15,9 +17,6 @@ use super::constraint::{Contents, check_key_types};
 use super::drop::Dropping;
 use super::naming::has_constraint;
 use super::{Draft, Env, column_position, sequence, skip_or_fail, view};
-use crate::syntax::{
-    ColumnChange, ColumnDefinition, Constraint, ConstraintKind, SequenceOption, TableChange,
-};
 
 /// The weakest lock under which all of the changes are safe.
 pub(super) fn lock_for(changes: &[TableChange]) -> TableLock {
@@ -241,7 +240,7 @@ impl Draft<'_> {
             (ColumnChange::Tune, _) => {}
             (ColumnChange::Rename(to), _) => self.rename_column(at, to).await?,
             (ColumnChange::Type { ty, using }, _) => {
-                Box::pin(self.retype(at, ty, using.as_deref())).await?
+                Box::pin(self.retype(at, ty, using.as_ref())).await?
             }
             (ColumnChange::Default(_) | ColumnChange::NotNull(false), _)
                 if column.identity().is_some() =>
@@ -325,7 +324,7 @@ impl Draft<'_> {
         view::require_none_broken(self.env, self.table.oid).await
     }
 
-    async fn retype(&mut self, at: usize, to: &DataType, using: Option<&Expr>) -> Result<()> {
+    async fn retype(&mut self, at: usize, to: &TypeName, using: Option<&Expr>) -> Result<()> {
         let (env, old) = (self.env, self.snapshot());
         let (before, (ty, typmod)) = (&old.columns[at], resolve_type(&**env, to)?);
         let feeds_generated =
@@ -337,7 +336,7 @@ impl Draft<'_> {
             let message = "cannot alter type of a column used by a view or a generated column";
             return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}"));
         }
-        let itself = parse::expression(&quote_ident(&before.name))?;
+        let itself = Expr::column(before.name.as_str());
         let transform = self.transform(using.unwrap_or(&itself), Some((ty, typmod))).await;
         let transform = transform.map_err(|error| cannot_cast(error, "column", before, ty))?;
         let column = &mut self.table.columns[at];

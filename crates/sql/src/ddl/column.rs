@@ -1,13 +1,13 @@
 //! Defines a column: its type, and where its values come from by default.
 
 use baton_catalog::{Column, ColumnDefault, Identity, Relation};
-use baton_query::{Expression, Purpose, parse, resolve_type};
+use baton_query::{Expression, Purpose, resolve_type};
+use baton_syntax::ast::{BaseType, TypeName};
+use baton_syntax::{ColumnDefinition, Generation, SequenceOption};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Category, NO_TYPMOD, Result, Type, sql_error};
-use sqlparser::ast::DataType;
 
 use super::{Draft, Env, sequence};
-use crate::syntax::{ColumnDefinition, Generation, SequenceOption};
 
 const MAX_COLUMNS: usize = 1600;
 const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
@@ -46,9 +46,10 @@ pub(super) async fn admit_type(env: &Env, column: &Column) -> Result<()> {
     }
 }
 
-fn serial_type(ty: &DataType) -> Option<Type> {
-    let DataType::Custom(name, _) = ty else { return None };
-    match parse::name_parts(name).ok()?.last()?.as_str() {
+fn serial_type(ty: &TypeName) -> Option<Type> {
+    let BaseType::Named(name, _) = &ty.base else { return None };
+    match name.name.as_str() {
+        _ if ty.is_array || !ty.modifiers.is_empty() => None,
         "smallserial" | "serial2" => Some(Type::Int2),
         "serial" | "serial4" => Some(Type::Int4),
         "bigserial" | "serial8" => Some(Type::Int8),

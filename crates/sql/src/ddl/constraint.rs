@@ -7,12 +7,12 @@ use baton_catalog::{
     Table,
 };
 use baton_query::Purpose;
+use baton_syntax::{Constraint, ConstraintKind, Reference};
 use baton_transactions::TableLock;
 use baton_values::{Oid, Result, SortOrder, SqlError, sql_error};
 
 use super::naming::has_constraint;
 use super::{Draft, drop, granted_table};
-use crate::syntax::{Constraint, ConstraintKind, Reference};
 
 /// Whether the table may have rows.
 #[derive(Clone, Copy, PartialEq, Eq)]

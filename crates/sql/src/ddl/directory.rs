@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use baton_catalog::{Acl, Directory, Enum, Relation, Schema};
+use baton_syntax::{Alteration, Name};
 use baton_transactions::TableLock;
 use baton_values::{EnumType, Oid, Result, SqlError, Type, sql_error};
 
 use super::drop::Found;
 use super::rename::new_owner;
 use super::{Env, change_relations, creation_schema, no_schema, require_owner, role, skip_or_fail};
-use crate::syntax::{Alteration, Name};
 
 pub(super) async fn create_schema(
     env: &Env,

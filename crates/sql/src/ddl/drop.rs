@@ -6,6 +6,7 @@ use baton_catalog::{
     Column, ColumnDefault, DefaultPrivileges, Named, Relation, Schema, StoredSql, Table,
 };
 use baton_model::HashSet;
+use baton_syntax::{Kind, Name};
 use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
@@ -13,7 +14,6 @@ use super::{
     Draft, Env, directory, find_owned, is_owned_by, is_view_of, no_schema, relations_where,
     require_kind, require_owner, role, skip_or_fail, stored,
 };
-use crate::syntax::{Kind, Name};
 
 const LOCK: TableLock = TableLock::AccessExclusive;
 

@@ -1,6 +1,7 @@
 //! `GRANT` and `REVOKE`. Only an object's owner may do either.
 
 use baton_catalog::{Acl, DefaultPrivileges, Named, PUBLIC_ROLE, Privileges, Relation};
+use baton_syntax::{Grant, GrantTarget};
 use baton_transactions::TableLock;
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
@@ -8,7 +9,6 @@ use super::{
     Env, change_relations, directory, find_owned, no_relation, no_schema, require_owner, role,
 };
 use crate::DATABASE;
-use crate::syntax::{Grant, GrantTarget};
 
 /// It keeps out other DDL, and nobody else. Others' next statements see the change.
 const LOCK: TableLock = TableLock::ShareUpdateExclusive;

@@ -6,17 +6,17 @@ use baton_catalog::{
     Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning, Named, OrSqlError, Relation,
     RowKey, Rows, StoredSql, Table,
 };
-use baton_query::{Purpose, TableExpressions, parse};
+use baton_query::{Purpose, TableExpressions};
+use baton_syntax::ast::Expr;
+use baton_syntax::{CreateIndex, Kind, Name};
 use baton_transactions::{Approach, RowLock, Sight, TableLock, Wait};
 use baton_values::{Oid, Result, sql_error};
-use sqlparser::ast::Expr;
 
 use super::constraint::positions;
 use super::drop::Dropping;
 use super::{
     Draft, Env, find_owned, name_taken, no_relation, owned_table, require_kind, skip_or_fail, view,
 };
-use crate::syntax::{CreateIndex, Kind, Name};
 
 const MAX_INDEX_COLUMNS: usize = 32;
 /// How many rows one transaction of a concurrent build locks and enters.
@@ -40,16 +40,15 @@ pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
         draft.add_index(index).await?;
         return draft.save().await;
     }
-    let (tree, oid) = (env.transaction().create_tree().await.or_sql()?, index.oid);
-    draft.table.indexes.push(Index { tree, state: IndexState::Announced, ..index });
-    draft.save().await?;
-    Backfill { env, table: draft.table.oid, index: oid }.run().await
+    draft.add_index_concurrently(index).await
 }
 
 /// What an expression adds to the name that is made up for its index.
 pub(super) fn label(sql: &StoredSql) -> Result<String> {
-    let Expr::Function(call) = parse::expression(&sql.text)? else { return Ok("expr".to_owned()) };
-    Ok(parse::name_parts(&call.name)?.pop().unwrap_or_default())
+    Ok(match baton_syntax::expression(&sql.text)? {
+        Expr::Call(call) => call.name.name,
+        _ => "expr".to_owned(),
+    })
 }
 
 impl Draft<'_> {
@@ -143,6 +142,15 @@ impl Draft<'_> {
         self.fill_index(self.table.indexes.len() - 1).await
     }
 
+    /// The same while writers go on. It commits several times, and leaves its last transaction open.
+    async fn add_index_concurrently(mut self, index: Index) -> Result<()> {
+        let env = self.env;
+        let (tree, oid) = (env.transaction().create_tree().await.or_sql()?, index.oid);
+        self.table.indexes.push(Index { tree, state: IndexState::Announced, ..index });
+        self.save().await?;
+        Backfill { env, table: self.table.oid, index: oid }.run().await
+    }
+
     pub(super) async fn drop_index(&mut self, oid: Oid, dropping: &Dropping) -> Result<()> {
         let (env, table) = (self.env, self.table.oid);
         self.saved_around(dropping.foreign_keys_to(env, table, Some(oid))).await?;
@@ -164,25 +172,68 @@ impl Draft<'_> {
     }
 }
 
-pub(super) async fn reindex(env: &Env, kind: Kind, name: &Name) -> Result<()> {
-    let named = find_owned(env, name, TableLock::AccessExclusive).await?;
-    let named = named.ok_or_else(|| no_relation(name))?;
+/// The table that `REINDEX` is about, and the indexes of it that have trees of their own.
+async fn to_reindex(
+    env: &Env,
+    kind: Kind,
+    name: &Name,
+    lock: TableLock,
+) -> Result<(Arc<Table>, Vec<usize>)> {
+    let named = find_owned(env, name, lock).await?.ok_or_else(|| no_relation(name))?;
     require_kind(&named, kind, name)?;
     let (table, only) = match named {
         Named::Index(table, at) => (table, Some(at)),
-        Named::Relation(relation) => {
-            (env.access.table(relation.oid, TableLock::AccessExclusive).await?, None)
-        }
+        Named::Relation(relation) => (env.access.table(relation.oid, lock).await?, None),
     };
+    let all = table.secondary_indexes().map(|(at, _)| at);
+    let chosen = all.filter(|at| only.is_none_or(|only| only == *at)).collect();
+    Ok((table, chosen))
+}
+
+pub(super) async fn reindex(env: &Env, kind: Kind, name: &Name) -> Result<()> {
+    let (table, chosen) = to_reindex(env, kind, name, TableLock::AccessExclusive).await?;
     let (mut draft, transaction) = (Draft::of(env, &table), env.transaction());
-    for (at, old) in table.secondary_indexes().filter(|(at, _)| only.is_none_or(|only| only == *at))
-    {
+    for (at, old) in chosen.into_iter().map(|at| (at, &table.indexes[at])) {
         transaction.drop_tree(old.tree).await.or_sql()?;
         let (tree, state) = (transaction.create_tree().await.or_sql()?, IndexState::Ready);
         draft.table.indexes[at] = Index { tree, state, complete_since: None, ..old.clone() };
         draft.fill_index(at).await?;
     }
     draft.save().await
+}
+
+/// Builds a twin of each index while writers go on, and then gives the index its twin's tree. As in
+/// PostgreSQL, a failure leaves the index as it was, and perhaps a twin to drop.
+pub(super) async fn reindex_concurrently(env: &Env, kind: Kind, name: &Name) -> Result<()> {
+    let (table, chosen) = to_reindex(env, kind, name, TableLock::ShareUpdateExclusive).await?;
+    for index in chosen.into_iter().map(|at| table.indexes[at].oid) {
+        let old = Backfill { env, table: table.oid, index };
+        let (table, at) = old.next_transaction(TableLock::ShareUpdateExclusive).await?;
+        let (draft, model) = (Draft::of(env, &table), &table.indexes[at]);
+        let twin = Index {
+            oid: env.access.new_oid().await?,
+            name: draft.unused_name(&[], "ccnew").await?,
+            kind: if model.is_unique() { IndexKind::Unique } else { IndexKind::Plain },
+            complete_since: None,
+            ..model.clone()
+        };
+        let new = Backfill { index: twin.oid, ..old };
+        draft.add_index_concurrently(twin).await?;
+
+        let (table, at) = new.next_transaction(TableLock::AccessExclusive).await?;
+        let mut draft = Draft::of(env, &table);
+        let Index { tree, state, complete_since, .. } = draft.table.indexes.remove(at);
+        // Between the transactions, the index may have been dropped, or become the table's own tree.
+        let own =
+            draft.table.indexes.iter_mut().find(|it| it.oid == index && it.tree != table.tree);
+        let unused = own.map_or(tree, |own| {
+            (own.state, own.complete_since) = (state, complete_since);
+            std::mem::replace(&mut own.tree, tree)
+        });
+        env.transaction().drop_tree(unused).await.or_sql()?;
+        draft.save().await?;
+    }
+    Ok(())
 }
 
 /// Fills an index while writers go on.

@@ -6,12 +6,12 @@ use baton_catalog::{
     Check, Column, ColumnDefault, Index, IndexKind, IndexPart, IndexState, Key, Privileges,
     Relation, Table,
 };
+use baton_syntax::{Like, SequenceOption};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Result, SqlError, Value};
 
 use super::constraint::Contents;
 use super::{Draft, column, column_position, index};
-use crate::syntax::{Like, SequenceOption};
 
 pub(super) struct Model<'l> {
     like: &'l Like,

@@ -28,11 +28,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_catalog::{Header, Named, Privileges, Relation, Schema, Table, to_sql_error};
+use baton_syntax::{Alteration, Ddl, Grant, GrantTarget, Kind, Name};
 use baton_transactions::{CommitError, Error, Isolation, Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use crate::environment::Environment;
-use crate::syntax::{Alteration, Ddl, Grant, GrantTarget, Kind, Name};
 
 pub(crate) use vacuum::vacuum_full;
 
@@ -74,7 +74,12 @@ pub(crate) async fn run(env: &Env, ddl: &Ddl) -> Result<String> {
             Box::pin(table::truncate(env, tables, *restart_identity, *cascade)).await?;
         }
         Ddl::Comment { target, text } => Box::pin(rename::comment(env, target, text)).await?,
-        Ddl::Reindex { kind, name } => Box::pin(index::reindex(env, *kind, name)).await?,
+        Ddl::Reindex { kind, name, concurrently: false } => {
+            Box::pin(index::reindex(env, *kind, name)).await?
+        }
+        Ddl::Reindex { kind, name, concurrently: true } => {
+            Box::pin(index::reindex_concurrently(env, *kind, name)).await?
+        }
         Ddl::Grant(grant) => Box::pin(grant::run(env, grant)).await?,
     }
     Ok(tag)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use baton_catalog::{Named, Privileges, Relation};
+use baton_syntax::{Alteration, CommentTarget, Kind};
 use baton_transactions::TableLock;
 use baton_values::{Oid, Result, SqlError, sql_error};
 
@@ -10,7 +11,6 @@ use super::{
     Draft, Env, change_relations, creation_schema, directory, find_owned, is_owned_by, no_relation,
     require_kind, role,
 };
-use crate::syntax::{Alteration, CommentTarget, Kind};
 
 const LOCK: TableLock = TableLock::AccessExclusive;
 

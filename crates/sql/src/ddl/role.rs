@@ -1,12 +1,12 @@
 //! Creates, alters and drops roles. Only a superuser may, except that a role sets its own password.
 
 use baton_catalog::{Acl, Directory, Role, SUPERUSER, ScramVerifier};
+use baton_syntax::{Alteration, RoleOption};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use super::drop::Found;
 use super::{Env, relations_where};
 use crate::password;
-use crate::syntax::{Alteration, RoleOption};
 
 pub(super) fn resolve(env: &Env, name: &str) -> Result<Oid> {
     match name {

@@ -2,11 +2,11 @@
 
 use baton_catalog::{Header, OrSqlError, Sequence};
 use baton_query::resolve_type;
+use baton_syntax::SequenceOption;
 use baton_transactions::TableLock;
 use baton_values::{Oid, Result, Type, sql_error};
 
 use super::{Env, column_position, owned_table};
-use crate::syntax::SequenceOption;
 
 pub(super) async fn create(env: &Env, header: Header, options: &[SequenceOption]) -> Result<()> {
     if options.iter().any(|option| matches!(option, SequenceOption::Name(_))) {

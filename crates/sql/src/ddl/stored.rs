@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use baton_catalog::{Column, Index, Meaning, Named, Relation, Source, StoredSql, Table};
 use baton_query::{Expression, Purpose};
+use baton_syntax::read_name;
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result, Type, Typmod, Value};
 
 use super::{Draft, Env, column_position, no_relation};
-use crate::syntax::read_name;
 
 impl Draft<'_> {
     /// An expression over the table as it is to be stored, and as it will be bound from that.

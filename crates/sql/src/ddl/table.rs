@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use baton_catalog::{Column, OrSqlError, Privileges, Relation, Table};
 use baton_query::Loader;
+use baton_syntax::{ConstraintKind, CreateTable, Kind, Name, Query, SequenceOption};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Result, sql_error};
 
 use super::{Draft, Env, granted_table, is_owned_by, new_header, relations_where, sequence};
 use crate::session::Plan;
-use crate::syntax::{ConstraintKind, CreateTable, Kind, Name, Query, SequenceOption};
 
 /// Returns how many rows it was filled with, if it was.
 pub(super) async fn create(env: &Env, create: &CreateTable) -> Result<Option<u64>> {

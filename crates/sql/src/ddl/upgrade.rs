@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use baton_catalog::{ColumnDefault, Key, Relation, StoredSql, Table, View, Viewpoint};
 use baton_query::Purpose;
+use baton_syntax::format1;
 use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{NO_TYPMOD, Result, SqlError, Type, Typmod, sql_error};
 
@@ -64,7 +65,7 @@ async fn upgrade_view(env: &Env, view: &View) -> Result<()> {
     }
     let viewpoint = env.access.viewpoint();
     env.access.set_viewpoint(Arc::new(Viewpoint { search_path, ..Viewpoint::clone(&viewpoint) }));
-    let query = stored::query(env, &view.query.text).await;
+    let query = async { stored::query(env, &format1::query(&view.query.text)?).await }.await;
     env.access.set_viewpoint(viewpoint);
     let view = View { query: query?, ..view.clone() };
     if !view::binds(env, &view).await? {
@@ -111,7 +112,7 @@ impl Draft<'_> {
         purpose: Purpose,
         target: Option<(Type, Typmod)>,
     ) -> Result<()> {
-        match self.store(&sql.text, purpose, target).await {
+        match async { self.store(&format1::expression(&sql.text)?, purpose, target).await }.await {
             Ok((bound, _)) => *sql = bound,
             Err(error) => warn(&self.table.name, sql, &require_fault_of_text(error)?),
         }

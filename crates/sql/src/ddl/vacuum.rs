@@ -1,11 +1,11 @@
 //! `VACUUM FULL`: rewrites tables, so that no later backup holds what was erased from them.
 
 use baton_catalog::{OrSqlError, Relation, Table, to_sql_error};
+use baton_syntax::Name;
 use baton_transactions::{Purge, TableLock, Wait};
 use baton_values::{Result, sql_error};
 
 use super::{Draft, Env, no_relation, relations_where};
-use crate::syntax::Name;
 
 /// With no names, it takes every table. As in PostgreSQL, each has a transaction of its own.
 pub(crate) async fn vacuum_full(env: &Env, names: &[Name]) -> Result<()> {

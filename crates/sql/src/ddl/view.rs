@@ -1,6 +1,7 @@
 //! `CREATE VIEW`, and which views a change of a table concerns.
 
 use baton_catalog::{Column, Header, Named, Relation, View};
+use baton_syntax::{CreateView, Kind, Name};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
@@ -9,7 +10,6 @@ use super::{
     Env, creation_schema, find_owned, is_view_of, new_header, relations_where, stored, wrong_kind,
 };
 use crate::session::Plan;
-use crate::syntax::{CreateView, Kind, Name};
 
 pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
     let plan = Plan::without_parameters(env, &create.query).await?;

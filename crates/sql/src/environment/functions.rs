@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_catalog::{OrSqlError, PG_CATALOG, to_sql_error};
+use baton_syntax::SettingScope;
 use baton_transactions::{AdvisoryKey, AdvisoryMode, Status, Wait, Xid};
 use baton_values::{Result, Value, sql_error};
 
@@ -10,7 +11,6 @@ use super::{Environment, declare_functions};
 use crate::DATABASE;
 use crate::engine::{Activity, Answer, Question, Which};
 use crate::settings::SERVER_VERSION;
-use crate::syntax::SettingScope;
 
 declare_functions! {
     version() -> Text, Stable;

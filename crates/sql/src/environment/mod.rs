@@ -11,6 +11,7 @@ use std::time::UNIX_EPOCH;
 
 use baton_catalog::{Access, Identity, OrSqlError, Relation};
 use baton_query::{DeferredChecks, MemoryPool, SessionFunction};
+use baton_syntax::SettingScope;
 use baton_transactions::{Connection, Isolation, Sight, Statement, Transaction};
 use baton_values::{
     Context, EnumType, Oid, Result, SqlError, SqlState, TimeZone, Type, Value, sql_error,
@@ -22,7 +23,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::engine::{Engine, Handle, Service, Stopwatch};
 use crate::settings::{Modes, Settings, Values};
-use crate::syntax::SettingScope;
 use crate::system::{self, Listing, Names};
 
 /// The part of a session that outlasts the node's lives.

@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use baton_catalog::{Identity, OrSqlError, Privileges, Relation, Sequence, to_sql_error};
+use baton_syntax::read_name;
 use baton_transactions::{Error, SequenceState, TableLock, Wait};
 use baton_values::{Oid, Result, Value, sql_error};
 
 use super::{Environment, declare_functions};
-use crate::syntax::read_name;
 
 declare_functions! {
     nextval(RegClass) -> Int8, Volatile;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use baton_catalog::{Deferral, Named, Privileges, Relation};
 use baton_query::{Column, Expression, Purpose, resolve_type};
+use baton_syntax::ast::Expr;
+use baton_syntax::{Command, Fetch, Name, SettingScope};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{NO_TYPMOD, Result, SqlState, Type, Value, quote_ident, sql_error};
-use sqlparser::ast::Expr;
 
 use super::cursor::no_cursor;
 use super::execute::{Ran, plan_for};
@@ -17,7 +18,6 @@ use super::portal::Prepared;
 use super::{Conversation, Outcome};
 use crate::environment::Environment;
 use crate::settings::{Form, KNOWN, Known};
-use crate::syntax::{Command, Fetch, Name, SettingScope};
 use crate::{TransactionStatus, ddl};
 
 impl Conversation<'_> {
@@ -70,8 +70,7 @@ impl Conversation<'_> {
                 env.set(name, setting_value(name, values)?.as_deref(), *scope)?;
                 "SET"
             }
-            Command::SetModes { scope, modes } => {
-                let prefix = if *scope == SettingScope::Session { "default_" } else { "" };
+            Command::SetModes { scope, prefix, modes } => {
                 if *scope == SettingScope::Transaction {
                     require_block(self, "SET TRANSACTION")
                         .unwrap_or_else(|it| self.state.notice(it));

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
 use baton_query::{Column, Execution};
+use baton_syntax::{Declare, Movement};
 use baton_values::{Result, SqlError, SqlState, Value, sql_error};
 
 use super::execute::Ran;
@@ -18,7 +19,6 @@ use super::portal::{Portal, Progress};
 use super::unconfirmed::Undo;
 use super::{Conversation, Outcome, Plan, Stop};
 use crate::environment::Environment;
-use crate::syntax::{Declare, Movement};
 use crate::{Format, Formats, Reply};
 
 pub(super) struct Cursor {

@@ -14,6 +14,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_query::Command;
+use baton_syntax::{Control, Statement};
 use baton_transactions::{Delivery, Error, HotLeaf};
 use baton_values::Type;
 use bytes::Bytes;
@@ -24,7 +25,6 @@ use super::plan::Plan;
 use super::portal::{Prepared, decode, needs_catalog};
 use super::{Conversation, LastCommit, Outcome, Stop};
 use crate::environment::{Drawn, Environment};
-use crate::syntax::{Control, Statement};
 use crate::{Bind, Formats, Reply, Request, TransactionStatus};
 
 const MAX_STEPS: usize = 16;

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_query::{Command, Execution};
+use baton_syntax::{Query, Statement};
 use baton_transactions as transactions;
 use baton_values::{Result, Text, Value, sql_error};
 use futures::FutureExt;
@@ -15,7 +16,6 @@ use super::portal::{Prepared, Progress};
 use super::{Conversation, Outcome, Plan};
 use crate::engine::{Phase, SHOWN_QUERY_BYTES};
 use crate::environment::Environment;
-use crate::syntax::{self, Query, Statement};
 use crate::{Reply, TransactionStatus, copy, ddl};
 
 /// How far a statement got.
@@ -43,7 +43,7 @@ impl Conversation<'_> {
     pub(super) async fn simple_query(&mut self, sql: &str) -> Outcome {
         self.close_statement(b"");
         self.portals.remove(&b""[..]);
-        let statements = baton_host::computing(|| syntax::parse(sql))?;
+        let statements = baton_host::computing(|| baton_syntax::parse(sql))?;
         if statements.is_empty() {
             self.client.reply(Reply::EmptyQuery);
         }

@@ -10,11 +10,11 @@ use std::time::Duration;
 use baton_catalog::{Dependencies, Relation};
 use baton_host::Instant;
 use baton_model::HashMap;
+use baton_syntax::{Command, Query, Statement};
 use baton_values::{Result, Type, quote_ident, sql_error};
 use parking_lot::Mutex;
 
 use crate::environment::{Consulted, Environment};
-use crate::syntax::{self, Command, Query, Statement};
 
 /// A worker forgets all its texts when they add up to more than this.
 const CACHE_BYTES: usize = 256 << 10;
@@ -50,7 +50,7 @@ impl Plan {
             let had_names = env.has_listing();
             env.consulted.take();
             env.access.start_recording();
-            let prepared = baton_query::prepare(env, &query.tree, types).await;
+            let prepared = baton_query::prepare(env, query, types).await;
             let dependencies = env.access.finish_recording();
             if had_names || env.consulted.get() != Consulted::RelationNames {
                 break (prepared?, dependencies);
@@ -184,7 +184,7 @@ impl PlanCache {
         if let Some(source) = self.find(text, oids) {
             return Ok(source);
         }
-        let mut statements = baton_host::computing(|| syntax::parse(text))?;
+        let mut statements = baton_host::computing(|| baton_syntax::parse(text))?;
         if statements.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(sql_error!(SYNTAX_ERROR, "{message}"));

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
 use baton_query::{Column, Execution};
+use baton_syntax::{Control, Statement};
 use baton_values::{
     FIRST_USER_OID, Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, sql_error,
 };
@@ -17,7 +18,6 @@ use super::transaction::in_failed_block;
 use super::unconfirmed::Undo;
 use super::{Conversation, Outcome};
 use crate::environment::Environment;
-use crate::syntax::{Control, Statement};
 use crate::{Bind, Format, Formats, Reply, Request, TransactionStatus};
 
 /// Bounds what a session can keep under names, of each kind.

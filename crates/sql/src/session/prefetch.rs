@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use baton_syntax::{Control, Statement};
 use baton_values::Value;
 use futures::future::join_all;
 use smallvec::SmallVec;
@@ -13,7 +14,6 @@ use super::plan::{Plan, Source};
 use super::portal::decode;
 use crate::Request;
 use crate::environment::Environment;
-use crate::syntax::{Control, Statement};
 
 /// The most statements of a pipeline whose blocks are fetched together.
 const MAX_PREFETCHED: usize = 64;

@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use baton_catalog::to_sql_error;
 use baton_host::Instant;
+use baton_syntax::Control;
 use baton_transactions::{CommitError, Error};
 use baton_values::{Result, SqlError, sql_error};
 
@@ -14,7 +15,6 @@ use super::{Conversation, LastCommit, Outcome, Stop, terminated};
 use crate::TransactionStatus::{self, Failed, Idle, InTransaction};
 use crate::environment::Environment;
 use crate::settings::Settings;
-use crate::syntax::Control;
 
 const MAX_SAVEPOINTS: usize = 100_000;
 

@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
+use baton_syntax::read_name_list;
 use baton_values::{NoSession, Result, SqlError, TimeZone, Type, parse_text, sql_error};
-
-use crate::syntax::read_name_list;
 
 pub(crate) struct Known {
     pub name: &'static str,

@@ -13,12 +13,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{Directory, Role, Viewpoint};
+use baton_syntax::{SettingScope, read_name_list};
 use baton_transactions::{Isolation, Timeouts};
 use baton_values::{Oid, Result, SqlError, TimeZone, sql_error};
 
 pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration};
-
-use crate::syntax::{SettingScope, read_name_list};
 
 /// Bounds what a session can keep in settings of its own invention.
 const MAX_SETTINGS: usize = 1000;

@@ -6,8 +6,8 @@
 use baton_catalog::{
     ColumnDefault, Deferral, ForeignKey, Index, IndexKind, Key, ReferentialAction, Table,
 };
+use baton_syntax::ast::Expr;
 use baton_values::{quote_ident, quote_literal};
-use sqlparser::ast::Expr;
 
 use super::Source;
 use super::listing::Constraint;
@@ -15,10 +15,8 @@ use super::listing::Constraint;
 /// Puts parentheses around an expression, unless it can stand anywhere without them.
 pub fn enclosed(sql: &str) -> String {
     use Expr::*;
-    match baton_query::parse::expression(sql) {
-        Ok(Value(_) | Identifier(_) | Function(_) | Cast { .. } | Nested(_) | Array(_)) => {
-            sql.into()
-        }
+    match baton_syntax::expression(sql) {
+        Ok(Literal(_) | Column(_) | Call(_) | Cast(..) | Nested(_) | Array(_)) => sql.into(),
         _ => format!("({sql})"),
     }
 }
@@ -56,7 +54,7 @@ impl Source<'_> {
             Some(Key::Column(column)) => Some(column_list(table, &[*column])),
             Some(Key::Expression { sql, .. }) => {
                 let sql = sql.spell(self.env, table);
-                let is_call = matches!(baton_query::parse::expression(&sql), Ok(Expr::Function(_)));
+                let is_call = matches!(baton_syntax::expression(&sql), Ok(Expr::Call(_)));
                 Some(if is_call { sql } else { format!("({sql})") })
             }
             None => index.include.get(at - index.parts.len()).map(|&it| column_list(table, &[it])),

@@ -4,13 +4,13 @@
 //! while the statement is planned.
 
 use baton_catalog::{OrSqlError, Relation};
+use baton_syntax::read_name;
 use baton_transactions::Tree;
 use baton_values::{Oid, Result, Type, Value, parse_type};
 
 use super::privileges::column_given;
 use super::{Source, definitions, types};
 use crate::environment::{Environment, declare_functions};
-use crate::syntax::read_name;
 
 /// The number that PostgreSQL has for its UTF8 encoding.
 const UTF8: i64 = 6;

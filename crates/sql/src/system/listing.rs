@@ -7,10 +7,10 @@ use baton_catalog::{
     Access, Check, Column, Directory, ForeignKey, Index, Relation, Sequence, Table, View,
 };
 use baton_model::HashMap;
+use baton_syntax::{Name, read_name};
 use baton_values::{Oid, Result, SqlError, Type, quote_ident, sql_error};
 
 use super::types;
-use crate::syntax::{Name, read_name};
 
 /// Every relation, the system tables included.
 pub(crate) struct Listing {

@@ -45,12 +45,20 @@ fn action_code(action: ReferentialAction) -> &'static str {
     }
 }
 
+/// Tools tell tables and views from other relations by their row types. One has its relation's OID.
+pub(super) fn has_row_type(relation: &Relation) -> bool {
+    matches!(relation, Relation::Table(_) | Relation::View(_))
+}
+
 impl Source<'_> {
     pub(super) fn classes(&self, out: &mut Output) {
         for relation in self.listing.relations() {
             let Header { oid, schema, name, owner, .. } = &**relation;
             row!(out, oid = *oid, relname = name, relnamespace = *schema, relowner = *owner);
             set!(out, relnatts = columns_of(relation).len(), relacl = self.relation_acl(relation));
+            if has_row_type(relation) {
+                set!(out, reltype = *oid);
+            }
             match relation {
                 Relation::Table(table) => {
                     set!(out, relkind = "r", relam = HEAP, relfilenode = *oid, relreplident = "d");

@@ -6,6 +6,7 @@ use baton_catalog::{PG_CATALOG, SUPERUSER};
 use baton_values::{Category, Oid, Type};
 
 use super::Source;
+use super::relations::has_row_type;
 use super::table::{Output, row, set};
 
 const DEFAULT_COLLATION: Oid = 100;
@@ -138,6 +139,11 @@ impl Source<'_> {
                     typsend = send
                 );
             }
+        }
+        for relation in self.listing.relations().iter().filter(|it| has_row_type(it)) {
+            row!(out, oid = relation.oid, typname = &relation.name, typnamespace = relation.schema);
+            set!(out, typowner = relation.owner, typrelid = relation.oid, typlen = -1);
+            set!(out, typtype = "c", typcategory = "C", typalign = "d", typstorage = "x");
         }
     }
 

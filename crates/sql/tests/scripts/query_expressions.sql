@@ -4,7 +4,7 @@ INSERT INTO t VALUES (1, 1, 10, 'a'), (2, 1, 20, 'b'), (3, 2, 20, NULL), (4, 2, 
 CREATE TABLE u (id int PRIMARY KEY, t_id int, w numeric(6, 2));
 INSERT INTO u VALUES (1, 1, 1.5), (2, 1, 2.5), (3, 3, NULL), (4, NULL, 4), (5, 9, 5);
 -- => INSERT 0 5
--- Precedence, and the places where sqlparser's differs.
+-- Precedence.
 SELECT - 2 ^ 2, 2 ^ 3 ^ 2, 2 + 3 * 4, -2147483648, pg_typeof(-2147483648), pg_typeof(2147483648);
 -- => 4|64|14|-2147483648|integer|bigint
 SELECT 1 IS DISTINCT FROM 2 AND 1 IS NOT DISTINCT FROM 2, NULL IS DISTINCT FROM 1 OR false;

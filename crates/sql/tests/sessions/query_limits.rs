@@ -85,11 +85,12 @@ fn what_is_not_supported_is_never_ignored() {
             "SELECT ARRAY[[1]]",
             "SELECT sum(n) OVER (ROWS CURRENT ROW EXCLUDE TIES) FROM t",
             "DELETE FROM t WHERE CURRENT OF c",
-            "DELETE FROM t LIMIT 1",
+            "INSERT INTO t VALUES (1) ON CONFLICT (n int4_ops) DO NOTHING",
             "UPDATE v SET n = 1",
             "MERGE INTO t USING v ON true WHEN MATCHED THEN DELETE",
         ] {
             assert_eq!(session.ask(statement).await, "ERROR:  0A000", "{statement}");
         }
+        assert_eq!(session.ask("DELETE FROM t LIMIT 1").await, "ERROR:  42601");
     });
 }

@@ -104,7 +104,8 @@ impl TimeZone {
         TimeZone(Some(Arc::new(Zone { name: name.into(), rules })))
     }
 
-    pub(crate) fn fixed(offset: i32) -> TimeZone {
+    /// `offset` is in seconds east of Greenwich.
+    pub fn fixed(offset: i32) -> TimeZone {
         let abbreviation = format_offset(offset, false);
         let name = format!("<{abbreviation}>{}", format_offset(-offset, false));
         TimeZone::new(&name, Rules::Fixed { offset, abbreviation: abbreviation.into() })

@@ -1,11 +1,14 @@
 //! Statements about the session: transactions, settings, prepared statements, cursors and locks.
 
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Result, sql_error};
-use sqlparser::ast::{DataType, Expr};
-use sqlparser::tokenizer::Token;
+use baton_values::{
+    CastContext, NoSession, Result, TimeZone, Type, Value, parse_literal, parse_type, sql_error,
+};
 
-use super::{Name, Query, Reader, unsupported};
+use super::Query;
+use crate::Name;
+use crate::ast::{Expr, TypeName};
+use crate::parser::Parser;
 
 /// A transaction's modes, as values of the settings `transaction_*`, without that prefix.
 pub type Modes = Vec<(&'static str, &'static str)>;
@@ -34,8 +37,10 @@ pub enum Command {
         name: String,
         values: Vec<String>,
     },
+    /// `prefix` comes before the names of the settings: `default_`, or nothing.
     SetModes {
         scope: SettingScope,
+        prefix: &'static str,
         modes: Modes,
     },
     /// No names means all.
@@ -50,7 +55,7 @@ pub enum Command {
     Close(Option<String>),
     Prepare {
         name: String,
-        types: Vec<DataType>,
+        types: Vec<TypeName>,
         query: std::sync::Arc<super::Statement>,
     },
     Execute {
@@ -104,9 +109,9 @@ pub enum Movement {
     Absolute(i64),
 }
 
-impl Reader {
+impl Parser<'_> {
     pub(super) fn control(&mut self) -> Result<Option<Control>> {
-        self.refuse(&["COMMIT PREPARED", "ROLLBACK PREPARED", "PREPARE TRANSACTION"])?;
+        self.refuse(&["COMMIT PREPARED", "ROLLBACK PREPARED"])?;
         let noise = |this: &mut Self| this.take("WORK") || this.take("TRANSACTION");
         let chain = |this: &mut Self| !this.take("AND NO CHAIN") && this.take("AND CHAIN");
         Ok(Some(if self.take("BEGIN") {
@@ -117,7 +122,10 @@ impl Reader {
             Control::Commit { chain: chain(self) }
         } else if self.take("START TRANSACTION") {
             Control::Begin { tag: "START TRANSACTION", modes: self.modes()? }
-        } else if self.take("ROLLBACK") || self.take("ABORT") {
+        } else if self.take("ABORT") {
+            noise(self);
+            Control::Rollback { chain: chain(self) }
+        } else if self.take("ROLLBACK") {
             noise(self);
             match self.after("TO", Self::savepoint)? {
                 Some(name) => Control::RollbackTo(name),
@@ -133,9 +141,7 @@ impl Reader {
     }
 
     fn savepoint(&mut self) -> Result<String> {
-        if *self.peek(1) != Token::EOF {
-            self.expect("SAVEPOINT")?;
-        }
+        self.take_before_name("SAVEPOINT");
         self.identifier()
     }
 
@@ -143,7 +149,7 @@ impl Reader {
         let mut modes = Vec::new();
         while !self.at_end() {
             if !modes.is_empty() {
-                self.take_token(&Token::Comma);
+                self.take(",");
             }
             let mode = self.choose(&[
                 ("ISOLATION LEVEL READ COMMITTED", ("isolation", "read committed")),
@@ -161,15 +167,17 @@ impl Reader {
     }
 
     pub(super) fn command(&mut self) -> Result<Option<Command>> {
-        type Read = fn(&mut Reader) -> Result<Command>;
-        let readers: &[(&str, Read)] = &[
+        type Read<'s> = fn(&mut Parser<'s>) -> Result<Command>;
+        let readers: &[(&str, Read<'_>)] = &[
             ("SET", Self::set),
             ("RESET", |this| Ok(Command::Reset(this.unless_all(Self::setting)?))),
             ("SHOW", |this| Ok(Command::Show(this.unless_all(Self::setting)?))),
             ("PREPARE", Self::prepare),
             ("EXECUTE", Self::execute),
             ("DEALLOCATE", |this| {
-                this.take("PREPARE");
+                if !this.is_end(1) {
+                    this.take("PREPARE");
+                }
                 Ok(Command::Deallocate(this.unless_all(Self::identifier)?))
             }),
             ("DECLARE", Self::declare),
@@ -182,7 +190,7 @@ impl Reader {
             ("DISCARD TEMP", |_| Ok(Command::Vacuous("DISCARD TEMP"))),
             ("DISCARD TEMPORARY", |_| Ok(Command::Vacuous("DISCARD TEMP"))),
             ("UNLISTEN", |this| {
-                if !this.take_token(&Token::Mul) {
+                if !this.take("*") {
                     this.identifier()?;
                 }
                 Ok(Command::Vacuous("UNLISTEN"))
@@ -206,91 +214,162 @@ impl Reader {
             ("TRANSACTION ISOLATION LEVEL", "transaction_isolation"),
             ("SESSION AUTHORIZATION", "session_authorization"),
         ]);
-        spelled_out.map_or_else(|| Ok(self.dotted()?.join(".")), |name| Ok(name.to_owned()))
+        spelled_out.map_or_else(|| self.setting_name(), |name| Ok(name.to_owned()))
+    }
+
+    fn setting_name(&mut self) -> Result<String> {
+        let mut name = self.identifier()?;
+        while let Some(part) = self.after(".", Self::ident)? {
+            name.extend([".", &part]);
+        }
+        Ok(name)
+    }
+
+    /// Whether the word that comes next starts a setting's name, though it may be a keyword too.
+    fn at_assignment(&self) -> bool {
+        matches!(self.peek(1).bare(), "to" | "=" | "." | "from")
     }
 
     fn set(&mut self) -> Result<Command> {
-        if self.take("CONSTRAINTS") {
-            let names = self.unless_all(|this| this.list(Self::name))?.unwrap_or_default();
-            let deferred = self.choose(&[("DEFERRED", true), ("IMMEDIATE", false)]);
-            return Ok(Command::SetConstraints {
-                names,
-                deferred: deferred.ok_or_else(|| self.unexpected())?,
-            });
+        let mut scope = SettingScope::Session;
+        if !self.at_assignment() {
+            if self.take("CONSTRAINTS") {
+                let names = self.unless_all(|this| this.list(Self::name))?.unwrap_or_default();
+                let deferred = self.expect_one_of(&[("DEFERRED", true), ("IMMEDIATE", false)])?;
+                return Ok(Command::SetConstraints { names, deferred });
+            }
+            if self.take("LOCAL") {
+                scope = SettingScope::Transaction;
+            } else if !self.at("SESSION AUTHORIZATION") && !self.at("SESSION CHARACTERISTICS AS") {
+                self.take("SESSION");
+            }
         }
-        if self.take("SESSION CHARACTERISTICS AS TRANSACTION") {
-            return Ok(Command::SetModes { scope: SettingScope::Session, modes: self.modes()? });
+        if !self.at_assignment() {
+            return self.set_by_keywords(scope);
         }
-        let local = self.take("LOCAL");
-        if !local && !self.at("SESSION AUTHORIZATION") {
-            self.take("SESSION");
+        let name = self.setting_name()?;
+        if self.at("FROM CURRENT") {
+            return self.unsupported("SET ... FROM CURRENT");
         }
-        self.refuse(&["TRANSACTION SNAPSHOT"])?;
-        if self.take("TRANSACTION") {
-            return Ok(Command::SetModes {
-                scope: SettingScope::Transaction,
-                modes: self.modes()?,
-            });
-        }
-        let scope = if local { SettingScope::Transaction } else { SettingScope::Session };
-        self.refuse(&["TIME ZONE INTERVAL", "XML OPTION"])?;
-        let bare = ["TIME ZONE", "SESSION AUTHORIZATION", "ROLE"].iter().any(|it| self.at(it));
-        if let Some(name) = self.choose(&[("SCHEMA", "search_path"), ("NAMES", "client_encoding")])
-        {
-            return Ok(Command::Set { scope, name: name.to_owned(), values: vec![self.string()?] });
-        }
-        let name = self.setting()?;
-        self.refuse(&["FROM CURRENT"])?;
-        if !self.take("TO") && !self.take_token(&Token::Eq) && !bare {
-            return Err(self.unexpected());
-        }
-        let default = self.take("DEFAULT") || name == "timezone" && self.take("LOCAL");
-        let values = if default { Vec::new() } else { self.list(Self::value)? };
+        self.expect_one_of(&[("TO", ()), ("=", ())])?;
+        let values = if self.take("DEFAULT") { Vec::new() } else { self.list(Self::value)? };
         Ok(Command::Set { scope, name, values })
     }
 
-    fn prepare(&mut self) -> Result<Command> {
-        let name = self.identifier()?;
-        let types = match self.at_token(&Token::LParen) {
-            true => self.items(Self::data_type)?,
-            false => Vec::new(),
+    /// The forms of `SET` that have neither `TO` nor `=`.
+    fn set_by_keywords(&mut self, scope: SettingScope) -> Result<Command> {
+        self.refuse(&["TRANSACTION SNAPSHOT", "XML OPTION", "CATALOG"])?;
+        let of_modes = self.choose(&[
+            ("TRANSACTION", ("", SettingScope::Transaction)),
+            ("SESSION CHARACTERISTICS AS TRANSACTION", ("default_", scope)),
+        ]);
+        if let Some((prefix, scope)) = of_modes {
+            if self.at_end() {
+                return Err(self.unexpected());
+            }
+            return Ok(Command::SetModes { scope, prefix, modes: self.modes()? });
+        }
+        let (name, value) = if self.take("TIME ZONE") {
+            ("timezone", self.time_zone()?)
+        } else if self.take("SCHEMA") {
+            ("search_path", Some(self.string()?))
+        } else if self.take("NAMES") {
+            let is_default = self.at_end() || self.take("DEFAULT");
+            ("client_encoding", (!is_default).then(|| self.string()).transpose()?)
+        } else if self.take("SESSION AUTHORIZATION") {
+            ("session_authorization", (!self.take("DEFAULT")).then(|| self.value()).transpose()?)
+        } else if self.take("ROLE") {
+            ("role", Some(self.value()?))
+        } else {
+            self.ident()?;
+            return Err(self.unexpected());
         };
+        Ok(Command::Set { scope, name: name.to_owned(), values: value.into_iter().collect() })
+    }
+
+    /// `None` for the default.
+    fn time_zone(&mut self) -> Result<Option<String>> {
+        if self.take("DEFAULT") || self.take("LOCAL") {
+            return Ok(None);
+        }
+        if !self.at("INTERVAL") {
+            return self.value().map(Some);
+        }
+        let (text, _, ty) = self.keyword_literal()?;
+        let (_, typmod) = parse_type(&ty.to_string())?.expect("an interval is built in");
+        let is_in_hours =
+            !["year", "month", "day", "second"].iter().any(|it| ty.to_string().contains(it));
+        match parse_literal(&NoSession, Type::Interval, typmod, &text, CastContext::Explicit) {
+            _ if !is_in_hours => {
+                self.malformed("time zone interval must be HOUR or HOUR TO MINUTE")
+            }
+            Ok(Value::Interval(offset))
+                if (offset.months, offset.days) == (0, 0)
+                    && let Ok(seconds) = i32::try_from(offset.micros / 1_000_000) =>
+            {
+                Ok(Some(TimeZone::fixed(seconds).name().to_owned()))
+            }
+            Err(error) => Err(error),
+            Ok(_) => Err(sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "cannot specify months or days in time zone interval"
+            )),
+        }
+    }
+
+    fn prepare(&mut self) -> Result<Command> {
+        if self.at("TRANSACTION") && !matches!(self.peek(1).bare(), "as" | "(") {
+            return self.unsupported("PREPARE TRANSACTION");
+        }
+        let (name, types) = (self.identifier()?, self.optional_list(Self::type_name)?);
         self.expect("AS")?;
-        let query = super::Statement::Query(Box::new(self.plannable()?)).into();
+        let query = match self.query_statement()? {
+            query @ super::Statement::Query(_) => query.into(),
+            _ => return self.unsupported("PREPARE with SELECT ... INTO"),
+        };
         Ok(Command::Prepare { name, types, query })
     }
 
     fn execute(&mut self) -> Result<Command> {
         let name = self.identifier()?;
-        let arguments = if self.at_end() { Vec::new() } else { self.items(Self::expression)? };
+        let arguments = self.optional_list(Self::expression)?;
         Ok(Command::Execute { name, arguments })
     }
 
     fn declare(&mut self) -> Result<Command> {
         let name = self.identifier()?;
-        let (mut binary, mut scroll) = (false, false);
+        let mut options = Vec::new();
         while !self.take("CURSOR") {
-            if self.take("BINARY") {
-                binary = true;
-            } else if self.take("SCROLL") {
-                scroll = true;
-            } else if !["NO SCROLL", "INSENSITIVE", "ASENSITIVE"].iter().any(|it| self.take(it)) {
-                return Err(self.unexpected());
+            let known = ["BINARY", "SCROLL", "NO SCROLL", "INSENSITIVE", "ASENSITIVE"];
+            options.push(self.expect_one_of(&known.map(|option| (option, option)))?);
+        }
+        for [one, other] in [["SCROLL", "NO SCROLL"], ["ASENSITIVE", "INSENSITIVE"]] {
+            if options.contains(&one) && options.contains(&other) {
+                let message = format_args!("cannot specify both {one} and {other}");
+                return Err(sql_error!(INVALID_CURSOR_DEFINITION, "{message}"));
             }
         }
+        let (binary, scroll) = (options.contains(&"BINARY"), options.contains(&"SCROLL"));
         let hold = !self.take("WITHOUT HOLD") && self.take("WITH HOLD");
         self.expect("FOR")?;
-        Ok(Command::Declare(Box::new(Declare { name, binary, scroll, hold, query: self.query()? })))
+        let query = self.plannable(Self::query)?;
+        Ok(Command::Declare(Box::new(Declare { name, binary, scroll, hold, query })))
     }
 
     fn fetch(&mut self, discard: bool) -> Result<Command> {
+        let movement = if self.is_end(1) { Movement::By(1) } else { self.movement()? };
+        self.choose(&[("FROM", ()), ("IN", ())]);
+        Ok(Command::Fetch(Fetch { cursor: self.identifier()?, movement, discard }))
+    }
+
+    fn movement(&mut self) -> Result<Movement> {
         let fixed = self.choose(&[
             ("NEXT", Movement::By(1)),
             ("PRIOR", Movement::By(-1)),
             ("FIRST", Movement::Absolute(1)),
             ("LAST", Movement::Absolute(-1)),
         ]);
-        let movement = if let Some(movement) = fixed {
+        Ok(if let Some(movement) = fixed {
             movement
         } else if self.take("ABSOLUTE") {
             Movement::Absolute(self.integer()?)
@@ -308,9 +387,7 @@ impl Reader {
             } else {
                 Movement::By(count.saturating_mul(sign))
             }
-        };
-        self.choose(&[("FROM", ()), ("IN", ())]);
-        Ok(Command::Fetch(Fetch { cursor: self.identifier()?, movement, discard }))
+        })
     }
 
     fn lock(&mut self) -> Result<Command> {
@@ -334,36 +411,33 @@ impl Reader {
     }
 
     fn maintain(&mut self, tag: &'static str) -> Result<Command> {
-        const OPTIONS: [&str; 5] = ["full", "freeze", "verbose", "analyze", "analyse"];
-        let mut full = false;
-        if self.at_token(&Token::LParen) {
-            self.items(|this| {
-                let option = this.word()?;
-                let has_value = !matches!(this.peek(0), Token::Comma | Token::RParen);
-                let value = has_value.then(|| this.value()).transpose()?;
-                if option == "full" {
-                    full = match value.map(|value| value.to_ascii_lowercase()).as_deref() {
-                        None | Some("true" | "on" | "1") => true,
-                        Some("false" | "off" | "0") => false,
-                        _ => return Err(sql_error!(SYNTAX_ERROR, "full requires a Boolean value")),
-                    };
+        let (options, mut full) = (self.utility_options()?, false);
+        for option in &options {
+            match (option.name.as_str(), tag) {
+                ("verbose" | "skip_locked", _) => _ = option.flag()?,
+                ("full", "VACUUM") => full = option.flag()?,
+                ("freeze" | "analyze" | "truncate", "VACUUM") => _ = option.flag()?,
+                ("index_cleanup" | "parallel", "VACUUM") => {}
+                (name @ ("disable_page_skipping" | "process_toast"), "VACUUM") => {
+                    return self.unsupported(name.to_uppercase());
                 }
-                match &*option {
-                    "skip_locked" | "index_cleanup" | "truncate" | "parallel" => Ok(()),
-                    known if OPTIONS.contains(&known) => Ok(()),
-                    "disable_page_skipping" | "process_toast" => unsupported(option),
-                    _ => Err(sql_error!(SYNTAX_ERROR, "unrecognized {tag} option \"{option}\"")),
-                }
-            })?;
+                _ => return Err(option.unrecognized(tag)),
+            }
         }
-        full |= self.take("full");
-        while OPTIONS.iter().any(|option| self.take(option)) {}
+        if options.is_empty() && tag == "VACUUM" {
+            full = self.take("FULL");
+            self.take("FREEZE");
+            self.take("VERBOSE");
+            self.choose(&[("ANALYZE", ()), ("ANALYSE", ())]);
+        } else if options.is_empty() {
+            self.take("VERBOSE");
+        }
         let table = |this: &mut Self| {
             let name = this.name()?;
             this.optional_columns().map(|_| name)
         };
         let tables = if self.at_end() { Vec::new() } else { self.list(table)? };
-        Ok(match full && tag == "VACUUM" {
+        Ok(match full {
             true => Command::VacuumFull(tables),
             false => Command::Maintain { tag, tables },
         })

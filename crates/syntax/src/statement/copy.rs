@@ -1,16 +1,18 @@
 //! `COPY`, in today's syntax and in the older one that psql's `\copy` still sends.
 
 use baton_values::Result;
-use sqlparser::tokenizer::Token;
 
-use super::{Name, Query, Reader, unsupported};
+use super::Query;
+use crate::Name;
+use crate::ast::Expr;
+use crate::parser::Parser;
 
 #[derive(Debug)]
 pub struct Copy {
     pub source: CopySource,
     pub from_client: bool,
     pub options: Vec<CopyOption>,
-    pub condition: Option<sqlparser::ast::Expr>,
+    pub condition: Option<Expr>,
 }
 
 #[derive(Debug)]
@@ -32,43 +34,55 @@ pub struct CopyOption {
     pub columns: Vec<String>,
 }
 
-impl Reader {
+impl Parser<'_> {
     pub(super) fn copy(&mut self) -> Result<Copy> {
+        self.expect("COPY")?;
         let mut options = Vec::new();
         if self.take("BINARY") {
             options.push(option("format", Some("binary".into()), Vec::new()));
         }
-        let source = match self.at_token(&Token::LParen) {
-            true => CopySource::Query(Box::new(self.in_parens(Self::plannable)?)),
+        let source = match self.at("(") {
+            true => CopySource::Query(Box::new(self.in_parens(Self::copied_query)?)),
             false => CopySource::Table { name: self.name()?, columns: self.optional_columns()? },
         };
         let from_client = matches!(source, CopySource::Table { .. }) && self.take("FROM");
         if !from_client {
             self.expect("TO")?;
         }
-        if self.at("PROGRAM") || self.optional_string().is_some() {
-            return unsupported("COPY with a file or a program on the server (use psql's \\copy)");
+        if self.at("PROGRAM") || self.at_string() {
+            return self
+                .unsupported("COPY with a file or a program on the server (use psql's \\copy)");
         }
         if !self.take("STDIN") {
             self.expect("STDOUT")?;
         }
-        self.take("WITH");
-        if self.at_token(&Token::LParen) {
-            options.extend(self.in_parens(|this| this.list(Self::copy_option))?);
+        if self.take("DELIMITERS") || self.take("USING DELIMITERS") {
+            options.push(option("delimiter", Some(self.string()?), Vec::new()));
         }
-        while !self.at_end() && !self.at("WHERE") {
-            options.push(self.old_copy_option()?);
+        self.take("WITH");
+        if self.at("(") {
+            options.extend(self.list_in_parens(Self::copy_option)?);
+        } else {
+            while !self.at_end() && !self.at("WHERE") {
+                options.push(self.old_copy_option()?);
+            }
         }
         let condition = if from_client { self.after("WHERE", Self::expression)? } else { None };
         Ok(Copy { source, from_client, options, condition })
     }
 
+    fn copied_query(&mut self) -> Result<Query> {
+        let mut query = self.plannable(Self::query_or_change)?;
+        match super::take_into(&mut query.tree) {
+            Some(_) => self.unsupported("COPY (SELECT ... INTO)"),
+            None => Ok(query),
+        }
+    }
+
     fn copy_option(&mut self) -> Result<CopyOption> {
-        let name = self.word()?;
-        let columns = self.optional_columns()?;
-        self.take_token(&Token::Mul);
-        let has_value = !matches!(self.peek(0), Token::Comma | Token::RParen);
-        Ok(option(&name, has_value.then(|| self.value()).transpose()?, columns))
+        let (name, columns) = (self.word()?, self.optional_list(Self::value)?);
+        let has_value = columns.is_empty() && !self.take("*");
+        Ok(option(&name, if has_value { self.optional_value()? } else { None }, columns))
     }
 
     fn old_copy_option(&mut self) -> Result<CopyOption> {
@@ -78,7 +92,7 @@ impl Reader {
             ("FORCE NULL", "force_null"),
         ]);
         if let Some(name) = forced {
-            let all = self.take_token(&Token::Mul);
+            let all = self.take("*");
             return Ok(option(name, None, if all { vec![] } else { self.list(Self::identifier)? }));
         }
         if let Some(format) = ["binary", "csv"].into_iter().find(|format| self.take(format)) {

@@ -1,10 +1,12 @@
 //! `CREATE`, `ALTER`, `DROP`, `TRUNCATE` and `COMMENT`, apart from the insides of tables and roles.
 
-use baton_values::{Result, SortOrder};
-use sqlparser::ast::DataType;
-use sqlparser::tokenizer::Token;
+use baton_values::{KeywordClass, Result, SortOrder};
 
-use super::{CreateTable, Grant, Name, Query, Reader, RoleOption, TableChange, unsupported};
+use super::{CreateTable, Grant, Query, RoleOption, TableChange};
+use crate::Name;
+use crate::ast::{BaseType, TypeName};
+use crate::lexer;
+use crate::parser::Parser;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -55,7 +57,7 @@ pub enum Ddl {
     DropIndexConcurrently { name: Name, if_exists: bool },
     Truncate { tables: Vec<Name>, restart_identity: bool, cascade: bool },
     Comment { target: CommentTarget, text: Option<String> },
-    Reindex { kind: Kind, name: Name },
+    Reindex { kind: Kind, name: Name, concurrently: bool },
     Grant(Grant),
 }
 
@@ -65,6 +67,7 @@ impl Ddl {
         match self {
             Ddl::CreateIndex(create) if create.concurrently => Some("CREATE INDEX CONCURRENTLY"),
             Ddl::DropIndexConcurrently { .. } => Some("DROP INDEX CONCURRENTLY"),
+            Ddl::Reindex { concurrently: true, .. } => Some("REINDEX CONCURRENTLY"),
             _ => None,
         }
     }
@@ -125,7 +128,7 @@ pub struct CreateView {
 
 #[derive(Clone, Debug)]
 pub enum SequenceOption {
-    Type(DataType),
+    Type(TypeName),
     Increment(i64),
     Min(Option<i64>),
     Max(Option<i64>),
@@ -144,10 +147,10 @@ pub enum CommentTarget {
     Column(Name, String),
 }
 
-impl Reader {
+impl Parser<'_> {
     pub(super) fn ddl(&mut self) -> Result<Option<Ddl>> {
-        type Read = fn(&mut Reader) -> Result<Ddl>;
-        let readers: &[(&str, Read)] = &[
+        type Read<'s> = fn(&mut Parser<'s>) -> Result<Ddl>;
+        let readers: &[(&str, Read<'_>)] = &[
             ("CREATE", Self::create),
             ("ALTER DEFAULT PRIVILEGES", Self::default_privileges),
             ("ALTER", Self::alter),
@@ -163,19 +166,31 @@ impl Reader {
 
     /// The kind of object that `verb` is about.
     fn kind(&mut self, verb: &str) -> Result<Kind> {
-        const OTHERS: &str = "ACCESS METHOD,AGGREGATE,CAST,COLLATION,CONSTRAINT,CONVERSION,DATABASE,\
-            DOMAIN,EVENT TRIGGER,EXTENSION,FOREIGN,FUNCTION,GLOBAL,LANGUAGE,\
-            LARGE OBJECT,LOCAL,MATERIALIZED VIEW,OPERATOR,OWNED,POLICY,PROCEDURE,PUBLICATION,\
-            RECURSIVE VIEW,ROUTINE,RULE,SERVER,STATISTICS,SUBSCRIPTION,SYSTEM,TABLESPACE,TEMP,\
-            TEMPORARY,TEXT SEARCH,TRANSFORM,TRIGGER,USER MAPPING";
+        const OTHERS: &str = "ACCESS METHOD,AGGREGATE,CAST,COLLATION,CONSTRAINT TRIGGER,CONSTRAINT,\
+            CONVERSION,DATABASE,DEFAULT CONVERSION,DOMAIN,EVENT TRIGGER,EXTENSION,\
+            FOREIGN DATA WRAPPER,FOREIGN TABLE,FUNCTION,LANGUAGE,LARGE OBJECT,MATERIALIZED VIEW,\
+            OPERATOR CLASS,OPERATOR FAMILY,OPERATOR,OWNED,POLICY,PROCEDURAL LANGUAGE,PROCEDURE,\
+            PUBLICATION,RECURSIVE VIEW,ROUTINE,RULE,SERVER,STATISTICS,SUBSCRIPTION,SYSTEM,\
+            TABLESPACE,TEXT SEARCH,TRANSFORM,TRIGGER,TRUSTED,ASSERTION,USER MAPPING FOR,\
+            USER MAPPING IF";
         if let Some(other) = OTHERS.split(',').find(|other| self.at(other)) {
-            return unsupported(format_args!("{verb} {other}"));
+            let other = other.trim_end_matches(" FOR").trim_end_matches(" IF");
+            let rest = if other == "TRUSTED" { " LANGUAGE" } else { "" };
+            return self.unsupported(format_args!("{verb} {other}{rest}"));
         }
-        self.choose(&Kind::WORDS).ok_or_else(|| self.unexpected())
+        self.expect_one_of(&Kind::WORDS)
     }
 
     fn create(&mut self) -> Result<Ddl> {
         let replace = self.take("OR REPLACE");
+        let is_scoped = self.take("LOCAL") || self.take("GLOBAL");
+        if self.take("TEMP") || self.take("TEMPORARY") {
+            self.take("RECURSIVE");
+            let kind = self.expect_one_of(&Kind::WORDS)?;
+            return self.unsupported(format_args!("CREATE TEMPORARY {}", kind.word()));
+        } else if is_scoped {
+            return Err(self.unexpected());
+        }
         // Every table is logged, which keeps each promise that an unlogged one makes.
         self.take("UNLOGGED");
         if self.take("UNIQUE INDEX") {
@@ -196,12 +211,12 @@ impl Reader {
             Kind::Type => {
                 let name = self.name()?;
                 if !self.take("AS ENUM") {
-                    return unsupported("CREATE TYPE, except AS ENUM,");
+                    return self.unsupported("CREATE TYPE, except AS ENUM,");
                 }
                 Ok(Ddl::CreateEnum { name, labels: self.items(Self::string)? })
             }
             Kind::Role => {
-                let name = self.identifier()?;
+                let name = self.role()?;
                 let options = [vec![RoleOption::Login(login)], self.role_options()?].concat();
                 Ok(Ddl::CreateRole { name, options })
             }
@@ -213,7 +228,7 @@ impl Reader {
         let name = (!self.at("AUTHORIZATION")).then(|| self.identifier()).transpose()?;
         let owner = self.after("AUTHORIZATION", Self::role)?;
         if self.at("CREATE") || self.at("GRANT") {
-            return unsupported("a statement inside CREATE SCHEMA");
+            return self.unsupported("a statement inside CREATE SCHEMA");
         }
         let name = name.or_else(|| owner.clone()).expect("one of the two was read");
         Ok(Ddl::CreateSchema { name, if_not_exists, owner })
@@ -222,12 +237,12 @@ impl Reader {
     fn create_view(&mut self, replace: bool) -> Result<Ddl> {
         let (name, columns) = (self.name()?, self.optional_columns()?);
         if self.at("WITH") {
-            return unsupported("an option of a view");
+            return self.unsupported("an option of a view");
         }
         self.expect("AS")?;
-        let (query, text) = self.with_text(Self::query)?;
+        let (query, text) = self.with_text(|this| this.plannable(Self::query))?;
         if self.at("WITH") {
-            return unsupported("WITH CHECK OPTION");
+            return self.unsupported("WITH CHECK OPTION");
         }
         Ok(Ddl::CreateView(CreateView { name, replace, columns, query, text }))
     }
@@ -238,11 +253,14 @@ impl Reader {
         let name = (if_not_exists || !self.at("ON")).then(|| self.identifier()).transpose()?;
         self.expect("ON")?;
         let table = self.table_name()?;
-        if let Some(method) = self.after("USING", Self::word)?.filter(|method| method != "btree") {
-            return unsupported(format_args!("the index method \"{method}\""));
+        if let Some(method) =
+            self.after("USING", Self::identifier)?.filter(|method| method != "btree")
+        {
+            return self.unsupported(format_args!("the index method \"{method}\""));
         }
-        let items = self.in_parens(|this| this.list(Self::index_item))?;
-        let include = self.after("INCLUDE", Self::columns)?.unwrap_or_default();
+        let items = self.list_in_parens(Self::index_item)?;
+        let include =
+            self.after("INCLUDE", |this| this.list_in_parens(Self::included))?.unwrap_or_default();
         let nulls_distinct = self.nulls_distinct();
         self.after("WITH", Self::storage_parameters)?;
         self.refuse(&["TABLESPACE"])?;
@@ -260,28 +278,39 @@ impl Reader {
         }))
     }
 
+    fn included(&mut self) -> Result<String> {
+        let start = self.place();
+        self.index_item()?;
+        match self.since(start) {
+            [column] if column.kind != lexer::Kind::Word(KeywordClass::Reserved) => {
+                Ok(column.text.to_string())
+            }
+            _ => self.unsupported("anything but a column's name in INCLUDE"),
+        }
+    }
+
     pub(super) fn nulls_distinct(&mut self) -> bool {
         self.take("NULLS DISTINCT") || !self.take("NULLS NOT DISTINCT")
     }
 
     fn index_item(&mut self) -> Result<IndexItem> {
-        let is_call = matches!(self.peek(1), Token::LParen | Token::Period);
-        let key = match self.at_token(&Token::LParen) {
+        let key = match self.at("(") {
             true => self.in_parens(Self::expression_text)?,
-            false if is_call => self.restricted_expression_text()?,
-            false => format!("\"{}\"", self.identifier()?.replace('"', "\"\"")),
+            false => self.with_text(Self::index_key)?.1,
         };
         self.collation()?;
-        if self.at_identifier() && !self.at("NULLS") {
+        if self.is_ident(0) && !self.at("NULLS FIRST") && !self.at("NULLS LAST") {
             // Under the C collation, the pattern classes order as the default ones do.
             let class = self.name()?.name;
             if !["text", "varchar", "bpchar"].iter().any(|ty| class == format!("{ty}_pattern_ops"))
             {
-                return unsupported(format_args!("the operator class \"{class}\""));
+                return self.unsupported(format_args!("the operator class \"{class}\""));
+            }
+            if self.at("(") {
+                return self.unsupported("a parameter of an operator class");
             }
         }
-        let descending = !self.take("ASC") && self.take("DESC");
-        let nulls_first = self.choose(&[("NULLS FIRST", true), ("NULLS LAST", false)]);
+        let (descending, nulls_first) = (self.descending(), self.nulls_first());
         let order = SortOrder { descending, nulls_first: nulls_first.unwrap_or(descending) };
         Ok(IndexItem { key, order })
     }
@@ -291,9 +320,9 @@ impl Reader {
     }
 
     pub(super) fn sequence_option(&mut self) -> Result<Option<SequenceOption>> {
-        type Read = fn(&mut Reader) -> Result<SequenceOption>;
-        let readers: &[(&str, Read)] = &[
-            ("AS", |this| this.data_type().map(SequenceOption::Type)),
+        type Read<'s> = fn(&mut Parser<'s>) -> Result<SequenceOption>;
+        let readers: &[(&str, Read<'_>)] = &[
+            ("AS", |this| this.scalar_type().map(SequenceOption::Type)),
             ("INCREMENT BY", |this| this.integer().map(SequenceOption::Increment)),
             ("INCREMENT", |this| this.integer().map(SequenceOption::Increment)),
             ("MINVALUE", |this| Ok(SequenceOption::Min(Some(this.integer()?)))),
@@ -313,32 +342,40 @@ impl Reader {
             ("OWNED BY", |this| Ok(SequenceOption::OwnedBy(Some(this.column_name()?)))),
             ("SEQUENCE NAME", |this| this.name().map(SequenceOption::Name)),
         ];
+        self.refuse(&["LOGGED", "UNLOGGED"])?;
         self.choose(readers).map(|read| read(self)).transpose()
     }
 
     fn column_name(&mut self) -> Result<(Name, String)> {
         let mut parts = self.dotted()?;
         let column = parts.pop().filter(|_| !parts.is_empty()).ok_or_else(|| self.unexpected())?;
-        Ok((Name::from_parts(parts)?, column))
+        Ok((Name::from_parts(&parts)?, column.into()))
     }
 
     fn alter(&mut self) -> Result<Ddl> {
         let kind = self.kind("ALTER")?;
+        if self.at("ALL") {
+            return self.unsupported(format_args!("ALTER {} ALL", kind.word()));
+        }
         let if_exists = self.take("IF EXISTS");
         let name = match kind {
             Kind::Role => Name { schema: None, name: self.role()? },
             _ => self.table_name()?,
         };
-        let alteration = if let Some(name) = self.after("RENAME TO", Self::identifier)? {
+        let new_name = if kind == Kind::Role { Self::role } else { Self::identifier };
+        let alteration = if let Some(name) = self.after("RENAME TO", new_name)? {
             Alteration::Rename(name)
         } else if let Some(schema) = self.after("SET SCHEMA", Self::identifier)? {
             Alteration::SetSchema(schema)
-        } else if let Some(role) = self.after("OWNER TO", Self::role)? {
-            Alteration::SetOwner(role)
+        } else if self.at("OWNER TO") && !self.is_ahead(3, ",") {
+            self.expect("OWNER TO")?;
+            Alteration::SetOwner(self.role()?)
         } else {
             match kind {
                 Kind::Table => Alteration::Table(self.list(Self::table_change)?),
-                Kind::Sequence if !self.at_end() => Alteration::Sequence(self.sequence_options()?),
+                Kind::Sequence if let Some(first) = self.sequence_option()? => {
+                    Alteration::Sequence([vec![first], self.sequence_options()?].concat())
+                }
                 Kind::Role => Alteration::Role(self.role_options()?),
                 Kind::Type if self.take("ADD VALUE") => self.add_label()?,
                 Kind::Type if self.take("RENAME VALUE") => {
@@ -347,10 +384,23 @@ impl Reader {
                     Alteration::RenameLabel { from, to: self.string()? }
                 }
                 _ if self.at_end() => return Err(self.unexpected()),
-                _ => return unsupported(format_args!("this form of ALTER {}", kind.word())),
+                _ => return self.unsupported_action(kind.word()),
             }
         };
         Ok(Ddl::Alter { kind, name, if_exists, alteration })
+    }
+
+    /// Names an action of `ALTER` by its first keywords.
+    pub(super) fn unsupported_action<T>(&self, kind: &str) -> Result<T> {
+        const VERBS: &str = "add alter attach cluster depends detach disable drop enable force \
+            inherit no not of options owner rename replica reset set validate";
+        let [verb, noun] = [0, 1].map(|ahead| self.peek(ahead).bare());
+        if !VERBS.split(' ').any(|known| known == verb) {
+            return Err(self.unexpected());
+        }
+        let has_noun = self.is_label(1) && !matches!(verb, "inherit" | "of");
+        let action = if has_noun { format!("{verb} {noun}") } else { verb.to_owned() };
+        self.unsupported(format_args!("ALTER {kind} ... {}", action.trim_end().to_uppercase()))
     }
 
     fn add_label(&mut self) -> Result<Alteration> {
@@ -367,12 +417,29 @@ impl Reader {
         let if_exists = self.take("IF EXISTS");
         if concurrently {
             let name = self.name()?;
-            if self.at_token(&Token::Comma) || self.cascade() {
-                return unsupported("DROP INDEX CONCURRENTLY with CASCADE, or of several indexes,");
+            if self.at(",") || self.cascade() {
+                return self
+                    .unsupported("DROP INDEX CONCURRENTLY with CASCADE, or of several indexes,");
             }
             return Ok(Ddl::DropIndexConcurrently { name, if_exists });
         }
-        Ok(Ddl::Drop { kind, if_exists, names: self.list(Self::name)?, cascade: self.cascade() })
+        let names = self.list(|this| this.object_name(kind))?;
+        Ok(Ddl::Drop { kind, if_exists, names, cascade: kind != Kind::Role && self.cascade() })
+    }
+
+    fn object_name(&mut self, kind: Kind) -> Result<Name> {
+        match kind {
+            Kind::Role => Ok(Name { schema: None, name: self.role()? }),
+            Kind::Type => match self.type_name()? {
+                TypeName { base: BaseType::Named(name, _), modifiers, is_array: false }
+                    if modifiers.is_empty() =>
+                {
+                    Ok(name)
+                }
+                other => self.unsupported(format_args!("changing the type {other}")),
+            },
+            _ => self.name(),
+        }
     }
 
     fn truncate(&mut self) -> Result<Ddl> {
@@ -385,7 +452,10 @@ impl Reader {
     fn comment(&mut self) -> Result<Ddl> {
         let target = match self.after("COLUMN", Self::column_name)? {
             Some((table, column)) => CommentTarget::Column(table, column),
-            None => CommentTarget::Object(self.kind("COMMENT ON")?, self.name()?),
+            None => {
+                let kind = self.kind("COMMENT ON")?;
+                CommentTarget::Object(kind, self.object_name(kind)?)
+            }
         };
         self.expect("IS")?;
         let text = (!self.take("NULL")).then(|| self.string()).transpose()?;
@@ -393,11 +463,20 @@ impl Reader {
     }
 
     fn reindex(&mut self) -> Result<Ddl> {
-        match self.choose(&Kind::WORDS) {
-            Some(kind @ (Kind::Table | Kind::Index)) if !self.at("CONCURRENTLY") => {
-                Ok(Ddl::Reindex { kind, name: self.name()? })
+        let mut concurrently = false;
+        for option in self.utility_options()? {
+            match option.name.as_str() {
+                "concurrently" => concurrently = option.flag()?,
+                "verbose" => _ = option.flag()?,
+                "tablespace" => return self.unsupported("TABLESPACE"),
+                _ => return Err(option.unrecognized("REINDEX")),
             }
-            _ => unsupported("this form of REINDEX"),
         }
+        if let scope @ ("schema" | "database" | "system") = self.peek(0).bare() {
+            return self.unsupported(format_args!("REINDEX {}", scope.to_uppercase()));
+        }
+        let kind = self.expect_one_of(&[("TABLE", Kind::Table), ("INDEX", Kind::Index)])?;
+        concurrently |= self.take("CONCURRENTLY");
+        Ok(Ddl::Reindex { kind, name: self.name()?, concurrently })
     }
 }

@@ -2,10 +2,11 @@
 
 use baton_catalog::{Deferral, Identity, ReferentialAction};
 use baton_values::{Result, sql_error};
-use sqlparser::ast::{DataType, Expr};
-use sqlparser::tokenizer::Token;
 
-use super::{Name, Query, Reader, SequenceOption, unsupported};
+use super::{Query, SequenceOption};
+use crate::Name;
+use crate::ast::{Expr, TypeName};
+use crate::parser::Parser;
 
 #[derive(Debug)]
 pub struct CreateTable {
@@ -31,7 +32,7 @@ pub struct Like {
 #[derive(Debug)]
 pub struct ColumnDefinition {
     pub name: String,
-    pub ty: DataType,
+    pub ty: TypeName,
     pub not_null: bool,
     pub generation: Option<Generation>,
 }
@@ -104,7 +105,7 @@ pub enum TableChange {
 #[derive(Debug)]
 pub enum ColumnChange {
     Rename(String),
-    Type { ty: DataType, using: Option<Box<Expr>> },
+    Type { ty: TypeName, using: Option<Expr> },
     Default(Option<String>),
     NotNull(bool),
     AddIdentity(Identity, Vec<SequenceOption>),
@@ -114,15 +115,14 @@ pub enum ColumnChange {
     Tune,
 }
 
-impl Reader {
+impl Parser<'_> {
     pub(super) fn create_table(&mut self) -> Result<CreateTable> {
         let if_not_exists = self.take("IF NOT EXISTS");
         let name = self.name()?;
         self.refuse(&["OF", "PARTITION OF"])?;
         let (mut columns, mut likes, mut constraints) = (Vec::new(), Vec::new(), Vec::new());
-        let only_names = matches!(self.peek(1), Token::Word(_))
-            && matches!(self.peek(2), Token::Comma | Token::RParen);
-        let defines = self.at_token(&Token::LParen) && !only_names;
+        let only_names = self.is_ident(1) && matches!(self.peek(2).bare(), "," | ")");
+        let defines = self.at("(") && !only_names;
         let names = if defines { Vec::new() } else { self.optional_columns()? };
         if defines {
             self.items(|this| {
@@ -134,15 +134,21 @@ impl Reader {
                 Ok(())
             })?;
         }
-        self.take("USING heap");
-        self.take("WITHOUT OIDS");
-        self.after("WITH", Self::storage_parameters)?;
-        self.refuse(&["INHERITS", "PARTITION BY", "USING", "ON COMMIT", "TABLESPACE"])?;
+        self.refuse(&["INHERITS", "PARTITION BY"])?;
+        if let Some(method) = self.after("USING", Self::identifier)?.filter(|it| it != "heap") {
+            return self.unsupported(format_args!("the table access method \"{method}\""));
+        }
+        if !self.take("WITHOUT OIDS") {
+            self.after("WITH", Self::storage_parameters)?;
+        }
+        self.refuse(&["ON COMMIT", "TABLESPACE"])?;
         let mut from_query = None;
         if !defines {
             self.expect("AS")?;
-            self.refuse(&["EXECUTE"])?;
-            let query = self.query()?;
+            if self.at("EXECUTE") {
+                return self.unsupported("CREATE TABLE ... AS EXECUTE");
+            }
+            let query = self.plannable(Self::query)?;
             from_query = Some((names, query, self.take("WITH DATA") || !self.take("WITH NO DATA")));
         }
         Ok(CreateTable { name, if_not_exists, columns, likes, constraints, from_query })
@@ -165,10 +171,10 @@ impl Reader {
     }
 
     fn column_definition(&mut self, constraints: &mut Vec<Constraint>) -> Result<ColumnDefinition> {
-        let (name, ty) = (self.identifier()?, self.data_type()?);
+        let (name, ty) = (self.identifier()?, self.type_name()?);
         let (mut not_null, mut generation) = (None, None);
         loop {
-            self.refuse(&["COMPRESSION", "STORAGE"])?;
+            self.refuse(&["COMPRESSION", "OPTIONS"])?;
             let constraint_name = self.after("CONSTRAINT", Self::identifier)?;
             if let Some(declared) = self.choose(&[("NOT NULL", true), ("NULL", false)]) {
                 if not_null.replace(declared) == Some(!declared) {
@@ -196,18 +202,20 @@ impl Reader {
     }
 
     fn generation(&mut self) -> Result<Option<Generation>> {
-        if let Some(default) = self.after("DEFAULT", Self::restricted_expression_text)? {
-            return Ok(Some(Generation::Default(default)));
+        if let Some(default) =
+            self.after("DEFAULT", |this| this.with_text(Self::restricted_expression))?
+        {
+            return Ok(Some(Generation::Default(default.1)));
         }
         let Some(identity) = self.generated() else { return Ok(None) };
         self.expect("AS")?;
-        if identity == Identity::Always && self.at_token(&Token::LParen) {
+        if identity == Identity::Always && self.at("(") {
             let expression = self.in_parens(Self::expression_text)?;
             self.expect("STORED")?;
             return Ok(Some(Generation::Stored(expression)));
         }
         self.expect("IDENTITY")?;
-        let options = match self.at_token(&Token::LParen) {
+        let options = match self.at("(") {
             true => self.in_parens(Self::sequence_options)?,
             false => Vec::new(),
         };
@@ -223,8 +231,8 @@ impl Reader {
 
     fn table_constraint(&mut self) -> Result<Option<Constraint>> {
         let name = self.after("CONSTRAINT", Self::identifier)?;
-        if self.at("EXCLUDE USING") || self.at("EXCLUDE") && *self.peek(1) == Token::LParen {
-            return unsupported("an exclusion constraint");
+        if self.at("EXCLUDE USING") || self.at("EXCLUDE (") {
+            return self.unsupported("an exclusion constraint");
         }
         match self.constraint_kind(None)? {
             Some(kind) => self.constraint(name, kind).map(Some),
@@ -238,8 +246,9 @@ impl Reader {
         let columns =
             |this: &mut Self| column.map_or_else(|| this.columns(), |it| Ok(vec![it.to_owned()]));
         if let Some(primary) = self.choose(&[("PRIMARY KEY", true), ("UNIQUE", false)]) {
-            self.refuse(&["USING INDEX TABLESPACE"])?;
-            if let Some(index) = self.after("USING INDEX", Self::identifier)? {
+            if column.is_none()
+                && let Some(index) = self.after("USING INDEX", Self::identifier)?
+            {
                 return Ok(Some(ConstraintKind::KeyUsingIndex { primary, index }));
             }
             let nulls_distinct = primary || self.nulls_distinct();
@@ -251,7 +260,6 @@ impl Reader {
         }
         if self.take("CHECK") {
             let condition = self.in_parens(Self::expression_text)?;
-            self.take("NO INHERIT");
             return Ok(Some(ConstraintKind::Check(condition)));
         }
         if if column.is_some() { self.at("REFERENCES") } else { self.take("FOREIGN KEY") } {
@@ -277,10 +285,10 @@ impl Reader {
             ]);
             actions[event] = action.ok_or_else(|| self.unexpected())?;
             if matches!(action, Some(ReferentialAction::SetNull | ReferentialAction::SetDefault))
-                && self.at_token(&Token::LParen)
+                && self.at("(")
             {
                 if event == 0 {
-                    return unsupported("a column list in ON UPDATE");
+                    return self.unsupported("a column list in ON UPDATE");
                 }
                 set_columns = self.optional_columns()?;
             }
@@ -299,6 +307,8 @@ impl Reader {
                 deferred = true;
             } else if self.take("NOT VALID") {
                 not_valid = true;
+            } else if self.take("NO INHERIT") {
+                // No table inherits from another.
             } else if !self.take("INITIALLY IMMEDIATE") {
                 break;
             }
@@ -320,10 +330,10 @@ impl Reader {
         match &mut kind {
             ConstraintKind::Foreign { to, .. } => to.deferral = deferral,
             _ if deferral != Deferral::NotDeferrable => {
-                return unsupported("DEFERRABLE, except on a foreign key,");
+                return self.unsupported("DEFERRABLE, except on a foreign key,");
             }
             ConstraintKind::Check(_) => {}
-            _ if not_valid => return unsupported("NOT VALID on a key"),
+            _ if not_valid => return self.unsupported("NOT VALID on a key"),
             _ => {}
         }
         Ok(Constraint { name, kind, not_valid })
@@ -363,27 +373,28 @@ impl Reader {
         if let Some(name) = self.after("ALTER CONSTRAINT", Self::identifier)? {
             return match self.attributes()? {
                 (deferral, false) => Ok(TableChange::DeferConstraint(name, deferral)),
-                (_, true) => unsupported("making a constraint NOT VALID"),
+                (_, true) => self.unsupported("making a constraint NOT VALID"),
             };
         }
         if self.take("ALTER") {
             self.take("COLUMN");
+            if self.at_number() {
+                return self.unsupported("altering a column by its number");
+            }
             let name = self.identifier()?;
             return Ok(TableChange::Column(name, self.column_change()?));
         }
-        if (self.at("SET") || self.at("RESET")) && *self.peek(1) == Token::LParen {
+        if self.at("SET (") || self.at("RESET (") {
             self.skip();
             return self.storage_parameters().map(|()| TableChange::Tune);
         }
         if self.take("SET LOGGED") || self.take("SET WITHOUT OIDS") {
             return Ok(TableChange::Tune);
         }
-        const OTHERS: &str = "ATTACH CLUSTER DETACH DISABLE ENABLE FORCE INHERIT NO NOT OF \
-            OWNER REPLICA SET";
-        match OTHERS.split(' ').find(|word| self.at(word)) {
-            Some(word) => unsupported(format_args!("ALTER TABLE ... {word} {}", self.peek(1))),
-            None => Err(self.unexpected()),
+        if self.at("OWNER TO") {
+            return self.unsupported("OWNER TO beside another action");
         }
+        self.unsupported_action("TABLE")
     }
 
     /// True for a constraint.
@@ -393,12 +404,9 @@ impl Reader {
 
     fn column_change(&mut self) -> Result<ColumnChange> {
         if self.take("TYPE") || self.take("SET DATA TYPE") {
-            let ty = self.data_type()?;
+            let ty = self.type_name()?;
             self.collation()?;
-            return Ok(ColumnChange::Type {
-                ty,
-                using: self.after("USING", Self::expression)?.map(Box::new),
-            });
+            return Ok(ColumnChange::Type { ty, using: self.after("USING", Self::expression)? });
         }
         if self.take("SET STATISTICS") || self.take("SET STORAGE") {
             return self.value().map(|_| ColumnChange::Tune);
@@ -426,6 +434,9 @@ impl Reader {
     }
 
     fn identity_changes(&mut self) -> Result<ColumnChange> {
+        if ["SET (", "RESET (", "SET COMPRESSION", "OPTIONS"].iter().any(|it| self.at(it)) {
+            return self.unsupported_action("COLUMN");
+        }
         let (mut identity, mut options) = (None, Vec::new());
         while self.at("RESTART") || self.take("SET") {
             if let Some(kind) = self.generated() {
@@ -433,7 +444,7 @@ impl Reader {
             } else if let Some(option) = self.sequence_option()? {
                 options.push(option);
             } else {
-                return unsupported(format_args!("ALTER COLUMN ... SET {}", self.peek(0)));
+                return Err(self.unexpected());
             }
         }
         if identity.is_none() && options.is_empty() {

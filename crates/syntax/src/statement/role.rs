@@ -2,9 +2,10 @@
 
 use baton_catalog::Privileges;
 use baton_values::Result;
-use sqlparser::tokenizer::Token;
 
-use super::{Ddl, Name, Reader, unsupported};
+use super::Ddl;
+use crate::Name;
+use crate::parser::Parser;
 
 #[derive(Clone)]
 pub enum RoleOption {
@@ -50,11 +51,18 @@ pub enum GrantTarget {
     Connect(Vec<String>),
 }
 
-impl Reader {
+impl Parser<'_> {
     /// A role's name, or `current_user` and its like, which stay as those words.
     pub(super) fn role(&mut self) -> Result<String> {
+        match self.peek(0).bare() {
+            "current_user" | "current_role" | "session_user" => self.word(),
+            _ => self.unreserved(),
+        }
+    }
+
+    fn grantee(&mut self) -> Result<String> {
         self.take("GROUP");
-        self.word()
+        self.role()
     }
 
     pub(super) fn role_options(&mut self) -> Result<Vec<RoleOption>> {
@@ -85,6 +93,11 @@ impl Reader {
                     "BYPASSRLS",
                     "ADMIN",
                     "ROLE",
+                    "USER",
+                    "SYSID",
+                    "UNENCRYPTED PASSWORD",
+                    "ADD USER",
+                    "DROP USER",
                 ])?;
                 self.refuse(&["CONNECTION LIMIT", "VALID UNTIL", "SET", "RESET", "IN DATABASE"])?;
                 return Err(self.unexpected());
@@ -108,7 +121,12 @@ impl Reader {
         let grant = self.grant_on(revoke, |this| {
             match this.choose(&[("TABLES", false), ("SEQUENCES", true)]) {
                 Some(sequences) => Ok(GrantTarget::Future { creators, schemas, sequences }),
-                None => unsupported(format_args!("a default privilege on {}", this.word()?)),
+                None => match this.peek(0).bare() {
+                    kind @ ("functions" | "routines" | "types" | "schemas") => {
+                        this.unsupported(format_args!("a default privilege on {kind}"))
+                    }
+                    _ => Err(this.unexpected()),
+                },
             }
         })?;
         match grant.target {
@@ -128,9 +146,9 @@ impl Reader {
     ) -> Result<Grant> {
         self.refuse(&["GRANT OPTION FOR", "ADMIN OPTION FOR"])?;
         let all = self.take("ALL PRIVILEGES") || self.take("ALL");
-        let words = if all { Vec::new() } else { self.list(Self::word)? };
-        if self.at_token(&Token::LParen) {
-            return unsupported("a privilege on a column");
+        let words = if all { Vec::new() } else { self.list(Self::privilege)? };
+        if self.at("(") {
+            return self.unsupported("a privilege on a column");
         }
         let (privileges, target) = if !self.take("ON") {
             if all {
@@ -149,7 +167,7 @@ impl Reader {
             ((!all).then(|| named.collect()).transpose()?, target)
         };
         self.expect(if revoke { "FROM" } else { "TO" })?;
-        let grantees = self.list(Self::role)?;
+        let grantees = self.list(Self::grantee)?;
         self.refuse(&["WITH GRANT OPTION", "WITH ADMIN OPTION", "GRANTED BY"])?;
         // Nobody can pass a privilege on, so there is nothing for CASCADE to follow.
         if revoke {
@@ -158,20 +176,32 @@ impl Reader {
         Ok(Grant { revoke, privileges, target, grantees })
     }
 
+    /// Or the name of a role that is granted.
+    fn privilege(&mut self) -> Result<String> {
+        self.refuse(&["ALTER SYSTEM"])?;
+        match self.peek(0).bare() {
+            "select" | "references" | "create" => self.word(),
+            _ => self.identifier(),
+        }
+    }
+
     fn grant_target(&mut self) -> Result<GrantTarget> {
         let all = [("ALL TABLES IN SCHEMA", false), ("ALL SEQUENCES IN SCHEMA", true)];
         if let Some(sequences) = self.choose(&all) {
             return Ok(GrantTarget::AllIn { schemas: self.list(Self::identifier)?, sequences });
         }
-        if self.take("SCHEMA") {
+        if self.take_before_name("SCHEMA") {
             return Ok(GrantTarget::Schemas(self.list(Self::identifier)?));
         }
         let others = ["ALL", "DATABASE", "DOMAIN", "FOREIGN", "FUNCTION", "LANGUAGE", "PARAMETER"];
         let more = ["PROCEDURE", "ROUTINE", "TABLESPACE", "TYPE", "LARGE OBJECT"];
-        if let Some(kind) = others.iter().chain(&more).find(|kind| self.at(kind)) {
-            return unsupported(format_args!("this privilege ON {kind}"));
+        let is_table = matches!(self.peek(1).bare(), "to" | "from" | "," | ".");
+        if let Some(kind) = others.iter().chain(&more).find(|kind| self.at(kind) && !is_table) {
+            return self.unsupported(format_args!("this privilege ON {kind}"));
         }
-        self.choose(&[("TABLE", ()), ("SEQUENCE", ())]);
+        if !self.take("TABLE") {
+            self.take_before_name("SEQUENCE");
+        }
         Ok(GrantTarget::Relations(self.list(Self::name)?))
     }
 }

@@ -1,0 +1,49 @@
+//! SQL text to statements, by PostgreSQL 15's lexical rules, keyword classes and grammar.
+//!
+//! `lexer` makes tokens, and `parser` is a cursor over them. `grammar` reads expressions and queries
+//! into the tree in [`ast`], and `statement` reads everything else. All of these types hold only
+//! what Baton carries out, so a clause can't be accepted and then forgotten. One that PostgreSQL
+//! has and Baton lacks fails with `0A000` and its name as soon as it is recognized, and what
+//! PostgreSQL can't parse fails with `42601`. Both errors say where in the text they arose.
+
+pub mod ast;
+pub mod format1;
+mod grammar;
+mod lexer;
+mod limits;
+mod name;
+mod parser;
+mod statement;
+
+use baton_values::Result;
+
+pub use limits::too_deep;
+pub use name::{DATABASE, Name, read_name, read_name_list};
+use parser::Parser;
+pub use statement::*;
+
+/// Reads every statement of a client's text, leaving out empty ones.
+pub fn parse(sql: &str) -> Result<Vec<Statement>> {
+    Parser::new(sql)?.statements()
+}
+
+/// Reads one expression, such as a stored default.
+pub fn expression(sql: &str) -> Result<ast::Expr> {
+    Parser::new(sql)?.whole(Parser::expression)
+}
+
+/// Reads one query, such as a view's, or one `INSERT`, `UPDATE` or `DELETE`.
+pub fn query(sql: &str) -> Result<ast::Query> {
+    Parser::new(sql)?.whole(Parser::query_or_change)
+}
+
+/// An expression's text without the parentheses and comments around all of it.
+pub fn without_parentheses(sql: &str) -> Result<&str> {
+    let mut parser = Parser::new(sql)?;
+    let (mut expr, mut pairs) = (&parser.whole(Parser::expression)?, 0);
+    while let ast::Expr::Nested(inner) = expr {
+        (expr, pairs) = (inner, pairs + 1);
+    }
+    let tokens = parser.since(0);
+    Ok(&sql[tokens[pairs].span.through(tokens[tokens.len() - 1 - pairs].span).bytes()])
+}

@@ -1,0 +1,98 @@
+//! The names of objects in schemas, and how they are read from strings.
+
+use std::fmt;
+
+use baton_values::{Result, SqlError, quote_ident, sql_error};
+
+/// A cluster has one database.
+pub const DATABASE: &str = "baton";
+
+/// The name of an object in a schema.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Name {
+    pub schema: Option<String>,
+    pub name: String,
+}
+
+impl Name {
+    pub fn qualifier(&self) -> Option<&str> {
+        self.schema.as_deref()
+    }
+
+    pub fn unqualified(name: &str) -> Self {
+        Self { schema: None, name: name.to_owned() }
+    }
+
+    pub fn from_parts(parts: &[impl AsRef<str>]) -> Result<Self> {
+        let whole = || parts.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(".");
+        let (schema, name) = match parts {
+            [name] => (None, name),
+            [schema, name] => (Some(schema), name),
+            [database, schema, name] if database.as_ref() == DATABASE => (Some(schema), name),
+            [_, _, _] => {
+                let feature = format!("the cross-database reference \"{}\"", whole());
+                return Err(SqlError::unsupported(feature));
+            }
+            _ => return Err(sql_error!(SYNTAX_ERROR, "improper qualified name: {}", whole())),
+        };
+        Ok(Self { schema: schema.map(|it| it.as_ref().to_owned()), name: name.as_ref().to_owned() })
+    }
+
+    /// Fails unless it is one of the names of the only collation.
+    pub fn require_collation(&self) -> Result<()> {
+        match (self.qualifier(), self.name.as_str()) {
+            (None | Some("pg_catalog"), "C" | "POSIX" | "default" | "ucs_basic") => Ok(()),
+            _ => Err(SqlError::unsupported(format_args!("the collation \"{self}\""))),
+        }
+    }
+
+    /// As SQL spells it.
+    pub fn quoted(&self) -> String {
+        match &self.schema {
+            Some(schema) => format!("{}.{}", quote_ident(schema), quote_ident(&self.name)),
+            None => quote_ident(&self.name),
+        }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.schema {
+            Some(schema) => write!(f, "{schema}.{}", self.name),
+            None => f.write_str(&self.name),
+        }
+    }
+}
+
+/// Reads a name from a string, as `regclass` and `nextval` do.
+pub fn read_name(text: &str) -> Result<Name> {
+    let parts = read_name_list(text, '.').filter(|parts| !parts.is_empty());
+    Name::from_parts(&parts.ok_or_else(|| sql_error!(INVALID_NAME, "invalid name syntax"))?)
+}
+
+/// Splits a string into identifiers, which are folded to lower case unless they are in quotes.
+pub fn read_name_list(text: &str, separator: char) -> Option<Vec<String>> {
+    let (mut names, mut rest) = (Vec::new(), text.trim());
+    while !rest.is_empty() {
+        let mut name = String::new();
+        if !rest.starts_with('"') {
+            let end = rest.find(|c: char| c == separator || c.is_whitespace());
+            let (word, after) = rest.split_at(end.unwrap_or(rest.len()));
+            (name, rest) =
+                (Some(word).filter(|word| !word.is_empty())?.to_ascii_lowercase(), after);
+        }
+        let mut pieces = Vec::new();
+        while let Some(quoted) = rest.strip_prefix('"') {
+            let (piece, after) = quoted.split_once('"')?;
+            pieces.push(piece);
+            rest = after;
+        }
+        names.push(name + &pieces.join("\""));
+        rest = rest.trim_start();
+        if !rest.is_empty() {
+            rest =
+                Some(rest.strip_prefix(separator)?.trim_start()).filter(|rest| !rest.is_empty())?;
+        }
+    }
+    Some(names)
+}

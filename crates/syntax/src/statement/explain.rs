@@ -1,0 +1,56 @@
+//! `EXPLAIN` and its options.
+
+use baton_values::{Result, SqlError, sql_error};
+
+use super::option::UtilityOption;
+use super::{Query, take_into};
+use crate::parser::Parser;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Explain {
+    pub analyze: bool,
+    pub timing: bool,
+    pub summary: bool,
+}
+
+impl Explain {
+    fn set(&mut self, option: &UtilityOption) -> Result<()> {
+        match (option.name.as_str(), option.value.as_deref()) {
+            ("analyze", _) => self.analyze = option.flag()?,
+            ("timing", _) => self.timing = option.flag()?,
+            ("summary", _) => self.summary = option.flag()?,
+            ("verbose" | "costs" | "buffers" | "settings" | "wal", _) => _ = option.flag()?,
+            ("format", Some("text")) => {}
+            ("format", Some(format @ ("json" | "xml" | "yaml"))) => {
+                return Err(SqlError::unsupported(format_args!("EXPLAIN in format {format}")));
+            }
+            ("format", Some(other)) => {
+                let message = format_args!("unrecognized EXPLAIN format \"{other}\"");
+                return Err(sql_error!(INVALID_PARAMETER_VALUE, "{message}"));
+            }
+            _ => return Err(option.unrecognized("EXPLAIN")),
+        }
+        Ok(())
+    }
+}
+
+impl Parser<'_> {
+    pub(super) fn explain(&mut self) -> Result<Query> {
+        self.expect("EXPLAIN")?;
+        let mut explain = Explain { analyze: false, timing: true, summary: true };
+        if self.at("(") && !self.at_query_in_parens() {
+            self.utility_options()?.iter().try_for_each(|option| explain.set(option))?;
+        } else {
+            explain.analyze = self.take("ANALYZE") || self.take("ANALYSE");
+            self.take("VERBOSE");
+        }
+        if let verb @ ("create" | "declare" | "execute" | "refresh") = self.peek(0).bare() {
+            return self.unsupported(format_args!("EXPLAIN {}", verb.to_uppercase()));
+        }
+        let mut query = self.plannable(Self::query_or_change)?;
+        match take_into(&mut query.tree) {
+            Some(_) => self.unsupported("EXPLAIN SELECT ... INTO"),
+            None => Ok(Query { explain: Some(explain), ..query }),
+        }
+    }
+}
