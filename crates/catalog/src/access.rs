@@ -8,14 +8,15 @@
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
+use baton_model::Timestamp;
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
 use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, SqlError, Type, sql_error};
 
 use crate::cache::Definitions;
 use crate::store::{self, Store};
 use crate::{
-    Catalog, Directory, Header, OrSqlError, PG_CATALOG, Privileges, Relation, SUPERUSER, Schema,
-    Table,
+    Catalog, Directory, Header, IndexState, OrSqlError, PG_CATALOG, Privileges, Relation,
+    SUPERUSER, Schema, Table,
 };
 
 /// The table lock that stands for the directory. Readers hold it in the weakest mode, which no
@@ -59,6 +60,10 @@ struct Recording {
     /// The keys of names that were looked for in vain. No lock keeps a relation from taking one,
     /// and so hiding the relation that was found further along the search path.
     absent: Vec<Vec<u8>>,
+    /// The oldest snapshot that can read all the indexes that the plan may use.
+    indexes_since: Option<Timestamp>,
+    /// The transaction's snapshot, if some index was kept from the plan for being newer.
+    only_for: Option<Timestamp>,
 }
 
 /// Lasts as long as a session's connection to one life, and serves one transaction at a time.
@@ -265,6 +270,8 @@ impl Access {
             {
                 return Ok(Some(Named::Index(table, at)));
             }
+            // An index can be made or renamed under a weak lock's feet.
+            self.transaction().forget_schema_version(oid.into());
         }
     }
 
@@ -325,6 +332,25 @@ impl Access {
         }
     }
 
+    /// The table as a query may read it. An index that was built after the transaction's snapshot
+    /// is not ready for that query.
+    pub fn readable(&self, table: &Arc<Table>) -> Arc<Table> {
+        let (mut readable, snapshot) = (table.clone(), self.transaction().snapshot_if_taken());
+        let mut recording = self.recording.borrow_mut();
+        let mut unrecorded = Recording::default();
+        let Recording { indexes_since, only_for, .. } =
+            recording.as_mut().unwrap_or(&mut unrecorded);
+        for (at, index) in table.indexes.iter().enumerate() {
+            if snapshot.is_some() && snapshot < index.complete_since {
+                Arc::make_mut(&mut readable).indexes[at].state = IndexState::Building;
+                *only_for = snapshot;
+            } else {
+                *indexes_since = index.complete_since.max(*indexes_since);
+            }
+        }
+        readable
+    }
+
     /// Every stored relation in order of creation, unlocked.
     pub async fn all_relations(&self, sight: Sight) -> Result<Vec<Relation>> {
         self.store().list(store::RELATION_PREFIX, sight).await
@@ -383,6 +409,15 @@ impl Access {
             || plan.viewpoint != *self.viewpoint.borrow()
         {
             return Ok(false);
+        }
+        let Recording { indexes_since, only_for, .. } = plan.recording;
+        if indexes_since.or(only_for).is_some() {
+            let snapshot = self.transaction().snapshot_if_taken();
+            if snapshot.is_some() && snapshot < indexes_since
+                || only_for.is_some() && snapshot != only_for
+            {
+                return Ok(false);
+            }
         }
         for &(oid, mode, version) in &plan.recording.locks {
             if self.lock(oid, mode, Wait::Block).await? != version

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{IndexExpressions, StoredSql, Table};
+use baton_catalog::{Column, IndexExpressions, StoredSql, Table};
 use baton_syntax::ast;
-use baton_values::{Context, Oid, Result, Type, Typmod, Value, Volatility};
+use baton_values::{Cast, Context, Oid, Result, Type, Typmod, Value, Volatility, always_fits};
 
 use crate::Environment;
 use crate::bind::{self, Binder, Lookups};
 use crate::exec::{self, Run};
-use crate::plan::{Expr, IndexExprs, Kind, Op};
+use crate::plan::{Expr, IndexExprs, Kind, Op, Slot};
 
 /// Where an expression stands, which decides what it may contain. None may have a subquery, an
 /// aggregate or a parameter.
@@ -84,6 +84,40 @@ impl Expression {
     ) -> Result<Self> {
         let bind = |binder: &mut Binder| binder.stored_alone(table, sql, purpose, target);
         Self::ready(env, bind::run(Lookups::new(env), bind).await?).await
+    }
+
+    /// Whether a row that passes this check can't have NULL in the column.
+    pub fn forbids_null(&self, column: usize) -> bool {
+        let is_test = |term: &Expr| match (&term.kind, term.args()) {
+            (Kind::Apply(Op::Not, _), [inner]) => {
+                matches!(inner.kind, Kind::Apply(Op::IsNull, _))
+                    && inner.args()[0].as_slot() == Some(Slot(column))
+            }
+            _ => false,
+        };
+        self.0.clone().into_conditions().iter().any(is_test)
+    }
+
+    /// Whether it gives each value that the column at `position` can hold, stored just as it is.
+    pub fn keeps_values(&self, context: &dyn Context, position: usize, column: &Column) -> bool {
+        let mut value = &self.0;
+        loop {
+            let keeps = match &value.kind {
+                Kind::Slot(slot) => return slot.0 == position,
+                Kind::Apply(Op::Fit(ty, typmod, _), _) => {
+                    always_fits((column.ty, column.typmod), (*ty, *typmod))
+                }
+                Kind::Apply(Op::Cast(Cast { from, to }), _) => {
+                    let is_moment = |ty: &Type| matches!(ty, Type::Timestamp | Type::Timestamptz);
+                    is_moment(from) && is_moment(to) && context.time_zone().is_utc()
+                }
+                _ => false,
+            };
+            if !keeps {
+                return false;
+            }
+            value = &value.args()[0];
+        }
     }
 
     pub fn is_null(&self) -> bool {

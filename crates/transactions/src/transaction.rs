@@ -222,7 +222,8 @@ impl Transaction {
         })
     }
 
-    pub(crate) fn snapshot_if_taken(&self) -> Option<Timestamp> {
+    /// Above read committed, the snapshot that all its statements have.
+    pub fn snapshot_if_taken(&self) -> Option<Timestamp> {
         self.0.snapshot.borrow().as_ref().map(|snapshot| snapshot.0)
     }
 

@@ -85,6 +85,11 @@ impl Loader {
         Ok(true)
     }
 
+    /// The oldest snapshot with which others can read the tree.
+    pub fn readable_since(&self) -> Timestamp {
+        self.now
+    }
+
     pub async fn finish(mut self) -> Result<()> {
         self.flush().await
     }

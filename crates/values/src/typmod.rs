@@ -65,6 +65,23 @@ fn precision_and_scale(typmod: Typmod) -> (i32, i32) {
     (bits >> 16, bits << 21 >> 21)
 }
 
+/// Whether applying the second modifier leaves each value that has the first one as it is.
+pub fn always_fits((from, had): (Type, Typmod), (to, typmod): (Type, Typmod)) -> bool {
+    use Type::*;
+    match (from, to) {
+        _ if typmod == NO_TYPMOD || (from, had) == (to, typmod) => true,
+        (Varchar, Varchar) => (0..=typmod).contains(&had),
+        (Numeric, Numeric) if had != NO_TYPMOD => {
+            let (old, new) = (precision_and_scale(had), precision_and_scale(typmod));
+            old.0 <= new.0 && old.1 == new.1
+        }
+        (Time, Time) | (Timestamp | Timestamptz, Timestamp | Timestamptz) => {
+            typmod == 6 || (0..=typmod).contains(&had)
+        }
+        _ => false,
+    }
+}
+
 fn parse_interval_type(fields: &str, modifiers: &[i32]) -> Result<Option<(Type, Typmod)>> {
     let named = RANGES.iter().find(|range| fields.strip_prefix(' ') == Some(range.0));
     let typmod = match (named, encode(Type::Interval, modifiers)?) {

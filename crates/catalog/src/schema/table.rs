@@ -67,7 +67,7 @@ pub struct Index {
     pub predicate: Option<StoredSql>,
     pub nulls_distinct: bool,
     pub state: IndexState,
-    /// If it was built beside writers: snapshots older than this would miss entries.
+    /// If it was built after its table: snapshots older than this would find the wrong entries.
     pub complete_since: Option<Timestamp>,
     /// Every column that the parts, `include` and the predicate read, in rising order.
     pub columns_used: Vec<usize>,
@@ -92,6 +92,8 @@ pub enum IndexState {
     /// Writers keep it up, but it may lack older rows, so no query may read it.
     Building,
     Ready,
+    /// It is about to be dropped, and nobody touches it.
+    Abandoned,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -195,12 +197,15 @@ impl Table {
     }
 
     pub fn trees(&self) -> impl Iterator<Item = Tree> {
-        std::iter::once(self.tree).chain(self.secondary_indexes().map(|(_, index)| index.tree))
+        let others = self.indexes.iter().map(|index| index.tree).filter(|tree| *tree != self.tree);
+        std::iter::once(self.tree).chain(others)
     }
 
-    /// The indexes that have trees of their own, with their positions in `indexes`.
+    /// The indexes that have trees of their own to keep up, with their positions in `indexes`.
     pub fn secondary_indexes(&self) -> impl Iterator<Item = (usize, &Index)> {
-        self.indexes.iter().enumerate().filter(|(_, index)| index.tree != self.tree)
+        let is_kept =
+            |index: &Index| index.tree != self.tree && index.state != IndexState::Abandoned;
+        self.indexes.iter().enumerate().filter(move |(_, index)| is_kept(index))
     }
 }
 

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
+use baton_model::Timestamp;
 use baton_transactions::{Loader, Sight, Tree};
 use baton_values::{Result, SqlError, Value, sql_error};
 
@@ -110,14 +111,15 @@ impl<'a> TreeBuilder<'a> {
         Ok(())
     }
 
-    /// Fails with `23505` if a unique key repeats.
-    pub async fn finish(mut self) -> Result<()> {
+    /// Fails with `23505` if a unique key repeats. Returns the oldest snapshot that can read the tree.
+    pub async fn finish(mut self) -> Result<Timestamp> {
         self.end_run(true).await?;
         if let Some((scratch, pieces)) = self.scratch.take() {
             pieces.finish().await.or_sql()?;
             self.merge(scratch).await?;
         }
-        self.loader.finish().await.or_sql()
+        let since = self.loader.readable_since();
+        self.loader.finish().await.or_sql().map(|()| since)
     }
 
     async fn merge(&mut self, scratch: Tree) -> Result<()> {

@@ -78,7 +78,7 @@ pub(super) fn entry(
     expressions: &dyn IndexExpressions,
 ) -> Result<Option<Entry>> {
     match table.indexes[at].state {
-        crate::IndexState::Announced => Ok(None),
+        crate::IndexState::Announced | crate::IndexState::Abandoned => Ok(None),
         _ => possible_entry(table, at, row_key, row, expressions),
     }
 }

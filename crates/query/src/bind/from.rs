@@ -98,7 +98,7 @@ impl Binder<'_, '_> {
 
     pub(super) fn scan(&mut self, row: &TableSlots, alias: Option<&Text>) -> Result<Node> {
         let scan = Scan {
-            row: row.clone(),
+            row: TableSlots { table: self.env.access().readable(&row.table), ..*row },
             alias: alias.map(Text::to_string),
             computed_indexes: self.computed_indexes(row)?,
             wanted: Vec::new(),

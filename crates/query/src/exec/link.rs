@@ -197,6 +197,9 @@ impl<'a> Link<'a> {
         let key = if index.tree == parent.tree {
             Some(rows.key(&prefix))
         } else {
+            // An index that is newer than the snapshot can still say which row to try.
+            let is_newer = statement.transaction().snapshot_if_taken() < index.complete_since;
+            let sight = if is_newer { Sight::Latest } else { sight };
             self.look_up(statement, KeyRange::with_prefix(at, &prefix), sight).await?
         };
         let Some(key) = key else { return Ok(false) };

@@ -1,19 +1,15 @@
 //! `ALTER TABLE`'s changes of columns. They are made one after another, in PostgreSQL's order.
 
-use baton_catalog::{Column, ColumnDefault, Key, Relation, Table};
-use baton_query::{Expression, Purpose, resolve_type};
-use baton_syntax::ast::{Expr, TypeName};
+use baton_catalog::{Column, ColumnDefault, Relation, Table};
 use baton_syntax::{
     ColumnChange, ColumnDefinition, Constraint, ConstraintKind, SequenceOption, TableChange,
 };
 use baton_transactions::{TableLock, Wait};
-use baton_values::{
-    Cast, CastContext, NO_TYPMOD, Result, SqlError, SqlState, Type, Value, Volatility, sql_error,
-};
+use baton_values::{Result, SqlError, Type, Volatility, sql_error};
 
 use super::build::Fill;
-use super::column::{admit_type, require_identity_type};
-use super::constraint::{Contents, check_key_types};
+use super::column::admit_type;
+use super::constraint::Contents;
 use super::drop::Dropping;
 use super::naming::has_constraint;
 use super::{Draft, Env, column_position, sequence, skip_or_fail, view};
@@ -80,8 +76,13 @@ impl Draft<'_> {
                     return skip_or_fail(env, *if_not_exists, self.column_exists(&column.name));
                 }
                 Box::pin(self.add_column(column)).await?;
+                let is_null = self.table.columns.last().is_some_and(|it| it.default.is_none());
                 for constraint in constraints {
-                    Box::pin(self.add_constraint(constraint, Contents::Existing)).await?;
+                    let contents = match constraint.kind {
+                        ConstraintKind::Foreign { .. } if is_null => Contents::Nulls,
+                        _ => Contents::Existing,
+                    };
+                    Box::pin(self.add_constraint(constraint, contents)).await?;
                 }
                 Ok(())
             }
@@ -123,29 +124,6 @@ impl Draft<'_> {
             TableChange::RenameConstraint { from, to } => self.rename_constraint(from, to),
             TableChange::Tune => Ok(()),
         }
-    }
-
-    /// In PostgreSQL every `USING` of a statement reads the old row. Here each change of type is a
-    /// rewrite of its own, which comes to the same unless one reads what an earlier one changed.
-    async fn require_independent_retypes(&self, changes: &[TableChange]) -> Result<()> {
-        let mut retyped = Vec::new();
-        for change in changes {
-            let TableChange::Column(name, ColumnChange::Type { using, .. }) = change else {
-                continue;
-            };
-            let at = column_position(&self.table, name)?;
-            let mut read = vec![at];
-            if let Some(using) = using {
-                read.extend(self.transform(using, None).await?.columns());
-            }
-            if read.iter().any(|column| retyped.contains(column)) {
-                return Err(SqlError::unsupported(
-                    "a change of type that reads another of the same statement",
-                ));
-            }
-            retyped.push(at);
-        }
-        Ok(())
     }
 
     fn column_exists(&self, name: &str) -> SqlError {
@@ -222,11 +200,6 @@ impl Draft<'_> {
         Ok(())
     }
 
-    async fn transform(&self, using: &Expr, target: Option<(Type, i32)>) -> Result<Expression> {
-        Expression::bind(&**self.env, Some(&self.snapshot()), using, Purpose::Transform, target)
-            .await
-    }
-
     async fn change_column(&mut self, at: usize, change: &ColumnChange) -> Result<()> {
         let (env, column) = (self.env, self.table.columns[at].clone());
         let it = format!("column \"{}\" of relation \"{}\"", column.name, self.table.name);
@@ -268,7 +241,7 @@ impl Draft<'_> {
             (ColumnChange::NotNull(required), _) => {
                 self.table.columns[at].not_null = *required;
                 if *required && !column.not_null {
-                    self.verify_rows(&[]).await?;
+                    self.verify_not_null(&[at]).await?;
                 }
             }
             (ColumnChange::AddIdentity(..), Some(_)) => {
@@ -307,7 +280,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    async fn alter_sequence(&self, oid: u32, options: &[SequenceOption]) -> Result<()> {
+    pub(super) async fn alter_sequence(&self, oid: u32, options: &[SequenceOption]) -> Result<()> {
         match self.env.access.by_oid(oid, TableLock::ShareRowExclusive, Wait::Block).await? {
             Some(Relation::Sequence(found)) => sequence::alter(self.env, &found, options).await,
             _ => unreachable!("an identity column keeps its sequence from being dropped"),
@@ -322,113 +295,5 @@ impl Draft<'_> {
         admit_type(self.env, &self.table.columns[at]).await?;
         self.save().await?;
         view::require_none_broken(self.env, self.table.oid).await
-    }
-
-    async fn retype(&mut self, at: usize, to: &TypeName, using: Option<&Expr>) -> Result<()> {
-        let (env, old) = (self.env, self.snapshot());
-        let (before, (ty, typmod)) = (&old.columns[at], resolve_type(&**env, to)?);
-        let feeds_generated =
-            self.generated_columns().await?.iter().any(|(_, read)| read.contains(&at));
-        if feeds_generated
-            || before.is_generated()
-            || !view::views_using(env, old.oid, at).await?.is_empty()
-        {
-            let message = "cannot alter type of a column used by a view or a generated column";
-            return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}"));
-        }
-        let itself = Expr::column(before.name.as_str());
-        let transform = self.transform(using.unwrap_or(&itself), Some((ty, typmod))).await;
-        let transform = transform.map_err(|error| cannot_cast(error, "column", before, ty))?;
-        let column = &mut self.table.columns[at];
-        (column.ty, column.typmod, column.missing) = (ty, typmod, Value::Null);
-        admit_type(env, column).await?;
-        self.bind_default(at)
-            .await
-            .map_err(|error| cannot_cast(error, "default for column", before, ty))?;
-        if let Some(ColumnDefault::Sequence { sequence, identity }) = before.default {
-            if identity.is_some() {
-                require_identity_type(ty)?;
-                self.alter_sequence(sequence, &[SequenceOption::Type(to.clone())]).await?;
-            } else if !ty.is_integer() {
-                return Err(SqlError::unsupported(format_args!("a serial column of type {ty}")));
-            }
-        }
-        let computed = self.rebind_indexes(at).await?;
-        for check in self.table.checks.iter().filter(|it| it.columns_used.contains(&at)) {
-            self.bind(&check.expression, Purpose::Check, None).await?;
-        }
-        let roomy = typmod == NO_TYPMOD
-            || (ty, before.ty) == (Type::Varchar, Type::Varchar)
-                && (0..=typmod).contains(&before.typmod)
-            || (ty, typmod) == (before.ty, before.typmod);
-        let same_values = ty == before.ty
-            || Cast::find(before.ty, ty, CastContext::Assignment)
-                .is_some_and(|cast| cast.is_identity());
-        let unchanged = using.is_none() && roomy && same_values && !computed;
-        if unchanged {
-            self.table.columns[at].missing = before.missing.clone();
-        } else {
-            self.rewrite(&old, Some((at, Fill::Expression(transform)))).await?;
-        }
-        let checks =
-            self.table.checks.iter().filter(|it| it.validated && it.columns_used.contains(&at));
-        let checks: Vec<_> = checks.cloned().collect();
-        if !checks.is_empty() {
-            self.verify_rows(&checks).await?;
-        }
-        self.save().await?;
-        view::require_none_broken(env, old.oid).await?;
-        self.recheck_foreign_keys(at, unchanged).await
-    }
-
-    /// Gives the indexes on a retyped column their new types, and says if any computes from it.
-    async fn rebind_indexes(&mut self, column: usize) -> Result<bool> {
-        let (mut indexes, mut computed) = (self.table.indexes.clone(), false);
-        for index in indexes.iter_mut().filter(|index| index.columns_used.contains(&column)) {
-            computed |= index.has_expression() || index.predicate.is_some();
-            for part in &mut index.parts {
-                if let Key::Expression { sql, ty } = &mut part.key {
-                    *ty = self.bind(sql, Purpose::IndexKey, None).await?.ty();
-                }
-            }
-            if let Some(sql) = &index.predicate {
-                self.bind(sql, Purpose::IndexPredicate, None).await?;
-            }
-            self.require_ordered(&index.parts)?;
-        }
-        self.table.indexes = indexes;
-        Ok(computed)
-    }
-
-    /// Checks the foreign keys from and to a retyped column.
-    async fn recheck_foreign_keys(&self, column: usize, values_unchanged: bool) -> Result<()> {
-        let (access, me) = (&self.env.access, self.table.oid);
-        for &child in self.table.referenced_by.iter().filter(|it| **it != me).chain([&me]) {
-            let child =
-                Draft::of(self.env, &*access.table(child, TableLock::AccessExclusive).await?);
-            for key in &child.table.foreign_keys {
-                if child.table.oid == me && key.columns.contains(&column)
-                    || key.parent == me && key.parent_columns.contains(&column)
-                {
-                    let parent = access.table(key.parent, TableLock::AccessExclusive).await?;
-                    check_key_types(&child.table, key, &parent)?;
-                    if key.validated && !values_unchanged {
-                        child.verify_foreign_key(key).await?;
-                    }
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-fn cannot_cast(error: SqlError, what: &str, column: &Column, ty: Type) -> SqlError {
-    match error.state {
-        SqlState::DATATYPE_MISMATCH => sql_error!(
-            DATATYPE_MISMATCH,
-            "{what} \"{}\" cannot be cast automatically to type {ty}",
-            column.name
-        ),
-        _ => error,
     }
 }

@@ -9,6 +9,7 @@ use baton_catalog::{
     Check, ForeignKey, IndexKind, IndexState, KeyRange, OrSqlError, Rows, Scan, Table, TreeBuilder,
     Wanted, to_sql_error,
 };
+use baton_model::Timestamp;
 use baton_query::{Environment, Expression, Purpose, TableExpressions, validate_foreign_key};
 use baton_transactions::{Direction, Error, Isolation, Sight, Statement};
 use baton_values::{Oid, Result, Value, sql_error};
@@ -57,7 +58,10 @@ impl Draft<'_> {
         fill: Option<(usize, Fill)>,
     ) -> Result<()> {
         super::require_no_pending_checks(self.env, "rewrite", old)?;
-        self.require_current_snapshot(old).await?;
+        // The new tree would show this transaction the latest rows, and not those of its snapshot.
+        if !self.has_current_snapshot(old).await? {
+            return Err(to_sql_error(Error::ConcurrentUpdate));
+        }
         self.replace_trees(true).await?;
         self.save().await?;
         let (env, table, statement) = (&**self.env, self.snapshot(), self.env.statement());
@@ -87,13 +91,17 @@ impl Draft<'_> {
     }
 
     /// Fills `indexes[at]`, whose tree is new.
-    pub(super) async fn fill_index(&self, at: usize) -> Result<()> {
-        let table = self.snapshot();
-        self.require_current_snapshot(&table).await?;
-        self.load_index(&table, at).await
+    pub(super) async fn fill_index(&mut self, at: usize) -> Result<()> {
+        let (table, transaction) = (self.snapshot(), self.env.transaction());
+        let has_current_snapshot = self.has_current_snapshot(&table).await?;
+        let loaded = self.load_index(&table, at).await?;
+        let own = transaction.snapshot_if_taken().filter(|_| has_current_snapshot);
+        self.table.indexes[at].complete_since = Some(own.unwrap_or(loaded));
+        Ok(())
     }
 
-    async fn load_index(&self, table: &Arc<Table>, at: usize) -> Result<()> {
+    /// Returns the oldest snapshot that may read the index.
+    async fn load_index(&self, table: &Arc<Table>, at: usize) -> Result<Timestamp> {
         let (index, statement) = (&table.indexes[at], self.env.statement());
         let expressions = TableExpressions::bind(&**self.env, table).await?;
         let mut builder =
@@ -113,17 +121,12 @@ impl Draft<'_> {
         builder.finish().await
     }
 
-    /// A new tree shows this transaction the latest rows. If its snapshot shows others, it can't
-    /// go on.
-    async fn require_current_snapshot(&self, table: &Table) -> Result<()> {
+    /// Whether this transaction sees the table's latest rows.
+    async fn has_current_snapshot(&self, table: &Table) -> Result<bool> {
         let env = self.env;
-        if env.queried.get()
-            && env.session.modes().isolation != Isolation::ReadCommitted
-            && !Rows::new(table, &env.statement()).snapshot_is_current().await?
-        {
-            return Err(to_sql_error(Error::ConcurrentUpdate));
-        }
-        Ok(())
+        Ok(!env.queried.get()
+            || env.session.modes().isolation == Isolation::ReadCommitted
+            || Rows::new(table, &env.statement()).snapshot_is_current().await?)
     }
 
     fn check_not_null(&self, row: &[Value]) -> Result<()> {
@@ -144,6 +147,19 @@ impl Draft<'_> {
             .with_column(&column.name)),
             None => Ok(()),
         }
+    }
+
+    /// Makes sure that no row has NULL in these columns, which have just become `NOT NULL`. No row
+    /// is read if valid checks say so already.
+    pub(super) async fn verify_not_null(&self, columns: &[usize]) -> Result<()> {
+        let mut unproven = columns.to_vec();
+        for check in self.table.checks.iter().filter(|check| check.validated) {
+            if check.columns_used.iter().any(|column| unproven.contains(column)) {
+                let condition = self.bind(&check.expression, Purpose::Check, None).await?;
+                unproven.retain(|column| !condition.forbids_null(*column));
+            }
+        }
+        if unproven.is_empty() { Ok(()) } else { self.verify_rows(&[]).await }
     }
 
     /// Checks every row against `NOT NULL` and against `checks`.

@@ -19,6 +19,8 @@ use super::{Draft, drop, granted_table};
 pub(super) enum Contents {
     New,
     Existing,
+    /// It may, but they are all NULL in the column that a foreign key is being added with.
+    Nulls,
 }
 
 impl Draft<'_> {
@@ -198,8 +200,10 @@ impl Draft<'_> {
             return Err(sql_error!(WRONG_OBJECT_TYPE, "index \"{index}\" can't serve as a key"));
         }
         if primary {
+            let mut nullable = found.key_columns().unwrap_or_default();
+            nullable.retain(|at| !self.table.columns[*at].not_null);
             self.prepare_primary_key(&found)?;
-            self.verify_rows(&[]).await?;
+            self.verify_not_null(&nullable).await?;
         }
         let promoted = &mut self.table.indexes[at];
         promoted.kind = if primary { IndexKind::PrimaryKey } else { IndexKind::UniqueConstraint };

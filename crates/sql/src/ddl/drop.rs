@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 
 use baton_catalog::{
-    Column, ColumnDefault, DefaultPrivileges, Named, Relation, Schema, StoredSql, Table,
+    Column, ColumnDefault, DefaultPrivileges, Index, Named, Relation, Schema, StoredSql, Table,
 };
 use baton_model::HashSet;
 use baton_syntax::{Kind, Name};
@@ -61,7 +61,22 @@ pub(super) async fn run(
 }
 
 pub(super) async fn index_concurrently(env: &Env, name: &Name, if_exists: bool) -> Result<()> {
-    run(env, Kind::Index, std::slice::from_ref(name), if_exists, false).await
+    let Some(named) = find_owned(env, name, TableLock::ShareUpdateExclusive).await? else {
+        return skip_or_fail(env, if_exists, missing(env, Kind::Index, name));
+    };
+    let Named::Index(table, at) = named else { return Err(super::wrong_kind(name, Kind::Index)) };
+    let (index, dropping) =
+        (&table.indexes[at], Dropping::new(format!("index {}", name.name), false));
+    dropping.require_no_constraint(&table, index)?;
+    for &child in &table.referenced_by {
+        let child = env.access.table(child, TableLock::AccessShare).await?;
+        if let Some(key) = child.foreign_keys.iter().find(|key| key.parent_index == index.oid) {
+            return Err(
+                dropping.refusal(&format!("constraint {} on table {}", key.name, child.name))
+            );
+        }
+    }
+    super::concurrently::retire(env, table.oid, index.oid).await
 }
 
 /// The inner error says that the object does not exist, which `IF EXISTS` passes over.
@@ -160,11 +175,16 @@ impl Dropping {
         env.access.remove(&relation).await
     }
 
-    async fn index(&self, env: &Env, table: &Table, at: usize) -> Result<()> {
-        let index = &table.indexes[at];
+    fn require_no_constraint(&self, table: &Table, index: &Index) -> Result<()> {
         if index.is_constraint() {
             return Err(self.refusal(&format!("constraint {} on table {}", index.name, table.name)));
         }
+        Ok(())
+    }
+
+    async fn index(&self, env: &Env, table: &Table, at: usize) -> Result<()> {
+        let index = &table.indexes[at];
+        self.require_no_constraint(table, index)?;
         let mut draft = Draft::of(env, &*env.access.table(table.oid, LOCK).await?);
         draft.drop_index(index.oid, self).await?;
         draft.save().await

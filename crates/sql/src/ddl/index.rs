@@ -1,17 +1,18 @@
-//! `CREATE INDEX`, with or without `CONCURRENTLY`, `REINDEX`, and dropping an index.
+//! `CREATE INDEX`, `REINDEX`, and dropping an index.
 
 use std::sync::Arc;
 
 use baton_catalog::{
-    Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning, Named, OrSqlError, Relation,
-    RowKey, Rows, StoredSql, Table,
+    Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning, Named, OrSqlError, StoredSql,
+    Table,
 };
-use baton_query::{Purpose, TableExpressions};
+use baton_query::Purpose;
 use baton_syntax::ast::Expr;
 use baton_syntax::{CreateIndex, Kind, Name};
-use baton_transactions::{Approach, RowLock, Sight, TableLock, Wait};
+use baton_transactions::TableLock;
 use baton_values::{Oid, Result, sql_error};
 
+use super::concurrently::{Backfill, retire};
 use super::constraint::positions;
 use super::drop::Dropping;
 use super::{
@@ -19,8 +20,6 @@ use super::{
 };
 
 const MAX_INDEX_COLUMNS: usize = 32;
-/// How many rows one transaction of a concurrent build locks and enters.
-const BACKFILL_BATCH: usize = 1000;
 
 pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
     // PostgreSQL takes `Share`, but two builds must not both start from the same definition.
@@ -151,6 +150,13 @@ impl Draft<'_> {
         Backfill { env, table: self.table.oid, index: oid }.run().await
     }
 
+    pub(super) async fn rebuild_index(&mut self, at: usize) -> Result<()> {
+        let (index, transaction) = (&mut self.table.indexes[at], self.env.transaction());
+        transaction.drop_tree(index.tree).await.or_sql()?;
+        (index.tree, index.state) = (transaction.create_tree().await.or_sql()?, IndexState::Ready);
+        self.fill_index(at).await
+    }
+
     pub(super) async fn drop_index(&mut self, oid: Oid, dropping: &Dropping) -> Result<()> {
         let (env, table) = (self.env, self.table.oid);
         self.saved_around(dropping.foreign_keys_to(env, table, Some(oid))).await?;
@@ -192,17 +198,14 @@ async fn to_reindex(
 
 pub(super) async fn reindex(env: &Env, kind: Kind, name: &Name) -> Result<()> {
     let (table, chosen) = to_reindex(env, kind, name, TableLock::AccessExclusive).await?;
-    let (mut draft, transaction) = (Draft::of(env, &table), env.transaction());
-    for (at, old) in chosen.into_iter().map(|at| (at, &table.indexes[at])) {
-        transaction.drop_tree(old.tree).await.or_sql()?;
-        let (tree, state) = (transaction.create_tree().await.or_sql()?, IndexState::Ready);
-        draft.table.indexes[at] = Index { tree, state, complete_since: None, ..old.clone() };
-        draft.fill_index(at).await?;
+    let mut draft = Draft::of(env, &table);
+    for at in chosen {
+        draft.rebuild_index(at).await?;
     }
     draft.save().await
 }
 
-/// Builds a twin of each index while writers go on, and then gives the index its twin's tree. As in
+/// Builds a twin of each index while writers go on, swaps their trees and drops the twin. As in
 /// PostgreSQL, a failure leaves the index as it was, and perhaps a twin to drop.
 pub(super) async fn reindex_concurrently(env: &Env, kind: Kind, name: &Name) -> Result<()> {
     let (table, chosen) = to_reindex(env, kind, name, TableLock::ShareUpdateExclusive).await?;
@@ -217,124 +220,21 @@ pub(super) async fn reindex_concurrently(env: &Env, kind: Kind, name: &Name) -> 
             complete_since: None,
             ..model.clone()
         };
-        let new = Backfill { index: twin.oid, ..old };
+        let twin_oid = twin.oid;
         draft.add_index_concurrently(twin).await?;
 
-        let (table, at) = new.next_transaction(TableLock::AccessExclusive).await?;
-        let mut draft = Draft::of(env, &table);
-        let Index { tree, state, complete_since, .. } = draft.table.indexes.remove(at);
+        let locked = env.access.table(table.oid, TableLock::ShareUpdateExclusive).await?;
+        let mut draft = Draft::of(env, &locked);
         // Between the transactions, the index may have been dropped, or become the table's own tree.
-        let own =
-            draft.table.indexes.iter_mut().find(|it| it.oid == index && it.tree != table.tree);
-        let unused = own.map_or(tree, |own| {
-            (own.state, own.complete_since) = (state, complete_since);
-            std::mem::replace(&mut own.tree, tree)
-        });
-        env.transaction().drop_tree(unused).await.or_sql()?;
+        let pair = draft.table.indexes.iter_mut().filter(|it| it.tree != locked.tree);
+        let mut pair = pair.filter(|it| [index, twin_oid].contains(&it.oid));
+        if let (Some(own), Some(twin)) = (pair.next(), pair.next()) {
+            std::mem::swap(&mut own.tree, &mut twin.tree);
+            std::mem::swap(&mut own.state, &mut twin.state);
+            std::mem::swap(&mut own.complete_since, &mut twin.complete_since);
+        }
         draft.save().await?;
+        retire(env, table.oid, twin_oid).await?;
     }
     Ok(())
-}
-
-/// Fills an index while writers go on.
-///
-/// The index is published as `Announced` and then as `Building`, each time waiting for the writers
-/// that started before. So nobody adds an entry while there is a writer who would not remove it,
-/// and in the end each change of a row keeps that row's entry right. What is left are the rows that
-/// nobody has changed since. Each is entered under its own lock, so that it can't change meanwhile.
-///
-/// Keys mostly rise, so the batches go down from the highest, and don't chase the new rows.
-struct Backfill<'e> {
-    env: &'e Env,
-    table: Oid,
-    index: Oid,
-}
-
-impl Backfill<'_> {
-    /// Leaves its last transaction, which makes the index ready, for the session to commit.
-    async fn run(&self) -> Result<()> {
-        let env = self.env;
-        self.outwait_writers().await?;
-        let (table, at) = self.next_transaction(TableLock::ShareUpdateExclusive).await?;
-        // A rewrite of the table may have made it ready.
-        if table.indexes[at].state == IndexState::Announced {
-            let mut draft = Draft::of(env, &table);
-            draft.table.indexes[at].state = IndexState::Building;
-            draft.save().await?;
-        }
-        self.outwait_writers().await?;
-        let (mut before, mut tree) = (None, None);
-        loop {
-            let (table, at) = self.next_transaction(TableLock::RowShare).await?;
-            // A rewrite of the table has filled the index, and changed the keys.
-            if tree.replace(table.tree).is_some_and(|before| before != table.tree) {
-                break;
-            }
-            let mut keys = Rows::new(&table, &env.statement())
-                .keys_before(before.as_ref(), BACKFILL_BATCH)
-                .await?;
-            let Some(last) = keys.last() else { break };
-            before = Some(last.clone());
-            let is_last = keys.len() < BACKFILL_BATCH;
-            keys.reverse();
-            // Waiting for one row while holding others could deadlock with a writer.
-            for busy in self.enter(&table, at, keys, Wait::SkipLocked).await? {
-                let (table, at) = self.next_transaction(TableLock::RowShare).await?;
-                self.enter(&table, at, vec![busy], Wait::Block).await?;
-            }
-            if is_last {
-                break;
-            }
-        }
-        let (table, at) = self.next_transaction(TableLock::ShareUpdateExclusive).await?;
-        let mut draft = Draft::of(env, &table);
-        draft.table.indexes[at].state = IndexState::Ready;
-        draft.table.indexes[at].complete_since = Some(env.statement().snapshot().await.or_sql()?);
-        draft.save().await
-    }
-
-    /// Commits, and waits for the writers that may not have seen that commit.
-    async fn outwait_writers(&self) -> Result<()> {
-        self.next_transaction(TableLock::AccessShare).await?;
-        if baton_host::planted!("index-built-before-old-writers-end") {
-            return Ok(());
-        }
-        self.env.transaction().wait_for_users(self.table.into(), TableLock::Share).await.or_sql()
-    }
-
-    /// Returns the keys that it found no row to lock at.
-    async fn enter(
-        &self,
-        table: &Arc<Table>,
-        at: usize,
-        keys: Vec<RowKey>,
-        wait: Wait,
-    ) -> Result<Vec<RowKey>> {
-        let (statement, mut missed) = (self.env.statement(), Vec::new());
-        let (rows, expressions) =
-            (Rows::new(table, &statement), TableExpressions::bind(&**self.env, table).await?);
-        for key in keys {
-            match rows
-                .lock(&key, Approach { sight: Sight::Latest, lock: RowLock::Share, wait })
-                .await?
-            {
-                Some(locked) => rows.backfill(at, &locked.key, &locked.row, &expressions).await?,
-                None => missed.push(key),
-            }
-        }
-        Ok(missed)
-    }
-
-    /// Commits, begins again, and finds the table and the index's position in it.
-    async fn next_transaction(&self, lock: TableLock) -> Result<(Arc<Table>, usize)> {
-        let env = self.env;
-        super::commit_and_begin(env).await?;
-        if let Some(Relation::Table(table)) =
-            env.access.by_oid(self.table, lock, Wait::Block).await?
-            && let Some(at) = table.indexes.iter().position(|index| index.oid == self.index)
-        {
-            return Ok((table, at));
-        }
-        Err(sql_error!(UNDEFINED_OBJECT, "the index was dropped while it was being built"))
-    }
 }

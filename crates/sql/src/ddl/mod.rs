@@ -8,6 +8,7 @@
 mod alter;
 mod build;
 mod column;
+mod concurrently;
 mod constraint;
 mod directory;
 mod drop;
@@ -16,6 +17,7 @@ mod index;
 mod like;
 mod naming;
 mod rename;
+mod retype;
 mod role;
 mod sequence;
 mod stored;
@@ -125,9 +127,15 @@ async fn alter(
         (Kind::Role, _) => return role::alter(env, &name.name, how).await,
         (_, Alteration::Table(changes)) => alter::lock_for(changes),
         (_, Alteration::Sequence(_)) => TableLock::ShareRowExclusive,
+        // No statement but DDL needs an index's name to stay as it is.
+        (Kind::Index, Alteration::Rename(_)) => TableLock::ShareUpdateExclusive,
         _ => TableLock::AccessExclusive,
     };
-    let Some(named) = find_owned(env, name, lock).await? else {
+    let mut named = find_owned(env, name, lock).await?;
+    if kind == Kind::Index && matches!(named, Some(Named::Relation(_))) {
+        named = find_owned(env, name, TableLock::AccessExclusive).await?;
+    }
+    let Some(named) = named else {
         return skip_or_fail(env, if_exists, no_relation(name));
     };
     // For historical reasons, ALTER TABLE and ALTER INDEX rename anything, and dumps rely on it.

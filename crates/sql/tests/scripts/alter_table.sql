@@ -152,3 +152,26 @@ ALTER TABLE o ADD PRIMARY KEY (id), ADD CONSTRAINT c CHECK (a > 0), ALTER a SET 
 INSERT INTO o DEFAULT VALUES RETURNING *;
 -- => 1|1
 -- => INSERT 0 1
+-- Only a valid check that forbids NULL proves NOT NULL.
+CREATE TABLE proven (a int, b int CHECK (b > 0), c int, CHECK (a IS NOT NULL OR b IS NULL), CHECK (c IS NOT NULL AND c > 0));
+INSERT INTO proven VALUES (NULL, NULL, 1);
+-- => INSERT 0 1
+ALTER TABLE proven ADD CHECK (a IS NOT NULL) NOT VALID;
+ALTER TABLE proven ALTER a SET NOT NULL;
+-- => ERROR:  23502
+ALTER TABLE proven ALTER b SET NOT NULL;
+-- => ERROR:  23502
+ALTER TABLE proven ALTER c SET NOT NULL;
+-- A new column's foreign key is checked if the column has a default.
+CREATE TABLE referred (id int PRIMARY KEY);
+ALTER TABLE proven ADD d int DEFAULT 1 REFERENCES referred;
+-- => ERROR:  23503
+ALTER TABLE proven ADD d int REFERENCES referred;
+-- An index is computed again when its column keeps its values but not its type.
+CREATE TABLE shifted (a int);
+INSERT INTO shifted VALUES (1073741824);
+-- => INSERT 0 1
+CREATE INDEX ON shifted ((a << 2));
+ALTER TABLE shifted ALTER a TYPE bigint;
+SELECT a FROM shifted WHERE a << 2 = 4294967296;
+-- => 1073741824

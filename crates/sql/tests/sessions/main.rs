@@ -8,6 +8,7 @@ mod errands;
 mod errands_agree;
 mod harness;
 mod lives;
+mod migrations;
 mod observing;
 mod parameters;
 mod plans;

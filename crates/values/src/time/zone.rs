@@ -183,6 +183,17 @@ impl TimeZone {
         Some(TimeZone::new(&name, rules))
     }
 
+    /// Whether its clocks have always shown UTC.
+    pub fn is_utc(&self) -> bool {
+        let first = jiff::Timestamp::MIN;
+        self.0.as_ref().is_none_or(|zone| match &zone.rules {
+            Rules::Fixed { offset, .. } => *offset == 0,
+            Rules::Changing(zone) | Rules::Abbreviation(zone) => {
+                zone.to_offset(first).is_zero() && zone.following(first).next().is_none()
+            }
+        })
+    }
+
     pub fn name(&self) -> &str {
         self.0.as_ref().map_or("UTC", |zone| &zone.name)
     }

@@ -1,0 +1,163 @@
+//! Builds and drops an index while the table's readers and writers go on.
+//!
+//! Either takes the index through its states one at a time, each in a transaction of its own, and
+//! waits in between for whoever may not have seen the last step. So at most two neighbouring states
+//! are ever in use together.
+
+use std::sync::Arc;
+
+use baton_catalog::{Index, IndexState, OrSqlError, Relation, RowKey, Rows, Table};
+use baton_query::TableExpressions;
+use baton_transactions::{Approach, RowLock, Sight, TableLock, Wait};
+use baton_values::{Oid, Result, SqlError, sql_error};
+
+use super::{Draft, Env};
+
+/// How many rows one transaction of a concurrent build locks and enters.
+const BACKFILL_BATCH: usize = 1000;
+
+/// Leaves its last transaction, which removes the index, for the session to commit.
+pub(super) async fn retire(env: &Env, table: Oid, index: Oid) -> Result<()> {
+    // Another statement may build, rebuild or drop the index meanwhile. A step is safe only if
+    // everyone has seen the index as it is now.
+    let stage = |index: &Index| (index.state, index.tree, index.complete_since);
+    let mut seen_by_all = None;
+    while let Some((found, at)) = locate(env, table, index, TableLock::ShareUpdateExclusive).await?
+    {
+        let mut draft = Draft::of(env, &found);
+        let index = &mut draft.table.indexes[at];
+        index.state = match index.state {
+            IndexState::Ready => IndexState::Building,
+            state if seen_by_all != Some(stage(index)) => state,
+            IndexState::Building => IndexState::Announced,
+            IndexState::Announced => IndexState::Abandoned,
+            IndexState::Abandoned => {
+                env.transaction().drop_tree(draft.table.indexes.remove(at).tree).await.or_sql()?;
+                return draft.save().await;
+            }
+        };
+        seen_by_all = Some(stage(index));
+        draft.save().await?;
+        super::commit_and_begin(env).await?;
+        env.transaction()
+            .wait_for_users(table.into(), TableLock::AccessExclusive)
+            .await
+            .or_sql()?;
+    }
+    Ok(())
+}
+
+/// Locks the table, and finds the index's position in it, unless either has been dropped.
+async fn locate(
+    env: &Env,
+    table: Oid,
+    index: Oid,
+    lock: TableLock,
+) -> Result<Option<(Arc<Table>, usize)>> {
+    let found = env.access.by_oid(table, lock, Wait::Block).await?;
+    let Some(Relation::Table(table)) = found else { return Ok(None) };
+    Ok(table.indexes.iter().position(|it| it.oid == index).map(|at| (table, at)))
+}
+
+fn dropped_meanwhile() -> SqlError {
+    sql_error!(UNDEFINED_OBJECT, "the index was dropped while it was being built")
+}
+
+/// Fills an index while writers go on.
+///
+/// The index is published as `Announced` and then as `Building`, each time waiting for the writers
+/// that started before. So nobody adds an entry while there is a writer who would not remove it,
+/// and in the end each change of a row keeps that row's entry right. What is left are the rows that
+/// nobody has changed since. Each is entered under its own lock, so that it can't change meanwhile.
+///
+/// Keys mostly rise, so the batches go down from the highest, and don't chase the new rows.
+pub(super) struct Backfill<'e> {
+    pub env: &'e Env,
+    pub table: Oid,
+    pub index: Oid,
+}
+
+impl Backfill<'_> {
+    /// Leaves its last transaction, which makes the index ready, for the session to commit.
+    pub async fn run(&self) -> Result<()> {
+        let env = self.env;
+        self.outwait_writers().await?;
+        let (table, at) = self.next_transaction(TableLock::ShareUpdateExclusive).await?;
+        // A rewrite of the table may have made it ready.
+        if table.indexes[at].state == IndexState::Announced {
+            let mut draft = Draft::of(env, &table);
+            draft.table.indexes[at].state = IndexState::Building;
+            draft.save().await?;
+        }
+        self.outwait_writers().await?;
+        let (mut before, mut tree) = (None, None);
+        loop {
+            let (table, at) = self.next_transaction(TableLock::RowShare).await?;
+            // A rewrite of the table has filled the index, and changed the keys.
+            if tree.replace(table.tree).is_some_and(|before| before != table.tree) {
+                break;
+            }
+            let mut keys = Rows::new(&table, &env.statement())
+                .keys_before(before.as_ref(), BACKFILL_BATCH)
+                .await?;
+            let Some(last) = keys.last() else { break };
+            before = Some(last.clone());
+            let is_last = keys.len() < BACKFILL_BATCH;
+            keys.reverse();
+            // Waiting for one row while holding others could deadlock with a writer.
+            for busy in self.enter(&table, at, keys, Wait::SkipLocked).await? {
+                let (table, at) = self.next_transaction(TableLock::RowShare).await?;
+                self.enter(&table, at, vec![busy], Wait::Block).await?;
+            }
+            if is_last {
+                break;
+            }
+        }
+        let (table, at) = self.next_transaction(TableLock::ShareUpdateExclusive).await?;
+        if !matches!(table.indexes[at].state, IndexState::Building | IndexState::Ready) {
+            return Err(dropped_meanwhile());
+        }
+        let mut draft = Draft::of(env, &table);
+        draft.table.indexes[at].state = IndexState::Ready;
+        draft.table.indexes[at].complete_since = Some(env.statement().snapshot().await.or_sql()?);
+        draft.save().await
+    }
+
+    /// Commits, and waits for the writers that may not have seen that commit.
+    async fn outwait_writers(&self) -> Result<()> {
+        self.next_transaction(TableLock::AccessShare).await?;
+        if baton_host::planted!("index-built-before-old-writers-end") {
+            return Ok(());
+        }
+        self.env.transaction().wait_for_users(self.table.into(), TableLock::Share).await.or_sql()
+    }
+
+    /// Returns the keys that it found no row to lock at.
+    async fn enter(
+        &self,
+        table: &Arc<Table>,
+        at: usize,
+        keys: Vec<RowKey>,
+        wait: Wait,
+    ) -> Result<Vec<RowKey>> {
+        let (statement, mut missed) = (self.env.statement(), Vec::new());
+        let (rows, expressions) =
+            (Rows::new(table, &statement), TableExpressions::bind(&**self.env, table).await?);
+        for key in keys {
+            match rows
+                .lock(&key, Approach { sight: Sight::Latest, lock: RowLock::Share, wait })
+                .await?
+            {
+                Some(locked) => rows.backfill(at, &locked.key, &locked.row, &expressions).await?,
+                None => missed.push(key),
+            }
+        }
+        Ok(missed)
+    }
+
+    /// Commits, begins again, and finds the table and the index's position in it.
+    pub async fn next_transaction(&self, lock: TableLock) -> Result<(Arc<Table>, usize)> {
+        super::commit_and_begin(self.env).await?;
+        locate(self.env, self.table, self.index, lock).await?.ok_or_else(dropped_meanwhile)
+    }
+}

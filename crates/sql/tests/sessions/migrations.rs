@@ -1,0 +1,107 @@
+//! Schema changes that leave a table's other users alone.
+
+use crate::across_nodes::with_two;
+use crate::harness::*;
+
+const TABLE: &str = "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)";
+
+async fn prepared(session: &mut Connection, sql: &str) -> String {
+    session.send(pipeline(&[sql]));
+    session.answer().await
+}
+
+#[test]
+fn a_snapshot_does_without_an_index_that_is_newer() {
+    for create in ["CREATE INDEX ON t (v)", "CREATE INDEX CONCURRENTLY ON t (v)"] {
+        with_two(1, async move |nodes, a, old| {
+            a.run(TABLE).await;
+            old.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+            a.run("UPDATE t SET v = 2").await;
+            a.run(create).await;
+            // Each finds the other's plan for the same text in its node's cache.
+            let mut new = nodes[1].connect().await;
+            for _ in 0..2 {
+                assert_eq!(prepared(&mut new, "SELECT v FROM t WHERE v < 9").await, "2, SELECT 1");
+                assert_eq!(prepared(old, "SELECT v FROM t WHERE v < 9").await, "1, SELECT 1");
+                assert!(
+                    !prepared(old, "EXPLAIN SELECT FROM t WHERE v = 1").await.contains("t_v_idx")
+                );
+                assert!(
+                    prepared(&mut new, "EXPLAIN SELECT FROM t WHERE v = 1")
+                        .await
+                        .contains("t_v_idx")
+                );
+            }
+        });
+    }
+}
+
+#[test]
+fn an_old_snapshot_can_build_an_index_and_refer_to_it() {
+    with_two(1, async |nodes, a, b| {
+        a.run(TABLE).await;
+        b.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+        a.run("INSERT INTO t VALUES (2, 2)").await;
+        b.run("CREATE UNIQUE INDEX ON t (v); CREATE TABLE u (v int REFERENCES t (v))").await;
+        assert_eq!(b.ask("SELECT k FROM t WHERE v > 0").await, "1, SELECT 1");
+        b.run("INSERT INTO u VALUES (1); COMMIT").await;
+        assert_eq!(b.ask("SELECT k FROM t WHERE v > 1").await, "2, SELECT 1");
+        assert_eq!(nodes[0].check_indexes().await, [""; 0]);
+    });
+}
+
+#[test]
+fn dropping_an_index_concurrently_waits_for_its_readers_and_holds_up_nobody() {
+    with_two(1, async |nodes, a, reader| {
+        a.run(TABLE).await;
+        a.run("CREATE UNIQUE INDEX by_v ON t (v)").await;
+        reader.run("BEGIN; DECLARE c CURSOR FOR SELECT k FROM t WHERE v = 1").await;
+        a.start_waiting("DROP INDEX CONCURRENTLY by_v").await;
+        let mut writer = nodes[2].connect().await;
+        writer.run("SET lock_timeout = 100; UPDATE t SET v = 2").await;
+        assert_eq!(reader.ask("FETCH ALL c; COMMIT").await, "1, FETCH 1, COMMIT");
+        assert_eq!(a.answer().await, "DROP INDEX");
+        writer.run("INSERT INTO t VALUES (2, 2)").await;
+    });
+}
+
+#[test]
+fn renaming_an_index_holds_up_nobody() {
+    with_two(1, async |_, a, b| {
+        a.run(TABLE).await;
+        b.run("SET lock_timeout = 100; BEGIN; UPDATE t SET v = 2").await;
+        a.run("SET lock_timeout = 100; BEGIN; ALTER INDEX t_pkey RENAME TO by_k").await;
+        b.run("COMMIT; UPDATE t SET v = 3").await;
+        a.run("COMMIT").await;
+        b.run("INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT by_k DO NOTHING").await;
+    });
+}
+
+/// A rewritten table refuses an older snapshot, which tells the two kinds of change apart.
+#[test]
+fn a_change_of_type_rewrites_only_if_values_may_change() {
+    for (from, to, zone, rewrites) in [
+        ("numeric(18,2)", "numeric(20,2)", "UTC", false),
+        ("numeric(18,2)", "numeric(20,3)", "UTC", true),
+        ("numeric(18,2)", "numeric(17,2)", "UTC", true),
+        ("numeric", "numeric(20,2)", "UTC", true),
+        ("timestamp(3)", "timestamp(6)", "UTC", false),
+        ("timestamp", "timestamp(3)", "UTC", true),
+        ("timestamp", "timestamptz", "Etc/UTC", false),
+        ("timestamp", "timestamptz", "Europe/London", true),
+        ("varchar(20)", "varchar(30) USING v::varchar(30)", "UTC", false),
+        ("varchar(20)", "varchar(30) USING v::varchar(10)", "UTC", true),
+        ("text", "varchar(30)", "UTC", true),
+        ("int", "bigint", "UTC", false),
+        ("int", "bigint USING k", "UTC", true),
+    ] {
+        with_two(1, async move |_, a, b| {
+            a.run(&format!("CREATE TABLE t (k int, v {from}); INSERT INTO t VALUES (1)")).await;
+            b.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+            a.run("UPDATE t SET k = 2").await;
+            a.run(&format!("SET timezone = '{zone}'; ALTER TABLE t ALTER v TYPE {to}")).await;
+            let expected = if rewrites { "ERROR:  40001" } else { "1, SELECT 1" };
+            assert_eq!(b.ask("SELECT k FROM t").await, expected, "{from} to {to} in {zone}");
+        });
+    }
+}
