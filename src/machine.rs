@@ -50,6 +50,10 @@ pub fn become_server() -> Result<()> {
     Ok(())
 }
 
+pub fn most_files() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 /// A broken invariant must stop the process, and not just one of its tasks.
 pub fn abort_on_panic() {
     baton_host::abort_on_panic(baton_pgwire::SESSION_CRATES);

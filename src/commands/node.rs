@@ -55,8 +55,9 @@ pub struct Options {
 
 pub fn run(options: Options) -> Result<()> {
     let threads = options.threads.unwrap_or(baton_host::cores().min(12));
-    let config = configure(options)?;
+    let mut config = configure(options)?;
     machine::become_server()?;
+    config.clients.fit_to_files(machine::most_files());
     memory::prepare(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());

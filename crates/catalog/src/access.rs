@@ -135,8 +135,7 @@ impl Access {
         let directory = match self.cached(|cache| cache.directory.clone()) {
             Some((cached, directory)) if cached == version => directory,
             _ => {
-                let stored = Box::pin(self.store().get(store::DIRECTORY_KEY)).await?;
-                let directory = Arc::new(stored.unwrap_or_default());
+                let directory = Arc::new(Box::pin(self.store().directory()).await?);
                 self.remember(|cache| cache.directory = Some((version, Arc::clone(&directory))));
                 directory
             }

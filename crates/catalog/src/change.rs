@@ -140,7 +140,12 @@ impl Access {
         self.lock_directory().await?;
         let mut directory = Directory::clone(&self.directory());
         let outcome = change(&mut directory)?;
-        self.begin_change(DIRECTORY_LOCK).await?.put(store::DIRECTORY_KEY, &directory).await?;
+        let settings_changed = directory.settings != self.directory().settings;
+        let records = self.begin_change(DIRECTORY_LOCK).await?;
+        records.put(store::DIRECTORY_KEY, &directory).await?;
+        if settings_changed {
+            records.put(store::SETTINGS_KEY, &directory.settings).await?;
+        }
         self.refresh().await?;
         Ok(outcome)
     }

@@ -2,8 +2,9 @@
 //!
 //! | Key | Value |
 //! | --- | --- |
-//! | `d` | the [`crate::Directory`] |
+//! | `d` | the [`Directory`] |
 //! | `p` | every [`crate::DefaultPrivileges`] |
+//! | `s` | the directory's default settings |
 //! | `r`, OID | a [`crate::Relation`] |
 //! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
 //!
@@ -18,12 +19,13 @@ use baton_values::{Oid, Result, sql_error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::OrSqlError;
+use crate::{Directory, OrSqlError};
 
 const FORMAT: u8 = 2;
 
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
+pub(crate) const SETTINGS_KEY: &[u8] = b"s";
 pub(crate) const RELATION_PREFIX: u8 = b'r';
 
 pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {
@@ -49,6 +51,12 @@ impl Store {
     pub async fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
         let row = self.statement.get(self.tree, key, Sight::Latest).await.or_sql()?;
         row.map(|row| decode(&row.value)).transpose()
+    }
+
+    pub async fn directory(&self) -> Result<Directory> {
+        let mut directory: Directory = self.get(DIRECTORY_KEY).await?.unwrap_or_default();
+        directory.settings = self.get(SETTINGS_KEY).await?.unwrap_or_default();
+        Ok(directory)
     }
 
     /// Whether there is a record under this key that an earlier format wrote.

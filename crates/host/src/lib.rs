@@ -18,7 +18,7 @@ mod time;
 mod until;
 
 pub use bugs::{Bug, abort_on_panic, computing, contain, is_crashing};
-pub use net::{TcpListener, TcpStream, UdpSocket, bind_udp, connect, listen, resolve};
+pub use net::{Keepalive, TcpListener, TcpStream, UdpSocket, bind_udp, connect, listen, resolve};
 pub use os::{cores, run};
 pub use random::{fill_random, random_u64};
 pub use task::{

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -47,6 +48,18 @@ impl TcpListener {
     }
 }
 
+/// When a silent peer is given up for gone, which fails the connection's reads and writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Keepalive {
+    /// The silence before the first probe.
+    pub idle: Duration,
+    pub interval: Duration,
+    /// How many probes may go unanswered.
+    pub count: u32,
+    /// How long the peer may leave data or probes unacknowledged. It overrides `count`.
+    pub user_timeout: Option<Duration>,
+}
+
 /// A connection, with Nagle's algorithm off.
 ///
 /// Clones share the connection, which closes when the last is dropped. Any thread may use it, and
@@ -64,6 +77,16 @@ impl TcpStream {
     /// Waits until [`Self::try_write`] is worth trying again. It may return early.
     pub async fn writable(&self) -> io::Result<()> {
         poll_fn(|cx| self.0.poll_writable(cx)).await
+    }
+
+    pub fn set_keepalive(&self, keepalive: Keepalive) {
+        self.0.set_keepalive(keepalive);
+    }
+
+    /// Promises that only this worker will wait on the connection, which then never needs a second
+    /// file. Call this before the first read.
+    pub fn confine(&self) {
+        self.0.confine();
     }
 
     /// Ends both directions for all clones. What was already written is still sent.

@@ -56,6 +56,8 @@ pub trait Stream: Send + Sync {
     fn try_write(&self, bytes: &[u8]) -> io::Result<usize>;
     fn poll_writable(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>>;
     fn shutdown(&self, how: Shutdown);
+    fn set_keepalive(&self, _: crate::Keepalive) {}
+    fn confine(&self) {}
     fn local_addr(&self) -> SocketAddr;
     fn peer_addr(&self) -> SocketAddr;
 }

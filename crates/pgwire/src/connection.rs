@@ -29,6 +29,14 @@ const PARTING_TIME: Duration = Duration::from_secs(2);
 pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
 
+/// What reading ahead has come to.
+pub enum Ahead {
+    /// The client has gone without a goodbye. One that says it may mean its last statement to run.
+    HangUp,
+    /// The buffer is full, after this many [`Connection::batches`].
+    Backlog(u64),
+}
+
 pub struct Connection {
     stream: Box<dyn Stream>,
     input: BytesMut,
@@ -42,6 +50,10 @@ pub struct Connection {
     ended: bool,
     /// Whether the session is itself waiting for the client.
     receiving: bool,
+    /// How many times the session has been given requests.
+    pub batches: u64,
+    /// What is left to write of a [`Connection::probe`]. It goes before `output`.
+    probe: Vec<u8>,
     pub key: Option<CancelKey>,
     /// Why the connection must close, if the client is to be told.
     complaint: Option<SqlError>,
@@ -59,6 +71,8 @@ impl Connection {
             sent: 0,
             ended: false,
             receiving: false,
+            batches: 0,
+            probe: Vec::new(),
             key: None,
             complaint: None,
             said_fatal: false,
@@ -111,16 +125,44 @@ impl Connection {
         let _gone_either_way = baton_host::timeout(PARTING_TIME, parting).await;
     }
 
-    /// Reads ahead while the session is busy. Ready once the client has gone without a goodbye: one
-    /// that says it may mean its last statement to run.
-    pub fn poll_abandoned(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        while !self.receiving && !self.ended && self.input.len() < LARGEST_READ {
+    /// Reads ahead while the session is busy.
+    pub fn poll_ahead(&mut self, cx: &mut Context<'_>) -> Poll<Ahead> {
+        while !self.receiving && !self.ended {
+            if self.input.len() >= LARGEST_READ {
+                return Poll::Ready(Ahead::Backlog(self.batches));
+            }
             if ready!(self.poll_read(cx)).is_err() {
                 let said_goodbye = self.input.ends_with(&[decode::TERMINATE, 0, 0, 0, 4]);
-                return if said_goodbye { Poll::Pending } else { Poll::Ready(()) };
+                return if said_goodbye { Poll::Pending } else { Poll::Ready(Ahead::HangUp) };
             }
         }
         Poll::Pending
+    }
+
+    /// The end of the stream can wait behind any amount of pipeline, even in the client's own kernel.
+    /// But a closed socket answers data with a reset, which fails the next write. So this sends a
+    /// message that is allowed at any time and tells the client nothing new.
+    pub fn probe(&mut self, cx: &mut Context<'_>) -> Result<(), Disconnected> {
+        // A flush that is under way finds out for itself.
+        if self.sent > 0 {
+            return Ok(());
+        }
+        if self.probe.is_empty() {
+            let nothing_new = Reply::ParameterStatus { name: "server_encoding", value: "UTF8" };
+            encode::reply(&mut self.probe, nothing_new);
+        }
+        match (self.poll_probe(cx), Pin::new(&mut self.stream).poll_flush(cx)) {
+            (Poll::Ready(Err(_)), _) | (_, Poll::Ready(Err(_))) => Err(Disconnected),
+            _ => Ok(()),
+        }
+    }
+
+    fn poll_probe(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+        while !self.probe.is_empty() {
+            let count = ready!(poll_write(&mut self.stream, cx, &self.probe))?;
+            self.probe.drain(..count);
+        }
+        Poll::Ready(Ok(()))
     }
 
     fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
@@ -177,6 +219,16 @@ impl Connection {
     }
 }
 
+/// Writes at least one byte.
+fn poll_write(
+    stream: &mut Box<dyn Stream>,
+    cx: &mut Context<'_>,
+    bytes: &[u8],
+) -> Poll<Result<usize, Disconnected>> {
+    let written = ready!(Pin::new(stream).poll_write(cx, bytes));
+    Poll::Ready(written.ok().filter(|&count| count > 0).ok_or(Disconnected))
+}
+
 impl Client for Connection {
     fn poll_receive(
         &mut self,
@@ -188,6 +240,7 @@ impl Client for Connection {
             self.decode_into(into);
             self.receiving = into.len() == before;
             if !self.receiving {
+                self.batches += 1;
                 return Poll::Ready(Ok(()));
             }
             self.ended = self.ended || ready!(self.poll_fill(cx)).is_err();
@@ -214,14 +267,11 @@ impl Client for Connection {
     }
 
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
-        let mut stream = Pin::new(&mut self.stream);
+        ready!(self.poll_probe(cx))?;
         while self.sent < self.output.len() {
-            match ready!(stream.as_mut().poll_write(cx, &self.output[self.sent..])) {
-                Ok(0) | Err(_) => return Poll::Ready(Err(Disconnected)),
-                Ok(count) => self.sent += count,
-            }
+            self.sent += ready!(poll_write(&mut self.stream, cx, &self.output[self.sent..]))?;
         }
-        ready!(stream.poll_flush(cx)).map_err(|_| Disconnected)?;
+        ready!(Pin::new(&mut self.stream).poll_flush(cx)).map_err(|_| Disconnected)?;
         self.output.clear();
         self.sent = 0;
         Poll::Ready(Ok(()))

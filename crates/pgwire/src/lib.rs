@@ -58,6 +58,16 @@ impl Default for Config {
     }
 }
 
+impl Config {
+    /// Lowers the limits, so that clients leave the process enough of its `files` to reach storage
+    /// and the other nodes.
+    pub fn fit_to_files(&mut self, files: usize) {
+        let for_clients = files.saturating_sub((files / 8).clamp(512, 4096));
+        self.max_strangers = self.max_strangers.min(for_clients / 8);
+        self.max_connections = self.max_connections.min(for_clients - self.max_strangers);
+    }
+}
+
 /// Accepts clients until the future is dropped. Their sessions outlive it.
 pub async fn serve(listener: TcpListener, engine: Arc<Engine>, config: Config) {
     let door = Arc::new(Door::new(&config));
@@ -72,10 +82,12 @@ pub async fn serve(listener: TcpListener, engine: Arc<Engine>, config: Config) {
 }
 
 async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
+    socket.confine();
     // Boxed, so that an idle session doesn't keep the memory of its log-in.
-    let logged_in = baton_host::contain(Box::pin(login.run(socket, &mut pass)).as_mut()).await;
+    let logged_in =
+        baton_host::contain(Box::pin(login.run(socket.clone(), &mut pass)).as_mut()).await;
     if let Ok(Some((connection, session))) = logged_in {
-        let connection = watch::serve(session, connection, &login.engine).await;
+        let connection = watch::serve(session, connection, &socket, &login.engine).await;
         Box::pin(connection.close()).await;
     }
 }

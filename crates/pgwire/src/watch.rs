@@ -8,18 +8,25 @@ use std::pin::pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use baton_host::{Keepalive, TcpStream};
 use baton_sql::{Client, Disconnected, Engine, Reply, Request, Session};
 
-use crate::connection::Connection;
+use crate::connection::{Ahead, Connection};
 
 /// How long a statement may go on, for a client that has closed only its sending half.
 const GRACE: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs the session to its end.
-pub async fn serve(session: Session, connection: Connection, engine: &Engine) -> Connection {
+pub async fn serve(
+    session: Session,
+    connection: Connection,
+    socket: &TcpStream,
+    engine: &Engine,
+) -> Connection {
     let connection = RefCell::new(connection);
     let cancel_if_abandoned = async {
-        poll_fn(|cx| connection.borrow_mut().poll_abandoned(cx)).await;
+        hang_up(&connection).await;
         loop {
             baton_host::sleep(GRACE).await;
             let Some(key) = connection.borrow().key else { continue };
@@ -27,13 +34,23 @@ pub async fn serve(session: Session, connection: Connection, engine: &Engine) ->
         }
     };
     // The session is polled first, so the watch costs nothing unless the session has to wait.
-    let mut shared = Shared(&connection);
+    let mut shared = Shared(&connection, socket);
     futures::future::select(pin!(session.serve(&mut shared)), pin!(cancel_if_abandoned)).await;
     connection.into_inner()
 }
 
+async fn hang_up(connection: &RefCell<Connection>) {
+    while let Ahead::Backlog(batches) = poll_fn(|cx| connection.borrow_mut().poll_ahead(cx)).await {
+        baton_host::sleep(PROBE_INTERVAL).await;
+        let is_stuck = connection.borrow().batches == batches;
+        if is_stuck && poll_fn(|cx| Poll::Ready(connection.borrow_mut().probe(cx))).await.is_err() {
+            return;
+        }
+    }
+}
+
 /// The session's share of a connection.
-struct Shared<'c>(&'c RefCell<Connection>);
+struct Shared<'c>(&'c RefCell<Connection>, &'c TcpStream);
 
 impl Client for Shared<'_> {
     fn poll_receive(
@@ -54,6 +71,10 @@ impl Client for Shared<'_> {
 
     fn retract(&mut self, size: usize) {
         self.0.borrow_mut().retract(size);
+    }
+
+    fn set_keepalive(&mut self, keepalive: Keepalive) {
+        self.1.set_keepalive(keepalive);
     }
 
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {

@@ -153,6 +153,9 @@ pub trait Client {
     /// Takes back the replies buffered since [`Client::buffered`] returned `size`.
     fn retract(&mut self, size: usize);
 
+    /// Says when to give the client up for gone. One that has no socket can't vanish.
+    fn set_keepalive(&mut self, _: baton_host::Keepalive) {}
+
     /// Sends all buffered replies.
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>>;
 }

@@ -1,5 +1,6 @@
 //! Schemas, enums and roles: the few objects that any statement may need without naming them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_values::{EnumType, Oid};
@@ -18,6 +19,18 @@ pub struct Directory {
     pub schemas: Vec<Schema>,
     pub enums: Vec<Enum>,
     pub roles: Vec<Role>,
+    /// The names and values with which sessions start. They have a record of their own.
+    #[serde(skip)]
+    pub settings: BTreeMap<DefaultScope, Vec<(String, String)>>,
+}
+
+/// Whose sessions some default settings are for. A later scope in this order overrides an earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DefaultScope {
+    /// `None` is every role.
+    pub role: Option<Oid>,
+    /// Whether the one database was named.
+    pub in_database: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,7 +93,7 @@ impl Directory {
             (INFORMATION_SCHEMA, "information_schema"),
         ];
         let role = Role { superuser: true, login: true, ..Role::new(SUPERUSER, superuser) };
-        Self { schemas: schemas.map(schema).into(), enums: Vec::new(), roles: vec![role] }
+        Self { schemas: schemas.map(schema).into(), roles: vec![role], ..Self::default() }
     }
 
     pub fn has(&self, oid: Oid) -> bool {
@@ -114,6 +127,12 @@ impl Directory {
 
     pub fn role_named(&self, name: &str) -> Option<&Role> {
         self.roles.iter().find(|role| role.name == name)
+    }
+
+    /// The default settings of a role's sessions. Those that prevail come last.
+    pub fn settings_of(&self, role: Oid) -> impl Iterator<Item = &(String, String)> {
+        let applies = move |scope: &DefaultScope| scope.role.is_none_or(|only| only == role);
+        self.settings.iter().filter(move |(scope, _)| applies(scope)).flat_map(|(_, list)| list)
     }
 
     pub fn is_superuser(&self, role: Oid) -> bool {

@@ -13,8 +13,8 @@ use baton_values::{Oid, Type};
 use serde::{Deserialize, Serialize};
 
 pub use directory::{
-    Directory, Enum, INFORMATION_SCHEMA, PG_CATALOG, PUBLIC_SCHEMA, Role, SUPERUSER, Schema,
-    ScramVerifier,
+    DefaultScope, Directory, Enum, INFORMATION_SCHEMA, PG_CATALOG, PUBLIC_SCHEMA, Role, SUPERUSER,
+    Schema, ScramVerifier,
 };
 pub use privileges::{Acl, DefaultPrivileges, PUBLIC_ROLE, Privileges};
 pub use stored::{Binding, Mark, Meaning, Source, SourceColumn, StoredSql};

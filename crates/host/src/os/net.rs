@@ -4,6 +4,8 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::{self, Shutdown, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{Interest, ReadBuf};
 
+use crate::Keepalive;
 use crate::platform::{Datagrams, Listener, Stream};
 
 const BACKLOG: i32 = 8192;
@@ -55,11 +58,24 @@ impl<F: AsRawFd> Watch<F> {
 struct Readable<S: AsRawFd> {
     socket: Arc<S>,
     watch: Watch<Arc<S>>,
+    /// One thread does all the waiting, so `watch` serves for writing too.
+    is_confined: AtomicBool,
 }
 
 impl<S: AsRawFd> Readable<S> {
     fn new(socket: S) -> Self {
-        Self { socket: Arc::new(socket), watch: Watch::new() }
+        Self { socket: Arc::new(socket), watch: Watch::new(), is_confined: false.into() }
+    }
+
+    fn watched<T>(
+        &self,
+        call: impl FnOnce(&AsyncFd<Arc<S>>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        let interest = match self.is_confined.load(Relaxed) {
+            true => Interest::READABLE | Interest::WRITABLE,
+            false => Interest::READABLE,
+        };
+        self.watch.with(interest, || Ok(self.socket.clone()), call)
     }
 
     /// `read` also says whether it emptied the socket, which saves a call that would find nothing.
@@ -78,7 +94,7 @@ impl<S: AsRawFd> Readable<S> {
                 return Poll::Ready(Ok(output));
             }
         };
-        self.watch.with(Interest::READABLE, || Ok(self.socket.clone()), poll)
+        self.watched(poll)
     }
 }
 
@@ -162,10 +178,28 @@ impl Stream for OsStream {
     }
 
     fn poll_writable(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let duplicate = || self.readable.socket.as_fd().try_clone_to_owned();
-        self.writable.with(Interest::WRITABLE, duplicate, |watched| {
+        fn poll(watched: &AsyncFd<impl AsRawFd>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
             watched.poll_write_ready(cx).map_ok(|mut guard| guard.clear_ready())
-        })
+        }
+        if self.readable.is_confined.load(Relaxed) {
+            return self.readable.watched(|watched| poll(watched, cx));
+        }
+        let duplicate = || self.readable.socket.as_fd().try_clone_to_owned();
+        self.writable.with(Interest::WRITABLE, duplicate, |watched| poll(watched, cx))
+    }
+
+    fn confine(&self) {
+        self.readable.is_confined.store(true, Relaxed);
+    }
+
+    fn set_keepalive(&self, Keepalive { idle, interval, count, user_timeout }: Keepalive) {
+        let socket = SockRef::from(&*self.readable.socket);
+        let probes =
+            TcpKeepalive::new().with_time(idle).with_interval(interval).with_retries(count);
+        let longest = Duration::from_millis(i32::MAX as u64);
+        // These fail only for values beyond the kernel's bounds.
+        let _ = socket.set_tcp_keepalive(&probes);
+        let _ = socket.set_tcp_user_timeout(user_timeout.map(|limit| limit.min(longest)));
     }
 
     fn shutdown(&self, how: Shutdown) {

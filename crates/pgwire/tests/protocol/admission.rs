@@ -52,3 +52,13 @@ fn a_stampede_is_served_in_full() {
         assert_eq!(replies, ["T D(1) C Z(I)"; 60]);
     });
 }
+
+#[test]
+fn clients_are_left_only_a_part_of_the_files() {
+    let fitted = |files| {
+        let mut config = Config::default();
+        config.fit_to_files(files);
+        (config.max_connections, config.max_strangers)
+    };
+    assert_eq!([1024, 4096, 65_536].map(fitted), [(448, 64), (3136, 448), (20_000, 4096)]);
+}

@@ -98,6 +98,30 @@ fn a_client_that_hangs_up_while_waiting_lets_go_of_its_locks() {
 }
 
 #[test]
+fn a_hang_up_is_noticed_behind_a_long_pipeline() {
+    with_table(async |mut holder, mut leaving| {
+        assert_eq!(holder.ask(&query("BEGIN; INSERT INTO t VALUES (1)")).await, "C C Z(T)");
+        leaving.send(&query("BEGIN; INSERT INTO t VALUES (2); INSERT INTO t VALUES (1)")).await;
+        baton_host::sleep(Duration::from_millis(100)).await;
+        leaving.send(&query(&" ".repeat(1000)).repeat(200)).await;
+        drop(leaving);
+        let insert = query("SET lock_timeout = '3s'; INSERT INTO t VALUES (2)");
+        assert_eq!(holder.ask(&insert).await, "C C Z(T)");
+    });
+}
+
+#[test]
+fn a_client_that_waits_behind_its_long_pipeline_is_not_taken_for_gone() {
+    with_table(async |mut client, _| {
+        client.send(&query("SELECT 7 FROM pg_sleep(5)")).await;
+        baton_host::sleep(Duration::from_millis(100)).await;
+        client.send(&query(&" ".repeat(1000)).repeat(200)).await;
+        assert!(client.replies().await.ends_with("T D(7) C Z(I)"));
+        assert_eq!(client.replies().await, "I Z(I)");
+    });
+}
+
+#[test]
 fn copy_data_may_be_cut_anywhere_and_may_fail() {
     with_table(async |mut client, _| {
         let data = || [message(b'd', b"1\n2"), message(b'd', b"3\n")].concat();

@@ -10,6 +10,7 @@ mod build;
 mod column;
 mod concurrently;
 mod constraint;
+mod defaults;
 mod directory;
 mod drop;
 mod grant;
@@ -62,6 +63,7 @@ pub(crate) async fn run(env: &Env, ddl: &Ddl) -> Result<String> {
             directory::create_schema(env, name, *if_not_exists, owner.as_deref()).await?;
         }
         Ddl::CreateEnum { name, labels } => directory::create_enum(env, name, labels).await?,
+        Ddl::DefaultSetting(change) => Box::pin(defaults::change(env, change)).await?,
         Ddl::CreateRole { name, options } => role::create(env, name, options).await?,
         Ddl::Alter { kind, name, if_exists, alteration } => {
             Box::pin(alter(env, *kind, name, *if_exists, alteration)).await?;
@@ -101,6 +103,7 @@ fn tag(ddl: &Ddl) -> String {
         Ddl::Drop { kind, .. } => ("DROP", Some(*kind)),
         Ddl::DropIndexConcurrently { .. } => ("DROP", Some(Kind::Index)),
         Ddl::Truncate { .. } => ("TRUNCATE", Some(Kind::Table)),
+        Ddl::DefaultSetting(change) => (change.tag, None),
         Ddl::Comment { .. } => ("COMMENT", None),
         Ddl::Reindex { .. } => ("REINDEX", None),
         Ddl::Grant(Grant { target: GrantTarget::Future { .. }, .. }) => {

@@ -175,6 +175,7 @@ pub(super) async fn drop(env: &Env, name: &str) -> Found {
     }
     let remove = |directory: &mut Directory| {
         directory.roles.retain(|role| role.oid != oid);
+        directory.settings.retain(|scope, _| scope.role != Some(oid));
         directory.roles.iter_mut().for_each(|role| role.member_of.retain(|group| *group != oid));
         Ok(Ok(()))
     };

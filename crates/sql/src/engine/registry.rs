@@ -47,6 +47,8 @@ pub(crate) enum Signal {
     /// Once it is outside a transaction.
     Drain = 1,
     Terminate = 2,
+    /// Its transaction has outlasted `transaction_timeout`.
+    Expire = 3,
 }
 
 pub(crate) struct Handle {
@@ -202,7 +204,7 @@ impl Handle {
 
     pub fn send(&self, signal: Signal) {
         self.signal.fetch_max(signal as u8, Ordering::SeqCst);
-        if signal == Signal::Terminate {
+        if signal >= Signal::Terminate {
             self.cancel();
         }
         self.waker.wake();

@@ -8,7 +8,7 @@ use baton_query::{Column, Expression, Purpose, resolve_type};
 use baton_syntax::ast::Expr;
 use baton_syntax::{Command, Fetch, Name, SettingScope};
 use baton_transactions::{TableLock, Wait};
-use baton_values::{NO_TYPMOD, Result, SqlState, Type, Value, quote_ident, sql_error};
+use baton_values::{NO_TYPMOD, Result, SqlState, Type, Value, sql_error};
 
 use super::cursor::no_cursor;
 use super::execute::{Ran, plan_for};
@@ -17,7 +17,7 @@ use super::plan::Source;
 use super::portal::Prepared;
 use super::{Conversation, Outcome};
 use crate::environment::Environment;
-use crate::settings::{Form, KNOWN, Known};
+use crate::settings::{KNOWN, Known, join_values};
 use crate::{TransactionStatus, ddl};
 
 impl Conversation<'_> {
@@ -67,7 +67,7 @@ impl Conversation<'_> {
                 if *scope == SettingScope::Transaction {
                     require_block(self, "SET LOCAL").unwrap_or_else(|it| self.state.notice(it));
                 }
-                env.set(name, setting_value(name, values)?.as_deref(), *scope)?;
+                env.set(name, join_values(name, values)?.as_deref(), *scope)?;
                 "SET"
             }
             Command::SetModes { scope, prefix, modes } => {
@@ -228,18 +228,6 @@ impl Conversation<'_> {
         env.connection.advisory_unlock_all();
         env.set("session_authorization", None, SettingScope::Session)?;
         self.state.settings.borrow_mut().reset_all(&env.access.directory())
-    }
-}
-
-/// Joins the values of a `SET`, as `set_config` would be given them.
-fn setting_value(name: &str, values: &[String]) -> Result<Option<String>> {
-    match (Known::find(name).map(|known| known.form), values) {
-        (_, []) => Ok(None),
-        (Some(Form::Names), names) => {
-            Ok(Some(names.iter().map(|name| quote_ident(name)).collect::<Vec<_>>().join(", ")))
-        }
-        (Some(Form::DateStyle), _) | (_, [_]) => Ok(Some(values.join(", "))),
-        _ => Err(sql_error!(INVALID_PARAMETER_VALUE, "SET {name} takes only one argument")),
     }
 }
 

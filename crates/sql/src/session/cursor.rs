@@ -213,6 +213,7 @@ impl Conversation<'_> {
         let count = self.fetch(&env, name, Movement::By(wanted), Some(&mut sink)).await?;
         if count == wanted as u64 {
             self.send_notices();
+            self.note_completion();
             self.client.reply(Reply::PortalSuspended);
         } else {
             self.complete(Ran::counted("SELECT", count), sink);

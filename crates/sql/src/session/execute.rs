@@ -76,6 +76,8 @@ impl Conversation<'_> {
         let env = self.enter().await?;
         self.expect_data(&env);
         env.start_statement().await?;
+        // Starting the clock forgets a cancel, and so the one that came with a signal too.
+        self.check_signal()?;
         Ok(env)
     }
 
@@ -211,6 +213,7 @@ impl Conversation<'_> {
     /// Sends a statement's last reply, and says what is left of it.
     pub(super) fn complete(&mut self, ran: Ran, sink: Sink) -> Progress {
         self.send_notices();
+        self.note_completion();
         let left = match ran {
             Ran::Completed(tag) if sink.overflow.is_empty() => {
                 self.client.reply(Reply::CommandComplete(&tag));

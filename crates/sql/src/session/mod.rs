@@ -20,7 +20,7 @@ use std::rc::Rc;
 use std::task::Poll;
 
 use baton_catalog::OrSqlError;
-use baton_host::Instant;
+use baton_host::{Instant, Keepalive};
 use baton_model::HashMap;
 use baton_model::waits::Cause;
 use baton_values::{SqlError, SqlState, check_utf8, sql_error};
@@ -85,9 +85,13 @@ pub(crate) struct Conversation<'c> {
     cursors: ByName<Cursor>,
     block: Block,
     unconfirmed: Option<Unconfirmed>,
-    /// Replies were taken back from a client that may thus count on locks that it no longer has.
+    /// Replies were taken back, and the client can no longer know which advisory locks it has.
     lost_locks: bool,
     last_commit: LastCommit,
+    /// What the connection was last given.
+    keepalive: Option<Keepalive>,
+    /// It has held locks while it waited for its client, and has sent no long result since.
+    is_awaited: bool,
     /// The settings that the client was last told of.
     reported: Option<Rc<Values>>,
     /// Room for encoding one row.
@@ -144,6 +148,8 @@ impl<'c> Conversation<'c> {
             unconfirmed: None,
             lost_locks: false,
             last_commit: LastCommit::Settled,
+            keepalive: None,
+            is_awaited: false,
             reported: None,
             scratch: Vec::new(),
             env: None,
@@ -153,6 +159,7 @@ impl<'c> Conversation<'c> {
 
     async fn converse(&mut self) -> Outcome<std::convert::Infallible> {
         self.client.reply(Reply::BackendKey(self.state.handle.key));
+        self.send_notices();
         self.ready().await?;
         loop {
             if let Err(stop) = self.wait_for_request().await {
@@ -275,7 +282,7 @@ impl<'c> Conversation<'c> {
             self.notice_end_of_life()?;
         }
         if self.lost_locks {
-            return Err(terminated("this node lost its advisory locks"));
+            return Err(terminated("a fault has left its advisory locks in doubt"));
         }
         self.send_notices();
         self.client.reply(Reply::Error(&error));
@@ -286,6 +293,7 @@ impl<'c> Conversation<'c> {
     /// Sends the buffered replies. What follows them in the same statement is unconfirmed again.
     pub(crate) async fn flush(&mut self) -> Outcome {
         self.confirm().await?;
+        self.watch_client();
         let (client, handle) = (&mut *self.client, &self.state.handle);
         // A client that doesn't read must not keep a session that has been told to end.
         poll_fn(|cx| match client.poll_flush(cx) {
@@ -301,6 +309,22 @@ impl<'c> Conversation<'c> {
         })
         .await?;
         Ok(())
+    }
+
+    /// Keepalives find a vanished client only once it has acknowledged every reply. So while others
+    /// may wait for its locks, a reply that it doesn't take gets the same time, unless
+    /// `tcp_user_timeout` gives another. A client with no such locks may read as slowly as it likes.
+    fn watch_client(&mut self) {
+        let mut wanted = self.state.settings.borrow().current.keepalive;
+        // Only a long result can fill the client's window, so short ones save the system calls.
+        self.is_awaited =
+            self.may_block_others() || self.is_awaited && self.client.buffered() < FLUSH_BYTES;
+        if self.is_awaited {
+            wanted.user_timeout.get_or_insert(wanted.idle + wanted.interval * wanted.count);
+        }
+        if self.keepalive.replace(wanted) != Some(wanted) {
+            self.client.set_keepalive(wanted);
+        }
     }
 
     pub(crate) async fn flush_if_full(&mut self) -> Outcome {
@@ -332,6 +356,7 @@ impl<'c> Conversation<'c> {
             return self.refuse_if_dismissed();
         }
         self.forget_last_read();
+        self.watch_transaction();
         let (limit, state, what) = {
             let settings = &self.state.settings.borrow().current;
             match self.block.status {
@@ -407,6 +432,10 @@ impl<'c> Conversation<'c> {
 
     fn check_signal(&self) -> Outcome {
         match self.state.handle.has(Signal::Terminate) {
+            true if self.state.handle.has(Signal::Expire) => Err(Stop::Fatal(sql_error!(
+                TRANSACTION_TIMEOUT,
+                "terminating connection due to transaction timeout"
+            ))),
             true => Err(terminated("it was told to end, or this node has left the cluster")),
             false => Ok(()),
         }

@@ -39,7 +39,8 @@ impl Session {
         let is_setting =
             |name: &str| !matches!(name, "database" | "options") && !name.starts_with("_pq_.");
         settings.extend(parameters.iter().filter(|(name, _)| is_setting(name)).cloned());
-        let session = Self::for_role(engine, directory, role, &settings)?;
+        let defaults: Vec<_> = directory.settings_of(role.oid).collect();
+        let session = Self::for_role(engine, directory, role, &defaults, &settings)?;
         session.0.handle.activity.lock().client = client;
         Ok(session)
     }
@@ -48,7 +49,7 @@ impl Session {
     pub(crate) async fn internal(engine: &Arc<Engine>) -> Result<Rc<Environment>> {
         let (service, directory) = engine.admit().await?;
         let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
-        Ok(Environment::new(&Self::for_role(engine, &directory, superuser, &[])?.0, service))
+        Ok(Environment::new(&Self::for_role(engine, &directory, superuser, &[], &[])?.0, service))
     }
 
     /// The same for a life that admits no sessions yet.
@@ -62,13 +63,17 @@ impl Session {
         engine: &Arc<Engine>,
         directory: &Directory,
         role: &Role,
-        settings: &[(String, String)],
+        defaults: &[&(String, String)],
+        given: &[(String, String)],
     ) -> Result<Self> {
-        let settings = Settings::new(role, directory, settings)?;
+        let mut warnings = Vec::new();
+        let settings = Settings::new(role, directory, defaults, given, &mut warnings)?;
         let application = settings.get("application_name")?.1.to_owned();
         let handle = engine.sessions.add(role.oid, wall_clock());
         handle.activity.lock().application = application;
-        Ok(Self::with(engine, handle, settings))
+        let session = Self::with(engine, handle, settings);
+        warnings.into_iter().for_each(|warning| session.0.notice(warning));
+        Ok(session)
     }
 
     /// One for errands, which is not listed among the node's sessions.

@@ -4,15 +4,18 @@
 //! and commits at the end of the simple query or at `Sync`. `BEGIN` only makes it stay open.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use baton_catalog::to_sql_error;
-use baton_host::Instant;
+use baton_host::{Instant, Task};
 use baton_syntax::Control;
 use baton_transactions::{CommitError, Error};
 use baton_values::{Result, SqlError, sql_error};
+use futures::FutureExt;
 
 use super::{Conversation, LastCommit, Outcome, Stop, terminated};
 use crate::TransactionStatus::{self, Failed, Idle, InTransaction};
+use crate::engine::Signal;
 use crate::environment::Environment;
 use crate::settings::Settings;
 
@@ -31,6 +34,8 @@ struct Open {
     began: Instant,
     settings: Settings,
     savepoints: Vec<Savepoint>,
+    /// The `transaction_timeout` in force, and the task that ends the session once it has passed.
+    watchdog: Option<(Duration, Task<()>)>,
 }
 
 struct Savepoint {
@@ -80,9 +85,33 @@ impl Conversation<'_> {
         if self.block.open.is_none() {
             env.begin();
             let (began, settings) = (baton_host::now(), self.state.settings.borrow().clone());
-            self.block.open = Some(Open { began, settings, savepoints: Vec::new() });
+            self.block.open =
+                Some(Open { began, settings, savepoints: Vec::new(), watchdog: None });
         }
+        self.watch_transaction();
         Ok(env)
+    }
+
+    /// Follows `transaction_timeout`. One that is set within a transaction counts from then.
+    pub(super) fn watch_transaction(&mut self) {
+        let limit = self.state.settings.borrow().current.transaction_timeout;
+        if let Some(Open { watchdog, .. }) = &mut self.block.open
+            && watchdog.as_ref().map(|(limit, _)| *limit) != limit
+        {
+            *watchdog = limit.map(|limit| {
+                let (handle, timer) = (self.state.handle.clone(), baton_host::sleep(limit));
+                let expire = timer.map(move |()| handle.send(Signal::Expire));
+                (limit, baton_host::spawn_task(expire))
+            });
+        }
+    }
+
+    /// Whether other sessions may have to wait for this one to write a row or take an advisory lock.
+    pub(super) fn may_block_others(&self) -> bool {
+        self.env.as_ref().is_some_and(|env| {
+            self.block.open.is_some() && env.transaction().xid_if_assigned().is_some()
+                || env.connection.holds_advisory_locks()
+        })
     }
 
     /// Fails with `40001` if the client's transaction went with a life.
@@ -289,12 +318,17 @@ impl Conversation<'_> {
         self.require_life()?;
         let (Some(env), Some(_)) = (self.env.clone(), &self.block.open) else { return Ok(()) };
         self.portals.clear();
+        // Such a commit would only wait for the same round trip, and no timeout could end that wait.
+        if env.transaction().xid_if_assigned().is_none() {
+            self.confirm().await?;
+        }
         env.start_clock();
         if !self.cursors.is_empty() || !env.deferred.is_empty() {
             self.expect_data(&env);
             Box::pin(self.finish_deferred_work(&env)).await?;
         }
         self.savepoints().drain(..).rev().for_each(drop);
+        self.block.open.as_mut().expect("a transaction is open").watchdog = None;
         let stores = env.transaction().xid_if_assigned().is_some();
         match env.transaction().commit().await {
             Ok(()) if stores => {

@@ -6,7 +6,9 @@
 //! an error where the first of them stood. It then believes that the later requests were skipped.
 //! A rollback undoes most of what they did, and an [`Undo`] the rest.
 
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use baton_catalog::OrSqlError;
 use baton_transactions::{Connection, Error};
@@ -18,13 +20,18 @@ use super::portal::Prepared;
 use crate::TransactionStatus;
 use crate::environment::Environment;
 
+/// How much longer a round trip is awaited after a cancel or the statement's timeout. While storage
+/// is well, that lets the error stand in its own place, behind the replies that came before it.
+const GRACE: Duration = Duration::from_millis(250);
+
 /// How things stood before the first reply that awaits its round trip.
 pub(super) struct Unconfirmed {
     connection: Connection,
     buffered: usize,
     status: TransactionStatus,
-    /// A lock that has been let go since can't be had back.
     held_advisory_locks: bool,
+    /// Whether a statement has got its last reply since.
+    has_completion: bool,
     undo: Vec<(Box<[u8]>, Undo)>,
 }
 
@@ -44,6 +51,7 @@ impl Conversation<'_> {
                 buffered: self.client.buffered(),
                 status: self.block.status,
                 held_advisory_locks: env.connection.holds_advisory_locks(),
+                has_completion: false,
                 undo: Vec::new(),
             });
         }
@@ -53,6 +61,12 @@ impl Conversation<'_> {
     pub(super) fn note_undo(&mut self, name: &[u8], undo: Undo) {
         if let Some(unconfirmed) = &mut self.unconfirmed {
             unconfirmed.undo.push((name.into(), undo));
+        }
+    }
+
+    pub(super) fn note_completion(&mut self) {
+        if let Some(unconfirmed) = &mut self.unconfirmed {
+            unconfirmed.has_completion = true;
         }
     }
 
@@ -66,7 +80,7 @@ impl Conversation<'_> {
         let Some(unconfirmed) = &self.unconfirmed else { return Ok(()) };
         let confirmed = match baton_host::planted!("rule-17-reply-unconfirmed") {
             true => Ok(()),
-            false => unconfirmed.connection.confirm().await.or_sql(),
+            false => round_trip(&unconfirmed.connection).await.or_sql(),
         };
         match confirmed {
             Ok(()) => self.unconfirmed = None,
@@ -84,7 +98,13 @@ impl Conversation<'_> {
         self.client.retract(unconfirmed.buffered);
         self.state.notices.take();
         self.block.status = unconfirmed.status;
-        self.lost_locks |= is_dead && unconfirmed.held_advisory_locks;
+        // Neither taking an advisory lock nor letting it go can be undone, nor reading from a portal.
+        if is_dead || unconfirmed.has_completion {
+            self.lost_locks |=
+                unconfirmed.held_advisory_locks || unconfirmed.connection.holds_advisory_locks();
+            self.portals.clear();
+            self.cursors.retain(|_, cursor| cursor.is_held());
+        }
         for (name, undo) in unconfirmed.undo.into_iter().rev() {
             match undo {
                 Undo::Statement(Some(prepared)) => drop(self.statements.insert(name, prepared)),
@@ -95,5 +115,14 @@ impl Conversation<'_> {
                 }
             }
         }
+    }
+}
+
+/// That a statement was stopped shows no data, so the client can be told while storage is silent.
+async fn round_trip(connection: &Connection) -> Result<(), Error> {
+    let mut confirming = pin!(connection.confirm());
+    match connection.interruptible(confirming.as_mut()).await {
+        Ok(confirmed) => confirmed,
+        Err(stopped) => baton_host::timeout(GRACE, confirming).await.unwrap_or(Err(stopped)),
     }
 }

@@ -30,6 +30,13 @@ struct Borrowed<'a> {
 }
 
 impl Values {
+    fn shortest_timeout(&self) -> Option<Duration> {
+        [self.statement_timeout, self.timeouts.lock, self.transaction_timeout]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
     /// `None` if the session should send no errands.
     pub fn for_errands(&self) -> Option<&[u8]> {
         let encode = || {
@@ -40,9 +47,7 @@ impl Values {
             baton_wire::encode(&Borrowed { session_role, role, texts }, &mut encoded);
             encoded.into()
         };
-        let timeouts = [self.statement_timeout, self.timeouts.lock].into_iter().flatten();
-        timeouts
-            .min()
+        self.shortest_timeout()
             .is_none_or(|it| it >= SHORTEST_TIMEOUT)
             .then(|| &**self.encoded.get_or_init(encode))
     }
@@ -57,9 +62,8 @@ impl Settings {
         for (name, value) in texts {
             values.put(name, value, &Directory::default()).ok()?;
         }
-        let timeouts = [values.statement_timeout, values.timeouts.lock].into_iter().flatten();
-        let shares = timeouts.map(|own| own / SHARE_OF_TIMEOUTS);
-        values.statement_timeout = Some(shares.fold(TIMEOUT, Duration::min));
+        let share = values.shortest_timeout().map_or(TIMEOUT, |own| own / SHARE_OF_TIMEOUTS);
+        (values.statement_timeout, values.transaction_timeout) = (Some(share.min(TIMEOUT)), None);
         Some(Self::from(Rc::new(values)))
     }
 }

@@ -5,8 +5,11 @@
 
 use std::time::Duration;
 
+use baton_host::Keepalive;
 use baton_syntax::read_name_list;
-use baton_values::{NoSession, Result, SqlError, TimeZone, Type, parse_text, sql_error};
+use baton_values::{
+    NoSession, Result, SqlError, TimeZone, Type, parse_text, quote_ident, sql_error,
+};
 
 pub(crate) struct Known {
     pub name: &'static str,
@@ -24,6 +27,11 @@ pub(crate) enum Form {
     Bool,
     Choice(&'static [&'static str]),
     Milliseconds,
+    /// A number of one of the [`UNITS`], or of nothing. Zero stands for the default.
+    Whole {
+        unit: Option<&'static str>,
+        max: u32,
+    },
     Text,
     Names,
     TimeZone,
@@ -38,6 +46,15 @@ pub(super) const MESSAGE_LEVELS: &[&str] = &[
     "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning",
     "error",
 ];
+/// The bounds of the keepalives are those of Linux.
+const KEEPALIVE_SECONDS: Form = Form::Whole { unit: Some("s"), max: 32_767 };
+/// The defaults of the `tcp_` settings.
+pub(super) const KEEPALIVE: Keepalive = Keepalive {
+    idle: Duration::from_secs(15),
+    interval: Duration::from_secs(5),
+    count: 3,
+    user_timeout: None,
+};
 const TRUE: &[&str] = &["true", "yes", "1"];
 const FALSE: &[&str] = &["false", "no", "0"];
 
@@ -117,12 +134,15 @@ pub(crate) static KNOWN: &[Known] = &[
     quiet("statement_timeout", "0", Form::Milliseconds),
     quiet("synchronize_seqscans", "on", Form::Bool),
     quiet("synchronous_commit", "on", Form::Text),
+    quiet("tcp_keepalives_count", "3", Form::Whole { unit: None, max: 127 }),
+    quiet("tcp_keepalives_idle", "15", KEEPALIVE_SECONDS),
+    quiet("tcp_keepalives_interval", "5", KEEPALIVE_SECONDS),
+    quiet("tcp_user_timeout", "0", Form::Whole { unit: Some("ms"), max: i32::MAX as u32 }),
     reported("TimeZone", "UTC", Form::TimeZone),
     quiet("transaction_deferrable", "off", Form::Bool),
     quiet("transaction_isolation", "read committed", LEVELS),
     quiet("transaction_read_only", "off", Form::Bool),
-    // Newer versions of pg_dump write this into every dump.
-    quiet("transaction_timeout", "0", Form::Fixed(&[])),
+    quiet("transaction_timeout", "0", Form::Milliseconds),
     quiet("work_mem", "4MB", Form::Text),
     quiet("xmloption", "content", Form::Choice(&["content", "document"])),
 ];
@@ -170,6 +190,16 @@ impl Known {
                 let unit = UNITS.iter().find(|(_, size)| millis > 0.0 && millis % size == 0.0);
                 Ok(unit.map_or("0".to_owned(), |(unit, size)| format!("{}{unit}", millis / size)))
             }
+            Form::Whole { unit, max } => {
+                let in_unit = || {
+                    let (_, size) = UNITS.iter().find(|(name, _)| Some(*name) == unit)?;
+                    Some((duration(value)?.as_millis() as f64 / size).round_ties_even() as u32)
+                };
+                match value.trim().parse().ok().or_else(in_unit).filter(|number| *number <= max) {
+                    Some(0) => Ok(self.default.to_owned()),
+                    number => number.map(|number| number.to_string()).ok_or_else(invalid),
+                }
+            }
             Form::Text => Ok(value.to_owned()),
             Form::Names => read_name_list(value, ',').map(|_| value.to_owned()).ok_or_else(invalid),
             Form::TimeZone => Ok(TimeZone::parse(value)?.name().to_owned()),
@@ -191,6 +221,18 @@ impl Known {
 
     pub fn unchangeable(&self) -> SqlError {
         sql_error!(CANT_CHANGE_RUNTIME_PARAM, "parameter \"{}\" cannot be changed", self.name)
+    }
+}
+
+/// Joins the values of a `SET`, as `set_config` would be given them.
+pub(crate) fn join_values(name: &str, values: &[String]) -> Result<Option<String>> {
+    match (Known::find(name).map(|known| known.form), values) {
+        (_, []) => Ok(None),
+        (Some(Form::Names), names) => {
+            Ok(Some(names.iter().map(|name| quote_ident(name)).collect::<Vec<_>>().join(", ")))
+        }
+        (Some(Form::DateStyle), _) | (_, [_]) => Ok(Some(values.join(", "))),
+        _ => Err(sql_error!(INVALID_PARAMETER_VALUE, "SET {name} takes only one argument")),
     }
 }
 

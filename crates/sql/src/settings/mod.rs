@@ -13,11 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{Directory, Role, Viewpoint};
+use baton_host::Keepalive;
 use baton_syntax::{SettingScope, read_name_list};
 use baton_transactions::{Isolation, Timeouts};
 use baton_values::{Oid, Result, SqlError, TimeZone, sql_error};
 
-pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration};
+pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration, join_values};
 
 /// Bounds what a session can keep in settings of its own invention.
 const MAX_SETTINGS: usize = 1000;
@@ -33,6 +34,8 @@ pub(crate) struct Values {
     pub statement_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
+    pub transaction_timeout: Option<Duration>,
+    pub keepalive: Keepalive,
     default_modes: Modes,
     /// As [`Self::for_errands`] gives them.
     encoded: OnceCell<Rc<[u8]>>,
@@ -101,6 +104,8 @@ impl Values {
             statement_timeout: None,
             idle_timeout: None,
             idle_in_transaction_timeout: None,
+            transaction_timeout: None,
+            keepalive: known::KEEPALIVE,
             default_modes: Modes::default(),
             encoded: OnceCell::new(),
         }
@@ -122,6 +127,7 @@ impl Values {
     fn put(&mut self, name: &str, value: &str, directory: &Directory) -> Result<()> {
         self.encoded.take();
         let limit = || duration(value).filter(|limit| !limit.is_zero());
+        let number = || value.parse::<u32>().expect("the value is normalized");
         let role = || role_named(directory, value);
         match name {
             "TimeZone" => self.time_zone = TimeZone::parse(value)?,
@@ -132,6 +138,13 @@ impl Values {
             }
             "idle_session_timeout" => self.idle_timeout = limit(),
             "idle_in_transaction_session_timeout" => self.idle_in_transaction_timeout = limit(),
+            "transaction_timeout" => self.transaction_timeout = limit(),
+            "tcp_keepalives_idle" => self.keepalive.idle = Duration::from_secs(number().into()),
+            "tcp_keepalives_interval" => {
+                self.keepalive.interval = Duration::from_secs(number().into());
+            }
+            "tcp_keepalives_count" => self.keepalive.count = number(),
+            "tcp_user_timeout" => self.keepalive.user_timeout = limit(),
             "search_path" => {
                 let path = read_name_list(value, ',').unwrap_or_default();
                 Arc::make_mut(&mut self.viewpoint).search_path = path;
@@ -177,11 +190,22 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// `given` holds the settings of the startup packet.
-    pub fn new(user: &Role, directory: &Directory, given: &[(String, String)]) -> Result<Self> {
+    /// `given` holds the settings of the startup packet, which override the `defaults`. A default
+    /// that is no longer valid must not lock its role out, so it only goes into `warnings`.
+    pub fn new(
+        user: &Role,
+        directory: &Directory,
+        defaults: &[&(String, String)],
+        given: &[(String, String)],
+        warnings: &mut Vec<SqlError>,
+    ) -> Result<Self> {
         let mut values = Values::of(user.oid);
         values.put("session_authorization", &user.name, directory)?;
         let mut settings = Self::from(Rc::new(values));
+        for (name, value) in defaults {
+            warnings
+                .extend(settings.set(name, Some(value), SettingScope::Session, directory).err());
+        }
         for (name, value) in given {
             settings.set(name, Some(value), SettingScope::Session, directory)?;
         }

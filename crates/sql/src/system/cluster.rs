@@ -149,6 +149,7 @@ pub fn settings(env: &Environment, out: &mut Output) -> Result<()> {
                 set!(out, vartype = "enum", enumvals = array(choices.iter().copied()))
             }
             Form::Milliseconds => set!(out, vartype = "integer", unit = "ms"),
+            Form::Whole { unit, .. } => set!(out, vartype = "integer", unit = unit),
             _ => {}
         }
     }

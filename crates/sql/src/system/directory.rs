@@ -1,16 +1,20 @@
 //! The catalogs of schemas, roles and comments, and of the things of which there is only one.
 
-use baton_catalog::{Relation, SUPERUSER, Schema};
-use baton_values::Oid;
+use baton_catalog::{DefaultScope, Relation, SUPERUSER, Schema};
+use baton_values::{Oid, Value};
 
 use super::Source;
 use super::listing::columns_of;
-use super::table::{Output, class, row, set};
+use super::table::{Output, array, class, row, set};
 use crate::DATABASE;
 
 pub const DATABASE_OID: Oid = 5;
 pub const HEAP: Oid = 2;
 pub const BTREE: Oid = 403;
+
+fn assignments(settings: &[(String, String)]) -> Value {
+    array(settings.iter().map(|(name, value)| format!("{name}={value}")))
+}
 
 pub fn database(out: &mut Output) {
     row!(out, oid = DATABASE_OID, datname = DATABASE, datdba = SUPERUSER);
@@ -46,13 +50,26 @@ impl Source<'_> {
         for role in &self.names.directory.roles {
             row!(out, oid = role.oid, rolname = &role.name, rolsuper = role.superuser);
             set!(out, rolinherit = role.inherit, rolcanlogin = role.login);
-            set!(out, rolcreaterole = role.superuser);
+            set!(out, rolcreaterole = role.superuser, rolconfig = self.own_settings(role.oid));
         }
     }
 
     pub(super) fn users(&self, out: &mut Output) {
         for role in self.names.directory.roles.iter().filter(|role| role.login) {
             row!(out, usesysid = role.oid, usename = &role.name, usesuper = role.superuser);
+            set!(out, useconfig = self.own_settings(role.oid));
+        }
+    }
+
+    fn own_settings(&self, role: Oid) -> Option<Value> {
+        let scope = DefaultScope { role: Some(role), in_database: false };
+        self.names.directory.settings.get(&scope).map(|settings| assignments(settings))
+    }
+
+    pub(super) fn default_settings(&self, out: &mut Output) {
+        for (scope, settings) in &self.names.directory.settings {
+            row!(out, setdatabase = if scope.in_database { DATABASE_OID } else { 0 });
+            set!(out, setrole = scope.role.unwrap_or(0), setconfig = assignments(settings));
         }
     }
 

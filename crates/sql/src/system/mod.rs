@@ -74,6 +74,7 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
 
         "pg_namespace" => source.namespaces(out),
         "pg_roles" => source.roles(out),
+        "pg_db_role_setting" => source.default_settings(out),
         "pg_user" => source.users(out),
         "pg_auth_members" => source.memberships(out),
         "pg_description" => source.descriptions(out),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use baton_cache::Cache;
+use baton_host::Keepalive;
 use baton_membership::{Life, Membership};
 use baton_model::{Lsn, NodeId};
 use baton_simhost::Machine;
@@ -129,9 +130,11 @@ impl Node {
         let ((requests, incoming), (outgoing, mut replies)) =
             (unbounded_channel(), unbounded_channel());
         let engine = self.engine.clone();
+        let keepalive = Arc::<Mutex<_>>::default();
+        let given = keepalive.clone();
         let connected = self.machine.call(async move {
             let session = engine.connect(&user, None, &parameters).await?;
-            let mut client = Pipe { incoming, outgoing, buffer: Vec::new() };
+            let mut client = Pipe { incoming, outgoing, buffer: Vec::new(), keepalive: given };
             baton_host::spawn(async move { session.serve(&mut client).await });
             Ok(())
         });
@@ -139,7 +142,7 @@ impl Node {
         let key = replies.recv().await.expect("a session starts with its key");
         let (pid, secret) = key.split_once(' ').unwrap();
         let key = CancelKey { pid: pid.parse().unwrap(), secret: secret.parse().unwrap() };
-        let mut connection = Connection { key, requests, replies };
+        let mut connection = Connection { key, keepalive, requests, replies };
         connection.until_ready().await;
         Ok(connection)
     }
@@ -150,6 +153,7 @@ struct Pipe {
     incoming: UnboundedReceiver<Vec<Request>>,
     outgoing: UnboundedSender<String>,
     buffer: Vec<String>,
+    keepalive: Arc<Mutex<Option<Keepalive>>>,
 }
 
 impl Client for Pipe {
@@ -174,6 +178,10 @@ impl Client for Pipe {
 
     fn retract(&mut self, size: usize) {
         self.buffer.truncate(size / 64);
+    }
+
+    fn set_keepalive(&mut self, keepalive: Keepalive) {
+        *self.keepalive.lock() = Some(keepalive);
     }
 
     fn poll_flush(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
@@ -230,6 +238,8 @@ fn spell(reply: Reply<'_>) -> String {
 
 pub struct Connection {
     pub key: CancelKey,
+    /// What the session last asked of its socket.
+    pub keepalive: Arc<Mutex<Option<Keepalive>>>,
     requests: UnboundedSender<Vec<Request>>,
     replies: UnboundedReceiver<String>,
 }

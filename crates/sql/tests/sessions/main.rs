@@ -3,6 +3,7 @@
 mod across_nodes;
 mod concurrent_ddl;
 mod copy;
+mod defaults;
 mod erasing;
 mod errands;
 mod errands_agree;
@@ -18,3 +19,4 @@ mod query_limits;
 mod rechecks;
 mod roles;
 mod scripts;
+mod timeouts;

@@ -14,7 +14,9 @@ pub use control::{Command, Control, Declare, Fetch, Movement, SettingScope};
 pub use copy::{Copy, CopyOption, CopySource};
 pub use explain::Explain;
 pub use role::{Grant, GrantTarget, RoleOption};
-pub use schema::{Alteration, CommentTarget, CreateIndex, CreateView, Ddl, Kind, SequenceOption};
+pub use schema::{
+    Alteration, CommentTarget, CreateIndex, CreateView, Ddl, DefaultSetting, Kind, SequenceOption,
+};
 pub use table::{
     ColumnChange, ColumnDefinition, Constraint, ConstraintKind, CreateTable, Generation, Like,
     Reference, TableChange,

@@ -99,7 +99,7 @@ impl Parser<'_> {
                     "ADD USER",
                     "DROP USER",
                 ])?;
-                self.refuse(&["CONNECTION LIMIT", "VALID UNTIL", "SET", "RESET", "IN DATABASE"])?;
+                self.refuse(&["CONNECTION LIMIT", "VALID UNTIL"])?;
                 return Err(self.unexpected());
             }
         }

@@ -52,6 +52,7 @@ pub enum Ddl {
     CreateSchema { name: String, if_not_exists: bool, owner: Option<String> },
     CreateEnum { name: Name, labels: Vec<String> },
     CreateRole { name: String, options: Vec<RoleOption> },
+    DefaultSetting(DefaultSetting),
     Alter { kind: Kind, name: Name, if_exists: bool, alteration: Alteration },
     Drop { kind: Kind, names: Vec<Name>, if_exists: bool, cascade: bool },
     DropIndexConcurrently { name: Name, if_exists: bool },
@@ -59,6 +60,17 @@ pub enum Ddl {
     Comment { target: CommentTarget, text: Option<String> },
     Reindex { kind: Kind, name: Name, concurrently: bool },
     Grant(Grant),
+}
+
+/// `SET` or `RESET` in `ALTER ROLE` or `ALTER DATABASE`. Each `None` stands for all.
+#[derive(Debug)]
+pub struct DefaultSetting {
+    pub tag: &'static str,
+    pub role: Option<String>,
+    pub database: Option<String>,
+    pub name: Option<String>,
+    /// Empty to reset it.
+    pub values: Vec<String>,
 }
 
 impl Ddl {
@@ -353,7 +365,13 @@ impl Parser<'_> {
     }
 
     fn alter(&mut self) -> Result<Ddl> {
+        if let Some(database) = self.after("DATABASE", Self::identifier)? {
+            return self.default_setting("ALTER DATABASE", None, Some(database));
+        }
         let kind = self.kind("ALTER")?;
+        if kind == Kind::Role && self.take("ALL") {
+            return self.role_default(None);
+        }
         if self.at("ALL") {
             return self.unsupported(format_args!("ALTER {} ALL", kind.word()));
         }
@@ -362,6 +380,9 @@ impl Parser<'_> {
             Kind::Role => Name { schema: None, name: self.role()? },
             _ => self.table_name()?,
         };
+        if kind == Kind::Role && ["IN DATABASE", "SET", "RESET"].iter().any(|it| self.at(it)) {
+            return self.role_default(Some(name.name));
+        }
         let new_name = if kind == Kind::Role { Self::role } else { Self::identifier };
         let alteration = if let Some(name) = self.after("RENAME TO", new_name)? {
             Alteration::Rename(name)
@@ -401,6 +422,25 @@ impl Parser<'_> {
         let has_noun = self.is_label(1) && !matches!(verb, "inherit" | "of");
         let action = if has_noun { format!("{verb} {noun}") } else { verb.to_owned() };
         self.unsupported(format_args!("ALTER {kind} ... {}", action.trim_end().to_uppercase()))
+    }
+
+    fn role_default(&mut self, role: Option<String>) -> Result<Ddl> {
+        let database = self.after("IN DATABASE", Self::identifier)?;
+        self.default_setting("ALTER ROLE", role, database)
+    }
+
+    fn default_setting(
+        &mut self,
+        tag: &'static str,
+        role: Option<String>,
+        database: Option<String>,
+    ) -> Result<Ddl> {
+        let (name, values) = match self.command()? {
+            Some(super::Command::Set { name, values, .. }) => (Some(name), values),
+            Some(super::Command::Reset(name)) => (name, Vec::new()),
+            _ => return self.unsupported(format_args!("this form of {tag}")),
+        };
+        Ok(Ddl::DefaultSetting(DefaultSetting { tag, role, database, name, values }))
     }
 
     fn add_label(&mut self) -> Result<Alteration> {

@@ -1,0 +1,86 @@
+//! The timeouts that keep a client from holding others up, or from being held up itself.
+
+use std::time::Duration;
+
+use baton_host::{Keepalive, sleep, timeout};
+
+use crate::across_nodes::with_two;
+use crate::harness::*;
+
+#[test]
+fn transaction_timeout_ends_a_session_whatever_it_is_doing() {
+    with_two(1, async |nodes, other, _| {
+        other.run("CREATE TABLE t (k int PRIMARY KEY)").await;
+        for (key, rest) in (1..).zip(["", "SELECT pg_sleep(0.6); SELECT pg_sleep(0.6); COMMIT"]) {
+            let mut session = nodes[1].connect().await;
+            session.run("SET transaction_timeout = '1s'").await;
+            session.run("SELECT pg_sleep(0.6)").await;
+            sleep(Duration::from_secs(2)).await;
+            session.run(&format!("BEGIN; INSERT INTO t VALUES ({key})")).await;
+            if !rest.is_empty() {
+                session.send([query(rest)]);
+            }
+            let answer = session.answer().await;
+            assert!(answer.ends_with("FATAL:  25P04, <closed>"), "{answer}");
+            other.run(&format!("INSERT INTO t VALUES ({key})")).await;
+        }
+    });
+}
+
+#[test]
+fn a_timeout_is_answered_while_storage_is_silent() {
+    for (before, statement) in [
+        ("SELECT", "SELECT * FROM t"),
+        ("SELECT", "UPDATE t SET v = 1 WHERE k = 1 AND v < 0"),
+        ("BEGIN", "UPDATE t SET v = 1 WHERE k = 1"),
+    ] {
+        baton_simhost::run(1, async move {
+            let cluster = Cluster::new();
+            let node = cluster.start_node(1).await;
+            let mut session = node.connect().await;
+            session
+                .run("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)")
+                .await;
+            session.run("UPDATE t SET v = 0; SET statement_timeout = 200").await;
+            session.run(before).await;
+            cluster.storage().pause();
+            let answer = timeout(Duration::from_secs(1), session.ask(statement)).await;
+            assert_eq!(answer.as_deref(), Ok("ERROR:  57014"), "{statement}");
+            cluster.storage().resume();
+            session.run("COMMIT; RESET statement_timeout").await;
+            assert_eq!(session.ask("SELECT v FROM t").await, "0, SELECT 1");
+        });
+    }
+}
+
+#[test]
+fn a_reply_has_a_deadline_only_while_others_may_wait_for_its_reader() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (k int)").await;
+        let long = "SELECT generate_series(1, 1000)";
+        for (sql, expected) in [
+            ("BEGIN; INSERT INTO t VALUES (1)", Some("15s 5s 3 Some(30s)")),
+            (long, None),
+            ("COMMIT", None),
+            (long, Some("15s 5s 3 None")),
+            (
+                "SET tcp_keepalives_idle = '1min'; SET tcp_keepalives_count = 0",
+                Some("60s 5s 3 None"),
+            ),
+            (
+                "SET tcp_keepalives_interval = 2; SET tcp_user_timeout = 500",
+                Some("60s 2s 3 Some(500ms)"),
+            ),
+        ] {
+            session.keepalive.lock().take();
+            session.run(sql).await;
+            let set = session.keepalive.lock().map(
+                |Keepalive { idle, interval, count, user_timeout }| {
+                    format!("{idle:?} {interval:?} {count} {user_timeout:?}")
+                },
+            );
+            assert_eq!(set.as_deref(), expected, "{sql}");
+        }
+        assert_eq!(session.ask("SET tcp_keepalives_count = 128").await, "ERROR:  22023");
+    });
+}
