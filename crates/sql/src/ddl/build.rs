@@ -172,6 +172,7 @@ impl Draft<'_> {
         let mut rows = scan(&table, &self.env.statement(), None, Wanted::ALL);
         let mut row = vec![Value::Null; table.columns.len()];
         while rows.next_into(&mut row).await? {
+            self.env.connection.pace().await.or_sql()?;
             self.check_not_null(&row)?;
             for (Check { name, .. }, condition) in checks.iter().zip(&conditions) {
                 if condition.eval(&**self.env, &row).await? == Value::Bool(false) {

@@ -1,7 +1,10 @@
 //! Looks inside `json` and `jsonb`: members, paths, containment, and their parts as rows.
 
+use std::collections::BTreeSet;
+
 use crate::Type::{Bool, Int4, Json, Text};
 use crate::array::json_index;
+use crate::json::containment::contains;
 use crate::json::parse::{Outline, outline};
 use crate::registry::{Call, Registry};
 use crate::{Context, Jsonb, Result, SqlError, Type, Value, parse_text, sql_error};
@@ -153,21 +156,13 @@ fn kind(value: &Value) -> &'static str {
     }
 }
 
-fn contains(whole: &Jsonb, part: &Jsonb) -> bool {
-    match (whole, part) {
-        (Jsonb::Object(_), Jsonb::Object(wanted)) => wanted
-            .iter()
-            .all(|(key, part)| whole.member(key).is_some_and(|whole| contains(whole, part))),
-        (Jsonb::Array(items), Jsonb::Array(wanted)) => {
-            wanted.iter().all(|part| items.iter().any(|whole| contains(whole, part)))
-        }
-        _ => whole == part,
-    }
+fn string_of(json: &Jsonb) -> Option<&str> {
+    if let Jsonb::String(text) = json { Some(text.as_str()) } else { None }
 }
 
 /// Whether a string is a key, an array's item, or the whole document.
 fn has_key(json: &Jsonb, key: &str) -> bool {
-    let is_key = |json: &Jsonb| matches!(json, Jsonb::String(text) if text == key);
+    let is_key = |json: &Jsonb| string_of(json) == Some(key);
     match json {
         Jsonb::Array(items) => items.iter().any(is_key),
         _ => is_key(json) || json.member(key).is_some(),
@@ -176,12 +171,7 @@ fn has_key(json: &Jsonb, key: &str) -> bool {
 
 fn tests(r: &mut Registry) {
     for (name, whole, part) in [("@>", 0, 1), ("<@", 1, 0)] {
-        r.add(name, &[JSONB; 2], Bool, move |c| {
-            Ok(match (c.jsonb(whole), c.jsonb(part)) {
-                (Jsonb::Array(items), part) if part.is_scalar() => items.contains(part),
-                (whole, part) => contains(whole, part),
-            })
-        });
+        r.add(name, &[JSONB; 2], Bool, move |c| contains(c.jsonb(whole), c.jsonb(part)));
     }
     for name in ["?", "jsonb_exists"] {
         r.add(name, &[JSONB, Text], Bool, |c| Ok(has_key(c.jsonb(0), c.str(1))));
@@ -191,7 +181,15 @@ fn tests(r: &mut Registry) {
     {
         r.add(name, &[JSONB, Type::TEXT_ARRAY], Bool, move |c| {
             let keys = c.array(1).items.iter().filter(|key| !key.is_null());
-            let mut found = keys.map(|key| has_key(c.jsonb(0), key.as_str()));
+            // An array is not sorted, and reading all of it for each key could take minutes.
+            let strings: Option<BTreeSet<_>> = match c.jsonb(0) {
+                Jsonb::Array(items) => Some(items.iter().filter_map(string_of).collect()),
+                _ => None,
+            };
+            let mut found = keys.map(|key| match &strings {
+                Some(strings) => strings.contains(key.as_str()),
+                None => has_key(c.jsonb(0), key.as_str()),
+            });
             Ok(if all { found.all(|found| found) } else { found.any(|found| found) })
         });
     }

@@ -1,5 +1,6 @@
 //! JSON. A `json` value is checked text, and a `jsonb` value is a tree.
 
+pub(crate) mod containment;
 pub(crate) mod convert;
 pub(crate) mod parse;
 
