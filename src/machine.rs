@@ -2,11 +2,13 @@
 
 use std::io::IsTerminal;
 use std::pin::pin;
+use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::options;
 
@@ -18,14 +20,24 @@ const ENOUGH_FILES: u64 = 4096;
 /// With fewer, a cluster could run out of them for its own connections and blocks.
 const LEAST_FILES: u64 = 1024;
 
+/// How many lines may wait for a standard error that does not take them. More are dropped.
+const WAITING_LINES: usize = 8192;
+
+/// Dropping it writes out the waiting lines.
+static LOG: Mutex<Option<WorkerGuard>> = Mutex::new(None);
+
 /// Starts the log, raises the limit on files, and ties the process to its supervisor if it has one.
 pub fn become_server() -> Result<()> {
     let level = options::variable("BATON_LOG").and_then(|level| level.parse().ok());
+    // A thread of its own writes the lines, so a reader that stalls holds up no work.
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(WAITING_LINES);
+    let (writer, guard) = queue.thread_name("log").finish(std::io::stderr());
+    *LOG.lock().expect("nothing has panicked yet") = Some(guard);
     let log = tracing_subscriber::fmt()
         .with_max_level(level.unwrap_or(Level::INFO))
         .with_target(false)
         .log_internal_errors(false)
-        .with_writer(std::io::stderr);
+        .with_writer(writer);
     match options::variable("BATON_LOG_FORMAT").as_deref() {
         Some("json") => {
             log.json().flatten_event(true).init();
@@ -56,7 +68,22 @@ pub fn most_files() -> usize {
 
 /// A broken invariant must stop the process, and not just one of its tasks.
 pub fn abort_on_panic() {
-    baton_host::abort_on_panic(baton_pgwire::SESSION_CRATES);
+    baton_host::abort_on_panic(baton_pgwire::SESSION_CRATES, finish_log);
+}
+
+/// Waits a moment for the log's last lines to be written. Later ones are lost.
+pub fn finish_log() {
+    drop(LOG.lock().ok().and_then(|mut guard| guard.take()));
+}
+
+/// Calls `reload` at each SIGHUP from now on, which would otherwise kill the process.
+pub fn on_hangup(mut reload: impl FnMut() + 'static) {
+    let mut hangups = signal(SignalKind::hangup()).expect("the event loop handles signals");
+    baton_host::spawn(async move {
+        while hangups.recv().await.is_some() {
+            reload();
+        }
+    });
 }
 
 /// Catches SIGINT and SIGTERM from now on. The future ends at the first of them.

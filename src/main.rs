@@ -65,6 +65,7 @@ fn main() -> ExitCode {
         }
         Command::Bench(options) => baton_bench::run(*options),
     };
+    machine::finish_log();
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

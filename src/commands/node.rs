@@ -1,7 +1,7 @@
 //! `baton node`.
 
 use std::net::ToSocketAddrs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -55,12 +55,20 @@ pub struct Options {
 
 pub fn run(options: Options) -> Result<()> {
     let threads = options.threads.unwrap_or(baton_host::cores().min(12));
+    let certificate_files = options.tls_cert.clone().zip(options.tls_key.clone());
     let mut config = configure(options)?;
     machine::become_server()?;
     config.clients.fit_to_files(machine::most_files());
     memory::prepare(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
+        let renewable = config.clients.tls.clone().zip(certificate_files);
+        machine::on_hangup(move || match renewable.clone() {
+            Some((tls, (chain, key))) => {
+                drop(baton_host::blocking(move || renew(&tls, &chain, &key)))
+            }
+            None => tracing::info!("got SIGHUP, and has no --tls-cert to reload"),
+        });
         let Some(mut node) = machine::unless(&mut stop, Node::start(config)).await.transpose()?
         else {
             return Ok(());
@@ -97,13 +105,27 @@ fn configure(options: Options) -> Result<Config> {
 /// Clients must use TLS, unless they can only come from this machine.
 fn tls(options: &Options) -> Result<Option<Tls>> {
     if let Some((certificate, key)) = options.tls_cert.as_ref().zip(options.tls_key.as_ref()) {
-        let read = |path: &PathBuf| {
-            std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
-        };
-        return Ok(Some(Tls::from_pem(&read(certificate)?, &read(key)?)?));
+        return read_certificate(certificate, key).map(Some);
     }
     let addresses = options.sql.to_socket_addrs();
     let is_local = addresses.is_ok_and(|mut all| all.all(|address| address.ip().is_loopback()));
     let is_wanted = options.tls || !is_local || options::encrypts_loopback();
     Ok(is_wanted.then(Tls::self_signed).transpose()?)
+}
+
+fn read_certificate(chain: &Path, key: &Path) -> Result<Tls> {
+    let read = |path: &Path| {
+        std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    Ok(Tls::from_pem(&read(chain)?, &read(key)?)?)
+}
+
+fn renew(tls: &Tls, chain: &Path, key: &Path) {
+    match read_certificate(chain, key) {
+        Ok(renewed) => {
+            tls.renew(&renewed);
+            tracing::info!("reloaded the certificate");
+        }
+        Err(error) => tracing::error!("keeping the old certificate: {error:#}"),
+    }
 }

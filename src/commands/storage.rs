@@ -46,6 +46,7 @@ pub fn run(options: Options) -> Result<()> {
     memory::prepare(bytes);
     baton_host::run(options.threads.unwrap_or((baton_host::cores() / 4).clamp(2, 8)), async {
         let stop = machine::stop_signal();
+        machine::on_hangup(|| tracing::info!("got SIGHUP, and has nothing to reload"));
         let server = Server::start(config).await?;
         tracing::info!(address = %server.local_addr(), "serving nodes");
         // Whatever it has reported is durable, so it can stop at any moment.

@@ -10,5 +10,6 @@ mod harness;
 mod monitoring;
 mod nodes;
 mod security;
+mod signals;
 mod up;
 mod upgrade;

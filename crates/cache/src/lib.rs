@@ -144,6 +144,8 @@ impl Cache {
         life.on_message(Channel::Recovery, move |from, bytes| {
             recovery.receive_recovery(from, bytes)
         });
+        let log = cache.0.log.clone();
+        life.test_log_with(async move || log.durable(log.add([])).await);
         cache.spawn(Self::checkpoint_continuously);
         cache.spawn(Self::evict_continuously);
         let follower = cache.clone();

@@ -34,7 +34,8 @@ impl std::fmt::Display for Bug {
 
 /// From now on a panic is reported as before, and then aborts the process, unless it can be
 /// contained. `harmless` names the folders of `crates/` whose code works for one client alone.
-pub fn abort_on_panic(harmless: &'static [&'static str]) {
+/// `last_act` runs just before the abort.
+pub fn abort_on_panic(harmless: &'static [&'static str], last_act: fn()) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
@@ -45,7 +46,10 @@ pub fn abort_on_panic(harmless: &'static [&'static str]) {
         };
         match panic.location().filter(|place| CONTAINING.get() && is_harmless(place.file())) {
             Some(place) => CONTAINED.set(Some(Bug { place: place.to_string() })),
-            None => std::process::abort(),
+            None => {
+                last_act();
+                std::process::abort()
+            }
         }
     }));
 }

@@ -18,12 +18,15 @@ mod time;
 mod until;
 
 pub use bugs::{Bug, abort_on_panic, computing, contain, is_crashing};
-pub use net::{Keepalive, TcpListener, TcpStream, UdpSocket, bind_udp, connect, listen, resolve};
+pub use net::{
+    Keepalive, TcpListener, TcpStream, UdpSocket, bind_udp, connect, connect_any, listen,
+    listen_any, resolve,
+};
 pub use os::{cores, run};
 pub use random::{fill_random, random_u64};
 pub use task::{
-    Task, blocking, resident_bytes, spawn, spawn_on, spawn_task, spawn_thread, worker, workers,
-    workers_for_clients, yield_now,
+    Task, blocking, is_worker_runnable, resident_bytes, spawn, spawn_on, spawn_task, spawn_thread,
+    worker, worker_turns, workers, workers_for_clients, yield_now,
 };
 pub use time::{
     Instant, Sleep, TimedOut, now, sleep, sleep_until, timeout, timeout_at, wall_clock,

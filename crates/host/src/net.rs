@@ -8,9 +8,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::future::select_ok;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::platform::{Datagrams, Listener, Stream, with};
+
+/// The head start that each address of a name has over the next.
+const HEAD_START: Duration = Duration::from_millis(50);
 
 /// Looks up `host:port`. The result is never empty.
 pub async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
@@ -23,6 +27,33 @@ pub async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
 /// Listens on `address`. Port 0 picks a free port.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     with(|platform| platform.listen(address)).map(TcpListener)
+}
+
+/// Listens on the first address of `host:port` that this machine has.
+pub async fn listen_any(address: &str) -> io::Result<TcpListener> {
+    let mut addresses = resolve(address).await?.into_iter().peekable();
+    loop {
+        match listen(addresses.next().expect("a name has an address")) {
+            // Callers would reach whoever has the port, so another address is no way out.
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => return Err(error),
+            Err(_) if addresses.peek().is_some() => {}
+            result => return result,
+        }
+    }
+}
+
+/// Connects to whichever address of `host:port` answers first, so that one which loses packets
+/// does not hide the others. It needs a timeout, as [`connect`] does.
+pub async fn connect_any(address: &str) -> io::Result<TcpStream> {
+    let attempts = (0..).zip(resolve(address).await?).map(|(turn, address)| {
+        Box::pin(async move {
+            if turn > 0 {
+                crate::sleep(HEAD_START * turn).await;
+            }
+            connect(address).await
+        })
+    });
+    select_ok(attempts).await.map(|(stream, _)| stream)
 }
 
 /// Connects to `address`. This can take minutes when packets are lost: put a timeout on it.

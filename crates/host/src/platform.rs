@@ -24,10 +24,15 @@ pub trait Platform {
 
     fn workers(&self) -> usize;
     fn worker(&self) -> usize;
+    fn worker_turns(&self, worker: usize) -> u64;
+    fn is_worker_runnable(&self, worker: usize) -> bool;
     fn spawn(&self, future: LocalBoxFuture<'static, ()>);
     fn spawn_on(&self, worker: usize, job: Job);
     fn spawn_thread(&self, name: &str, job: Job);
     fn blocking(&self, work: Box<dyn FnOnce() + Send>);
+    fn yield_now(&self, cx: &mut Context<'_>) {
+        cx.waker().wake_by_ref();
+    }
 
     fn resolve(&self, address: &str) -> BoxFuture<'static, io::Result<Vec<SocketAddr>>>;
     fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Listener>>;

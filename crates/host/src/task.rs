@@ -63,6 +63,18 @@ pub fn worker() -> usize {
     with(|platform| platform.worker())
 }
 
+/// How many times a worker has begun to run a task. It stands still while the worker has nothing
+/// to do, and while one task keeps it.
+pub fn worker_turns(worker: usize) -> u64 {
+    with(|platform| platform.worker_turns(worker))
+}
+
+/// Whether a worker has a core or is waiting for one, as opposed to being blocked or asleep.
+/// Asking takes a few system calls.
+pub fn is_worker_runnable(worker: usize) -> bool {
+    with(|platform| platform.is_worker_runnable(worker))
+}
+
 fn job<F: Future<Output = ()> + 'static>(make: impl FnOnce() -> F + Send + 'static) -> Job {
     Box::new(move || Box::pin(make()))
 }
@@ -99,14 +111,15 @@ pub fn blocking<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
     }
 }
 
-/// Lets the other ready tasks of this thread run first.
+/// Lets the other ready tasks of this thread run first. If it has been a while since the thread
+/// looked at its sockets and timers, that includes the tasks which are waiting for those.
 pub async fn yield_now() {
     let mut yielded = false;
     poll_fn(|cx| {
         if std::mem::replace(&mut yielded, true) {
             return Poll::Ready(());
         }
-        cx.waker().wake_by_ref();
+        with(|platform| platform.yield_now(cx));
         Poll::Pending
     })
     .await;

@@ -74,3 +74,52 @@ fn files_are_written_locked_and_renamed() {
     let found = host::run(1, async { host::blocking(work).await });
     assert_eq!(found, (vec!["new".to_owned()], vec![9; ALIGNMENT]));
 }
+
+#[test]
+fn a_worker_that_stays_in_one_task_is_seen_to_compute_or_to_be_blocked() {
+    host::run(2, async {
+        let (unblock, blocked) = std::sync::mpsc::channel();
+        let (began, has_begun) = oneshot::channel();
+        let (ended, has_ended) = oneshot::channel();
+        host::spawn_on(1, async move || {
+            began.send(()).unwrap();
+            while blocked.try_recv().is_err() {}
+            blocked.recv().unwrap();
+            host::yield_now().await;
+            ended.send(()).unwrap();
+        });
+        has_begun.await.unwrap();
+        let turns = host::worker_turns(1);
+        for is_runnable in [true, false] {
+            let seen = async {
+                while host::is_worker_runnable(1) != is_runnable {
+                    host::sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let outcome =
+                (host::timeout(Duration::from_secs(60), seen).await, host::worker_turns(1));
+            unblock.send(()).unwrap();
+            assert_eq!(outcome, (Ok(()), turns));
+        }
+        has_ended.await.unwrap();
+        assert!(host::worker_turns(1) > turns);
+    });
+}
+
+#[test]
+fn a_task_that_yields_after_a_long_turn_lets_timers_in() {
+    host::run(1, async {
+        let turns = std::rc::Rc::new(std::cell::Cell::new(0));
+        let counted = turns.clone();
+        let _greedy = host::spawn_task(async move {
+            loop {
+                let began = host::now();
+                while began.elapsed() < Duration::from_millis(5) {}
+                counted.update(|turns| turns + 1);
+                host::yield_now().await;
+            }
+        });
+        host::sleep(Duration::from_millis(2)).await;
+        assert!(turns.get() <= 3, "the timer waited for {} turns", turns.get());
+    });
+}

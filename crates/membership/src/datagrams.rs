@@ -1,6 +1,6 @@
 //! Heartbeats on the wire: one encrypted UDP datagram each, which begins with the protocol's version.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -26,7 +26,7 @@ pub(crate) struct Datagrams {
 
 #[derive(Default)]
 struct Name {
-    address: Cell<Option<SocketAddr>>,
+    addresses: RefCell<Vec<SocketAddr>>,
     look_up_at: Cell<Instant>,
 }
 
@@ -38,9 +38,13 @@ impl Datagrams {
     pub fn send(&mut self, heartbeat: &Heartbeat, to: impl IntoIterator<Item = String>) {
         let datagram = self.secret.seal(&(PROTOCOL.version, heartbeat));
         for peer in to {
-            if let Some(address) = peer.parse().ok().or_else(|| self.look_up(peer)) {
+            if let Ok(address) = peer.parse() {
                 self.socket.send_to(&datagram, address);
+                continue;
             }
+            // The peer listens on only one address of its name, and nothing says which.
+            let name = self.look_up(peer);
+            name.addresses.borrow().iter().for_each(|&to| self.socket.send_to(&datagram, to));
         }
     }
 
@@ -65,15 +69,15 @@ impl Datagrams {
         (version == PROTOCOL.version).then_some(heartbeat)
     }
 
-    /// The last known address of a host name. A slow name server never delays a heartbeat.
-    fn look_up(&mut self, peer: String) -> Option<SocketAddr> {
+    /// The last known addresses of a host name. A slow name server never delays a heartbeat.
+    fn look_up(&mut self, peer: String) -> Rc<Name> {
         let name = self.names.entry_ref(&peer).or_default().clone();
-        let (known, now) = (name.address.get(), baton_host::now());
+        let (known, now) = (name.clone(), baton_host::now());
         if now >= name.look_up_at.get() {
             name.look_up_at.set(now + LOOK_UP_AFTER);
             baton_host::spawn(async move {
                 if let Ok(addresses) = baton_host::resolve(&peer).await {
-                    name.address.set(Some(addresses[0]));
+                    name.addresses.replace(addresses);
                 }
             });
         }

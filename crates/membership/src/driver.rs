@@ -8,13 +8,13 @@ use std::sync::atomic::Ordering;
 use baton_host::{UdpSocket, spawn};
 use baton_model::View;
 use baton_storage::{Joiner, Storage};
-use futures::future::{Either, select};
+use futures::future::{Either, join, join_all, select};
 use tokio::sync::mpsc;
 
 use crate::datagrams::Datagrams;
 use crate::membership::Shared;
-use crate::protocol::{Effect, Event, Machine};
-use crate::{EndReason, Life, port};
+use crate::protocol::{Effect, Event, Machine, PathTests};
+use crate::{EndReason, Life, port, watchdog};
 
 struct Driver {
     shared: Arc<Shared>,
@@ -34,6 +34,7 @@ pub(crate) async fn run(
     let mut machine = Machine::new(me, config, storage.roster());
     let started = baton_host::now();
     spawn(follow_roster(shared.clone(), storage.clone()));
+    spawn(watchdog::run(shared.clone()));
 
     let datagrams = Datagrams::new(socket, config.secret.clone());
     let mut driver = Driver { shared, storage, datagrams };
@@ -48,20 +49,20 @@ pub(crate) async fn run(
         let event = baton_host::timeout_at(started + machine.wake_at(), next).await;
         // Nobody is called silent while their heartbeat waits in the socket.
         let waiting = std::iter::from_fn(|| driver.datagrams.try_recv()).map(Event::Heartbeat);
-        let waiting = waiting.take(baton_model::MAX_MEMBERS * 4);
-        for event in waiting.chain([event.unwrap_or(Event::Timer)]) {
+        let waiting = waiting.take(baton_model::MAX_MEMBERS * 32);
+        let waiting = waiting.chain([event.unwrap_or(Event::Timer)]);
+        for event in waiting.chain(std::iter::from_fn(|| inbox.try_recv().ok())) {
             if let Event::Heartbeat(heartbeat) = &event {
-                driver.shared.hear(heartbeat.opinion.token);
+                driver.shared.peers.lock().hear(heartbeat, &driver.shared.view.borrow());
             }
             machine.handle(started.elapsed(), event, &mut effects);
         }
-        driver.shared.healthy.store(machine.is_healthy(), Ordering::Relaxed);
-        let is_cut_off = machine.is_cut_off();
-        driver
-            .shared
-            .cut_off
-            .send_if_modified(|was| std::mem::replace(was, is_cut_off) != is_cut_off);
+        if machine.act(&mut effects) {
+            driver.publish(&machine);
+        }
         effects.drain(..).for_each(|effect| driver.carry_out(effect));
+        // This thread also talks to storage and answers calls, however many heartbeats come.
+        baton_host::yield_now().await;
     }
 }
 
@@ -97,6 +98,13 @@ impl Drop for Driver {
 }
 
 impl Driver {
+    fn publish(&self, machine: &Machine) {
+        let (shared, is_cut_off) = (&self.shared, machine.is_cut_off());
+        *shared.sickness.lock() = machine.sickness();
+        shared.healthy.store(machine.is_healthy(), Ordering::Relaxed);
+        shared.cut_off.send_if_modified(|was| std::mem::replace(was, is_cut_off) != is_cut_off);
+    }
+
     fn carry_out(&mut self, effect: Effect) {
         let (shared, storage) = (self.shared.clone(), self.storage.clone());
         match effect {
@@ -106,9 +114,18 @@ impl Driver {
             }
             Effect::AskToJoin(joiner) => storage.ask_to_join(joiner),
             Effect::Probe { token, peer } => spawn(async move {
-                let reached = port::probe(&peer, &shared.config).await;
-                shared.tell(Event::Probed { token, reached });
+                let path = port::test_path(&peer, &shared.config).await;
+                shared.tell(Event::Probed { token, path });
             }),
+            Effect::TestPaths { peers, storage_too } => spawn(async move {
+                let config = &shared.config;
+                let members = join_all(peers.iter().map(|peer| port::test_path(peer, config)));
+                let storage_fails =
+                    async { storage_too && !storage.paths_work(config.timing.silence).await };
+                let (members, storage_fails) = join(members, storage_fails).await;
+                shared.tell(Event::PathsTested(PathTests { members, storage_fails }));
+            }),
+            Effect::TestLog => shared.life.borrow().iter().for_each(|life| life.test_log()),
             Effect::Swap { next, joiners } => spawn(async move {
                 // Whichever offer wins, the roster brings the news.
                 if let Err(error) = storage.swap_view(next, &joiners).await {

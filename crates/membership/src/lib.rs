@@ -11,11 +11,13 @@ mod link;
 mod membership;
 mod operator;
 mod pace;
+mod peers;
 mod port;
 mod protocol;
 mod unacked;
+mod watchdog;
 
 pub use life::{Channel, Life};
 pub use membership::{Config, Membership, StartError};
 pub use operator::{OverrideError, connect_operator, force_eviction};
-pub use protocol::{EndReason, Timing, view_without};
+pub use protocol::{EndReason, Sickness, Timing, view_without};

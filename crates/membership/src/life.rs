@@ -59,6 +59,7 @@ pub struct Life {
     /// The last view whose handlers have run.
     adopted: watch::Sender<ViewNumber>,
     handlers: Mutex<Option<Handlers>>,
+    log_test_wanted: Notify,
     end: OnceLock<EndReason>,
     /// One for each worker, so that waiters on different workers share no mutex.
     on_end: Vec<Notify>,
@@ -73,6 +74,7 @@ impl Life {
             circle: RwLock::new(Circle { view, links: HashMap::default() }),
             adopted: watch::Sender::default(),
             handlers: Mutex::new(Some(Handlers::default())),
+            log_test_wanted: Notify::new(),
             end: OnceLock::new(),
             on_end: (0..baton_host::workers()).map(|_| Notify::new()).collect(),
         })
@@ -116,6 +118,23 @@ impl Life {
     /// life, beside the delivery of older views' messages on other workers.
     pub fn on_view(&self, handler: impl Fn(&Arc<View>) + Send + Sync + 'static) {
         self.register(|handlers| handlers.views.push(Box::new(handler)));
+    }
+
+    /// Has `append` called while another member's log is stalled. It must make an append durable,
+    /// which shows that member that storage is not to blame.
+    pub fn test_log_with(
+        self: &Arc<Self>,
+        append: impl AsyncFn() -> Result<(), Evicted> + 'static,
+    ) {
+        let life = self.clone();
+        self.spawn(async move {
+            loop {
+                life.log_test_wanted.notified().await;
+                if append().await.is_ok() {
+                    life.shared.tell(Event::LogTested);
+                }
+            }
+        });
     }
 
     /// Calls the view handlers with the first view, and begins to deliver messages.
@@ -273,6 +292,10 @@ impl Life {
             self.storage.close();
             self.on_end.iter().for_each(Notify::notify_waiters);
         }
+    }
+
+    pub(crate) fn test_log(&self) {
+        self.log_test_wanted.notify_waiters();
     }
 
     pub(crate) fn forget_handlers(&self) {

@@ -12,6 +12,7 @@
 use std::cell::Cell;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use baton_host::{Instant, planted, rare};
 use baton_model::{Member, ViewNumber};
@@ -130,12 +131,13 @@ pub(crate) struct Keeper {
     delivered: Cell<u64>,
     /// Timer periods since the last frame, or `None` while the wait is this side's own.
     mute_periods: Cell<Option<u32>>,
+    awaits_echo: Cell<bool>,
 }
 
 impl Keeper {
     pub async fn run(life: Arc<Life>, link: Arc<Link>, peer: Member, on: Arc<MessageHandlers>) {
-        let (delivered, mute_periods) = Default::default();
-        let keeper = Self { life, link, peer, handlers: on, delivered, mute_periods };
+        let (delivered, mute_periods, awaits_echo) = Default::default();
+        let keeper = Self { life, link, peer, handlers: on, delivered, mute_periods, awaits_echo };
         let cut = pin!(keeper.link.was_cut.notified());
         if keeper.life.id() > keeper.peer.life {
             select(pin!(keeper.keep_dialing()), cut).await;
@@ -234,7 +236,10 @@ impl Keeper {
             {
                 match kind {
                     PROBE => sender.send(&(ECHO, number.to_le_bytes())),
-                    ECHO => sender.set_pace(pace.after(Instant::from_nanos(number).elapsed())),
+                    ECHO => {
+                        self.awaits_echo.set(false);
+                        sender.set_pace(pace.after(Instant::from_nanos(number).elapsed()));
+                    }
                     _ => {
                         self.link.outgoing.lock().unacked.acknowledge(number);
                         self.link.acknowledged.notify_waiters();
@@ -253,6 +258,7 @@ impl Keeper {
             self.deliver(channel, body);
             unacknowledged += frame.len();
             if unacknowledged >= ACKNOWLEDGE_AFTER {
+                self.life.shared().bytes_received.fetch_add(unacknowledged, Ordering::Relaxed);
                 unacknowledged = 0;
                 self.acknowledge(sender);
             }
@@ -274,9 +280,16 @@ impl Keeper {
     async fn tick(&self, sender: &Sender) -> WireError {
         let timing = self.life.shared().config.timing;
         loop {
-            baton_host::sleep(timing.silence).await;
             self.acknowledge(sender);
             sender.send(&(PROBE, baton_host::now().as_nanos().to_le_bytes()));
+            self.awaits_echo.set(true);
+            for _ in 0..2 {
+                baton_host::sleep(timing.silence / 2).await;
+                // A packet that never arrives holds up all behind it, so both ends miss the echo.
+                if self.awaits_echo.get() {
+                    self.life.shared().tell(Event::LinkIsLate(self.peer.life));
+                }
+            }
             self.mute_periods.update(|periods| periods.map(|periods| periods + 1));
             if self.mute_periods.get().is_some_and(|n| timing.silence * n > timing.mute_link()) {
                 return WireError::Timeout;

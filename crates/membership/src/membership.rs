@@ -1,23 +1,23 @@
 //! A process's handle on the cluster, which outlasts its lives.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use baton_host::{Instant, TcpListener, UdpSocket};
-use baton_model::{HashMap, Member, NodeId, View};
+use baton_host::{TcpListener, UdpSocket};
+use baton_model::{Member, NodeId, View};
 use baton_storage::{ConnectError, Storage};
 use baton_wire::{Receiver, Secret, Sender};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
+use crate::peers::Peers;
 use crate::protocol::Event;
-use crate::{Life, Timing, driver, port};
+use crate::{Life, Sickness, Timing, driver, port};
 
 /// Operators' connections that may wait to be served. More are closed.
 const WAITING_OPERATORS: usize = 16;
-/// How long after its last heartbeat a process is forgotten.
-const REMEMBERED: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -63,19 +63,14 @@ pub(crate) struct Shared {
     pub life: watch::Sender<Option<Arc<Life>>>,
     pub healthy: AtomicBool,
     pub cut_off: watch::Sender<bool>,
-    /// When each process was last heard, by its token. Only operators read it.
-    heard: parking_lot::Mutex<HashMap<u64, Instant>>,
+    pub sickness: parking_lot::Mutex<Option<Sickness>>,
+    pub peers: parking_lot::Mutex<Peers>,
+    /// What the links have brought since the watchdog last looked.
+    pub bytes_received: AtomicUsize,
     pub operators: mpsc::Sender<(Sender, Receiver)>,
 }
 
 impl Shared {
-    pub fn hear(&self, token: u64) {
-        let mut heard = self.heard.lock();
-        if heard.insert(token, baton_host::now()).is_none() {
-            heard.retain(|_, last| last.elapsed() < REMEMBERED);
-        }
-    }
-
     pub fn tell(&self, event: Event) {
         // The heartbeat thread ends only with the process.
         let _ = self.events.send(event);
@@ -95,9 +90,19 @@ impl Membership {
         let (listener, socket) = bind(&mut config.peer).await?;
         let (events, inbox) = mpsc::unbounded_channel();
         let (operators, waiting) = mpsc::channel(WAITING_OPERATORS);
-        let (view, life, healthy, cut_off, heard) = Default::default();
-        let shared =
-            Arc::new(Shared { config, events, view, life, healthy, cut_off, heard, operators });
+        let (view, life, healthy, cut_off, sickness, peers, bytes_received) = Default::default();
+        let shared = Arc::new(Shared {
+            config,
+            events,
+            view,
+            life,
+            healthy,
+            cut_off,
+            sickness,
+            peers,
+            bytes_received,
+            operators,
+        });
 
         let (report, connected) = oneshot::channel();
         let for_thread = shared.clone();
@@ -141,7 +146,20 @@ impl Membership {
 
     /// The time since a member's last heartbeat, if one ever came.
     pub fn silence_of(&self, member: &Member) -> Option<Duration> {
-        Some(self.shared.heard.lock().get(&member.token)?.elapsed())
+        self.shared.peers.lock().silence_of(member)
+    }
+
+    /// What ails this process, or has made it step out of the cluster.
+    pub fn sickness(&self) -> Option<Sickness> {
+        *self.shared.sickness.lock()
+    }
+
+    /// The running nodes that are sick, this one included.
+    pub fn sick_nodes(&self) -> BTreeMap<NodeId, Sickness> {
+        let Config { node, timing, .. } = self.shared.config;
+        let mut sick = self.shared.peers.lock().sick(timing.give_up());
+        sick.extend(self.sickness().map(|sickness| (node, sickness)));
+        sick
     }
 
     pub fn storage(&self) -> &Storage {
@@ -157,13 +175,12 @@ impl Membership {
 /// Fills in the port of `peer` if it is 0.
 async fn bind(peer: &mut String) -> Result<(TcpListener, UdpSocket), StartError> {
     let failed = |cause| StartError::Listen { address: peer.clone(), cause };
-    let address = baton_host::resolve(peer).await.map_err(failed)?[0];
-    if address.ip().is_unspecified() {
+    let listener = baton_host::listen_any(peer).await.map_err(failed)?;
+    if listener.local_addr().ip().is_unspecified() {
         return Err(StartError::Unspecified(peer.clone()));
     }
-    let listener = baton_host::listen(address).map_err(failed)?;
     let socket = baton_host::bind_udp(listener.local_addr()).map_err(failed)?;
-    if address.port() == 0 {
+    if peer.ends_with(":0") {
         *peer = listener.local_addr().to_string();
     }
     Ok((listener, socket))

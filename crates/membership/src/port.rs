@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_host::{TcpListener, TcpStream};
 use baton_model::LifeId;
-use baton_wire::{HANDSHAKE_TIME, Lobby, Protocol, Receiver, Secret, Sender, WireError};
+use baton_wire::{HANDSHAKE_TIME, Lobby, Path, Protocol, Receiver, Secret, Sender, WireError};
 use serde::{Deserialize, Serialize};
 
 use crate::link::Connection;
@@ -12,7 +12,7 @@ use crate::membership::Shared;
 use crate::{Config, Life};
 
 /// Covers heartbeats, and every message of every channel.
-pub(crate) const PROTOCOL: Protocol = Protocol { name: "peer", version: 1 };
+pub(crate) const PROTOCOL: Protocol = Protocol { name: "peer", version: 2 };
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
@@ -40,6 +40,10 @@ pub(crate) async fn call(
 pub(crate) async fn probe(peer: &str, config: &Config) -> bool {
     let connect = baton_wire::connect(peer, &config.secret, PROTOCOL);
     matches!(baton_host::timeout(config.timing.give_up(), connect).await, Ok(Ok(_)))
+}
+
+pub(crate) async fn test_path(peer: &str, config: &Config) -> Path {
+    baton_wire::test_path(peer, &config.secret, PROTOCOL, config.timing.silence).await
 }
 
 pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {

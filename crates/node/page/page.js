@@ -134,7 +134,7 @@ function showStorage(servers) {
 }
 
 /** @param {Cluster} cluster */
-function show({ view, unretired, nodes: members, storage }) {
+function show({ view, unretired, nodes: members, storage, sick }) {
   const now = performance.now();
   const nodes = members
     .map((it) => ({ ...it, rates: ratesOf(it, now) }))
@@ -153,7 +153,8 @@ function show({ view, unretired, nodes: members, storage }) {
   const news = [`View ${view}: ${serving} of ${nodes.length} members serving`];
   if (unretired.length) news.push("recovering");
   if (behind) news.push(`${behind} of ${storage.length} storage servers not in sync`);
-  say(news.join(", "), serving > 0 && serving === nodes.length && !behind);
+  for (const { id, why } of sick) news.push(`node ${id} is sick (${why})`);
+  say(news.join(", "), serving > 0 && serving === nodes.length && !behind && !sick.length);
   chart("#commits", ["commits"], count, now);
   chart("#latency", ["p99", "median"], millis, now);
   chart("#transfers", ["sent"], count, now);

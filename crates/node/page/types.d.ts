@@ -7,6 +7,8 @@ export interface Cluster {
   /** In order of admission. */
   nodes: Member[];
   storage: StorageServer[];
+  /** The running nodes that call themselves sick, members or not. */
+  sick: { id: number; why: string }[];
 }
 
 export interface Member {

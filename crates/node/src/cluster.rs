@@ -22,6 +22,7 @@ const CHANGES_KEPT: usize = 32;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Report {
     pub can_commit: bool,
+    pub is_sick: bool,
     pub life: Option<LifeId>,
     pub view: ViewNumber,
     pub members: usize,
@@ -78,6 +79,7 @@ impl Report {
         let parts = parts.as_ref();
         Self {
             can_commit: state.can_commit(),
+            is_sick: state.sickness().is_some(),
             life: parts.map(|parts| parts.life.id()),
             view: view.number,
             members: view.members.len(),
@@ -110,5 +112,10 @@ pub(crate) async fn describe(state: &State) -> Value {
         })
     });
     let storage: Vec<_> = storage.collect();
-    json!({ "view": view.number, "unretired": view.unretired, "nodes": nodes, "storage": storage })
+    let sick = state.sick_nodes().into_iter();
+    let sick: Vec<_> = sick.map(|(id, why)| json!({ "id": id, "why": why.to_string() })).collect();
+    json!({
+        "view": view.number, "unretired": view.unretired, "nodes": nodes, "storage": storage,
+        "sick": sick,
+    })
 }

@@ -9,11 +9,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_host::{Instant, TcpListener, TcpStream, timeout};
+use baton_host::{Instant, Task, TcpListener, TcpStream, timeout};
 use baton_pgwire::Tls;
 use baton_wire::{Lobby, Secret, Stranger};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, oneshot};
 
 use crate::cluster::{self, Report};
 use crate::metrics;
@@ -83,8 +83,18 @@ impl Response {
     }
 }
 
-pub(crate) async fn serve(listener: TcpListener, state: Arc<State>, tls: Option<Tls>) {
-    let tls = tls.map(|tls| tls.for_protocol(b"http/1.1"));
+/// Serves until the task is dropped. The port has a thread of its own, so that it can still say
+/// what is wrong when a worker is stuck.
+pub(crate) fn start(listener: TcpListener, state: Arc<State>, tls: Option<Tls>) -> Task<()> {
+    let (mut running, stopped) = oneshot::channel::<()>();
+    baton_host::spawn_thread("http", move || async move {
+        let _serving = baton_host::spawn_task(serve(listener, state, tls));
+        running.closed().await;
+    });
+    baton_host::spawn_task(async move { drop(stopped.await) })
+}
+
+async fn serve(listener: TcpListener, state: Arc<State>, tls: Option<Tls>) {
     let server = Arc::new(Server { state, tls, next_metrics: Mutex::default() });
     let lobby = Lobby::new("http");
     loop {
@@ -102,7 +112,8 @@ impl Server {
         let stream = tokio::io::join(Cursor::new([first]).chain(stream.clone()), stream);
         match &self.tls {
             Some(tls) if first == TLS_HELLO => {
-                self.exchange(tls.accept(stream).await?, caller, true).await
+                let certificate = tls.current().for_protocol(b"http/1.1");
+                self.exchange(certificate.accept(stream).await?, caller, true).await
             }
             tls => self.exchange(stream, caller, tls.is_none()).await,
         }
@@ -126,8 +137,7 @@ impl Server {
         let state = &self.state;
         match request.path.as_str() {
             _ if !request.is_get => Response::text("405 Method Not Allowed", "only GET is served"),
-            "/health" if state.can_commit() => Response::text("200 OK", "ok"),
-            "/health" => Response::text("503 Service Unavailable", "this node cannot commit now"),
+            "/health" => self.health(),
             "/metrics" => Response::ok("text/plain; version=0.0.4", self.metrics().await),
             _ if !is_private => Response {
                 location: Some(format!("https://{}/", request.host)),
@@ -145,6 +155,17 @@ impl Server {
                 None => Response::text("404 Not Found", "try /, /health or /metrics"),
             },
         }
+    }
+
+    fn health(&self) -> Response {
+        let mut response = match self.state.can_commit() {
+            true => Response::text("200 OK", "ok"),
+            false => Response::text("503 Service Unavailable", "this node cannot commit now"),
+        };
+        for (node, sickness) in self.state.sick_nodes() {
+            response.body += &format!("node {node} is sick: {sickness}\n");
+        }
+        response
     }
 
     async fn metrics(&self) -> String {

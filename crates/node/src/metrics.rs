@@ -16,6 +16,7 @@ pub(crate) fn render(report: &Report, waits: &Waits, mirrors: &[Mirror]) -> Stri
     let Report { sql, cache, transactions, .. } = report;
     let figures = [
         ("can_commit", "1 while this node can commit", report.can_commit.into()),
+        ("sick", "1 while this node is sick, and /health says why", report.is_sick.into()),
         ("view", "The number of the newest view", report.view.0.into()),
         ("members", "The nodes in the newest view", report.members as u64),
         ("life", "This node's life, or 0", report.life.unwrap_or_default().0.into()),

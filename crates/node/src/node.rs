@@ -1,12 +1,13 @@
 //! Starts a node, and gives it one life after another.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_cache::Cache;
 use baton_host::{Task, timeout};
-use baton_membership::{Life, Membership};
-use baton_model::View;
+use baton_membership::{Life, Membership, Sickness};
+use baton_model::{NodeId, View};
 use baton_sql::Engine;
 use baton_storage::Mirror;
 use baton_transactions::Database;
@@ -99,7 +100,18 @@ impl State {
     }
 
     pub fn can_commit(&self) -> bool {
-        self.is_serving() && self.current().is_some_and(|it| !it.life.storage().is_disk_full())
+        self.is_serving()
+            && self.current().is_some_and(|it| !it.life.storage().is_disk_full())
+            && !self.sickness().is_some_and(Sickness::stops_commits)
+    }
+
+    pub fn sickness(&self) -> Option<Sickness> {
+        self.membership.get()?.sickness()
+    }
+
+    /// Each sick node that this one hears of, with the reason.
+    pub fn sick_nodes(&self) -> BTreeMap<NodeId, Sickness> {
+        self.membership.get().map(Membership::sick_nodes).unwrap_or_default()
     }
 }
 
@@ -126,7 +138,7 @@ impl Node {
             vec![baton_host::spawn_task(baton_pgwire::serve(listener, engine, config.clients))];
         if let Some(address) = &mut config.http {
             let listener = ports::listen("--http", address).await?;
-            tasks.push(baton_host::spawn_task(http::serve(listener, state.clone(), tls)));
+            tasks.push(http::start(listener, state.clone(), tls));
         }
 
         let membership = Membership::start(config.membership).await?;

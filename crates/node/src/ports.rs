@@ -10,9 +10,8 @@ pub(crate) async fn listen(
     address: &mut String,
 ) -> Result<TcpListener, StartError> {
     let failed = |cause| StartError::Listen { flag, address: address.clone(), cause };
-    let wanted = baton_host::resolve(address).await.map_err(failed)?[0];
-    let listener = baton_host::listen(wanted).map_err(failed)?;
-    if wanted.port() == 0 {
+    let listener = baton_host::listen_any(address).await.map_err(failed)?;
+    if address.ends_with(":0") {
         *address = listener.local_addr().to_string();
     }
     Ok(listener)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_model::NodeId;
 use baton_node::{Config, Node};
-use baton_simhost::Machine;
+use baton_simhost::{Machine, Stuck};
 use baton_testbed::Cluster;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -59,6 +59,38 @@ fn health_is_good_only_while_the_node_can_commit() {
         assert_eq!(health_after(2).await, "503");
         cluster.storage.resume();
         assert_eq!(health_after(3).await, "200");
+    });
+}
+
+#[test]
+fn every_node_names_a_sick_one_and_why() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new(8192, Default::default());
+        let nodes = [start_node(&cluster, 1).await, start_node(&cluster, 2).await];
+        let key = baton_node::page_key(&baton_testbed::secret());
+        let get = async |node: Machine, path: &str| {
+            let request = format!("GET {path} HTTP/1.1\r\nAuthorization: Bearer {key}\r\n\r\n");
+            exchange(node.address(HTTP), request.as_bytes()).await
+        };
+        nodes[1].set_stuck(0, Some(Stuck::Blocked));
+        baton_host::sleep(Duration::from_secs(1)).await;
+        for (node, status) in nodes.into_iter().zip(["200", "503"]) {
+            let health = get(node, "/health").await;
+            assert_eq!(&health[9..12], status);
+            assert!(
+                health.ends_with("\nnode 2 is sick: its worker thread 0 is stuck\n"),
+                "{health}"
+            );
+            let page = get(node, "/cluster.json").await;
+            assert!(page.contains(r#""sick":[{"id":2,"why":"its worker thread 0 is stuck"}]"#));
+        }
+        assert!(get(nodes[1], "/metrics").await.contains("\nbaton_sick 1\n"));
+
+        nodes[1].set_stuck(0, None);
+        baton_host::sleep(Duration::from_secs(2)).await;
+        for node in nodes {
+            assert!(get(node, "/health").await.ends_with("\r\n\r\nok\n"));
+        }
     });
 }
 

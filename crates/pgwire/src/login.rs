@@ -89,9 +89,10 @@ impl Login {
                     answer(connection, b'N').await?;
                 }
                 Opening::Tls if !asked_for_tls => {
-                    (asked_for_tls, tls) = (true, self.config.tls.as_ref());
+                    (asked_for_tls, tls) =
+                        (true, self.config.tls.as_ref().map(|tls| tls.current()));
                     answer(connection, if tls.is_some() { b'S' } else { b'N' }).await?;
-                    if let Some(tls) = tls {
+                    if let Some(tls) = &tls {
                         let stream = tls.accept(socket.clone()).await.map_err(|_| Disconnected)?;
                         *connection = Connection::new(stream);
                     }
@@ -115,7 +116,7 @@ impl Login {
             let message = "no PostgreSQL user name specified in startup packet";
             return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}").into());
         };
-        self.authenticate(connection, &user, tls.and_then(|tls| tls.end_point())).await?;
+        self.authenticate(connection, &user, tls.as_ref().and_then(|tls| tls.end_point())).await?;
         pass.take_seat()?;
         let session = self.engine.connect(&user, Some(socket.peer_addr()), &parameters).await?;
         encode::authentication(&mut connection.output, Authentication::Ok, &[]);

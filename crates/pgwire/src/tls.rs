@@ -6,6 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use ring::digest;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
@@ -14,9 +15,13 @@ use tokio_rustls::rustls::server::NoServerSessionStorage;
 use tokio_rustls::rustls::{self, ServerConfig};
 use tokio_rustls::server::TlsStream;
 
+/// The certificate that a node shows. Clones share it, and so see it renewed.
+#[derive(Clone, Debug)]
+pub struct Tls(Arc<RwLock<Certificate>>);
+
 /// A certificate and its key.
 #[derive(Clone, Debug)]
-pub struct Tls {
+pub struct Certificate {
     config: Arc<ServerConfig>,
     end_point: Option<digest::Digest>,
 }
@@ -68,9 +73,22 @@ impl Tls {
         // PostgreSQL's clients never resume a session.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        Ok(Self { config: Arc::new(config), end_point })
+        Ok(Self(Arc::new(RwLock::new(Certificate { config: Arc::new(config), end_point }))))
     }
 
+    /// Shows the certificate of `renewed` to those who connect from now on.
+    pub fn renew(&self, renewed: &Self) {
+        let certificate = renewed.current();
+        *self.0.write() = certificate;
+    }
+
+    /// A log-in keeps the one that it began with, because the password is bound to it.
+    pub fn current(&self) -> Certificate {
+        self.0.read().clone()
+    }
+}
+
+impl Certificate {
     /// The same certificate, for a port that speaks something else.
     #[must_use]
     pub fn for_protocol(mut self, name: &[u8]) -> Self {

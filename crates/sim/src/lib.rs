@@ -5,6 +5,7 @@
 //! gives the clients' [`history`] to the [`checks`]. The script is either [`random_run`] or a
 //! story that a test tells.
 
+mod ailment;
 pub mod blocks;
 pub mod checks;
 mod cluster;
@@ -20,6 +21,7 @@ mod scenario;
 pub mod sql;
 mod sweep;
 
+pub use ailment::{Ailment, SMALLEST_BLOCK};
 pub use cluster::Cluster;
 pub use logs::print_logs;
 pub use run::{Run, random_run, simulate, simulate_seed};

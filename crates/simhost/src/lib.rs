@@ -38,7 +38,7 @@ mod world;
 pub use config::{Config, Delay};
 pub use disk::{DiskControl, DiskImage};
 pub use executor::{Report, panic_message, run, run_with};
-pub use machine::Machine;
+pub use machine::{Machine, Stuck};
 pub use marks::{on_mark, on_observation, times_reached};
 pub use net::{Link, heal_network};
 pub use world::{elapsed, trace};

@@ -15,6 +15,15 @@ const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Machine(pub(crate) usize);
 
+/// How one thread can stop while the rest of its process runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stuck {
+    /// It waits in the kernel, as for a page from a bad disk.
+    Blocked,
+    /// It computes without end.
+    Spinning,
+}
+
 pub struct MachineState {
     pub name: String,
     pub powered: bool,
@@ -24,7 +33,8 @@ pub struct MachineState {
 }
 
 impl Machine {
-    /// Adds a machine with an empty disk and no process. `resolve` knows it by `name`.
+    /// Adds a machine with an empty disk and no process. `resolve` knows it by `name`, which
+    /// several machines may share.
     pub fn new(name: &str) -> Self {
         world::with(|world| {
             world.machines.push(MachineState {
@@ -122,6 +132,34 @@ impl Machine {
                 world.scheduler.set_paused(process, paused);
             }
         });
+    }
+
+    /// Stops one worker of the process, or with `None` lets it go on.
+    pub fn set_stuck(self, worker: usize, stuck: Option<Stuck>) {
+        world::with(|world| {
+            if let Some(process) = world.machines[self.0].process {
+                let thread = world.scheduler.process(process).workers[worker];
+                world.scheduler.set_stuck(thread, stuck);
+            }
+        });
+    }
+
+    /// Lets the process run for only `running` in every `period`, as a quota on the processor
+    /// does, until the future is dropped.
+    pub async fn throttle(self, running: Duration, period: Duration) -> ! {
+        struct Resume(Machine);
+        impl Drop for Resume {
+            fn drop(&mut self) {
+                self.0.resume();
+            }
+        }
+        let _resume = Resume(self);
+        loop {
+            self.pause();
+            baton_host::sleep(period - running).await;
+            self.resume();
+            baton_host::sleep(running).await;
+        }
     }
 
     /// Probes each of its open connections, so that those which the other end has lost are reset.

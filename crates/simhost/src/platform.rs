@@ -10,7 +10,8 @@ use baton_host::platform::{Datagrams, Job, Listener, Platform, Stream};
 use baton_host::{Instant, Sleep};
 use futures::future::{BoxFuture, LocalBoxFuture};
 
-use crate::machine::Machine;
+use crate::machine::{Machine, Stuck};
+use crate::scheduler::Thread;
 use crate::timeline::Timer;
 use crate::world::{self, BEGINNING};
 use crate::{disk, marks, net};
@@ -19,6 +20,12 @@ use crate::{disk, marks, net};
 const FIRST_DAY: Duration = Duration::from_secs(1_767_225_600);
 
 pub struct Simulated;
+
+fn with_worker<T>(worker: usize, read: impl FnOnce(&Thread) -> T) -> T {
+    world::with(|world| {
+        read(world.scheduler.thread(world.scheduler.process(world.process()).workers[worker]))
+    })
+}
 
 impl Platform for Simulated {
     fn now(&self) -> Instant {
@@ -48,6 +55,14 @@ impl Platform for Simulated {
         world::with(|world| world.scheduler.thread(world.thread()).worker)
     }
 
+    fn worker_turns(&self, worker: usize) -> u64 {
+        with_worker(worker, |thread| thread.turns)
+    }
+
+    fn is_worker_runnable(&self, worker: usize) -> bool {
+        with_worker(worker, |thread| thread.stuck != Some(Stuck::Blocked))
+    }
+
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
         world::with(|world| world.scheduler.spawn(world.thread(), future));
     }
@@ -72,7 +87,7 @@ impl Platform for Simulated {
 
     fn blocking(&self, work: Box<dyn FnOnce() + Send>) {
         world::with(|world| {
-            let wait = Timer::new(world.now + world.config.disk_delay.draw(&mut world.rng));
+            let wait = Timer::new(world.now + world.disk_delay());
             let task = async {
                 wait.await;
                 work();
@@ -83,11 +98,14 @@ impl Platform for Simulated {
 
     fn resolve(&self, address: &str) -> BoxFuture<'static, io::Result<Vec<SocketAddr>>> {
         let found = address.rsplit_once(':').and_then(|(name, port)| {
-            let machine = match name {
-                "localhost" => Machine::current(),
-                name => Machine::all().find(|machine| machine.name() == name)?,
+            let is_meant = |machine: &Machine| match name {
+                "localhost" => *machine == Machine::current(),
+                name => machine.name() == name,
             };
-            Some(vec![machine.address(port.parse().ok()?)])
+            let port = port.parse().ok()?;
+            let found: Vec<_> =
+                Machine::all().filter(is_meant).map(|it| it.address(port)).collect();
+            (!found.is_empty()).then_some(found)
         });
         Box::pin(async { found.ok_or_else(|| io::ErrorKind::NotFound.into()) })
     }

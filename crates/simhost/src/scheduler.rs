@@ -12,7 +12,7 @@ use fastrand::Rng;
 use futures::future::LocalBoxFuture;
 use slab::Slab;
 
-use crate::machine::Machine;
+use crate::machine::{Machine, Stuck};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProcessId(usize);
@@ -39,6 +39,8 @@ pub struct Process {
 pub struct Thread {
     pub process: ProcessId,
     pub worker: usize,
+    pub turns: u64,
+    pub stuck: Option<Stuck>,
     ready: VecDeque<TaskId>,
     ended: bool,
     stalls: u32,
@@ -118,7 +120,8 @@ impl Scheduler {
         let id = ThreadId(self.threads.len());
         let ended = !self.process(process).alive;
         let ready = VecDeque::new();
-        self.threads.push(Thread { process, worker, ready, ended, stalls: 0, listed: false });
+        let (turns, stuck, stalls, listed) = Default::default();
+        self.threads.push(Thread { process, worker, turns, stuck, ready, ended, stalls, listed });
         self.processes[process.0].threads.push(id);
         id
     }
@@ -164,6 +167,11 @@ impl Scheduler {
         }
     }
 
+    pub fn set_stuck(&mut self, thread: ThreadId, stuck: Option<Stuck>) {
+        self.threads[thread.0].stuck = stuck;
+        self.list(thread);
+    }
+
     pub fn stall(&mut self, thread: ThreadId) {
         self.threads[thread.0].stalls += 1;
     }
@@ -206,7 +214,9 @@ impl Scheduler {
             let place = rng.u32(..self.runnable.len() as u32) as usize;
             let id = self.runnable[place];
             let thread = &mut self.threads[id.0];
-            let held = thread.stalls > 0 || self.processes[thread.process.0].paused;
+            let held = thread.stalls > 0
+                || thread.stuck.is_some()
+                || self.processes[thread.process.0].paused;
             if held || thread.ready.len() <= 1 {
                 thread.listed = false;
                 self.runnable.swap_remove(place);
@@ -220,6 +230,7 @@ impl Scheduler {
             let Some(task) = self.task(task_id) else { continue };
             task.queued = false;
             let body = task.body.take().expect("one task runs at a time");
+            self.threads[id.0].turns += 1;
             self.current = id;
             return Some((task_id, body));
         }

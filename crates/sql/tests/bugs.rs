@@ -17,7 +17,7 @@ use harness::*;
 
 #[test]
 fn a_bug_in_a_function_ends_only_its_own_connection() {
-    abort_on_panic(SESSION_CRATES);
+    abort_on_panic(SESSION_CRATES, || {});
     let planted = Some("a-function-panics".to_owned());
     baton_simhost::run_with(
         baton_simhost::Config { planted, ..baton_simhost::Config::new(1) },
@@ -65,7 +65,7 @@ fn any_other_panic_aborts() {
     const CASE: &str = "BATON_TEST_PANIC";
     let as_session = |work: fn()| drop(contain(pin!(async { work() })).now_or_never());
     if let Ok(case) = std::env::var(CASE) {
-        abort_on_panic(SESSION_CRATES);
+        abort_on_panic(SESSION_CRATES, || {});
         return match &*case {
             "outside a session" => computing(|| panic!("a bug")),
             "in shared code" => as_session(|| computing(|| baton_host::run(0, async {}))),

@@ -2,10 +2,14 @@
 //! first the dialer, so that a stranger who connects learns nothing to guess the secret from.
 //!
 //! A hello is `baton` and the protocol's name (16 bytes, padded with zeros), the protocol's version
-//! (4, little-endian), whether the sender wants encryption (1), and a nonce (32). The keys come from
-//! the secret and both hellos, so each direction of each connection has its own.
+//! (4, little-endian), flags (1), and a nonce (32). The keys come from the secret and both hellos,
+//! so each direction of each connection has its own.
+//!
+//! A dialer may ask for an echo instead of a conversation. After the proofs it sends more bytes than
+//! one packet holds, the listener sends them back, and the connection ends.
 
 use std::io::ErrorKind;
+use std::pin::pin;
 use std::time::Duration;
 
 use baton_host::TcpStream;
@@ -19,8 +23,12 @@ use crate::{Receiver, Secret, Sender, WireError};
 pub const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 
 const NAME: usize = 16;
-const WANTS_ENCRYPTION: usize = NAME + 4;
-const HELLO: usize = WANTS_ENCRYPTION + 1 + 32;
+const FLAGS: usize = NAME + 4;
+const HELLO: usize = FLAGS + 1 + 32;
+const WANTS_ENCRYPTION: u8 = 1;
+const WANTS_ECHO: u8 = 2;
+/// More than a jumbo frame holds, and little enough for TCP to send without waiting for an answer.
+const ECHO: usize = 12 << 10;
 
 /// What a connection is for. Both sides must agree on it exactly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +44,25 @@ enum Side {
     Listener,
 }
 
+impl Side {
+    /// Its own name, and the other side's.
+    fn names(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Dialer => ("dialer", "listener"),
+            Self::Listener => ("listener", "dialer"),
+        }
+    }
+}
+
+/// What a new connection has shown of the path to a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Path {
+    Works,
+    /// The handshake's small packets passed, and full ones did not.
+    LosesLargePackets,
+    Closed,
+}
+
 /// Connects to `address`, which is `host:port`.
 pub async fn connect(
     address: &str,
@@ -43,17 +70,41 @@ pub async fn connect(
     protocol: Protocol,
 ) -> Result<(Sender, Receiver), WireError> {
     in_time(async {
-        let mut addresses = baton_host::resolve(address).await?.into_iter().peekable();
-        let stream = loop {
-            let next = addresses.next().expect("a name resolves to at least one address");
-            match baton_host::connect(next).await {
-                Err(_) if addresses.peek().is_some() => {}
-                result => break result?,
-            }
-        };
-        shake(stream, secret, protocol, Side::Dialer).await
+        shake(baton_host::connect_any(address).await?, secret, protocol, Side::Dialer).await
     })
     .await
+}
+
+/// Sends full packets to `address` and back. The handshake gets twice `patience`. The echo gets
+/// `patience` and a multiple of what the handshake took, so that a slow path is not called broken.
+pub async fn test_path(
+    address: &str,
+    secret: &Secret,
+    protocol: Protocol,
+    patience: Duration,
+) -> Path {
+    let started = baton_host::now();
+    let open = async {
+        let mut stream = baton_host::connect_any(address).await?;
+        prove(&mut stream, secret, protocol, Side::Dialer, WANTS_ECHO).await.map(|_| stream)
+    };
+    let Ok(Ok(mut stream)) = baton_host::timeout(2 * patience, open).await else {
+        return Path::Closed;
+    };
+    let mut echo = pin!(async {
+        let mut bytes = vec![0; ECHO];
+        stream.write_all(&bytes).await?;
+        stream.read_exact(&mut bytes).await
+    });
+    // The wait is made in steps, so that a pause of this process uses up only one of them.
+    const STEPS: u32 = 6;
+    let step = (patience + 3 * started.elapsed()) / STEPS;
+    for _ in 0..STEPS {
+        if let Ok(result) = baton_host::timeout(step, &mut echo).await {
+            return result.map_or(Path::Closed, |_| Path::Works);
+        }
+    }
+    Path::LosesLargePackets
 }
 
 /// Answers the handshake on a stream from a listener.
@@ -76,42 +127,58 @@ async fn shake(
     side: Side,
 ) -> Result<(Sender, Receiver), WireError> {
     let is_local = stream.peer_addr().ip().to_canonical().is_loopback();
-    let ours = hello(protocol, secret.encrypt_loopback || !is_local);
-    stream.write_all(&ours).await?;
-    let theirs = read_hello(&mut stream, &ours, protocol).await?;
-
-    let (hellos, us, them) = match side {
-        Side::Dialer => ([ours, theirs].concat(), "dialer", "listener"),
-        Side::Listener => ([theirs, ours].concat(), "listener", "dialer"),
-    };
-    let proof = secret.derive(us, &hellos);
-    if side == Side::Dialer {
-        stream.write_all(&proof).await?;
-    }
-    let is_proved = secret.is_proof(them, &hellos, &read(&mut stream).await?);
-    if side == Side::Listener {
-        // A false proof tells the dialer what is wrong, where closing would look like an outage.
-        stream.write_all(&if is_proved { proof } else { [0; PROOF] }).await?;
-    }
-    if !is_proved {
-        return Err(WireError::WrongSecret);
+    let flags = if secret.encrypt_loopback || !is_local { WANTS_ENCRYPTION } else { 0 };
+    let hellos = prove(&mut stream, secret, protocol, side, flags).await?;
+    let flags = hellos[FLAGS] | hellos[HELLO + FLAGS];
+    if flags & WANTS_ECHO != 0 {
+        let mut bytes = vec![0; ECHO];
+        stream.read_exact(&mut bytes).await?;
+        stream.write_all(&bytes).await?;
+        return Err(WireError::Closed);
     }
 
-    let guard = |side: &str| match ours[WANTS_ENCRYPTION] | theirs[WANTS_ENCRYPTION] {
+    let guard = |side: &str| match flags & WANTS_ENCRYPTION {
         0 => Guard::Checksum,
         _ => Guard::cipher(&secret.derive(&format!("{side}'s key"), &hellos)),
     };
+    let (us, them) = side.names();
     let sender = Sender::new(stream.clone(), guard(us));
     Ok((sender.clone(), Receiver::new(stream, guard(them), sender)))
 }
 
-fn hello(protocol: Protocol, wants_encryption: bool) -> [u8; HELLO] {
+/// Exchanges hellos and proofs. Returns both hellos, the dialer's first.
+async fn prove(
+    stream: &mut TcpStream,
+    secret: &Secret,
+    protocol: Protocol,
+    side: Side,
+    flags: u8,
+) -> Result<Vec<u8>, WireError> {
+    let ours = hello(protocol, flags);
+    stream.write_all(&ours).await?;
+    let theirs = read_hello(stream, &ours, protocol).await?;
+
+    let hellos = if side == Side::Dialer { [ours, theirs] } else { [theirs, ours] }.concat();
+    let (us, them) = side.names();
+    let proof = secret.derive(us, &hellos);
+    if side == Side::Dialer {
+        stream.write_all(&proof).await?;
+    }
+    let is_proved = secret.is_proof(them, &hellos, &read(stream).await?);
+    if side == Side::Listener {
+        // A false proof tells the dialer what is wrong, where closing would look like an outage.
+        stream.write_all(&if is_proved { proof } else { [0; PROOF] }).await?;
+    }
+    if is_proved { Ok(hellos) } else { Err(WireError::WrongSecret) }
+}
+
+fn hello(protocol: Protocol, flags: u8) -> [u8; HELLO] {
     let mut hello = [0; HELLO];
     let name = format!("baton{}", protocol.name);
     hello[..NAME][..name.len()].copy_from_slice(name.as_bytes());
-    hello[NAME..WANTS_ENCRYPTION].copy_from_slice(&protocol.version.to_le_bytes());
-    hello[WANTS_ENCRYPTION] = wants_encryption.into();
-    baton_host::fill_random(&mut hello[WANTS_ENCRYPTION + 1..]);
+    hello[NAME..FLAGS].copy_from_slice(&protocol.version.to_le_bytes());
+    hello[FLAGS] = flags;
+    baton_host::fill_random(&mut hello[FLAGS + 1..]);
     hello
 }
 

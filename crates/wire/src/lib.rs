@@ -15,7 +15,7 @@ mod sender;
 
 pub use error::WireError;
 pub use frame::{MAX_FRAME, decode, decode_each, encode};
-pub use handshake::{HANDSHAKE_TIME, Protocol, accept, connect};
+pub use handshake::{HANDSHAKE_TIME, Path, Protocol, accept, connect, test_path};
 pub use lobby::{Lobby, Stranger};
 pub use receiver::Receiver;
 pub use secret::Secret;

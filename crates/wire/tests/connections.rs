@@ -1,7 +1,9 @@
 //! Connections over real sockets on loopback, and between simulated machines.
 
-use baton_simhost::Machine;
-use baton_wire::{Protocol, Receiver, Secret, Sender, WireError, accept, connect};
+use std::time::Duration;
+
+use baton_simhost::{Delay, Machine};
+use baton_wire::{Path, Protocol, Receiver, Secret, Sender, WireError, accept, connect, test_path};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const TEST: Protocol = Protocol { name: "test", version: 1 };
@@ -122,5 +124,48 @@ fn a_connection_to_another_machine_is_encrypted_without_being_asked() {
         let (overheard, received) = futures::join!(overheard, received);
         assert_eq!(received.unwrap(), "a private matter");
         assert!(overheard.is_some_and(|it| it.starts_with("batontest") && !it.contains("private")));
+    });
+}
+
+/// Answers handshakes on port 1.
+async fn start_server(name: &str) -> Machine {
+    let server = Machine::new(name);
+    server.start(1, async move {
+        let listener = baton_host::listen(server.address(1)).unwrap();
+        loop {
+            let stream = listener.accept().await.unwrap().0;
+            baton_host::spawn(async move { drop(accept(stream, &secret(), TEST).await) });
+        }
+    });
+    baton_host::sleep(Duration::from_millis(10)).await;
+    server
+}
+
+#[test]
+fn a_name_is_reached_although_its_first_address_loses_every_packet() {
+    baton_simhost::run(1, async {
+        Machine::current().link_to(start_server("twins").await).cut();
+        start_server("twins").await;
+        let began = baton_host::now();
+        assert!(connect("twins:1", &secret(), TEST).await.is_ok());
+        assert!(began.elapsed() < Duration::from_millis(100));
+    });
+}
+
+#[test]
+fn a_path_test_tells_lost_large_packets_from_a_slow_path_and_a_closed_one() {
+    baton_simhost::run(1, async {
+        let link = Machine::current().link_to(start_server("server").await);
+        let test =
+            async || test_path("server:1", &secret(), TEST, Duration::from_millis(250)).await;
+        for way in [link, link.reverse()] {
+            way.hold_large_writes(1400);
+            assert_eq!(test().await, Path::LosesLargePackets);
+            way.heal();
+        }
+        link.set_delay(Delay::micros(100_000, 100_000));
+        assert_eq!(test().await, Path::Works);
+        link.cut();
+        assert_eq!(test().await, Path::Closed);
     });
 }

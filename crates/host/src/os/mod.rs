@@ -3,12 +3,14 @@
 
 mod disk;
 mod net;
+mod progress;
 mod threads;
 mod vigil;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
+use std::task::Context;
 use std::time::{Duration, SystemTime};
 
 use futures::future::{BoxFuture, LocalBoxFuture};
@@ -61,6 +63,14 @@ impl Platform for Os {
         threads::worker()
     }
 
+    fn worker_turns(&self, worker: usize) -> u64 {
+        threads::progress(worker).turns()
+    }
+
+    fn is_worker_runnable(&self, worker: usize) -> bool {
+        threads::progress(worker).is_runnable()
+    }
+
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
         threads::spawn(future);
     }
@@ -75,6 +85,10 @@ impl Platform for Os {
 
     fn blocking(&self, work: Box<dyn FnOnce() + Send>) {
         tokio::task::spawn_blocking(work);
+    }
+
+    fn yield_now(&self, cx: &mut Context<'_>) {
+        vigil::yield_now(cx);
     }
 
     fn resolve(&self, address: &str) -> BoxFuture<'static, io::Result<Vec<SocketAddr>>> {

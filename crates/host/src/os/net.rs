@@ -19,6 +19,9 @@ use crate::platform::{Datagrams, Listener, Stream};
 
 const BACKLOG: i32 = 8192;
 const LARGEST_READ: usize = 64 << 10;
+/// The default holds less than a tenth of a second of a large cluster's heartbeats. The kernel may
+/// grant less than this.
+const DATAGRAM_BUFFER: usize = 1 << 20;
 /// Frees the connections of a peer whose machine has vanished.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
 
@@ -150,7 +153,14 @@ struct OsStream {
 
 pub async fn connect(address: SocketAddr) -> io::Result<Arc<dyn Stream>> {
     let socket = tokio::net::TcpSocket::from_std_stream(tcp_socket(address)?.into());
-    stream(socket.connect(address).await?.into_std()?, address)
+    let socket = socket.connect(address).await?.into_std()?;
+    // When nobody listens on a local port, the kernel may give that very port to the caller, who
+    // is then connected to itself. A reset frees the port at once for the server that is to have it.
+    if socket.local_addr()? == socket.peer_addr()? {
+        SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+        return Err(ErrorKind::ConnectionRefused.into());
+    }
+    stream(socket, address)
 }
 
 fn stream(socket: net::TcpStream, peer: SocketAddr) -> io::Result<Arc<dyn Stream>> {
@@ -223,6 +233,7 @@ struct OsDatagrams {
 
 pub fn bind_udp(address: SocketAddr) -> io::Result<Box<dyn Datagrams>> {
     let socket = net::UdpSocket::bind(address)?;
+    SockRef::from(&socket).set_recv_buffer_size(DATAGRAM_BUFFER)?;
     socket.set_nonblocking(true)?;
     Ok(Box::new(OsDatagrams { local: socket.local_addr()?, readable: Readable::new(socket) }))
 }

@@ -11,11 +11,13 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::LocalSet;
 
+use super::progress::Progress;
 use super::vigil;
 use crate::platform::Job;
 
 struct Process {
     inboxes: Vec<mpsc::UnboundedSender<Job>>,
+    progress: Vec<Arc<Progress>>,
     stopping: watch::Sender<bool>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
@@ -43,6 +45,7 @@ pub fn run<T>(workers: usize, main: impl Future<Output = T>) -> T {
         (0..workers).map(|_| mpsc::unbounded_channel()).unzip();
     let process = Arc::new(Process {
         inboxes,
+        progress: (0..workers).map(|_| Arc::default()).collect(),
         stopping: watch::Sender::new(false),
         threads: Mutex::default(),
     });
@@ -71,6 +74,7 @@ impl Drop for StopOnDrop {
 }
 
 async fn serve(mut inbox: mpsc::UnboundedReceiver<Job>) {
+    progress(worker()).adopt();
     while let Some(job) = inbox.recv().await {
         tokio::task::spawn_local(vigil::noticed(job()));
     }
@@ -129,6 +133,10 @@ pub fn workers() -> usize {
 
 pub fn worker() -> usize {
     WORKER.get()
+}
+
+pub fn progress(worker: usize) -> Arc<Progress> {
+    process().progress[worker].clone()
 }
 
 pub fn spawn_on(worker: usize, job: Job) {

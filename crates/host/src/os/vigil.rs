@@ -10,6 +10,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::task::Context;
 use std::time::{Duration, Instant};
 
 use futures::future::LocalBoxFuture;
@@ -22,15 +23,34 @@ const LONG_LOSS: Duration = Duration::from_millis(1);
 const CROWDED_FOR: u32 = 20;
 const LONGEST_CROWDED: Duration = Duration::from_secs(1);
 
+/// A task that yields after the loop has worked for this long lets it look at its sockets.
+const LONG_PASS: Duration = Duration::from_micros(500);
+
 thread_local!(static WORK_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) });
 
 /// Makes each turn of a task count as work.
 pub async fn noticed(mut task: LocalBoxFuture<'static, ()>) {
     poll_fn(|cx| {
         WORK_BEGAN.set(WORK_BEGAN.get().or_else(|| Some(Instant::now())));
+        super::progress::count_turn();
         task.as_mut().poll(cx)
     })
     .await;
+}
+
+/// Has the calling task woken again. Tokio runs 61 turns between two looks at the sockets, and a task
+/// that yields can take them all, so a message would wait for 61 turns of a long statement.
+pub fn yield_now(cx: &mut Context<'_>) {
+    if WORK_BEGAN.get().is_some_and(|began| began.elapsed() >= LONG_PASS) {
+        wake_after_a_look(cx);
+    } else {
+        cx.waker().wake_by_ref();
+    }
+}
+
+/// Has tokio look at the sockets without waiting, and then wake the caller.
+fn wake_after_a_look(cx: &mut Context<'_>) {
+    let _pending = pin!(tokio::task::yield_now()).poll(cx);
 }
 
 /// Runs `tasks`, which is the whole of a loop.
@@ -40,8 +60,7 @@ pub async fn keep<T>(tasks: impl Future<Output = T>) -> T {
     poll_fn(|cx| {
         let ended = tasks.as_mut().poll(cx);
         if vigil.goes_on() {
-            // This has tokio look at the sockets without waiting, and then come back here.
-            let _pending = pin!(tokio::task::yield_now()).poll(cx);
+            wake_after_a_look(cx);
         }
         ended
     })

@@ -10,6 +10,7 @@ use baton_model::{LifeId, Member, View};
 use baton_storage::Contact;
 
 use super::heartbeat::{Heartbeat, Opinion};
+use super::sickness::Sickness;
 use super::timing::Timing;
 
 /// The state of the connection to another member.
@@ -44,6 +45,8 @@ struct Peer {
     pulse: Pulse,
     /// Since when its heartbeats have called each member lost.
     complaints: BTreeMap<LifeId, Duration>,
+    /// Until then its links are excused, because it has said that a worker is stuck.
+    excused_until: Duration,
 }
 
 struct Watched {
@@ -78,7 +81,8 @@ impl Detector {
         let token = heartbeat.opinion.token;
         let Some(peer) = self.peers.get_mut(&token) else {
             let complaints = heartbeat.opinion.lost.iter().map(|&life| (life, now)).collect();
-            self.peers.insert(token, Peer { heartbeat, pulse: Pulse::new(now), complaints });
+            let (pulse, excused_until) = (Pulse::new(now), now);
+            self.peers.insert(token, Peer { heartbeat, pulse, complaints, excused_until });
             return true;
         };
         if heartbeat.sequence <= peer.heartbeat.sequence {
@@ -90,6 +94,9 @@ impl Detector {
         let since = |life| peer.complaints.get(&life).copied().unwrap_or(now);
         peer.complaints = heartbeat.opinion.lost.iter().map(|&life| (life, since(life))).collect();
         peer.pulse.beat(now, self.timing);
+        if matches!(heartbeat.condition.sickness, Some(Sickness::StuckWorker(_))) {
+            peer.excused_until = now + self.timing.give_up();
+        }
         peer.heartbeat = heartbeat;
         news
     }
@@ -143,6 +150,10 @@ impl Detector {
         self.peers.retain(|_, peer| now - peer.pulse.last < limit(peer));
     }
 
+    pub fn knows(&self, address: &str) -> bool {
+        self.peers.values().any(|peer| peer.heartbeat.opinion.peer == address)
+    }
+
     /// The latest heartbeat of each process that is not silent.
     pub fn heard(&self, now: Duration) -> impl Iterator<Item = &Heartbeat> {
         let recent = move |peer: &&Peer| now - peer.pulse.last < self.timing.silence;
@@ -190,7 +201,12 @@ impl Detector {
         now - heard.unwrap_or(self.members[&member.life].since) >= self.timing.silence
     }
 
+    /// A member with a stuck worker leaves by itself if the cluster can spare it, and must not be
+    /// evicted for its mute links if it can't.
     fn is_unlinked(&self, now: Duration, member: &Member) -> bool {
+        if self.peers.get(&member.token).is_some_and(|peer| now < peer.excused_until) {
+            return false;
+        }
         let watched = &self.members[&member.life];
         match watched.link {
             Some(state) => state == LinkState::Closed,

@@ -2,18 +2,41 @@
 
 use std::time::Duration;
 
-use baton_model::{LifeId, NodeId, ViewNumber};
+use baton_model::{LifeId, NodeId, View, ViewNumber};
 use serde::{Deserialize, Serialize};
+
+use super::sickness::Sickness;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     /// Rises with each heartbeat of a process, so that a late one can't undo a newer one.
     pub sequence: u64,
+    /// Counts the heartbeats that are sent on the timer, so that a receiver can tell what it missed.
+    pub beat: u64,
     /// For how long storage has been answering without a hiccup, if it is now.
     pub storage_for: Option<Duration>,
     /// The locks in an average bucket that the sender masters.
     pub bucket_locks: usize,
+    pub condition: Condition,
     pub opinion: Opinion,
+}
+
+impl Heartbeat {
+    pub fn is_member_of(&self, view: &View) -> bool {
+        view.members.iter().any(|member| member.token == self.opinion.token)
+    }
+}
+
+/// How well the sender works. A change in it waits for the next beat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Condition {
+    pub symptom: Option<Sickness>,
+    /// What the sender has now, or has stepped out for.
+    pub sickness: Option<Sickness>,
+    /// How many appends it has made to show a peer that storage works.
+    pub test_appends: u64,
+    /// The gaps in the recent heartbeats of each node that has any.
+    pub gaps: Vec<(NodeId, u8)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,13 +10,24 @@ use std::time::Duration;
 use baton_host::rare;
 use baton_model::{LifeId, Member, View};
 use baton_storage::{Contact, Joiner, Roster};
+use baton_wire::Path;
 
 use super::consent::{Handover, Poll};
 use super::detector::{Detector, LinkState, Pulse};
+use super::health::{self, Health, PathTests, Vitals};
 use super::heartbeat::{Heartbeat, Opinion};
 use super::next_view::{Change, is_even};
+use super::sickness::Sickness;
 use super::timing::Timing;
 use crate::Config;
+
+/// Beside its regular heartbeats, a process sends news at once to this many addresses in each beat,
+/// and can save up for [`NEWS_IN_A_BURST`] heartbeats. Without a bound, a heartbeat that is dropped
+/// changes an opinion, whose news makes more be dropped.
+const NEWS_PER_BEAT: usize = 16;
+const NEWS_IN_A_BURST: usize = 4;
+/// How many members the paths are tested to.
+const PATHS_TESTED: usize = 3;
 
 /// Why a life ended.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +40,8 @@ pub enum EndReason {
     NoStorage,
     #[error("it could reach neither storage nor most of the nodes")]
     CutOff,
+    #[error("it is sick: {0}")]
+    Sick(Sickness),
     #[error("it left the cluster")]
     Left,
     #[error("{0}")]
@@ -46,8 +59,13 @@ pub(crate) enum Event {
     SwapFinished,
     Probed {
         token: u64,
-        reached: bool,
+        path: Path,
     },
+    Vitals(Vitals),
+    /// An echo over the link to this member is overdue.
+    LinkIsLate(LifeId),
+    PathsTested(PathTests),
+    LogTested,
     Link {
         own: LifeId,
         to: LifeId,
@@ -64,7 +82,7 @@ pub(crate) enum Event {
 pub(crate) enum Effect {
     Send {
         heartbeat: Heartbeat,
-        to: BTreeSet<String>,
+        to: Vec<String>,
     },
     AskContacts,
     AskToJoin(Option<Joiner>),
@@ -73,6 +91,13 @@ pub(crate) enum Effect {
         token: u64,
         peer: String,
     },
+    /// Send large packets to these members, and answer with [`Event::PathsTested`].
+    TestPaths {
+        peers: Vec<String>,
+        storage_too: bool,
+    },
+    /// Append to this life's log, and answer with [`Event::LogTested`].
+    TestLog,
     Swap {
         next: View,
         joiners: Vec<Joiner>,
@@ -105,7 +130,6 @@ pub(crate) struct Machine {
     timing: Timing,
     buckets: usize,
     handover_locks: usize,
-    bucket_locks: usize,
     /// When to hand more buckets to a member that is short of its share, if one is.
     hand_over_at: Option<Duration>,
     /// The host's time at the last event.
@@ -116,12 +140,19 @@ pub(crate) struct Machine {
     short_lives: u32,
     roster: Roster,
     detector: Detector,
+    health: Health,
     storage: Pulse,
     asking_contacts: bool,
     /// By token.
     probes: BTreeMap<u64, Probe>,
     retire: BTreeSet<LifeId>,
-    sent: Heartbeat,
+    /// What this process has to say, which it may not have sent yet.
+    own: Heartbeat,
+    has_news: bool,
+    /// To how many addresses news may be sent now.
+    news_allowance: usize,
+    /// Whether an event has come that [`Self::act`] must look at.
+    is_stirred: bool,
     next_beat: Duration,
     /// When to offer the change that has consent, if one has.
     offer_at: Option<Duration>,
@@ -139,7 +170,6 @@ impl Machine {
             timing,
             buckets,
             handover_locks,
-            bucket_locks: 0,
             hand_over_at: None,
             host_time: now,
             now,
@@ -147,11 +177,15 @@ impl Machine {
             short_lives: 0,
             roster,
             detector,
+            health: Health::new(timing),
             storage: Pulse::new(now),
             asking_contacts: false,
             probes: BTreeMap::new(),
             retire: BTreeSet::new(),
-            sent: Heartbeat::default(),
+            own: Heartbeat::default(),
+            has_news: false,
+            news_allowance: usize::MAX,
+            is_stirred: true,
             next_beat: now,
             offer_at: None,
             swapping: false,
@@ -176,31 +210,50 @@ impl Machine {
         self.now - self.storage.last >= self.timing.silence || !self.poll().reaches_half()
     }
 
-    fn poll(&self) -> Poll<'_> {
-        Poll::new(&self.roster, &self.sent, self.detector.heard(self.now))
+    pub fn sickness(&self) -> Option<Sickness> {
+        self.health.condition().sickness
     }
 
-    /// Applies one event, appending what it causes to `out`.
+    fn poll(&self) -> Poll<'_> {
+        Poll::new(&self.roster, &self.own, self.detector.heard(self.now))
+    }
+
+    /// Takes in one event. [`Self::act`] must follow, once for all the events that are waiting.
     pub fn handle(&mut self, host_time: Duration, event: Event, out: &mut Vec<Effect>) {
         self.advance(host_time);
         let now = self.now;
         match event {
             Event::Timer => {}
             Event::Heartbeat(heartbeat) => {
-                if heartbeat.opinion.peer == self.me.peer || !self.detector.hear(now, heartbeat) {
+                if heartbeat.opinion.peer == self.me.peer {
+                    return;
+                }
+                self.health.loss().hear(&heartbeat);
+                if !self.detector.hear(now, heartbeat) {
                     return;
                 }
             }
             Event::Roster(roster) => self.adopt(roster, out),
             Event::Contacts(contacts) => {
                 self.asking_contacts = false;
+                if now - self.storage.last >= self.timing.silence {
+                    self.health.storage_is_back(now);
+                }
                 self.storage.beat(now, self.timing);
                 self.detector.storage_reported(&contacts);
             }
             Event::SwapFinished => self.swapping = false,
-            Event::Probed { token, reached } => {
-                self.probes.insert(token, if reached { Probe::Reached } else { Probe::Failed });
+            Event::Probed { token, path } => {
+                let probe = if path == Path::Works { Probe::Reached } else { Probe::Failed };
+                self.probes.insert(token, probe);
+                if path == Path::LosesLargePackets {
+                    self.test_paths(None, out);
+                }
             }
+            Event::Vitals(vitals) => return self.health.measure(vitals),
+            Event::LinkIsLate(to) => return self.test_paths(Some(to), out),
+            Event::PathsTested(tests) => return self.health.paths_tested(now, &tests),
+            Event::LogTested => return self.health.count_test_append(),
             Event::Link { own, to, state } if self.life() == Some(own) => {
                 self.detector.link_changed(to, state);
             }
@@ -212,16 +265,26 @@ impl Machine {
             }
             Event::Join => return,
             Event::Retire(logs) => self.retire.extend(logs),
-            Event::BucketLocks(locks) => return self.bucket_locks = locks,
+            Event::BucketLocks(locks) => return self.own.bucket_locks = locks,
         }
-        let beat_is_due = now >= self.next_beat;
+        self.is_stirred = true;
+    }
+
+    /// Appends to `out` what the events so far cause. Returns false if they changed nothing.
+    pub fn act(&mut self, out: &mut Vec<Effect>) -> bool {
+        let beat_is_due = self.now >= self.next_beat;
         if beat_is_due {
             self.beat(out);
+            self.look_after_health(out);
+        } else if !self.is_stirred {
+            return false;
         }
+        self.is_stirred = false;
         self.pursue_admission(out);
         self.give_up_if_cut_off(out);
         self.speak(beat_is_due, out);
         self.offer_next_view(out);
+        true
     }
 
     fn life(&self) -> Option<LifeId> {
@@ -256,6 +319,40 @@ impl Machine {
         }
     }
 
+    fn look_after_health(&mut self, out: &mut Vec<Effect>) {
+        let (now, node, view) = (self.now, self.me.node, &self.roster.view);
+        self.health.loss().retain(|address| self.detector.knows(address));
+        let heard: Vec<_> = self.detector.heard(now).collect();
+        self.health.examine(now, node, view, &heard);
+        if self.life().is_some() {
+            let is_blocked =
+                |peer: &Heartbeat| peer.condition.symptom == Some(Sickness::BlockedLog);
+            if let Some(sickness) = self.health.verdict(node, view, &heard) {
+                rare!("membership-sick-member-leaves");
+                self.end_life(EndReason::Sick(sickness), out);
+            } else if health::members(view, &heard).any(is_blocked) {
+                out.push(Effect::TestLog);
+            }
+        }
+        if self.health.doubts_paths() {
+            self.test_paths(None, out);
+        }
+    }
+
+    /// Tests the paths to a few members, `suspect` among them, to learn which end is at fault.
+    fn test_paths(&mut self, suspect: Option<LifeId>, out: &mut Vec<Effect>) {
+        if !self.health.begin_path_tests(self.now) {
+            return;
+        }
+        let is_heard = |member: &&Member| {
+            self.detector.heard(self.now).any(|heard| heard.opinion.token == member.token)
+        };
+        let mut others: Vec<_> = self.roster.view.members.iter().filter(is_heard).collect();
+        others.sort_by_key(|member| Some(member.life) != suspect);
+        let peers = others.iter().take(PATHS_TESTED).map(|member| member.peer.clone()).collect();
+        out.push(Effect::TestPaths { peers, storage_too: self.life().is_none() });
+    }
+
     fn adopt(&mut self, roster: Roster, out: &mut Vec<Effect>) {
         if roster.view.number < self.roster.view.number || roster == self.roster {
             return;
@@ -286,6 +383,8 @@ impl Machine {
         let Standing::Member { since, .. } = self.standing else { return };
         let was_short = self.now - since < self.timing.settled();
         self.short_lives = if was_short { self.short_lives + 1 } else { 0 };
+        let sickness = if let EndReason::Sick(sickness) = reason { Some(sickness) } else { None };
+        self.health.life_ended(self.now, self.now - since, sickness);
         self.standing = Standing::Outside;
         self.me.token = self.me.token.wrapping_add(1);
         self.probes.clear();
@@ -294,6 +393,10 @@ impl Machine {
 
     fn pursue_admission(&mut self, out: &mut Vec<Effect>) {
         if matches!(self.standing, Standing::BackingOff { until } if self.now >= until) {
+            let heard: Vec<_> = self.detector.heard(self.now).collect();
+            if !self.health.admits(self.now, self.me.node, &self.roster.view, &heard) {
+                return;
+            }
             self.standing = Standing::Joining { since: self.now, warned: false };
             out.push(Effect::AskToJoin(Some(self.me.clone())));
         }
@@ -319,7 +422,7 @@ impl Machine {
     fn give_up_if_cut_off(&mut self, out: &mut Vec<Effect>) {
         let Standing::Member { with_half_at, .. } = &mut self.standing else { return };
         let (now, limit) = (self.now, self.timing.give_up());
-        let poll = Poll::new(&self.roster, &self.sent, self.detector.heard(now));
+        let poll = Poll::new(&self.roster, &self.own, self.detector.heard(now));
         if poll.reaches_half() {
             *with_half_at = now;
         }
@@ -337,7 +440,7 @@ impl Machine {
         }
     }
 
-    /// Sends a heartbeat if one is due or there is something new to say.
+    /// Sends a heartbeat if one is due, or if there is news and the allowance covers it.
     fn speak(&mut self, beat_is_due: bool, out: &mut Vec<Effect>) {
         let Roster { view, joiners } = &self.roster;
         // Heartbeats go by UDP and blocks by TCP, so a joiner tries a connection to each member too.
@@ -358,24 +461,37 @@ impl Machine {
         self.detector.judge(self.now, view, &mut opinion);
         let storage_for = (self.now - self.storage.last <= self.timing.hiccup())
             .then(|| self.storage.last - self.storage.steady_since);
-        let is_news = opinion != self.sent.opinion
-            || storage_for.is_some() != self.sent.storage_for.is_some();
-        if beat_is_due || is_news {
-            let (sequence, bucket_locks) = (self.sent.sequence + 1, self.bucket_locks);
-            self.sent = Heartbeat { sequence, storage_for, bucket_locks, opinion };
-            let members = view.members.iter().map(|member| &member.peer);
-            let listed = members.chain(joiners.iter().map(|joiner| &joiner.peer));
-            let all = listed.chain(heard().map(|other| &other.peer));
-            let to = all.filter(|&peer| *peer != self.me.peer).cloned().collect();
-            out.push(Effect::Send { heartbeat: self.sent.clone(), to });
+        self.has_news |=
+            opinion != self.own.opinion || storage_for.is_some() != self.own.storage_for.is_some();
+        (self.own.opinion, self.own.storage_for) = (opinion, storage_for);
+        if !beat_is_due && !self.has_news {
+            return;
         }
+        let members = view.members.iter().map(|member| &member.peer);
+        let listed = members.chain(joiners.iter().map(|joiner| &joiner.peer));
+        let all = listed.chain(heard().map(|other| &other.peer));
+        let to: BTreeSet<_> = all.filter(|&peer| *peer != self.me.peer).collect();
+        if beat_is_due {
+            let most = NEWS_IN_A_BURST * to.len().max(NEWS_PER_BEAT);
+            self.news_allowance = most.min(self.news_allowance.saturating_add(NEWS_PER_BEAT));
+            self.own.beat += 1;
+        } else if let Some(left) = self.news_allowance.checked_sub(to.len()) {
+            self.news_allowance = left;
+        } else {
+            return rare!("membership-news-waits-for-the-beat");
+        }
+        self.has_news = false;
+        self.own.sequence += 1;
+        self.own.condition = self.health.condition().clone();
+        let to = to.into_iter().cloned().collect();
+        out.push(Effect::Send { heartbeat: self.own.clone(), to });
     }
 
     fn offer_next_view(&mut self, out: &mut Vec<Effect>) {
         let is_due = self.life().is_some() && self.hand_over_at.is_some_and(|at| at <= self.now);
         let change =
             self.poll().change(&self.retire, Handover { locks: self.handover_locks, is_due });
-        let Some(change) = change.filter(|_| self.sent.storage_for.is_some()) else {
+        let Some(change) = change.filter(|_| self.own.storage_for.is_some()) else {
             self.offer_at = None;
             return;
         };
@@ -398,7 +514,7 @@ impl Machine {
             return 0;
         }
         let members = self.roster.view.members.iter();
-        let staying = members.filter(|member| !self.sent.opinion.evict.contains(&member.life));
+        let staying = members.filter(|member| !self.own.opinion.evict.contains(&member.life));
         let tokens = staying.map(|member| member.token);
         let tokens = tokens.chain(change.admit.iter().map(|joiner| joiner.token));
         tokens.take_while(|&token| token != self.me.token).count() as u32

@@ -7,15 +7,20 @@
 
 mod consent;
 mod detector;
+mod health;
 mod heartbeat;
+mod loss;
 mod machine;
 mod next_view;
+mod sickness;
 mod timing;
 
 pub(crate) use detector::LinkState;
+pub(crate) use health::{PathTests, StuckWorker, Vitals};
 pub(crate) use heartbeat::Heartbeat;
 pub use machine::EndReason;
 pub(crate) use machine::{Effect, Event, Machine};
 pub(crate) use next_view::Change;
 pub use next_view::view_without;
+pub use sickness::Sickness;
 pub use timing::Timing;

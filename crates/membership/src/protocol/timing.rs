@@ -69,6 +69,53 @@ impl Timing {
         self.silence * 10
     }
 
+    /// How long a worker or a log stands still before the others are told.
+    pub(crate) fn symptom(self) -> Duration {
+        self.silence / 2
+    }
+
+    /// How long a worker may be blocked.
+    pub(crate) fn blocked(self) -> Duration {
+        self.silence * 2
+    }
+
+    /// How long a worker may compute, or wait for a core, within one task. It is longer than a
+    /// statement may take over one row, and shorter than [`Self::mute_link`], so that the worker's
+    /// own node knows before any neighbour complains.
+    pub(crate) fn spinning(self) -> Duration {
+        self.silence * 8
+    }
+
+    /// How long requests to storage may go unanswered. By default it outlasts two retransmissions.
+    pub(crate) fn blocked_log(self) -> Duration {
+        self.silence * 11 / 4
+    }
+
+    /// How long after an outage of storage a connection may take to notice and to open again.
+    pub(crate) fn storage_reconnection(self) -> Duration {
+        Duration::from_secs(3).max(self.silence)
+    }
+
+    /// A wake-up that is this late was not just waiting for another thread's time slice to end.
+    pub(crate) fn late(self) -> Duration {
+        self.silence / 25
+    }
+
+    /// The span of the running averages.
+    pub(crate) fn memory(self) -> Duration {
+        self.silence * 8
+    }
+
+    /// How long a process must be free of symptoms, after this many lives in a row ended in sickness.
+    pub(crate) fn probation(self, relapses: u32) -> Duration {
+        self.silence * (2 << relapses.clamp(1, 7))
+    }
+
+    /// A life this long clears a process's record of sickness.
+    pub(crate) fn cured(self) -> Duration {
+        self.silence * 240
+    }
+
     /// The wait before asking to join, after this many short lives in a row.
     pub(crate) fn back_off(self, short_lives: u32) -> Duration {
         match short_lives {

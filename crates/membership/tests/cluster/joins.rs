@@ -84,3 +84,19 @@ fn a_joiner_that_sleeps_through_its_admission_and_eviction_asks_again() {
         cluster.expect_members(&[0, 1, 2], ms(500)).await;
     });
 }
+
+#[test]
+fn news_is_rationed_when_many_nodes_come_back_together() {
+    baton_simhost::run(0, async {
+        let cluster = Cluster::new(24).await;
+        let (stay, lives) =
+            (Vec::from_iter(0..13), Vec::from_iter((0..13).map(|n| cluster.life(n))));
+        cluster.nodes[13..].iter().copied().for_each(Machine::kill);
+        cluster.expect_members(&stay, ms(200)).await;
+        let rationed = || baton_simhost::times_reached("membership-news-waits-for-the-beat");
+        let before = rationed();
+        (13..24).for_each(|node| cluster.start(node));
+        cluster.expect_members(&Vec::from_iter(0..24), ms(1000)).await;
+        assert!(rationed() > before && lives.iter().all(|life| !life.is_ended()));
+    });
+}

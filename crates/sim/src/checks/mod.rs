@@ -27,6 +27,8 @@ pub enum Checker {
     Outcome,
     /// After a crash, the survivors answer within five seconds.
     Availability,
+    /// A sick node is soon out and stays out, and no healthy one is evicted.
+    Eviction,
     /// A minority, and a life that has been evicted, write nothing.
     Fencing,
     /// Unique and foreign keys hold.

@@ -4,6 +4,7 @@ mod disks;
 mod network;
 mod nodes;
 mod outages;
+mod sickness;
 mod storage;
 
 use std::cell::{Cell, RefCell};
@@ -19,6 +20,8 @@ use futures::future::{LocalBoxFuture, join_all};
 
 use crate::cluster::Cluster;
 use crate::scenario::Weather;
+
+pub(crate) use network::links_between;
 
 /// How often each kind of fault has struck.
 pub type Tally = BTreeMap<&'static str, u64>;
@@ -41,7 +44,7 @@ macro_rules! faults {
 
 const OF_NODES: &[Fault] = faults![
     crash_node: 3, crash_several_nodes: 2, crash_behind_log: 3, pause_node: 2, leave: 1,
-    lose_heartbeats: 1, skew_clock: 1, start_twin: 1,
+    lose_heartbeats: 1, skew_clock: 1, start_twin: 1, sicken_node: 3,
 ];
 /// These may stop a storage server, or cut it off.
 const OF_EVERYTHING: &[Fault] = faults![
@@ -53,9 +56,9 @@ const OF_MIRRORS: &[Fault] = faults![
     crash_mirror_and_node: 2, crash_several_mirrors: 2, cut_off_mirror: 3, slow_mirror: 1,
     wipe_mirror: 4, move_mirror: 2, flip_bits: 2,
 ];
-const OUTAGES: &[Fault] = faults![node_outage: 1];
+const OUTAGES: &[Fault] = faults![node_outage: 3, sick_node_outage: 3, slow_disks_outage: 1];
 const MIRROR_OUTAGES: &[Fault] =
-    faults![mirror_outage: 1, mirror_and_node_outage: 2, majority_outage: 1];
+    faults![mirror_outage: 3, mirror_and_node_outage: 6, majority_outage: 3];
 /// These come alone. Each says why.
 const SPECIAL: &[Fault; 3] = faults![empty_folder: 1, roll_back_mirror: 1, grow: 1];
 

@@ -5,9 +5,7 @@ use baton_simhost::random::{below, millis, one_in, pick};
 use baton_simhost::{Machine, times_reached};
 
 use super::{Injector, crash};
-
-/// Roughly, in bytes on the wire. A tick is smaller.
-const SMALLEST_APPEND: usize = 64;
+use crate::ailment::SMALLEST_APPEND;
 
 impl Injector {
     pub async fn crash_node(&self) {

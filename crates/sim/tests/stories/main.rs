@@ -8,6 +8,7 @@ mod mirrors;
 mod outcomes;
 mod recovery;
 mod sessions;
+mod sickness;
 mod snapshots;
 mod stage;
 mod transfers;

@@ -11,11 +11,11 @@ use baton_sim::checks::{Verdict, Violation};
 use baton_sim::{Cluster, Scenario, Stack, simulate};
 use baton_simhost::Machine;
 
+pub use baton_sim::SMALLEST_BLOCK;
+
 pub type Stage = Rc<Cluster>;
 
 const SEEDS: u64 = 3;
-/// In bytes on the wire, however well it compresses.
-pub const SMALLEST_BLOCK: usize = 512;
 
 pub fn tell(stack: Stack, nodes: usize, story: impl AsyncFn(&Stage) + Clone + 'static) {
     for seed in 0..SEEDS {

@@ -33,7 +33,7 @@ fn sync(call: impl FnOnce(&mut DiskState)) -> io::Result<()> {
     world::with(|world| {
         // A job in the pool has waited already, and does not hold up the others.
         if world.thread() != world.scheduler.process(world.process()).pool {
-            let delay = world.config.disk_delay.draw(&mut world.rng);
+            let delay = world.disk_delay();
             world.stall_thread(delay);
         }
     });

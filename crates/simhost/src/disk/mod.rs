@@ -11,6 +11,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use parking_lot::Mutex;
 
+use crate::config::Delay;
 use crate::machine::Machine;
 use crate::world;
 use contents::Contents;
@@ -48,6 +49,7 @@ pub struct DiskState {
     unsynced_names: Vec<NameChange>,
     full: bool,
     syncs_fail: bool,
+    delay: Option<Delay>,
     /// The changes and syncs left before the power goes.
     fuse: Option<u32>,
 }
@@ -65,6 +67,14 @@ impl DiskState {
         self.names = self.synced_names.clone();
         self.names.values().for_each(|inode| inode.lock().lose_power(sector, rng));
         self.fuse = None;
+    }
+}
+
+impl world::World {
+    /// How long the current machine's disk takes this time.
+    pub fn disk_delay(&mut self) -> std::time::Duration {
+        let delay = self.machines[self.machine().0].disk.delay;
+        delay.unwrap_or(self.config.disk_delay).draw(&mut self.rng)
     }
 }
 
@@ -87,6 +97,11 @@ impl DiskControl {
     /// While full, whatever needs new space fails with `StorageFull`.
     pub fn set_full(self, full: bool) {
         self.with(|disk| disk.full = full);
+    }
+
+    /// Replaces the configured delay, or with `None` restores it.
+    pub fn set_delay(self, delay: Option<Delay>) {
+        self.with(|disk| disk.delay = delay);
     }
 
     pub fn set_syncs_fail(self, fail: bool) {

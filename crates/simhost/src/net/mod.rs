@@ -18,6 +18,9 @@ pub use udp::{Datagram, bind_udp};
 /// How long TCP takes to notice that a cut has healed.
 const RETRANSMISSION: Delay = Delay::micros(0, 20_000);
 
+/// The least that TCP waits before it sends a lost packet again.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+
 #[derive(Default)]
 pub struct Network {
     links: Vec<Vec<LinkState>>,
@@ -33,6 +36,8 @@ struct LinkState {
     delay: Option<Delay>,
     /// One datagram in this many is lost. Zero for none.
     loss_one_in: u32,
+    /// One write in this many arrives only when TCP has sent it again. Zero for none.
+    resent_one_in: u32,
     /// A connection is held from its first write of this many bytes.
     held_from: Option<usize>,
 }
@@ -95,6 +100,11 @@ impl Link {
 
     pub fn lose_datagrams(self, one_in: u32) {
         self.change(|state| state.loss_one_in = one_in);
+    }
+
+    /// Loses one packet in `one_in`, of connections too.
+    pub fn lose_packets(self, one_in: u32) {
+        self.change(|state| (state.loss_one_in, state.resent_one_in) = (one_in, one_in));
     }
 
     /// Ends a cut, a hold, a delay and a loss.

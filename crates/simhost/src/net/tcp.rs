@@ -113,7 +113,11 @@ impl World {
 
     fn send(&mut self, from: EndId, segment: Segment) {
         let to = from.other();
-        let due = self.now + self.transit_time(self.link_into(to));
+        let mut due = self.now + self.transit_time(self.link_into(to));
+        let one_in = self.network.link(self.link_into(to)).resent_one_in;
+        if one_in > 0 && self.rng.u32(..one_in) == 0 {
+            due += super::RETRANSMISSION_TIMEOUT;
+        }
         let incoming = &mut self.end(to).incoming;
         let due = incoming.back().map_or(due, |&(last, _)| due.max(last));
         incoming.push_back((due, segment));

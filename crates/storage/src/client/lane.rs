@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use baton_host::{until, until_true};
+use baton_host::{Instant, until, until_true};
 use baton_wire::{Receiver, Sender};
 use futures::future::{Either, select};
 use futures::{FutureExt, select_biased};
@@ -50,6 +50,8 @@ struct Calls {
     /// The connection has been sent the requests up to this one.
     sent: u64,
     unanswered: BTreeMap<u64, (Arc<Request>, oneshot::Sender<Reply>)>,
+    /// When the connection last did its part for the unanswered requests, or they began.
+    progressed: Instant,
     closed: bool,
 }
 
@@ -88,6 +90,9 @@ impl Lane {
                 None => {}
             }
             calls.last_id = id;
+            if calls.unanswered.is_empty() {
+                calls.progressed = baton_host::now();
+            }
             calls.unanswered.insert(id, (request, answer));
         }
         Call { lane: Some(self.0.clone()), id, reply }
@@ -98,6 +103,13 @@ impl Lane {
         if let Some(sender) = &self.0.calls.lock().sender {
             sender.send(message);
         }
+    }
+
+    /// Since when its requests have been getting nowhere, if it has any. It never waits, because
+    /// the thread that asks watches over the others, and a lane that is in use is not stalled.
+    pub fn stalled_since(&self) -> Option<Instant> {
+        let calls = self.0.calls.try_lock()?;
+        (!calls.unanswered.is_empty()).then_some(calls.progressed)
     }
 
     pub fn is_connected(&self) -> bool {
@@ -256,12 +268,22 @@ impl Driver {
             }
             match message {
                 ToClient::Answer(id, result) => {
-                    let call = lane.calls.lock().unanswered.remove(&id);
+                    let mut calls = lane.calls.lock();
+                    calls.progressed = baton_host::now();
+                    let call = calls.unanswered.remove(&id);
+                    drop(calls);
                     if let Some((_, answer)) = call {
                         let _ = answer.send((seen.incarnation, result));
                     }
                 }
-                ToClient::Beat { disk_full } => link.set_disk_full(*seat, disk_full),
+                ToClient::Beat { disk_full } => {
+                    // A slow disk can keep one read waiting while it serves others, so for reads it
+                    // is enough that the connection works.
+                    if matches!(self.purpose, Purpose::Bulk(_)) {
+                        lane.calls.lock().progressed = baton_host::now();
+                    }
+                    link.set_disk_full(*seat, disk_full);
+                }
                 ToClient::Seats(seats) => link.learn_seats(&seats),
                 ToClient::Roster(decree, joiners) => link.roster_pushed(*seat, decree, joiners),
                 ToClient::Fenced => {

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use baton_model::LifeId;
-use baton_wire::{Receiver, Secret, Sender, WireError};
+use baton_wire::{Path, Receiver, Secret, Sender, WireError, test_path};
+use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -164,6 +165,16 @@ impl Link {
             Ok(receiver.recv().await?)
         })
         .await
+    }
+
+    /// Whether new connections carry full packets to and from a majority of the mirrors.
+    pub async fn paths_work(&self, patience: Duration) -> bool {
+        let works = async |seat| match self.addresses(seat).first() {
+            Some(to) => test_path(to, &self.secret, PROTOCOL, patience).await == Path::Works,
+            None => false,
+        };
+        let results = join_all((0..self.mirrors()).map(works)).await;
+        results.iter().filter(|&&works| works).count() >= quorum(results.len())
     }
 
     pub async fn connect(

@@ -135,6 +135,11 @@ impl Storage {
         contacts
     }
 
+    /// Whether new connections carry full packets to and from a majority of the mirrors.
+    pub async fn paths_work(&self, patience: Duration) -> bool {
+        self.link.paths_work(patience).await
+    }
+
     /// Opens the connections of a backup.
     pub fn follow(&self) -> Follower {
         Follower::open(&self.link)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use baton_host::{Sleep, planted, rare};
+use baton_host::{Instant, Sleep, planted, rare};
 use futures::FutureExt;
 use smallvec::SmallVec;
 
@@ -47,6 +47,15 @@ impl Fan {
             (0..mirrors).map(|step| (fastest + step) % mirrors).collect();
         seats.sort_by_key(|&seat| !self.lanes()[seat].is_connected());
         seats
+    }
+
+    /// Since when too many lanes have been stalled to leave a majority.
+    pub fn stalled_since(&self) -> Option<Instant> {
+        let mirrors = self.link().mirrors();
+        let stalled = self.lanes()[..mirrors].iter().filter_map(Lane::stalled_since);
+        let mut stalled: SmallVec<[_; MAX_MIRRORS]> = stalled.collect();
+        stalled.sort();
+        stalled.get(mirrors - quorum(mirrors)).copied()
     }
 
     /// Asks one mirror, once.

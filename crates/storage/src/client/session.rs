@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_host::until_true;
+use baton_host::{Instant, until_true};
 use baton_model::{BlockId, LifeId, Lsn, Page, Version};
 use bytes::Bytes;
 use futures::future::{Either, select, try_join_all};
@@ -21,7 +21,7 @@ use super::link::Link;
 use super::reading;
 use super::round::Fan;
 use crate::agreement::furthest;
-use crate::protocol::{Answer, MAX_APPEND, MAX_VERSIONS, MAX_WRITE, Purpose, Request};
+use crate::protocol::{Answer, BEAT, MAX_APPEND, MAX_VERSIONS, MAX_WRITE, Purpose, Request};
 use crate::{Error, Ticks};
 
 /// How many parts of big reads and writes are under way at a time.
@@ -82,6 +82,16 @@ impl Session {
     /// Whether storage is out of room. New writing transactions should then be refused.
     pub fn is_disk_full(&self) -> bool {
         self.0.link.is_disk_full()
+    }
+
+    /// Since when appends, ticks or reads have been getting no answer, if any are waiting.
+    pub fn stalled_since(&self) -> Option<Instant> {
+        let Fans { ticks, reads, appends, .. } = &*self.0;
+        let commits = ticks.iter().map(|clock| &clock.fan).chain([appends]);
+        // A connection that reads is stalled only once it has missed a beat of the server too.
+        let reads = reads.iter().filter_map(Fan::stalled_since).map(|since| since + BEAT);
+        let since = commits.filter_map(Fan::stalled_since).chain(reads).min();
+        since.filter(|_| !self.is_disk_full())
     }
 
     /// Returns `count` timestamps, all higher than any issued before this call. The request is sent

@@ -1,0 +1,78 @@
+//! What a node's surroundings do to it: SIGHUP, and a log that nobody reads.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
+use std::sync::Arc;
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, crypto};
+
+use crate::harness::*;
+
+fn node(cluster: &Cluster) -> Command {
+    let Node { sql, http, .. } = &cluster.nodes[0];
+    baton(&format!(
+        "node --id 0 --storage {} --sql {sql} --peer 127.0.0.1:0 --http {http} --threads 1 \
+         --cache 16MiB --silence-ms 5000",
+        cluster.storage
+    ))
+}
+
+/// Whether the HTTP port shows this certificate.
+fn shows(address: &str, certificate: &rcgen::Certificate) -> bool {
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate.der().clone()).unwrap();
+    #[allow(deprecated, reason = "the node itself uses ring")]
+    let config = ClientConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()));
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = Arc::new(config.with_root_certificates(roots).with_no_client_auth());
+    let mut tls = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
+    tls.complete_io(&mut std::net::TcpStream::connect(address).unwrap()).is_ok()
+}
+
+#[test]
+fn sighup_reloads_the_certificate_and_a_bad_one_changes_nothing() {
+    let (mut cluster, dir) = (Cluster::plan(1), TempDir::new().unwrap());
+    let [chain, key, log] = ["chain", "key", "log"].map(|name| dir.path().join(name));
+    let issue = || {
+        let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+        fs::write(&chain, made.cert.pem()).unwrap();
+        fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+        made.cert
+    };
+    let (first, mut command) = (issue(), node(&cluster));
+    command.arg("--tls-cert").arg(&chain).arg("--tls-key").arg(&key);
+    cluster.start_storage();
+    let process = Process::start(command.stderr(File::create(&log).unwrap()));
+    cluster.await_health(0, 200);
+    let http = &cluster.nodes[0].http;
+    let reload = |says: &str| {
+        process.signal(Signal::HUP);
+        eventually(says, || fs::read_to_string(&log).unwrap().contains(says).then_some(()));
+    };
+
+    let second = issue();
+    assert!(shows(http, &first) && !shows(http, &second));
+    reload("reloaded the certificate");
+    assert!(shows(http, &second));
+    fs::write(&key, "half a key").unwrap();
+    reload("keeping the old certificate: the TLS key is not");
+    assert!(shows(http, &second));
+}
+
+#[test]
+fn a_node_serves_while_its_standard_error_is_full() {
+    let (mut full, _unread) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(&[0; 64]).is_ok() {}
+    full.set_nonblocking(false).unwrap();
+
+    let mut cluster = Cluster::plan(1);
+    cluster.start_storage();
+    let _process = Process::start(node(&cluster).stderr(std::os::fd::OwnedFd::from(full)));
+    cluster.await_health(0, 200);
+    assert_eq!(number(&mut cluster.connect(0), "SELECT 7::bigint"), 7);
+}
