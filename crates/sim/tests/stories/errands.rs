@@ -45,15 +45,29 @@ async fn pay_through_a_death(stage: &Stage, home_dies: bool) -> (AttemptId, bool
     let (mut session, home) = heat(stage).await;
     let (origin, third) = (session.node(), 3 - home - session.node());
     let answers = stage.machine(home).link_to(stage.machine(origin));
-    answers.hold();
-    let strike = async {
-        millis(20).await;
-        stage.machine(if home_dies { home } else { origin }).kill();
-        answers.reset_connections();
-        answers.heal();
-    };
-    let ((id, acknowledged), ()) = futures::join!(pay(&mut session), strike);
-    (id, acknowledged, third)
+    let blocks_sent = || stage.current(home).unwrap().1.statistics().blocks_sent;
+    // Now and then a payment fetches the leaf instead of going to it. The story is not about those.
+    for _ in 0..10 {
+        let sent_before = blocks_sent();
+        answers.hold();
+        let strike = async {
+            millis(20).await;
+            let is_errand = blocks_sent() == sent_before;
+            if is_errand {
+                stage.machine(if home_dies { home } else { origin }).kill();
+                answers.reset_connections();
+            }
+            answers.heal();
+            is_errand
+        };
+        if let ((id, acknowledged), true) = futures::join!(pay(&mut session), strike) {
+            return (id, acknowledged, third);
+        }
+        // A payment on the third node takes the leaf away from the origin again.
+        let mut other = sql::connect_for_pipelines(stage, third).await;
+        assert!(pay(&mut other).await.1);
+    }
+    panic!("no payment was sent as an errand");
 }
 
 #[test]
