@@ -113,7 +113,9 @@ impl Cursor {
         self.kept_bytes += size_of_row(row);
         self.kept.push_back(row.to_vec());
         self.read += 1;
-        if self.kept_bytes > MAX_KEPT_BYTES { Err(too_much_kept()) } else { Ok(true) }
+        // Any row that can be stored can be fetched.
+        let is_too_much = self.kept_bytes > MAX_KEPT_BYTES && self.kept.len() > 1;
+        if is_too_much { Err(too_much_kept()) } else { Ok(true) }
     }
 
     /// Moves to a row, or as near as there is one, and says whether that is a row.

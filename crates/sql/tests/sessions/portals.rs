@@ -46,3 +46,14 @@ fn a_portal_can_be_fetched_from_and_a_cursor_executed() {
         assert_eq!(session.ask("DECLARE p CURSOR FOR SELECT 1").await, "ERROR:  42P03");
     });
 }
+
+#[test]
+fn a_forward_cursor_passes_rows_larger_than_it_may_keep() {
+    with_session(async |session| {
+        let rows = "SELECT x, x FROM generate_series(1, 2) n, repeat(n::text, 40000000) x";
+        session.run(&format!("BEGIN; DECLARE c CURSOR FOR {rows}")).await;
+        assert_eq!(session.ask("MOVE ALL IN c").await, "MOVE 2");
+        session.run(&format!("DECLARE s SCROLL CURSOR FOR {rows}")).await;
+        assert_eq!(session.ask("MOVE ALL IN s").await, "ERROR:  54000");
+    });
+}
