@@ -8,7 +8,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_values::{Context, NO_TYPMOD, Oid, Type, Value, format_type, quote_ident, to_text};
+use baton_values::{
+    Context, NO_TYPMOD, NoSession, Oid, Type, Value, format_type, parse_text, quote_ident, to_text,
+};
 use serde::de::{self, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -27,7 +29,7 @@ pub struct Binding {
     pub own_table: Option<Source>,
     /// In the order of the text, and without overlaps.
     pub marks: Vec<Mark>,
-    /// The columns that a query names without their tables.
+    /// The columns that a query names other than through their own tables.
     pub bare_names: Vec<String>,
     /// The names that a query gives its own columns.
     pub results: Vec<String>,
@@ -167,7 +169,13 @@ impl StoredSql {
 
 /// A constant as PostgreSQL shows it. `is_cast` says that the text around it gives its type.
 fn spell_constant(context: &dyn Context, ty: Type, value: &Value, is_cast: bool) -> String {
-    let text = to_text(context, ty, value);
+    let mut text = to_text(context, ty, value);
+    // A session's zone may be further from UTC than a literal can say.
+    if ty.element().unwrap_or(ty) == Type::Timestamptz
+        && parse_text(context, ty, &text).ok().as_ref() != Some(value)
+    {
+        text = to_text(&NoSession, ty, value);
+    }
     let quoted = format!("'{}'", text.replace('\'', "''"));
     let is_unsigned = text.starts_with(|c: char| c.is_ascii_digit());
     match (ty, value) {

@@ -205,11 +205,12 @@ impl Binder<'_, '_> {
     }
 
     fn record_column(&mut self, parts: &[ast::Ident], output: &Output) -> Result<()> {
-        let in_schema = match parts {
-            [table @ .., _] if table.len() > 1 => self.item(&names(table))?.relation,
-            _ => None,
+        let relation = match parts {
+            [_] => None,
+            _ => self.item(&names(&parts[..parts.len() - 1]))?.relation,
         };
-        self.note_read(output, parts.len() == 1);
+        let in_schema = relation.filter(|_| parts.len() > 2);
+        self.note_read(output, relation.is_none());
         let recording = self.recorder().expect("it is recording");
         let bytes =
             |parts: &[ast::Ident]| parts[0].span.through(parts[parts.len() - 1].span).bytes();
@@ -283,9 +284,11 @@ impl Binder<'_, '_> {
         let list: Option<Vec<_>> = columns.iter().map(|it| self.reference_to(it)).collect();
         columns.iter().for_each(|column| self.note_read(column, false));
         let recording = self.recorder().expect("it is recording");
-        let takes_list = takes_list && recording.text[star.bytes()].ends_with('*');
-        let list = list.filter(|list| !list.is_empty() && takes_list);
-        recording.mark(star.bytes(), Meaning::Star(list.map(|list| list.join(", "))));
+        let list = list.filter(|list| !list.is_empty() && takes_list).map(|list| list.join(", "));
+        let is_keyword = recording.text[star.bytes()].eq_ignore_ascii_case("TABLE");
+        let spelled =
+            list.map(|list| if is_keyword { format!("SELECT {list} FROM") } else { list });
+        recording.mark(star.bytes(), Meaning::Star(spelled));
     }
 
     /// Records that the text means columns which it does not name, as a natural join does.
@@ -305,6 +308,10 @@ impl Binder<'_, '_> {
         for table in self.levels[level].items.iter().filter_map(|item| item.name.clone()) {
             let item = self.item(std::slice::from_ref(&table)).ok();
             if is_it(column_among(item, &column.name).ok().flatten()) {
+                // The alias of a join stands for the columns of several tables.
+                if item.is_some_and(|item| item.relation.is_none()) {
+                    self.note_bare_name(&column.name);
+                }
                 return Some(format!("{}.{spelled}", quote_ident(&table)));
             }
         }

@@ -19,4 +19,5 @@ mod query_limits;
 mod rechecks;
 mod roles;
 mod scripts;
+mod stored_queries;
 mod timeouts;

@@ -17,12 +17,12 @@ const QUIETLY: &str = "SET client_min_messages = warning;";
 
 /// A statement with the comments before it, and the data that follows a `COPY ... FROM STDIN`.
 #[derive(Default)]
-struct Step {
-    sql: String,
+pub struct Step {
+    pub sql: String,
     data: String,
 }
 
-fn steps(script: &str) -> Vec<Step> {
+pub fn steps(script: &str) -> Vec<Step> {
     let mut lines = script.lines().filter(|line| !line.starts_with(ANSWER));
     let (mut steps, mut step) = (Vec::new(), Step::default());
     while let Some(line) = lines.next() {
@@ -55,7 +55,7 @@ fn transcript(steps: &[Step], answers: &[Vec<String>]) -> String {
     text
 }
 
-async fn answer(session: &mut Connection, step: &Step) -> Vec<String> {
+pub async fn answer(session: &mut Connection, step: &Step) -> Vec<String> {
     let data = [Request::CopyData(bytes(&step.data)), Request::CopyDone];
     let data = data.into_iter().filter(|_| !step.data.is_empty());
     let (mut lines, mut has_rows) = (Vec::new(), false);
