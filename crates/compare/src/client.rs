@@ -6,7 +6,6 @@ use std::fmt;
 use anyhow::Context;
 use bytes::{Bytes, BytesMut};
 use futures::{SinkExt, TryStreamExt};
-use lazy_regex::regex;
 use tokio_postgres::config::Host;
 use tokio_postgres::types::{Format, FromSql, IsNull, ToSql, Type, to_sql_checked};
 use tokio_postgres::{Client, Config, NoTls, SimpleQueryMessage};
@@ -88,7 +87,7 @@ impl FromSql<'_> for Binary {
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Success {
     /// The parameters' types, then the columns' names and types.
-    description: Vec<String>,
+    pub description: Vec<String>,
     pub rows: Vec<Vec<Option<String>>>,
     /// How many rows were returned or changed.
     pub count: u64,
@@ -101,7 +100,7 @@ pub enum Answer {
 }
 
 /// The line and the column that an error's context names, without their text.
-fn place_in_file(context: &str) -> Option<&str> {
+pub fn place_in_file(context: &str) -> Option<&str> {
     context.lines().find(|line| line.starts_with("COPY"))?.split(':').next()
 }
 
@@ -203,9 +202,6 @@ impl Connection {
                         .rows
                         .push((0..row.len()).map(|at| row.get(at).map(Into::into)).collect());
                 }
-                SimpleQueryMessage::RowDescription(columns) => {
-                    success.description = columns.iter().map(|it| it.name().into()).collect();
-                }
                 SimpleQueryMessage::CommandComplete(count) => success.count = count,
                 _ => {}
             }
@@ -255,11 +251,9 @@ impl Connection {
         let outcome = match (&statement.parameters, &statement.input) {
             (Some(values), _) => self.extended(sql, values).await,
             (_, Some(input)) => self.copy_in(sql, input).await,
-            _ if regex!(r"(?is)^copy\b.*\bto\s+stdout\b").is_match(sql) => self.copy_out(sql).await,
+            _ if sql.starts_with("COPY (") => self.copy_out(sql).await,
             // Plans are each server's own.
-            _ if regex!("(?i)^explain").is_match(sql) => {
-                self.simple(sql).await.map(|_| Success::default())
-            }
+            _ if sql.starts_with("EXPLAIN") => self.simple(sql).await.map(|_| Success::default()),
             _ => self.simple(sql).await,
         };
         match outcome {

@@ -16,6 +16,7 @@ mod races;
 mod regress;
 mod schedule;
 mod suites;
+mod terminal;
 mod timing;
 
 use clap::Parser;

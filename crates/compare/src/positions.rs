@@ -8,9 +8,9 @@ use anyhow::ensure;
 use fastrand::Rng;
 use itertools::{Itertools, iproduct};
 
-use crate::client::{Answer, Connection, Servers};
+use crate::client::{Answer, Servers};
 use crate::differences::Differences;
-use crate::generate::Statement;
+use crate::terminal::Terminal;
 
 /// Five lists, each under a heading. In a position, `@` stands for the expression.
 const LISTS: &str = include_str!("positions.txt");
@@ -30,11 +30,9 @@ pub struct Options {
     show: usize,
 }
 
-async fn trial(server: &Connection, sql: &str) -> anyhow::Result<Answer> {
-    let input = sql.starts_with("COPY").then(|| "3\t3\tx\t{}\t1\n".into());
-    server.must("BEGIN").await?;
-    let answer = server.ask(&Statement { input, ..Statement::plain(sql.into()) }).await?;
-    server.must("ROLLBACK").await.map(|_| answer)
+async fn trial(server: &mut Terminal, sql: &str) -> anyhow::Result<Answer> {
+    let answer = server.ask(&format!("BEGIN; {sql}"), "3\t3\tx\t{}\t1\n").await?;
+    server.must("ROLLBACK").await.map(|()| answer.sorted())
 }
 
 pub async fn run(options: &Options) -> anyhow::Result<()> {
@@ -52,14 +50,19 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         parts.fold("@".to_owned(), |text, part| text.replace('@', part))
     });
 
-    let baton = Connection::open(&options.servers.baton, SCHEMA).await?;
-    let postgres = Connection::open(&options.servers.postgres, SCHEMA).await?;
-    for (server, sql) in iproduct!([&baton, &postgres], &tables) {
-        server.must(sql).await?;
-    }
+    let open = async |server| {
+        let mut server = Terminal::connect(server, &format!("-c search_path={SCHEMA}")).await?;
+        server
+            .must(&format!("DROP SCHEMA IF EXISTS {SCHEMA} CASCADE; CREATE SCHEMA {SCHEMA}"))
+            .await?;
+        server.must(&tables.join("; ")).await.map(|()| server)
+    };
+    let mut baton = open(&options.servers.baton).await?;
+    let mut postgres = open(&options.servers.postgres).await?;
     let (mut differences, mut sent, mut accepted) = (Differences::default(), 0, 0);
     for sql in all.chain(nested) {
-        let (actual, expected) = tokio::try_join!(trial(&baton, &sql), trial(&postgres, &sql))?;
+        let (actual, expected) =
+            tokio::try_join!(trial(&mut baton, &sql), trial(&mut postgres, &sql))?;
         let is_fair = match (actual.state(), expected.state()) {
             (state, _) if state.starts_with("XX") => false,
             // A table's OID is each server's own.
@@ -73,8 +76,9 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         }
         (sent, accepted) = (sent + 1, accepted + usize::from(actual.state() == "success"));
     }
-    baton.close(SCHEMA).await?;
-    postgres.close(SCHEMA).await?;
+    for server in [&mut baton, &mut postgres] {
+        server.must(&format!("DROP SCHEMA {SCHEMA} CASCADE")).await?;
+    }
     let differing = differences.print(options.show);
     println!("{sent} statements, of which {accepted} succeeded, and {differing} differed");
     ensure!(differing == 0, "the servers disagree");

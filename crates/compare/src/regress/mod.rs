@@ -12,11 +12,11 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use lazy_regex::regex;
-use tokio_postgres::Config;
 
-use crate::client::{Answer, Connection, Servers};
+use crate::client::{Answer, Servers};
 use crate::differences::Differences;
 use crate::generate::Statement;
+use crate::terminal::{Terminal, Transaction};
 
 /// The zone is the one that the suite is written for.
 const SETTINGS: &str = "-c timezone=America/Los_Angeles -c statement_timeout=60s";
@@ -40,73 +40,71 @@ pub struct Options {
 
 /// A session on each server.
 struct Pair {
-    baton: Connection,
-    postgres: Connection,
+    baton: Terminal,
+    postgres: Terminal,
 }
 
 impl Pair {
     async fn connect(servers: &Servers) -> anyhow::Result<Pair> {
-        let connect = async |server: &Config| {
-            Connection::join(server.clone().options(SETTINGS), "\"$user\", public").await
-        };
-        Ok(Pair {
-            baton: connect(&servers.baton).await?,
-            postgres: connect(&servers.postgres).await?,
-        })
+        let baton = Terminal::connect(&servers.baton, SETTINGS).await?;
+        Ok(Pair { baton, postgres: Terminal::connect(&servers.postgres, SETTINGS).await? })
     }
 
-    async fn both(&self, sql: &str) -> anyhow::Result<()> {
-        let statement = Statement::plain(sql.into());
-        self.baton.ask(&statement).await?;
-        self.postgres.ask(&statement).await.map(drop)
+    async fn both(&mut self, sql: &str) -> anyhow::Result<()> {
+        tokio::try_join!(self.baton.ask(sql, ""), self.postgres.ask(sql, "")).map(drop)
     }
 
-    /// PostgreSQL's answer and Baton's, unless Baton lacks something that the statement uses.
-    async fn ask(&self, statement: &Statement) -> anyhow::Result<Result<[Answer; 2], Answer>> {
-        let postgres = async |sql: &str| self.postgres.ask(&Statement::plain(sql.into())).await;
+    /// PostgreSQL's answer and Baton's, or Baton's refusal of something that it lacks.
+    async fn ask(&mut self, statement: &Statement) -> anyhow::Result<Result<[Answer; 2], Answer>> {
+        let (sql, input) = (&*statement.sql, statement.input.as_deref().unwrap_or_default());
         let steers_transaction = regex!(
-            r"(?i)^(begin|start|commit|end|rollback|abort|savepoint|release|prepare transaction|set transaction|set\s+(local\s+)?transaction_)"
+            r"(?i)^(begin|start|commit|end|rollback|abort|savepoint|release|(prepare|set|reset)\s+(local\s+)?transaction)"
         );
-        let is_guarded = !steers_transaction.is_match(&statement.sql);
-        let place = if is_guarded { Some(postgres("SAVEPOINT regress").await?) } else { None };
-        let in_transaction = matches!(place, Some(Answer::Success(_)));
-        if in_transaction {
-            self.baton.ask(&Statement::plain("SAVEPOINT regress".into())).await?;
+        let place = Some(self.postgres.transaction).filter(|_| !steers_transaction.is_match(sql));
+        if place == Some(Transaction::Open) {
+            self.both("SAVEPOINT regress").await?;
         }
-        let actual = self.baton.ask(statement).await?;
-        let undo = "ROLLBACK TO regress; RELEASE regress";
-        if actual.state() == "0A000" {
-            if in_transaction {
-                self.both(undo).await?;
-            } else if regex!(r"(?i)^prepare transaction").is_match(&statement.sql) {
-                self.both("ROLLBACK").await?;
-            }
-            return Ok(Err(actual));
-        }
-        let has_failed = matches!(actual, Answer::Error { .. });
-        let stands_alone = regex!(
-            r"(?is)^(vacuum|lock|declare|discard)|\bconcurrently\b|^reindex.*\b(schema|database|system)\b"
-        );
-        let is_trial = has_failed
-            && place.is_some_and(|place| place.state() == "25P01")
-            && !stands_alone.is_match(&statement.sql);
-        if is_trial {
-            postgres("BEGIN").await?;
-        }
-        let mut expected = self.postgres.ask(statement).await?;
-        if is_trial {
-            if let late @ Answer::Error { .. } = postgres("SET CONSTRAINTS ALL IMMEDIATE").await?
-                && matches!(expected, Answer::Success(_))
-            {
-                expected = late;
-            }
-            postgres("ROLLBACK").await?;
-        } else if in_transaction {
+        let actual = self.baton.ask(sql, input).await?;
+        let answers = match actual.state() {
+            "0A000" => Err(actual),
+            "success" => Ok([self.postgres.ask(sql, input).await?, actual]),
+            _ if place == Some(Transaction::None) => Ok([self.try_out(sql, input).await?, actual]),
+            _ => Ok([self.postgres.ask(sql, input).await?, actual]),
+        };
+        if place == Some(Transaction::Open) {
             // An error that both gave stays, as the script expects.
-            self.both(if expected.state() == actual.state() { "RELEASE regress" } else { undo })
-                .await?;
+            let stays = answers
+                .as_ref()
+                .is_ok_and(|[a, b]| (a.state() == "success") == (b.state() == "success"));
+            self.both(if stays {
+                "RELEASE regress"
+            } else {
+                "ROLLBACK TO regress; RELEASE regress"
+            })
+            .await?;
         }
-        Ok(Ok([expected, actual]))
+        if self.baton.transaction != self.postgres.transaction {
+            self.both("ROLLBACK").await?;
+        }
+        Ok(answers)
+    }
+
+    /// What PostgreSQL answers to a statement outside a transaction, which is then taken back.
+    async fn try_out(&mut self, sql: &str, input: &str) -> anyhow::Result<Answer> {
+        let minds_transaction =
+            regex!(r"(?is)^(vacuum|lock|declare|discard|reindex)|\bconcurrently\b|;.*;");
+        if minds_transaction.is_match(sql) {
+            return self.postgres.ask(sql, input).await;
+        }
+        self.postgres.must("BEGIN").await?;
+        let answer = self.postgres.ask(sql, input).await?;
+        let deferred = self.postgres.ask("SET CONSTRAINTS ALL IMMEDIATE", "").await?;
+        self.postgres.must("ROLLBACK").await?;
+        Ok(if answer.state() == "success" && deferred.state() != "success" {
+            deferred
+        } else {
+            answer
+        })
     }
 }
 
@@ -148,7 +146,6 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
                 .captures(&statement.sql)
                 .map(|it| format!("DROP {} {} CASCADE", &it[2], &it[3]));
             statement.sql = creation.replace(&statement.sql, "$1$2 $3").into();
-            statement.is_ordered = true;
             let subject = format!("{test} {line}: {}", statement.sql);
             let verdict = match pair.ask(&statement).await {
                 Err(error) => {

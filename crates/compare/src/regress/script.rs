@@ -95,7 +95,11 @@ pub fn statements(text: &str, folder: &Path) -> Vec<(usize, Statement)> {
         if sql.trim_start().is_empty() {
             start = text.len() - reader.rest.len();
         }
-        let ends = if reader.rest.starts_with('\\') {
+        let ends = if let Some(rest) = reader.rest.strip_prefix("\\;") {
+            reader.rest = rest;
+            sql.push(';');
+            false
+        } else if reader.rest.starts_with('\\') {
             reader.command()
         } else if let Some(value) = reader.variable() {
             sql += &value;
