@@ -60,7 +60,8 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let mut baton = open(&options.servers.baton).await?;
     let mut postgres = open(&options.servers.postgres).await?;
     let (mut differences, mut sent, mut accepted) = (Differences::default(), 0, 0);
-    for sql in all.chain(nested) {
+    // A star in a column's default crashes PostgreSQL 15.18.
+    for sql in all.chain(nested).filter(|sql| !(sql.contains(" DEFAULT ") && sql.contains("t.*"))) {
         let (actual, expected) =
             tokio::try_join!(trial(&mut baton, &sql), trial(&mut postgres, &sql))?;
         let is_fair = match (actual.state(), expected.state()) {
