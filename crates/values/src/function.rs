@@ -1,5 +1,6 @@
 //! Operators, functions and aggregates, once a name and argument types have picked an overload.
 
+use std::any::Any;
 use std::cmp::Ordering;
 
 use crate::registry::{AggregateBody, Call, Definition, REGISTRY, ScalarBody, SetBody};
@@ -217,8 +218,23 @@ impl Aggregate {
 }
 
 /// One group's state. It skips NULLs itself where the aggregate does.
-pub trait Accumulator {
+pub trait Accumulator: Any {
     fn update(&mut self, cx: &dyn Context, args: &[Value]) -> Result<()>;
     /// The result so far. More rows may follow, as in a window.
     fn finish(&self) -> Result<Value>;
+
+    /// Whether [`Accumulator::merge`] works. It doesn't where it would round differently.
+    fn can_merge(&self) -> bool {
+        false
+    }
+
+    /// Takes in the rows of another state of the same aggregate, as if they came next.
+    fn merge(&mut self, _later: &dyn Accumulator) -> Result<()> {
+        unreachable!("this aggregate can't merge")
+    }
+}
+
+/// The argument of [`Accumulator::merge`] in its own type.
+pub(crate) fn same_kind<A: Accumulator>(state: &dyn Accumulator) -> &A {
+    (state as &dyn Any).downcast_ref().expect("states of one aggregate have one type")
 }

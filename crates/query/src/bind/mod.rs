@@ -139,6 +139,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             subqueries: std::mem::take(&mut self.subqueries),
             joined: Vec::new(),
             slots: self.slots.len(),
+            sets: 0,
         };
         if !parameters.is_empty() {
             check_all_typed(&mut plan)?;

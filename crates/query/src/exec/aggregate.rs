@@ -10,7 +10,7 @@ use super::{Cx, Reservation};
 use crate::plan::{AggregateCall, Expr, Node, Slot};
 
 /// About what one aggregate's state takes in one group.
-const STATE_SIZE: usize = 96;
+pub(super) const STATE_SIZE: usize = 96;
 
 /// Whether its result holds all its inputs, in the order in which they came.
 fn collects(function: &Aggregate) -> bool {

@@ -116,6 +116,7 @@ impl<'a> Cx<'a> {
         let (mut last, mut term) = (Vec::<Row>::new(), 0);
         while term == 0 || !last.is_empty() {
             let mut found = Vec::new();
+            self.run.starts.update(|starts| starts + 1);
             {
                 let scope = LastRound { outer: self, id, rows: &last };
                 let cx = Cx { ctes: Some(&scope), ..self };

@@ -5,6 +5,7 @@
 //! the common expression costs no future. What must not be computed twice is remembered.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::ptr;
 
 use super::turn;
@@ -14,7 +15,7 @@ use baton_values::{
 use smallvec::SmallVec;
 
 use super::wait::Kept;
-use crate::plan::{Expr, Kind, Op, has_null};
+use crate::plan::{Expr, Kind, Op, has_null, make_set};
 
 pub(super) enum Stop {
     Failed(SqlError),
@@ -53,6 +54,7 @@ pub(super) struct Inputs<'v> {
     frame: &'v [Value],
     parameters: &'v [Value],
     results: &'v [Option<Kept>],
+    sets: &'v [OnceCell<Value>],
     subject: &'v Value,
     element: &'v Value,
 }
@@ -85,7 +87,13 @@ impl<'v> Inputs<'v> {
         parameters: &'v [Value],
         results: &'v [Option<Kept>],
     ) -> Self {
-        Self { context, frame, parameters, results, subject: &Value::Null, element: &Value::Null }
+        let (subject, element) = (&Value::Null, &Value::Null);
+        Self { context, frame, parameters, results, sets: &[], subject, element }
+    }
+
+    /// Keeps the value of each [`Op::FixedSet`] in `sets`.
+    pub fn keeping(self, sets: &'v [OnceCell<Value>]) -> Self {
+        Self { sets, ..self }
     }
 
     /// For an expression that is known not to wait.
@@ -261,7 +269,20 @@ impl<'v> Inputs<'v> {
             Op::InSet { rows } => {
                 let (value, set) =
                     (self.borrow(&args[0], progress)?, self.borrow(&args[1], progress)?);
-                is_in_set(&value, &set.as_array().items, *rows)
+                let Value::Array(set) = &*set else { return Ok(Value::Null) };
+                is_in_set(&value, &set.items, *rows)
+            }
+            Op::FixedSet(number)
+                if let Some(set) = self.sets.get(*number).and_then(OnceCell::get) =>
+            {
+                set.clone()
+            }
+            Op::FixedSet(number) => {
+                let set = match self.eval(&args[0], progress)? {
+                    Value::Array(array) => make_set(array.items.clone(), false),
+                    null => null,
+                };
+                self.sets.get(*number).map_or(set.clone(), |kept| kept.get_or_init(|| set).clone())
             }
             Op::Array => Value::array(self.each(args, progress)?).checked()?,
             Op::Row(shape) | Op::WholeRow(shape) => {

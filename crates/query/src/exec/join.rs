@@ -23,7 +23,7 @@ const FREE_LOOKUPS: usize = 500;
 /// About how many rows can be scanned and kept in the time of one look-up.
 const ROWS_PER_LOOKUP: usize = 16;
 /// With more bytes of rows than this to hash, an adaptive join stays a loop.
-const MAX_ADAPTIVE_SIZE: usize = 128 << 20;
+pub(super) const MAX_ADAPTIVE_SIZE: usize = 128 << 20;
 
 /// One input of a hash join.
 struct Side<'a> {

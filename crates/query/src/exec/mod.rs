@@ -6,6 +6,7 @@
 //! plain loop, and a portal is suspended by not polling it.
 
 mod aggregate;
+mod auto_index;
 mod combine;
 mod computed;
 mod cte;
@@ -16,6 +17,7 @@ mod insert;
 mod join;
 mod link;
 mod memory;
+mod moving;
 mod pending;
 mod prefetch;
 mod relay;
@@ -29,7 +31,7 @@ mod window;
 mod write;
 mod writer;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::time::Duration;
 
 use baton_catalog::OrSqlError;
@@ -76,13 +78,16 @@ pub(crate) struct Run<'a> {
     writes_in_with: bool,
     /// Whether it may update or delete.
     changes_old_rows: bool,
+    /// The value of each `Op::FixedSet`, once it has been computed.
+    sets: Vec<OnceCell<Value>>,
+    auto_indexes: auto_index::AutoIndexes,
     computed: computed::ComputedTables,
     relay: Relay,
     steps: Cell<u32>,
     /// When the clock was first read in this turn.
     turn_start: Cell<Option<baton_host::Instant>>,
     turns: Cell<usize>,
-    /// How many times a `With` has started.
+    /// How many times a `With` or a round of a recursive query has started.
     starts: Cell<i64>,
     measurements: Option<Measurements>,
 }
@@ -107,6 +112,8 @@ impl<'a> Run<'a> {
             references: pending::References::default(),
             writes_in_with: false,
             changes_old_rows: false,
+            sets: Vec::new(),
+            auto_indexes: auto_index::AutoIndexes::default(),
             computed: computed::ComputedTables::default(),
             relay: Relay::default(),
             steps: Cell::new(0),
@@ -131,6 +138,7 @@ impl<'a> Run<'a> {
             results: RefCell::new(plan.subqueries.iter().map(|_| None).collect()),
             writes_in_with: matches!(&plan.root.operator, Operator::With { ctes, .. } if ctes.iter().any(|cte| cte.writes)),
             changes_old_rows: !matches!(&plan.root.operator, Operator::Insert(insert) if insert.on_conflict.is_none()),
+            sets: vec![OnceCell::new(); plan.sets],
             ..Self::bare(env)
         }
     }
@@ -165,6 +173,9 @@ impl<'a> Cx<'a> {
                 }
                 _ => self.filter(&inputs[0], conditions).boxed_local(),
             },
+            Operator::AutoIndex(conditions) => {
+                self.auto_index(&inputs[0], conditions).boxed_local()
+            }
             Operator::Extend(values) => self.extend(&inputs[0], values, wanted).boxed_local(),
             Operator::Expand { calls, ordinality } => {
                 self.expand(&inputs[0], calls, *ordinality).boxed_local()

@@ -25,7 +25,9 @@ impl<'a> Cx<'a> {
     /// `row` takes the place of the statement's frame.
     fn with_inputs<T>(self, row: Option<&[Value]>, compute: impl FnOnce(&Inputs) -> T) -> T {
         let (frame, results) = (self.run.frame.borrow(), self.run.results.borrow());
-        compute(&Inputs::new(self.run.env, row.unwrap_or(&frame), &self.run.parameters, &results))
+        let inputs =
+            Inputs::new(self.run.env, row.unwrap_or(&frame), &self.run.parameters, &results);
+        compute(&inputs.keeping(&self.run.sets))
     }
 
     /// For an expression that is known not to wait.

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use baton_values::{Accumulator, Result, SortOrder, SqlError, Value, sql_error};
+use baton_values::{Result, SortOrder, SqlError, Value, sql_error};
 
 use super::memory::row_size;
+use super::moving::Moving;
 use super::sort::{Row, Sorter};
 use super::{Cx, Reservation};
 use crate::plan::{FrameEdge, FrameOffset, Node, Slot, Window, WindowCall, WindowFunction};
@@ -165,29 +166,15 @@ impl<'a> Cx<'a> {
         let start = self.edge(&call.start, partition, memory).await?;
         let end = self.edge(&call.end, partition, memory).await?;
         let mut results = Vec::<Value>::with_capacity(rows);
-        // An aggregate goes on from the last frame if this one only adds rows to it.
-        let mut running: Option<(Range<usize>, Box<dyn Accumulator>)> = None;
+        let mut moving = None;
         for row in 0..rows {
             let first = start.position(partition, row, false);
             let frame = first..end.position(partition, row, true).max(first);
             let value = match &call.function {
-                WindowFunction::Aggregate(_)
-                    if running.as_ref().is_some_and(|last| last.0 == frame) =>
-                {
-                    results.push(results[row - 1].clone());
-                    continue;
-                }
                 WindowFunction::Aggregate(function) => {
-                    let last = running
-                        .take()
-                        .filter(|(last, _)| last.start == first && last.end <= frame.end);
-                    let (done, mut accumulator) =
-                        last.unwrap_or_else(|| (first..first, function.start()));
-                    for at in (done.end..frame.end).filter(|at| passes[*at]) {
-                        accumulator.update(self.run.env, &args[at * width..][..width])?;
-                        self.step().await?;
-                    }
-                    running.insert((frame, accumulator)).1.finish()?
+                    let input = |at: usize| passes[at].then(|| &args[at * width..][..width]);
+                    let moving = moving.get_or_insert_with(|| Moving::new(function));
+                    moving.over(self, frame, input).await?
                 }
                 function => positional(function, partition, row, frame, |row| {
                     &args[row * width..][..width]

@@ -152,6 +152,10 @@ impl Printer<'_> {
             Operator::Virtual { relation, .. } => {
                 format!("Catalog Scan on {}", quote_ident(&relation.name))
             }
+            Operator::AutoIndex(conditions) => {
+                details.push(("Hash Cond", names.list(conditions, " AND ")));
+                "Automatic Index".to_owned()
+            }
             Operator::Values { .. } => "Values Scan".to_owned(),
             Operator::Expand { calls, .. } if node.inputs[0].is_single() => {
                 format!("Function Scan on {}", calls[0].1.function.name)

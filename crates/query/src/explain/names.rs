@@ -153,6 +153,7 @@ impl<'a> Names<'a> {
             Op::FieldOfEach(at) => format!("({})[:].f{}", arg(0), at + 1),
             Op::Subscript => format!("{}[{}]", arg(0), arg(1)),
             Op::Slice { .. } => call("SLICE"),
+            Op::FixedSet(_) => self.expr(&args[0]),
             Op::Row(_) | Op::WholeRow(_) => call("ROW"),
             Op::Case => call("CASE"),
             Op::Coalesce => call("COALESCE"),

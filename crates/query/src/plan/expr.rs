@@ -75,6 +75,8 @@ pub enum Op {
     InSet {
         rows: bool,
     },
+    /// The set of an array that is the same throughout a run, and so is made once. Each has a number.
+    FixedSet(usize),
     Array,
     /// A row constructor, which is compared field by field.
     Row(Shape),

@@ -26,6 +26,8 @@ pub struct Plan {
     /// The subqueries that the planner has made joins of. Only a re-check still runs them.
     pub joined: Vec<SubqueryId>,
     pub slots: usize,
+    /// How many [`Op::FixedSet`]s there are.
+    pub sets: usize,
 }
 
 impl Plan {

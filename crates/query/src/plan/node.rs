@@ -26,6 +26,9 @@ pub enum Operator {
         rows: Vec<Vec<Expr>>,
     },
     Filter(Vec<Expr>),
+    /// A filter of equalities, each between a value of the input's row and one from outside, in that
+    /// order. The input gives the same rows each time, so it is hashed if it runs often.
+    AutoIndex(Vec<Expr>),
     /// Computes more slots for each row, in order.
     Extend(Vec<(Slot, Expr)>),
     /// Repeats each row for the values of set-returning functions, which advance together.
@@ -227,6 +230,7 @@ impl Operator {
                 change.rules.row.all().for_each(visit);
             }
             Operator::Filter(_)
+            | Operator::AutoIndex(_)
             | Operator::Join(_)
             | Operator::Sort(_)
             | Operator::Distinct { .. }
@@ -245,7 +249,9 @@ impl Operator {
             Operator::Values { rows, .. } | Operator::Combine(Combine { sources: rows, .. }) => {
                 rows.iter_mut().flatten().for_each(visit);
             }
-            Operator::Filter(exprs) | Operator::Distinct { keys: exprs, .. } => {
+            Operator::Filter(exprs)
+            | Operator::AutoIndex(exprs)
+            | Operator::Distinct { keys: exprs, .. } => {
                 exprs.iter_mut().for_each(visit);
             }
             Operator::Extend(values) => values.iter_mut().for_each(|(_, expr)| visit(expr)),

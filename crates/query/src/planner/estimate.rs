@@ -4,6 +4,8 @@ use super::{Goal, path, push};
 use crate::plan::*;
 
 pub(super) const TABLE_ROWS: f64 = 100_000.0;
+/// The share of rows that each end of a range lets through.
+pub(super) const OPEN_RANGE_SHARE: f64 = 0.1;
 /// A catalog table, a function's rows or a CTE's.
 const OTHER_ROWS: f64 = 100.0;
 /// What sorting costs for each row.

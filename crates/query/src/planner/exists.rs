@@ -1,4 +1,6 @@
-//! Turns a correlated EXISTS on a scan into a join, where running it for each row would be slow.
+//! Turns a correlated EXISTS or IN on a scan into a join, where running it for each row would be slow.
+
+use baton_values::Comparison;
 
 use super::estimate::{Estimate, estimate};
 use super::join::{Input, Method, equated_side};
@@ -18,19 +20,29 @@ struct Exists {
 
 impl Planner<'_> {
     fn exists(&self, outer: &Node, condition: &Expr) -> Option<Exists> {
-        let (kind, exists) = match &condition.kind {
-            Kind::Apply(Op::Not, negated) => (JoinKind::Anti, &negated[0]),
-            _ => (JoinKind::Semi, condition),
+        let (kind, subquery, member) = match &condition.kind {
+            Kind::Apply(Op::Not, negated) => (JoinKind::Anti, &negated[0], None),
+            Kind::Apply(Op::InSet { rows: false }, args) => {
+                (JoinKind::Semi, &args[1], Some(&args[0]))
+            }
+            _ => (JoinKind::Semi, condition, None),
         };
-        let Kind::Subquery(used) = &exists.kind else { return None };
-        let Subquery { kind: SubqueryKind::Exists, node, .. } = &self.subqueries[used.id.0] else {
-            return None;
-        };
+        let Kind::Subquery(used) = &subquery.kind else { return None };
+        let Subquery { kind: form, node, output } = &self.subqueries[used.id.0];
         let Operator::Filter(conditions) = &node.operator else { return None };
-        let (links, own): (Vec<_>, _) = conditions.iter().cloned().partition(|c| outer.feeds(c));
+        // As a condition, `x IN (SELECT y ...)` is `EXISTS (SELECT ... AND x = y)`.
+        let membership = match (form, member) {
+            (SubqueryKind::Exists, _) => None,
+            (SubqueryKind::Set { .. }, Some(member)) if outer.feeds(subquery) => {
+                Some(Expr::test(Op::Compare(Comparison::Eq), [member.clone(), output.clone()]))
+            }
+            _ => return None,
+        };
+        let (links, own): (Vec<_>, _) =
+            conditions.iter().cloned().chain(membership).partition(|c| outer.feeds(c));
         let inner = Input::new(node.inputs[0].clone(), own);
         let has_key = links.iter().any(|link| equated_side(link, outer, &inner.node).is_some());
-        (has_key && !used.volatile && !inner.depends_on(outer)).then_some(Exists {
+        (has_key && !condition.is_volatile() && !inner.depends_on(outer)).then_some(Exists {
             id: used.id,
             kind,
             inner,

@@ -55,6 +55,22 @@ fn fold_call(context: &dyn Context, expr: &mut Expr) -> Result<Option<Expr>> {
     Ok(Some(Expr::constant(eval_immutable(context, expr, &[])?, ty)))
 }
 
+/// Makes `= ANY` search a sorted set, where its array is no constant but is the same for every row.
+/// `sets` counts those sets.
+pub(super) fn fix_sets(expr: &mut Expr, sets: &mut usize) {
+    expr.args_mut().iter_mut().for_each(|arg| fix_sets(arg, sets));
+    let Kind::Apply(op @ Op::Quantified { all: false }, args) = &mut expr.kind else { return };
+    let varies = args[1].reads(|_| true)
+        || args[1].is_volatile()
+        || args[1].any(&mut |part| matches!(part.kind, Kind::Subject | Kind::Element));
+    if args[2].is_element_equality() && !varies {
+        args.truncate(2);
+        let ty = args[1].ty;
+        args[1] = Expr::apply(Op::FixedSet(*sets), vec![args[1].take()], ty);
+        (*op, *sets) = (Op::InSet { rows: false }, *sets + 1);
+    }
+}
+
 /// One term that is `decisive` gives the whole that value.
 fn fold_junction(
     context: &dyn Context,

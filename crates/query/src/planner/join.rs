@@ -4,7 +4,7 @@
 
 use baton_values::Comparison;
 
-use super::estimate::{Estimate, estimate};
+use super::estimate::{Estimate, OPEN_RANGE_SHARE, TABLE_ROWS, estimate};
 use super::term::rejects_null;
 use super::{Goal, Planned, Planner, filter};
 use crate::plan::*;
@@ -13,6 +13,8 @@ use crate::plan::*;
 const MAX_TRIED: usize = 10;
 /// With fewer outer rows, a loop of look-ups is not made adaptive.
 const MIN_ADAPTIVE_ROWS: f64 = 500.0;
+/// With no more outer rows, even a costly look-up for each is no worse than a hash.
+const FEW_ROWS: f64 = 10.0;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Method {
@@ -63,7 +65,10 @@ impl Input {
         let has_key = links
             .iter()
             .any(|link| matches!(link.kind, Kind::Apply(Op::Compare(Comparison::Eq), _)));
-        if is_lateral || is_cheap && !self.is_volatile {
+        // A range with one end may hold most of the table, for each outer row.
+        let is_wide =
+            has_key && outer.rows > FEW_ROWS && probe.cost >= TABLE_ROWS * OPEN_RANGE_SHARE;
+        if is_lateral || is_cheap && !is_wide && !self.is_volatile {
             let is_adaptive = outer.rows >= MIN_ADAPTIVE_ROWS
                 && matches!(self.node.operator, Operator::Scan(_))
                 && !self.conditions.iter().chain(links).any(Expr::may_wait);
@@ -96,7 +101,12 @@ impl InnerJoin {
             let read: Vec<_> = (0..nodes.len()).filter(|at| nodes[*at].feeds(&condition)).collect();
             match read[..] {
                 [only] => own[only].push(condition),
-                _ => links.push((condition, read)),
+                _ => {
+                    for &at in &read {
+                        own[at].extend(restriction(&condition, at, &nodes));
+                    }
+                    links.push((condition, read));
+                }
             }
         }
         let inputs: Vec<_> =
@@ -148,6 +158,29 @@ impl InnerJoin {
                 Some(step) => steps.push(step),
                 None => return steps,
             }
+        }
+    }
+}
+
+/// What `(a1 AND b1) OR (a2 AND b2)` asks of input `at` alone: `a1 OR a2`.
+fn restriction(condition: &Expr, at: usize, nodes: &[Node]) -> Option<Expr> {
+    match &condition.kind {
+        Kind::Apply(Op::Or, alternatives) => {
+            let each = alternatives.iter().map(|it| restriction(it, at, nodes));
+            Some(Expr::test(Op::Or, each.collect::<Option<Vec<_>>>()?))
+        }
+        Kind::Apply(Op::And, parts) => {
+            let own = parts.iter().filter_map(|it| restriction(it, at, nodes));
+            own.reduce(|earlier, part| {
+                let mut all = earlier.into_conditions();
+                all.push(part);
+                Expr::test(Op::And, all)
+            })
+        }
+        _ => {
+            let is_own =
+                (0..nodes.len()).all(|other| nodes[other].feeds(condition) == (other == at));
+            (is_own && !condition.may_wait() && !condition.is_volatile()).then(|| condition.clone())
         }
     }
 }

@@ -8,6 +8,7 @@
 //! conditions down to the scans, and picks their indexes (`path`) and the joins (`join`).
 
 mod batch;
+mod correlated;
 mod estimate;
 mod exists;
 mod fold;
@@ -59,6 +60,9 @@ pub(crate) fn plan(context: &dyn Context, plan: &mut Plan) -> Result<()> {
         rest[0].node =
             Planner { subqueries: inner, joined: &mut plan.joined }.plan_whole(rest[0].node.take());
     }
+    let mut sets = 0;
+    plan.each_expr(&mut |expr| fold::fix_sets(expr, &mut sets));
+    plan.sets = sets;
     if let Operator::Change(change) = &mut plan.root.operator {
         let assigned = change.assignments.iter().flatten().map(|(_, value)| value);
         change.by_key = plan.subqueries.is_empty()
@@ -137,7 +141,7 @@ fn filter(node: Node, mut conditions: Vec<Expr>) -> Node {
     let gates: Vec<_> = conditions.extract_if(.., |c| !node.feeds(c) && !c.is_volatile()).collect();
     // As in PostgreSQL, subqueries come after the conditions that may spare them.
     conditions.sort_by_key(Expr::may_wait);
-    let node = node.filter(conditions);
+    let node = correlated::filter(node, conditions);
     match gates.is_empty() {
         true => node,
         false => Node::single().filter(gates).join(JoinKind::Inner, node, Vec::new()),

@@ -3,7 +3,7 @@
 use baton_catalog::{Index, IndexPart, IndexState};
 use baton_values::SortOrder;
 
-use super::estimate::{Estimate, TABLE_ROWS};
+use super::estimate::{Estimate, OPEN_RANGE_SHARE, TABLE_ROWS};
 use super::term::{Term, term};
 use super::{Goal, Planned, Planner, filter, implies};
 use crate::plan::*;
@@ -16,20 +16,42 @@ pub(super) struct Choice {
     path: Option<IndexPath>,
     /// The positions of the conditions that the path makes sure of.
     served: Vec<usize>,
+    /// It names its rows by a whole unique key.
+    is_exact: bool,
     pub estimate: Estimate,
+}
+
+impl Choice {
+    fn beats(&self, other: &Choice, goal: &Goal) -> bool {
+        match (self.narrows(other), other.narrows(self)) {
+            (true, _) => true,
+            (_, true) => false,
+            _ => self.estimate.total(goal) < other.estimate.total(goal),
+        }
+    }
+
+    /// Whether it reads only some of the rows that `other` does, and in as good an order. It then
+    /// costs a few times as much at worst, and `other` may cost any number of times as much.
+    fn narrows(&self, other: &Choice) -> bool {
+        !other.served.is_empty()
+            && !other.is_exact
+            && self.served.len() > other.served.len()
+            && other.served.iter().all(|condition| self.served.contains(condition))
+            && self.estimate.is_ordered >= other.estimate.is_ordered
+    }
 }
 
 /// The best way to read the rows that pass `conditions`.
 pub(super) fn choose(scan: &Scan, conditions: &[Expr], goal: &Goal) -> Choice {
     let whole = Estimate::new(TABLE_ROWS, TABLE_ROWS).filtered(conditions.len());
-    let mut best = Choice { path: None, served: Vec::new(), estimate: whole };
+    let mut best = Choice { path: None, served: Vec::new(), is_exact: false, estimate: whole };
     for (at, index) in scan.row.table.indexes.iter().enumerate() {
         let computed = scan.computed_indexes.iter().find(|exprs| exprs.index == at);
         let predicate = computed.map_or(&[][..], |exprs| &exprs.predicate);
         if index.state == IndexState::Ready
             && predicate.iter().all(|term| implies(conditions, term))
             && let Some(choice) = (Candidate { scan, at, index, computed }).fit(conditions, goal)
-            && choice.estimate.total(goal) < best.estimate.total(goal)
+            && choice.beats(&best, goal)
         {
             best = choice;
         }
@@ -63,7 +85,7 @@ impl Planner<'_> {
         goal: &Goal,
     ) -> Planned {
         let Operator::Scan(scan) = &node.operator else { unreachable!("called on a scan") };
-        let Choice { mut path, served, estimate } = choose(scan, &conditions, goal);
+        let Choice { mut path, served, estimate, .. } = choose(scan, &conditions, goal);
         let either = alternatives(scan, &conditions);
         let either = either.filter(|(_, either)| either.total(goal) < estimate.total(goal));
         let cost = either.map_or(estimate, |(_, either)| either).total(goal);
@@ -193,22 +215,26 @@ impl Candidate<'_> {
         let estimate =
             Estimate { rows, cost: (rows + 1.0) * row_cost, is_ordered: direction.is_some() };
         let estimate = estimate.filtered(conditions.len().saturating_sub(served.len()));
-        Some(Choice { path: Some(path), served, estimate })
+        Some(Choice { is_exact: self.is_exact(&path), path: Some(path), served, estimate })
     }
 
     fn rows(&self, path: &IndexPath) -> f64 {
         let lists = path.equal.iter().filter(|part| matches!(part, KeyMatch::AnyOf(_))).count();
         let lists = 2f64.powi(lists as i32);
-        if self.is_unique(path) && path.equal.len() == self.index.parts.len() {
+        if self.is_exact(path) {
             return lists;
         }
         let equal = match path.equal.len() as i32 {
             0 => 1.0,
             parts => 0.001 * 0.3f64.powi(parts - 1),
         };
-        let side = |limits: &[KeyLimit]| if limits.is_empty() { 1.0 } else { 0.1 };
+        let side = |limits: &[KeyLimit]| if limits.is_empty() { 1.0 } else { OPEN_RANGE_SHARE };
         let partial = if self.index.predicate.is_some() { 0.1 } else { 1.0 };
         2.0 + TABLE_ROWS * equal * lists * side(&path.lower) * side(&path.upper) * partial
+    }
+
+    fn is_exact(&self, path: &IndexPath) -> bool {
+        self.is_unique(path) && path.equal.len() == self.index.parts.len()
     }
 
     /// Whether no two entries on the path have the same values, unless a later part is NULL.

@@ -13,7 +13,9 @@ const SCHEMA: &str = "
     CREATE INDEX waiting ON account (owner) WHERE state = 0;
     CREATE TABLE ledger (id bigint PRIMARY KEY, payer int, payee int, amount int, at timestamptz);
     CREATE INDEX by_payer ON ledger (payer, at);
-    CREATE INDEX by_payee ON ledger (payee)";
+    CREATE INDEX by_payee ON ledger (payee);
+    CREATE TABLE entry (tenant int, book int, id int, ref int, PRIMARY KEY (tenant, book, id));
+    CREATE INDEX by_ref ON entry (tenant, book, ref)";
 
 /// Each case is a statement and its operators, from the top down.
 fn check(cases: &'static [(&str, &str)]) {
@@ -114,6 +116,41 @@ fn joins_start_from_the_fewest_rows() {
             "Nested Loop, Unique, by_payee, account_pkey",
         ),
     ]);
+}
+
+#[test]
+fn an_index_that_serves_more_conditions_beats_a_prefix_of_the_primary_key() {
+    check(&[
+        ("SELECT * FROM entry WHERE tenant = 1 AND book = 1 AND ref = 1", "by_ref"),
+        ("SELECT * FROM entry WHERE tenant = 1 AND book = 1 AND ref > 1", "by_ref"),
+        ("SELECT * FROM entry WHERE tenant = 1 AND book = 1 AND id = 1 AND ref = 1", "entry_pkey"),
+    ]);
+}
+
+#[test]
+fn an_equality_without_an_index_is_hashed() {
+    check(&[
+        (
+            "SELECT EXISTS (SELECT FROM ledger WHERE amount = a.id) FROM account a",
+            "Seq Scan on account a, SubPlan 1, Automatic Index, Seq Scan on ledger",
+        ),
+        (
+            "SELECT FROM account a WHERE state IN (SELECT id % 2 FROM ledger WHERE amount = a.id)",
+            "Hash Semi Join, Seq Scan on account a, Seq Scan on ledger",
+        ),
+        (
+            "SELECT FROM ledger a, ledger b WHERE a.amount = b.amount AND a.id > b.id",
+            "Hash Join, Seq Scan on ledger a, Seq Scan on ledger b",
+        ),
+    ]);
+}
+
+#[test]
+fn alternatives_across_a_join_narrow_its_inputs() {
+    check(&[(
+        "SELECT FROM account a, ledger WHERE a.id = 1 OR a.id = 2 AND amount = 4",
+        "Nested Loop, Seq Scan on ledger, account_pkey",
+    )]);
 }
 
 #[test]

@@ -146,6 +146,7 @@ scripts!(
     query_grouping,
     query_index_scans,
     query_joins,
+    query_repeated,
     query_subqueries,
     query_windows,
     query_writes,

@@ -2,6 +2,7 @@
 
 use super::arithmetic::{FLOATS, INTEGERS, add_floats};
 use crate::Type::*;
+use crate::function::same_kind;
 use crate::limits::{check_items, check_size};
 use crate::number::fit_integer;
 use crate::registry::Registry;
@@ -18,6 +19,16 @@ impl Accumulator for Count {
     fn finish(&self) -> Result<Value> {
         Ok(self.0.into())
     }
+
+    fn can_merge(&self) -> bool {
+        true
+    }
+
+    fn merge(&mut self, later: &dyn Accumulator) -> Result<()> {
+        let later: &Self = same_kind(later);
+        self.0 += later.0;
+        Ok(())
+    }
 }
 
 /// Starts from the first input that is not NULL, and folds the others into it.
@@ -25,27 +36,54 @@ struct Fold<F> {
     state: Value,
     count: i64,
     step: F,
+    /// Whether the steps give the same result however they are grouped.
+    is_exact: bool,
     finish: fn(&Value, i64) -> Result<Value>,
 }
 
-impl<F: Fn(&mut Value, &Value) -> Result<()>> Accumulator for Fold<F> {
-    fn update(&mut self, _: &dyn Context, args: &[Value]) -> Result<()> {
-        match &args[0] {
-            Value::Null => return Ok(()),
+impl<F: Fn(&mut Value, &Value) -> Result<()>> Fold<F> {
+    #[inline]
+    fn take(&mut self, value: &Value) -> Result<()> {
+        match value {
+            Value::Null => {}
             first if self.count == 0 => self.state = first.clone(),
             next => (self.step)(&mut self.state, next)?,
         }
-        self.count += 1;
+        Ok(())
+    }
+}
+
+impl<F: Fn(&mut Value, &Value) -> Result<()> + 'static> Accumulator for Fold<F> {
+    fn update(&mut self, _: &dyn Context, args: &[Value]) -> Result<()> {
+        self.take(&args[0])?;
+        self.count += i64::from(!args[0].is_null());
         Ok(())
     }
 
     fn finish(&self) -> Result<Value> {
         if self.count == 0 { Ok(Value::Null) } else { (self.finish)(&self.state, self.count) }
     }
+
+    fn can_merge(&self) -> bool {
+        self.is_exact
+    }
+
+    fn merge(&mut self, later: &dyn Accumulator) -> Result<()> {
+        let later: &Self = same_kind(later);
+        self.take(&later.state)?;
+        self.count += later.count;
+        Ok(())
+    }
 }
 
 fn fold<F: Fn(&mut Value, &Value) -> Result<()>>(step: F) -> Fold<F> {
-    Fold { state: Value::Null, count: 0, step, finish: |state, _| Ok(state.clone()) }
+    Fold {
+        state: Value::Null,
+        count: 0,
+        step,
+        is_exact: true,
+        finish: |state, _| Ok(state.clone()),
+    }
 }
 
 fn combine<T: Into<Value>>(
@@ -71,6 +109,16 @@ impl Accumulator for IntegerSum {
 
     fn finish(&self) -> Result<Value> {
         if self.count == 0 { Ok(Value::Null) } else { (self.finish)(self.sum, self.count) }
+    }
+
+    fn can_merge(&self) -> bool {
+        true
+    }
+
+    fn merge(&mut self, later: &dyn Accumulator) -> Result<()> {
+        let later: &Self = same_kind(later);
+        (self.sum, self.count) = (self.sum + later.sum, self.count + later.count);
+        Ok(())
     }
 }
 
@@ -144,8 +192,9 @@ fn sums(r: &mut Registry) {
         });
     }
     for ty in FLOATS {
-        r.add_aggregate("sum", &[ty], ty, move |_| {
-            combine(move |a, b| add_floats(a.as_float(), b.as_float(), ty))
+        r.add_aggregate("sum", &[ty], ty, move |_| Fold {
+            is_exact: false,
+            ..combine(move |a, b| add_floats(a.as_float(), b.as_float(), ty))
         });
     }
     let numeric_sum = || {

@@ -1,6 +1,7 @@
 //! Means of floats, variances, and the aggregates over pairs of numbers.
 
 use super::arithmetic::{FLOATS, INTEGERS, add_floats};
+use crate::function::same_kind;
 use crate::number::fit_float;
 use crate::numeric::SquareSums;
 use crate::registry::Registry;
@@ -42,6 +43,16 @@ impl Accumulator for ExactSpread {
         };
         Ok(if self.spread.root { variance.sqrt_to(scale)? } else { variance }.into())
     }
+
+    fn can_merge(&self) -> bool {
+        true
+    }
+
+    fn merge(&mut self, later: &dyn Accumulator) -> Result<()> {
+        let later: &Self = same_kind(later);
+        self.sums.merge(&later.sums);
+        Ok(())
+    }
 }
 
 /// Sums, and sums of products of deviations, kept by Youngs and Cramer's method. With one
@@ -58,7 +69,7 @@ struct Moments {
 
 struct FloatStatistic<F>(Moments, F);
 
-impl<F: Fn(Moments) -> Option<f64>> Accumulator for FloatStatistic<F> {
+impl<F: Fn(Moments) -> Option<f64> + 'static> Accumulator for FloatStatistic<F> {
     fn update(&mut self, _: &dyn Context, args: &[Value]) -> Result<()> {
         let (&Value::Float(y), Some(&Value::Float(x))) = (&args[0], args.last()) else {
             return Ok(());

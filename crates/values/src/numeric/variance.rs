@@ -6,7 +6,7 @@ use num_traits::Zero;
 use super::{Numeric, Rounding, divide, ten_to};
 use crate::Result;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct SquareSums {
     count: i64,
     has_special: bool,
@@ -23,12 +23,7 @@ impl SquareSums {
             self.has_special = true;
             return;
         }
-        if number.scale() > self.scale {
-            let factor = ten_to(number.scale() - self.scale);
-            self.squares *= &factor * &factor;
-            self.sum *= factor;
-            self.scale = number.scale();
-        }
+        self.widen(number.scale());
         match number.as_small() {
             Some((small, scale)) if i32::from(scale) == self.scale => {
                 self.sum += small;
@@ -40,6 +35,25 @@ impl SquareSums {
                 self.sum += big;
             }
         }
+    }
+
+    fn widen(&mut self, scale: i32) {
+        if scale > self.scale {
+            let factor = ten_to(scale - self.scale);
+            self.squares *= &factor * &factor;
+            self.sum *= factor;
+            self.scale = scale;
+        }
+    }
+
+    pub fn merge(&mut self, other: &SquareSums) {
+        let mut other = other.clone();
+        other.widen(self.scale);
+        self.widen(other.scale);
+        self.count += other.count;
+        self.has_special |= other.has_special;
+        self.sum += other.sum;
+        self.squares += other.squares;
     }
 
     /// The variance and the scale of its root, unless there are too few numbers.

@@ -1,0 +1,54 @@
+CREATE TABLE a AS SELECT g AS id, nullif(g % 10, 3) AS k, g % 7 AS h, (g % 13) / 4.0 AS n FROM generate_series(1, 300) g;
+-- => SELECT 300
+CREATE TABLE b AS SELECT * FROM a WHERE id % 3 > 0;
+-- => SELECT 200
+
+-- Correlated subqueries without an index, which are hashed once they have run a few times.
+SELECT count(x), sum(x) FROM a LEFT JOIN LATERAL (SELECT a.k + b.k AS x, b.id FROM b) s ON s.id = a.id;
+-- => 180|1680
+SELECT count(*) FROM a WHERE h = 0 OR EXISTS (SELECT FROM b WHERE b.id = a.id + 1 AND b.h < a.k AND b.n > 1);
+-- => 98
+SELECT sum((SELECT max(b.id) FROM b WHERE b.k = a.k AND a.h = b.h)) FROM a;
+-- => 65560
+SELECT sum((SELECT b.id FROM b WHERE b.k = a.k LIMIT 1)) FROM a;
+-- => 2160
+SELECT count(*) FROM a WHERE h IN (SELECT h FROM b WHERE b.k = a.k AND b.id < 40);
+-- => 109
+SELECT count(*) FROM a WHERE h NOT IN (SELECT k FROM b WHERE b.h = a.k AND b.id < 40);
+-- => 197
+SELECT sum((WITH c AS MATERIALIZED (SELECT * FROM b WHERE b.h = o.h)
+            SELECT sum((SELECT count(*) FROM c WHERE c.k = a.k)) FROM a)) FROM a o WHERE id < 5;
+-- => 3090
+WITH RECURSIVE r (v, depth) AS (
+  SELECT id, 0 FROM b
+  UNION SELECT s.* FROM a, LATERAL (SELECT v / 2 + a.h, depth + 1 FROM r WHERE r.v = a.id AND depth < 4) s)
+SELECT count(*), sum(v) FROM r;
+-- => 487|45455
+SELECT count(*) FROM a JOIN b ON a.id < 20 AND b.k > 2 OR a.id = 30 AND b.h = 4;
+-- => 2309
+
+-- An array that is the same for every row.
+PREPARE p (int[]) AS SELECT count(*) FILTER (WHERE k = ANY ($1)), count(*) FILTER (WHERE k <> ALL ($1)) FROM a;
+EXECUTE p ('{9,1,1}');
+-- => 60|210
+EXECUTE p ('{9,NULL}');
+-- => 30|0
+EXECUTE p ('{}');
+-- => 0|300
+EXECUTE p (NULL);
+-- => 0|0
+
+-- Frames that move.
+SELECT md5(string_agg(w::text, '' ORDER BY id)) FROM (
+  SELECT id, count(k) OVER w, sum(k) OVER w, avg(n) OVER w, min(n) OVER w, max(id % 50) OVER w, stddev(n) OVER w,
+         bool_and(k > 0) OVER w, sum(h) FILTER (WHERE k > 5) OVER w, sum(n::float8 / 3) OVER w, array_agg(k) OVER w
+  FROM a WINDOW w AS (ORDER BY id ROWS BETWEEN 20 PRECEDING AND 3 FOLLOWING)) w;
+-- => 4e125ad4f91ff01ca04f7098b352a160
+SELECT md5(string_agg(w::text, '' ORDER BY id)) FROM (
+  SELECT id, sum(id) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING),
+         sum(id) OVER (ORDER BY id ROWS BETWEEN 30 FOLLOWING AND 60 FOLLOWING),
+         sum(id) OVER (ORDER BY id ROWS BETWEEN 3 PRECEDING AND 5 PRECEDING),
+         min(id) OVER (ORDER BY k GROUPS BETWEEN 2 PRECEDING AND 1 PRECEDING),
+         count(*) OVER (ORDER BY id * id % 401 RANGE BETWEEN 15 PRECEDING AND 2 PRECEDING)
+  FROM a) w;
+-- => 10561041cf543426ef3452182179edf6
