@@ -126,6 +126,10 @@ impl Answer {
         }
     }
 
+    pub fn is_success(&self) -> bool {
+        matches!(self, Answer::Success(_))
+    }
+
     pub fn sorted(&self) -> Answer {
         let mut answer = self.clone();
         if let Answer::Success(success) = &mut answer {

@@ -59,7 +59,7 @@ impl Terminal {
     /// Runs SQL that has no reason to fail.
     pub async fn must(&mut self, sql: &str) -> anyhow::Result<()> {
         let answer = self.ask(sql, "").await?;
-        ensure!(matches!(answer, Answer::Success(_)), "{answer} from: {sql}");
+        ensure!(answer.is_success(), "{answer} from: {sql}");
         Ok(())
     }
 

@@ -1,8 +1,8 @@
 //! Runs PostgreSQL's regression SQL, which is not part of this repository, on both servers.
 //!
 //! The two databases are kept alike, so that one difference doesn't cause others. A statement that
-//! Baton refuses with `0A000` never reaches PostgreSQL, and one that fails only in Baton is taken
-//! back there. Temporary tables, which Baton lacks, become ordinary ones until the end of their file.
+//! Baton refuses with `0A000` never reaches PostgreSQL, and a change that fails on one server alone
+//! is taken back on the other. Temporary tables, which Baton lacks, become ordinary ones until the end of their file.
 
 mod script;
 
@@ -50,8 +50,9 @@ impl Pair {
         Ok(Pair { baton, postgres: Terminal::connect(&servers.postgres, SETTINGS).await? })
     }
 
-    async fn both(&mut self, sql: &str) -> anyhow::Result<()> {
-        tokio::try_join!(self.baton.ask(sql, ""), self.postgres.ask(sql, "")).map(drop)
+    /// PostgreSQL's answer and Baton's.
+    async fn both(&mut self, sql: &str) -> anyhow::Result<[Answer; 2]> {
+        tokio::try_join!(self.postgres.ask(sql, ""), self.baton.ask(sql, "")).map(Into::into)
     }
 
     /// PostgreSQL's answer and Baton's, or Baton's refusal of something that it lacks.
@@ -60,58 +61,56 @@ impl Pair {
         let steers_transaction = regex!(
             r"(?i)^(begin|start|commit|end|rollback|abort|savepoint|release|(prepare|set|reset)\s+(local\s+)?transaction)"
         );
-        let place = Some(self.postgres.transaction).filter(|_| !steers_transaction.is_match(sql));
-        if place == Some(Transaction::Open) {
-            self.both("SAVEPOINT regress").await?;
+        let changes = regex!(r"(?i)^(create|alter|drop|grant|revoke|insert|update|delete|copy)\b");
+        let stands_alone = regex!(r"(?is)\b(concurrently|database|tablespace|system)\b|;.*;");
+        // What to run before it, after it to keep its effects, and after it to take them back.
+        let guard = match self.postgres.transaction {
+            Transaction::Open if !steers_transaction.is_match(sql) => Some([
+                "SAVEPOINT regress",
+                "RELEASE regress",
+                "ROLLBACK TO regress; RELEASE regress",
+            ]),
+            Transaction::None if changes.is_match(sql) && !stands_alone.is_match(sql) => {
+                Some(["BEGIN", "COMMIT", "ROLLBACK"])
+            }
+            _ => None,
+        };
+        if let Some([start, ..]) = guard {
+            self.both(start).await?;
         }
         let actual = self.baton.ask(sql, input).await?;
-        let answers = match actual.state() {
+        let mut answers = match actual.state() {
             "0A000" => Err(actual),
-            "success" => Ok([self.postgres.ask(sql, input).await?, actual]),
-            _ if place == Some(Transaction::None) => Ok([self.try_out(sql, input).await?, actual]),
             _ => Ok([self.postgres.ask(sql, input).await?, actual]),
         };
-        if place == Some(Transaction::Open) {
-            // An error that both gave stays, as the script expects.
-            let stays = answers
-                .as_ref()
-                .is_ok_and(|[a, b]| (a.state() == "success") == (b.state() == "success"));
-            self.both(if stays {
-                "RELEASE regress"
-            } else {
-                "ROLLBACK TO regress; RELEASE regress"
-            })
-            .await?;
+        // An error that both gave stays, as the script expects.
+        match (guard, &mut answers) {
+            (Some([_, keep, _]), Ok(answers))
+                if answers.iter().map(Answer::is_success).all_equal() =>
+            {
+                for (answer, end) in answers.iter_mut().zip(self.both(keep).await?) {
+                    if answer.is_success() && !end.is_success() {
+                        *answer = end;
+                    }
+                }
+            }
+            (Some([.., undo]), _) => drop(self.both(undo).await?),
+            (None, _) => {}
         }
+        // A statement that failed on one server alone must not leave that one's transaction failed.
         if self.baton.transaction != self.postgres.transaction {
             self.both("ROLLBACK").await?;
         }
         Ok(answers)
     }
-
-    /// What PostgreSQL answers to a statement outside a transaction, which is then taken back.
-    async fn try_out(&mut self, sql: &str, input: &str) -> anyhow::Result<Answer> {
-        let minds_transaction =
-            regex!(r"(?is)^(vacuum|lock|declare|discard|reindex)|\bconcurrently\b|;.*;");
-        if minds_transaction.is_match(sql) {
-            return self.postgres.ask(sql, input).await;
-        }
-        self.postgres.must("BEGIN").await?;
-        let answer = self.postgres.ask(sql, input).await?;
-        let deferred = self.postgres.ask("SET CONSTRAINTS ALL IMMEDIATE", "").await?;
-        self.postgres.must("ROLLBACK").await?;
-        Ok(if answer.state() == "success" && deferred.state() != "success" {
-            deferred
-        } else {
-            answer
-        })
-    }
 }
 
 /// Whether the answer tells of the server's catalog, clock or luck, and so is each server's own.
 fn is_about_server(sql: &str) -> bool {
-    regex!(r"(?i)\bpg_(?:[a-su-z]|t[^y]|type\b)|\binformation_schema\b|\b(random|gen_random_uuid|version|txid_\w+)\(|^(explain|show all)\b")
-        .is_match(&sql.replace("pg_catalog.", ""))
+    let server =
+        regex!(r"(?i)\bpg_(?:[a-su-z]|t[^y]|type\b)|\binformation_schema\b|::regclass::oid");
+    let luck = regex!(r"(?i)\b(random|gen_random_uuid|version|txid_\w+)\(");
+    server.is_match(&sql.replace("pg_catalog.", "")) || luck.is_match(sql)
 }
 
 fn excuse(test: &str, line: usize) -> Option<&'static str> {
@@ -161,12 +160,12 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
                     "are refused with 0A000"
                 }
                 Ok(Ok([expected, actual])) => {
-                    temporary.extend(dropping.filter(|_| actual.state() == "success"));
+                    temporary.extend(dropping.filter(|_| actual.is_success()));
                     let verdict = judge(&statement.sql, &expected, &actual);
                     let verdict = verdict.or_else(|| excuse(test, line));
                     if verdict.is_none() {
                         differences.add(&subject, &expected, &actual);
-                    } else if options.verbose && expected != actual {
+                    } else if options.verbose && !verdict.is_some_and(|it| it.ends_with("alike")) {
                         println!(
                             "{subject}\n  {}\n  {}\n",
                             expected.contrast(&actual),
@@ -207,6 +206,12 @@ fn judge(sql: &str, expected: &Answer, actual: &Answer) -> Option<&'static str> 
         }
         _ if actual.state().starts_with("XX") => None,
         _ if actual.state() == "42601" => None,
+        _ if actual.is_success()
+            && expected.is_success()
+            && regex!("(?i)^explain").is_match(sql) =>
+        {
+            Some("show each server's own plan")
+        }
         _ => is_about_server(sql).then_some("differ, and tell of the server itself"),
     }
 }
