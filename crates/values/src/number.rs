@@ -48,6 +48,20 @@ pub(crate) fn parse_integer(ty: Type, text: &str) -> Result<i64> {
     fit_integer(value, ty).map_err(|_| text_out_of_range(ty, text))
 }
 
+/// Reads a number as C does: hexadecimal after `0x`, octal after `0`, and wrapping if negative.
+pub(crate) fn parse_transaction_id(ty: Type, text: &str) -> Result<u64> {
+    let signed = trim_space(text);
+    let digits = signed.strip_prefix(['+', '-']).unwrap_or(signed);
+    let (digits, radix) = match digits.as_bytes() {
+        [b'0', b'x' | b'X', ..] => (&digits[2..], 16),
+        [b'0', ..] => (digits, 8),
+        _ => (digits, 10),
+    };
+    let value = u64::from_str_radix(digits, radix).ok().filter(|_| !digits.starts_with('+'));
+    let value = value.ok_or_else(|| invalid_input(ty, text))?;
+    Ok(if signed.starts_with('-') { value.wrapping_neg() } else { value })
+}
+
 /// Reads an unsigned 32-bit number, which may be written as its signed twin.
 pub(crate) fn parse_oid(ty: Type, text: &str) -> Result<i64> {
     match parse_integer(ty, text)? {

@@ -67,7 +67,9 @@ impl Binder<'_, '_> {
         let filter = call.filter.as_ref().map(|filter| {
             self.in_place(Place::Clause("FILTER"), |binder| binder.boolean(filter, "FILTER"))
         });
-        self.no_set_functions(&args, "the arguments of an aggregate")?;
+        for exprs in order.iter().map(|key| std::slice::from_ref(&key.expr)).chain([&args[..]]) {
+            self.no_set_functions(exprs, "the arguments of an aggregate")?;
+        }
         Ok(AggregateCall {
             function,
             args,

@@ -110,6 +110,16 @@ impl Binder<'_, '_> {
         {
             return self.cast(args.swap_remove(0), (*ty, NO_TYPMOD));
         }
+        if let ([arg], None) = (&args[..], function_kind(name))
+            && self.env.functions(name).is_empty()
+        {
+            // This refuses the name of a type that Baton lacks.
+            parse_type(name)?;
+            // `column(row)` is another way to write `row.column`.
+            if let Some(field) = self.fields(arg).into_iter().flatten().find(|it| it.name == name) {
+                return Ok(field.expr);
+            }
+        }
         self.scalar(name, args)
     }
 

@@ -5,9 +5,9 @@ use baton_values::{
     Cast, CastContext, Comparison, Function, Result, SqlError, Type, common_type, sql_error,
 };
 
-use super::Binder;
 use super::coerce::types_of;
 use super::literal::array_of;
+use super::{Binder, refuse};
 
 use crate::plan::{Expr, Kind, Op};
 
@@ -39,6 +39,9 @@ impl Binder<'_, '_> {
     }
 
     pub(super) fn binary(&mut self, name: &str, left: Expr, right: Expr) -> Result<Expr> {
+        let is_empty =
+            |row: &Expr| matches!(&row.kind, Kind::Apply(Op::Row(_), fields) if fields.is_empty());
+        refuse([(is_empty(&left) && is_empty(&right), "comparing rows of zero length")])?;
         if is_row(&left) && is_row(&right) {
             return self.compare_rows(name, into_fields(left), into_fields(right));
         }

@@ -259,7 +259,10 @@ impl Binder<'_, '_> {
             (ast::Access::Index(index), None) if ty == Type::Jsonb => {
                 let index = self.expr(index)?;
                 let key = if index.ty.is_integer() { Type::Int4 } else { Type::Text };
-                let args = vec![base, self.argument(index, key, "a jsonb subscript")?];
+                let wrong =
+                    sql_error!(DATATYPE_MISMATCH, "subscript type {} is not supported", index.ty);
+                let index = self.try_coerce(index, key, baton_values::CastContext::Implicit)?;
+                let args = vec![base, index.ok_or(wrong)?];
                 Ok(Expr::apply(Op::Subscript, args, ty))
             }
             (ast::Access::Index(index), None) if ty == Type::Name => {

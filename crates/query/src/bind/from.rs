@@ -136,7 +136,9 @@ impl Binder<'_, '_> {
             }
         };
         let name = Some(relation.name.as_str().into());
-        let item = Item { name, relation: Some((relation.oid, relation.schema)), ..item };
+        let columns_now = alias.filter(|it| !it.columns.is_empty()).map(|_| item.columns.clone());
+        let item =
+            Item { name, relation: Some((relation.oid, relation.schema)), columns_now, ..item };
         Ok((node, self.stored_item(&relation, span, alias, item)?))
     }
 

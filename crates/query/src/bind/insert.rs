@@ -171,7 +171,8 @@ impl Binder<'_, '_> {
         let mut update = None;
         if !assignments.is_empty() {
             self.require(Privileges::UPDATE, &Relation::Table(table.clone()))?;
-            self.add_item(table_item(&rules.row, Some("excluded".into())))?;
+            // The table may be called `excluded` too, until a name is ambiguous.
+            self.level().items.push(table_item(&rules.row, Some("excluded".into())));
             let assignments = self.assignments(table, assignments)?;
             let conditions = self.conditions(condition.as_ref(), Place::Clause("WHERE"))?;
             update = Some(ConflictUpdate { existing: existing.clone(), conditions, assignments });

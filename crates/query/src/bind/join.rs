@@ -43,13 +43,20 @@ impl Binder<'_, '_> {
         alias: Option<&ast::Alias>,
     ) -> Result<Node> {
         let (first_item, first_slot) = (self.level().items.len(), self.slots.len());
+        let outer = self.level().first_rival;
+        self.level().first_rival = if alias.is_some() { first_item } else { outer };
         let node = self.joins(left, joins)?;
+        self.level().first_rival = outer;
         if let Some(alias) = alias {
             let mut columns = self.seeing_from(first_item, |binder| binder.all_columns());
             rename(&mut columns, Some(alias))?;
             self.level().items.truncate(first_item);
             let slots = first_slot..self.slots.len();
-            self.add_item(Item { slots, ..Item::new(Some(alias.name.clone()), columns) })?;
+            self.add_item(Item {
+                slots,
+                is_join: true,
+                ..Item::new(Some(alias.name.clone()), columns)
+            })?;
         }
         Ok(node)
     }
@@ -156,7 +163,11 @@ impl Binder<'_, '_> {
         }
         self.level().items[first..].iter_mut().for_each(|item| item.qualified_only = true);
         if alias.is_some() {
-            self.add_item(Item { qualified_only: true, ..Item::new(alias, merged.clone()) })?;
+            self.add_item(Item {
+                qualified_only: true,
+                is_join: true,
+                ..Item::new(alias, merged.clone())
+            })?;
         }
         merged.extend(sides.into_iter().flat_map(|side| side.columns));
         self.add_item(Item::new(None, merged))?;

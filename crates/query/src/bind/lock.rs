@@ -7,7 +7,7 @@ use baton_syntax::ast;
 use baton_transactions::{RowLock, Wait};
 use baton_values::{Result, SqlError, Text, sql_error};
 
-use super::Binder;
+use super::{Binder, refuse};
 use crate::plan::{CombineKind, JoinKind, LockTarget, Node, Operator};
 
 /// A clause, which applies to the tables whose slots are in `slots`.
@@ -36,6 +36,7 @@ impl Binder<'_, '_> {
 
     fn locked_slots(&mut self, name: &Text) -> Result<Range<usize>> {
         let item = self.level().items.iter().find(|item| item.name.as_ref() == Some(name));
+        refuse([(item.is_some_and(|item| item.is_join), "FOR UPDATE of a join")])?;
         item.map(|item| item.slots.clone()).ok_or_else(|| {
             sql_error!(
                 UNDEFINED_TABLE,

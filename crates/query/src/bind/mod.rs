@@ -66,6 +66,8 @@ pub(crate) struct Binder<'a, 'e> {
     table_lock: TableLock,
     /// Set while a view's query or a table's expression is bound.
     stored: Option<stored::StoredText>,
+    /// Set while a value is bound whose fields are about to be named.
+    takes_rows_apart: bool,
 }
 
 /// A bound query. The columns are computed from the frame after `node` emits a row.
@@ -105,6 +107,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             depth: 0,
             table_lock: TableLock::AccessShare,
             stored: None,
+            takes_rows_apart: false,
         }
     }
 

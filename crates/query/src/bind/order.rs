@@ -1,7 +1,7 @@
 //! The last steps of a query: DISTINCT, ORDER BY, row locks and LIMIT.
 
 use baton_syntax::ast::{self, Literal, Tail};
-use baton_values::{Result, SortOrder, Type, sql_error};
+use baton_values::{Result, SortOrder, Type, Value, sql_error};
 
 use super::scope::Source;
 use super::select::expand;
@@ -218,10 +218,10 @@ impl Binder<'_, '_> {
         let Targets { outputs: mut columns, width, written: _ } = targets;
         let is_key =
             |at| matches!(distinct, Some(Distinct::All)) || order.iter().any(|key| key.0 == at);
-        // As in PostgreSQL, sets wait until after the sort unless it needs one of them, and so does
+        // As in PostgreSQL, sets wait until after an ORDER BY unless it needs one of them, and so does
         // what is costly or volatile.
         let mut keys = columns.iter().enumerate().filter(|(at, _)| is_key(*at));
-        if keys.any(|(_, key)| reads_set(&key.expr, &sets)) {
+        if tail.order.is_empty() || keys.any(|(_, key)| reads_set(&key.expr, &sets)) {
             node = expand(node, std::mem::take(&mut sets));
         }
         let mut values = Vec::new();
@@ -267,6 +267,13 @@ impl Binder<'_, '_> {
         };
         let offset = tail.offset.as_deref().map(|offset| number(offset, "OFFSET")).transpose()?;
         let count = tail.limit.as_deref().map(|count| number(count, "LIMIT")).transpose()?;
+        if tail.with_ties && count.as_ref().and_then(Expr::as_constant).is_some_and(Value::is_null)
+        {
+            return Err(sql_error!(
+                INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
+                "row count cannot be null in FETCH FIRST ... WITH TIES clause"
+            ));
+        }
         Ok(Some(Limit { count, offset, ties: order.filter(|_| tail.with_ties).collect() }))
     }
 

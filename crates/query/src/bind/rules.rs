@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::{ColumnDefault, Key, StoredSql, Table};
 use baton_syntax::ast;
-use baton_values::{Result, Type, Typmod, Volatility, sql_error};
+use baton_values::{Result, SqlState, Type, Typmod, Volatility, sql_error};
 
 use super::from::table_item;
 use super::{Binder, Bound, Place};
@@ -28,7 +28,7 @@ impl Binder<'_, '_> {
         let row = table.map(|table| self.table_slots(table));
         let bound = self.schema_expr(row.as_ref(), expr, purpose).map_err(|error| {
             match (purpose, error.state) {
-                (Purpose::Default, baton_values::SqlState::UNDEFINED_COLUMN) => {
+                (Purpose::Default, SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE) => {
                     sql_error!(
                         FEATURE_NOT_SUPPORTED,
                         "cannot use column reference in DEFAULT expression"

@@ -7,7 +7,7 @@ use baton_values::{Oid, Result, SqlError, Text, Type, Typmod, sql_error};
 use super::select::Calls;
 use super::with::VisibleCte;
 use super::{Binder, Output};
-use crate::plan::{Expr, Op, Shape, Slot};
+use crate::plan::{Expr, Kind, Op, Shape, Slot};
 
 #[derive(Clone, Copy)]
 pub(super) struct SlotInfo {
@@ -64,6 +64,8 @@ pub(super) struct Level {
     pub items: Vec<Item>,
     /// The items before this one are out of sight, as the tables outside a join are from its ON.
     pub first_visible: usize,
+    /// A new item may share its name with those before this one, as it may within an aliased join.
+    pub first_rival: usize,
     pub ctes: Vec<VisibleCte>,
     /// It starts text from the schema, such as a view, which sees nothing of the levels outside.
     pub is_stored_text: bool,
@@ -78,12 +80,14 @@ pub(super) struct Item {
     /// The relation and its schema, if it is one.
     pub relation: Option<(Oid, Oid)>,
     pub columns: Vec<Output>,
-    /// If `columns` are those that a relation had when stored text was made, those that it has.
+    /// A relation's own columns, if `columns` are renamed or are those that stored text knew.
     pub columns_now: Option<Vec<Output>>,
     /// Its columns can be named only with its name, as beneath a join with USING.
     pub qualified_only: bool,
     /// It is a function with one column, for which its own name stands too.
     pub is_scalar: bool,
+    /// It is the alias of a join.
+    pub is_join: bool,
     /// A slot that is NULL just when an outer join made up the row.
     pub presence: Option<Slot>,
     /// The slots that were made while it was bound.
@@ -99,6 +103,7 @@ impl Item {
             columns_now: None,
             qualified_only: false,
             is_scalar: false,
+            is_join: false,
             presence: None,
             slots: 0..0,
         }
@@ -142,12 +147,12 @@ impl Binder<'_, '_> {
         &mut self,
         bind: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        let parameters = self.parameters.take();
+        let outer = (self.parameters.take(), std::mem::take(&mut self.takes_rows_apart));
         let bound = self.in_level(|binder| {
             binder.level().is_stored_text = true;
             bind(binder)
         });
-        self.parameters = parameters;
+        (self.parameters, self.takes_rows_apart) = outer;
         bound
     }
 
@@ -200,7 +205,8 @@ impl Binder<'_, '_> {
             (Some(own), Some(other)) if own.1 != other.1 => false,
             _ => item.name.is_some() && item.name == other.name,
         };
-        if !self.is_replaying() && self.level().items.iter().any(clashes) {
+        let first_rival = self.level().first_rival;
+        if !self.is_replaying() && self.level().items[first_rival..].iter().any(clashes) {
             let name = item.name.unwrap_or_default();
             return Err(sql_error!(
                 DUPLICATE_ALIAS,
@@ -281,7 +287,7 @@ impl Binder<'_, '_> {
     /// A system column, or an item's whole row.
     fn implicit_column(&mut self, qualifier: &[Text], name: &Text) -> Result<Output> {
         let owner = match qualifier {
-            [] => self.levels.last().and_then(|level| level.items.first()),
+            [] => self.owner_of_system_column(name)?,
             _ => Some(self.item(qualifier)?),
         };
         let expr = match (name.as_str(), owner) {
@@ -304,6 +310,24 @@ impl Binder<'_, '_> {
             }
         };
         Ok(Output { name: name.clone(), expr, origin: None })
+    }
+
+    /// The relation whose system column a bare name would be.
+    fn owner_of_system_column(&self, name: &str) -> Result<Option<&Item>> {
+        for level in self.visible_levels() {
+            let mut relations = self.visible_items(level).iter().filter(|it| it.relation.is_some());
+            match (relations.next(), relations.next()) {
+                (None, _) => {}
+                (_, Some(_)) if name == "tableoid" => {
+                    return Err(sql_error!(
+                        AMBIGUOUS_COLUMN,
+                        "column reference \"{name}\" is ambiguous"
+                    ));
+                }
+                (first, _) => return Ok(first),
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn whole_row(&mut self, qualifier: &[Text]) -> Result<Expr> {
@@ -354,7 +378,10 @@ impl Binder<'_, '_> {
             return Err(SqlError::unsupported("taking apart a record of unknown shape"));
         };
         let field = |(at, (name, ty)): (usize, &(Text, Type))| {
-            let expr = Expr::apply(Op::Field(at), vec![record.clone()], *ty);
+            let expr = match &record.kind {
+                Kind::Apply(Op::WholeRow(_), columns) => columns[at].clone(),
+                _ => Expr::apply(Op::Field(at), vec![record.clone()], *ty),
+            };
             Output { name: name.clone(), expr, origin: None }
         };
         Ok(self.shapes[shape].iter().enumerate().map(field).collect())

@@ -15,6 +15,8 @@ pub(super) struct Calls {
     pub windows: Vec<Window>,
     pub sets: Vec<(Slot, SetCall)>,
     pub named_windows: Vec<(Text, ast::Window)>,
+    /// The named windows that some call has used.
+    pub used_windows: Vec<Text>,
 }
 
 impl Binder<'_, '_> {
@@ -33,6 +35,8 @@ impl Binder<'_, '_> {
         let keys = self.group_by(group_by, &mut targets)?;
         let distinct = self.distinct(distinct.as_ref(), &mut targets, &mut order)?;
 
+        self.bind_unused_windows()?;
+
         let Calls { aggregates, mut windows, mut sets, .. } =
             std::mem::take(&mut self.level().calls);
         let is_grouped = keys.is_some() || having.is_some() || !aggregates.is_empty();
@@ -40,7 +44,7 @@ impl Binder<'_, '_> {
             refuse([
                 (is_grouped, "FOR UPDATE with grouping"),
                 (distinct.is_some(), "FOR UPDATE with DISTINCT"),
-                (!windows.is_empty(), "FOR UPDATE with window functions"),
+                (windows.iter().any(|it| !it.calls.is_empty()), "FOR UPDATE with window functions"),
                 (!sets.is_empty(), "FOR UPDATE with set-returning functions"),
             ])?;
         }
@@ -60,6 +64,7 @@ impl Binder<'_, '_> {
                 Operator::Aggregate { keys: grouping.keys, calls: aggregates, sorted: false };
             node = expand(node, early).then(aggregate).filter(group_conditions);
         }
+        windows.retain(|window| !window.calls.is_empty());
         self.deepen(windows.len())?;
         self.depth -= windows.len();
         // Rows come out in the order of the first window, as they do in PostgreSQL.

@@ -25,8 +25,6 @@ pub(super) struct StoredText {
     /// The quoted literals that are still to get their types, each with its place in the text. They
     /// are told apart by address, since an expression has no room for a place.
     literals: BTreeMap<*const u8, (Text, Range<usize>)>,
-    /// Whether a whole row is about to be taken apart, and so must have the fields that it had.
-    takes_rows_apart: bool,
     mode: Mode,
 }
 
@@ -67,7 +65,7 @@ impl Recording {
 
 impl StoredText {
     fn new(mode: Mode) -> Self {
-        Self { literals: BTreeMap::new(), takes_rows_apart: false, mode }
+        Self { literals: BTreeMap::new(), mode }
     }
 
     /// What was recorded for the text that starts here.
@@ -251,20 +249,16 @@ impl Binder<'_, '_> {
 
     /// Binds a value whose fields are about to be named.
     pub(super) fn taken_apart(&mut self, record: &ast::Expr) -> Result<Expr> {
-        let set = |binder: &mut Self, to| {
-            let stored = binder.stored.as_mut();
-            stored.is_some_and(|stored| std::mem::replace(&mut stored.takes_rows_apart, to))
-        };
-        let outer = set(self, true);
+        let outer = std::mem::replace(&mut self.takes_rows_apart, true);
         let bound = self.expr(record);
-        set(self, outer);
+        self.takes_rows_apart = outer;
         bound
     }
 
     /// The fields of an item's whole row. As in PostgreSQL, a table's are those that it has now.
     pub(super) fn whole_row_columns(&mut self, item: &mut Item) -> Vec<Output> {
         let then = std::mem::take(&mut item.columns);
-        if !self.stored.as_ref().is_some_and(|stored| stored.takes_rows_apart) {
+        if !self.takes_rows_apart {
             return item.columns_now.take().unwrap_or(then);
         }
         self.note_unwritten_columns();

@@ -2,14 +2,13 @@
 
 use baton_syntax::ast::{self, Call, FrameBound, FrameUnits};
 use baton_values::{
-    Category, FunctionKind, Result, SqlError, Text, Type, function_kind, sql_error,
+    Category, Comparison, FunctionKind, Result, SqlError, Text, Type, function_kind, sql_error,
 };
 
 use super::scope::Source;
 use super::{Binder, Place, refuse};
 use crate::plan::{
-    AggregateCall, Expr, FrameEdge, FrameOffset, Kind, Op, SortKey, Window, WindowCall,
-    WindowFunction,
+    AggregateCall, Expr, FrameEdge, FrameOffset, Op, SortKey, Window, WindowCall, WindowFunction,
 };
 
 fn window_function(name: &str) -> Option<WindowFunction> {
@@ -43,6 +42,19 @@ impl Binder<'_, '_> {
             }
             let spec = self.complete(spec)?;
             self.level().calls.named_windows.push((name.clone(), spec));
+        }
+        Ok(())
+    }
+
+    /// A window that no call uses must still be valid, and an aggregate in it still groups the query.
+    pub(super) fn bind_unused_windows(&mut self) -> Result<()> {
+        for (name, spec) in std::mem::take(&mut self.level().calls.named_windows) {
+            if !self.level().calls.used_windows.contains(&name) {
+                let (partition, order) =
+                    self.in_place(Place::WindowDefinition, |binder| binder.window_keys(&spec))?;
+                self.frame(spec.frame.as_ref(), &order)?;
+                self.level().calls.windows.push(Window { partition, order, calls: Vec::new() });
+            }
         }
         Ok(())
     }
@@ -88,7 +100,10 @@ impl Binder<'_, '_> {
         }
         self.no_set_functions(&args, "the arguments of a window function")?;
         let spec = match over {
-            ast::Over::Named(name) => self.named_window(name)?,
+            ast::Over::Named(name) => {
+                self.level().calls.used_windows.push(name.clone());
+                self.named_window(name)?
+            }
             ast::Over::Window(spec) => self.complete(spec)?,
         };
         let (partition, order) =
@@ -139,7 +154,9 @@ impl Binder<'_, '_> {
         }
         let mut args = self.arguments(call)?;
         let Some(function) = window_function(name) else {
-            self.scalar(name, args)?;
+            if function_kind(name) != Some(FunctionKind::Set) {
+                self.scalar(name, args)?;
+            }
             return Err(sql_error!(
                 WRONG_OBJECT_TYPE,
                 "OVER specified, but {name} is not a window function nor an aggregate function"
@@ -231,8 +248,14 @@ impl Binder<'_, '_> {
         let sign = if following != key.order.descending { "+" } else { "-" };
         let edge = self.operator(sign, vec![value.clone(), offset.clone()])?;
         let key = self.coerce(value, edge.ty)?;
-        let zero = self.coerce(Expr::constant("0", Type::Unknown), offset_type)?;
-        let is_valid = Kind::Apply(Op::Compare(baton_values::Comparison::Ge), vec![offset, zero]);
-        Ok(FrameEdge::Range { is_valid: Expr::new(is_valid, Type::Bool), edge, key })
+        let mut limit = |comparison, limit| {
+            let limit = self.coerce(Expr::constant(limit, Type::Unknown), offset_type)?;
+            Ok::<_, SqlError>(Expr::test(Op::Compare(comparison), [offset.clone(), limit]))
+        };
+        let mut limits = vec![limit(Comparison::Ge, "0")?];
+        if matches!(offset_type, Type::Numeric | Type::Float8) {
+            limits.push(limit(Comparison::Ne, "NaN")?);
+        }
+        Ok(FrameEdge::Range { is_valid: Expr::test(Op::And, limits), edge, key })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use baton_values::{Result, SortOrder, SqlError, Value, sql_error};
+use baton_values::{Numeric, Result, SortOrder, SqlError, Value, sql_error};
 
 use super::memory::row_size;
 use super::moving::Moving;
@@ -118,7 +118,7 @@ impl<'a> Cx<'a> {
 
     async fn edge(
         self,
-        edge: &'a FrameEdge,
+        (edge, is_end): (&'a FrameEdge, bool),
         partition: &Partition<'_>,
         memory: &mut Reservation,
     ) -> Result<Edge> {
@@ -134,8 +134,9 @@ impl<'a> Cx<'a> {
                 let (mut edges, mut keys) = (Vec::new(), Vec::new());
                 for row in 0..partition.rows.len() {
                     self.visit(partition, row);
-                    edges.push(self.eval(edge).await?);
                     keys.push(self.eval(key).await?);
+                    let is_upper = is_end != partition.order.is_some_and(|order| order.descending);
+                    edges.push(settle_infinities(self.eval(edge).await?, &keys[row], is_upper));
                     self.reserve(memory, row_size(&keys[row..]))?;
                     self.step().await?;
                 }
@@ -163,8 +164,8 @@ impl<'a> Cx<'a> {
             self.reserve(memory, args[row * width..].iter().map(Value::memory_size).sum())?;
             self.step().await?;
         }
-        let start = self.edge(&call.start, partition, memory).await?;
-        let end = self.edge(&call.end, partition, memory).await?;
+        let start = self.edge((&call.start, false), partition, memory).await?;
+        let end = self.edge((&call.end, true), partition, memory).await?;
         let mut results = Vec::<Value>::with_capacity(rows);
         let mut moving = None;
         for row in 0..rows {
@@ -185,6 +186,19 @@ impl<'a> Cx<'a> {
             self.step().await?;
         }
         Ok(results)
+    }
+}
+
+/// An infinite key, moved back by an infinite offset, is no number. Such an edge excludes no number.
+fn settle_infinities(edge: Value, key: &Value, is_upper: bool) -> Value {
+    match (&edge, key) {
+        (Value::Float(edge), Value::Float(key)) if edge.is_nan() && !key.is_nan() => {
+            Value::Float(if is_upper { f64::INFINITY } else { f64::NEG_INFINITY })
+        }
+        (Value::Numeric(edge), Value::Numeric(key)) if edge.is_nan() && !key.is_nan() => {
+            if is_upper { Numeric::INFINITY } else { Numeric::NEGATIVE_INFINITY }.into()
+        }
+        _ => edge,
     }
 }
 

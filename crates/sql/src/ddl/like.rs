@@ -11,14 +11,25 @@ use baton_transactions::{TableLock, Wait};
 use baton_values::{Result, SqlError, Value};
 
 use super::constraint::Contents;
-use super::{Draft, column, column_position, index};
+use super::{Draft, Env, column, column_position, index};
 
 pub(super) struct Model<'l> {
-    like: &'l Like,
+    pub like: &'l Like,
     table: Arc<Table>,
 }
 
-impl Model<'_> {
+impl<'l> Model<'l> {
+    pub async fn find(env: &Env, like: &'l Like) -> Result<Self> {
+        let name = &like.source;
+        let source =
+            env.access.relation(name.qualifier(), &name.name, TableLock::AccessShare).await?;
+        env.access.require(env.access.role(), Privileges::SELECT, &source)?;
+        let Relation::Table(table) = source else {
+            return Err(SqlError::unsupported("LIKE of what is no table"));
+        };
+        Ok(Model { like, table })
+    }
+
     fn gives(&self, part: &str) -> bool {
         self.like.including.contains(&part)
     }
@@ -29,15 +40,8 @@ impl Model<'_> {
 }
 
 impl Draft<'_> {
-    pub(super) async fn append_like<'l>(&mut self, like: &'l Like) -> Result<Model<'l>> {
-        let (env, name) = (self.env, &like.source);
-        let source =
-            env.access.relation(name.qualifier(), &name.name, TableLock::AccessShare).await?;
-        env.access.require(env.access.role(), Privileges::SELECT, &source)?;
-        let Relation::Table(table) = source else {
-            return Err(SqlError::unsupported("LIKE of what is no table"));
-        };
-        let model = Model { like, table };
+    pub(super) async fn append_like(&mut self, model: &Model<'_>) -> Result<()> {
+        let env = self.env;
         for (_, old) in model.table.live_columns() {
             let comment = model.comment(&old.comment);
             let new = Column { default: None, missing: Value::Null, comment, ..old.clone() };
@@ -68,7 +72,7 @@ impl Draft<'_> {
             }
             self.table.columns[at].default = default;
         }
-        Ok(model)
+        Ok(())
     }
 
     async fn options_of(&self, sequence: u32) -> Result<Vec<SequenceOption>> {

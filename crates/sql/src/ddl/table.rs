@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::{Column, OrSqlError, Privileges, Relation, Table};
 use baton_query::Loader;
-use baton_syntax::{ConstraintKind, CreateTable, Kind, Name, Query, SequenceOption};
+use baton_syntax::{ConstraintKind, CreateTable, Kind, Name, SequenceOption};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Result, sql_error};
 
@@ -17,18 +17,28 @@ pub(super) async fn create(env: &Env, create: &CreateTable) -> Result<Option<u64
     else {
         return Ok(None);
     };
+    // The tables that it is made from are found first, since one of them may have its name.
+    let mut plan = None;
+    if let Some((_, query, _)) = &create.from_query {
+        plan = Some(Plan::without_parameters(env, query).await?);
+    }
+    let mut found = Vec::new();
+    for like in &create.likes {
+        found.push(super::like::Model::find(env, like).await?);
+    }
     let tree = env.transaction().create_tree().await.or_sql()?;
     let (columns, indexes, checks, foreign_keys, referenced_by) = Default::default();
     let table = Table { header, columns, tree, indexes, checks, foreign_keys, referenced_by };
     env.access.create(table.clone()).await?;
     let mut draft = Draft { env, table };
-    if let Some((names, query, with_data)) = &create.from_query {
-        return draft.define_by(names, query, *with_data).await;
+    if let (Some((names, _, with_data)), Some(plan)) = (&create.from_query, plan) {
+        return draft.define_by(names, &plan, *with_data).await;
     }
     let (mut places, mut models) = (Vec::new(), Vec::new());
     for place in 0..=create.columns.len() {
-        for like in create.likes.iter().filter(|like| like.place == place) {
-            models.push(draft.append_like(like).await?);
+        for model in found.extract_if(.., |model| model.like.place == place) {
+            draft.append_like(&model).await?;
+            models.push(model);
         }
         if let Some(column) = create.columns.get(place) {
             places.push(draft.append_column(column).await?);
@@ -76,12 +86,11 @@ impl Draft<'_> {
     async fn define_by(
         &mut self,
         names: &[String],
-        query: &Query,
+        plan: &Plan,
         fill: bool,
     ) -> Result<Option<u64>> {
         let env = self.env;
-        let plan = Plan::without_parameters(env, query).await?;
-        self.table.columns = result_columns(&plan, names)?;
+        self.table.columns = result_columns(plan, names)?;
         for column in &self.table.columns {
             super::column::admit_type(env, column).await?;
         }

@@ -147,3 +147,45 @@ SELECT 'b'::mood;
 
 SELECT trim_scale(variance(x) * 1e1000) FROM (VALUES (0), (3e-500), (-3e-500), (4e-500 - 1e-16383), (1e-16383 - 4e-500)) v (x);
 -- => 12
+
+-- A whole row has its table's names, and a join's alias hides the names within it.
+SELECT row_to_json(f), (f).y, f1(ROW(3)) FROM f f (x, y);
+-- => {"f1":1,"f2":null}|NULL|3
+SELECT count(*) FROM f x JOIN (t x CROSS JOIN f y) j ON x.f1 = j.id;
+-- => 1
+SELECT FROM t JOIN t u USING (id) AS j FOR UPDATE OF j;
+-- => ERROR:  0A000
+SELECT DISTINCT ON (f1) f1, generate_series(1, 3) FROM f;
+-- => 1|1
+SELECT FROM t ORDER BY id FETCH FIRST 1 ROW WITH TIES FOR UPDATE SKIP LOCKED;
+-- => ERROR:  42601
+SELECT ROW() = ROW();
+-- => ERROR:  0A000
+SELECT ('[1]'::jsonb)[0.0];
+-- => ERROR:  42804
+SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN float8 'inf' PRECEDING AND float8 'inf' PRECEDING)
+FROM unnest('{-inf,1,inf,nan}'::float8[]) x;
+-- => -Infinity|1
+-- => 1|1
+-- => Infinity|3
+-- => NaN|1
+SELECT count(*) OVER (ORDER BY 1.0 RANGE numeric 'NaN' PRECEDING);
+-- => ERROR:  22013
+SELECT has_column_privilege('f', 2::int2, 'select');
+-- => t
+SELECT 1 FROM t WINDOW unused AS (ORDER BY count(*));
+-- => 1
+SELECT (f).f1, (SELECT 'f'::regclass = tableoid) FROM f GROUP BY f1, tableoid;
+-- => 1|t
+SELECT tableoid FROM t, f;
+-- => ERROR:  42702
+
+-- A new table is not its own source.
+CREATE SCHEMA front;
+SET search_path = front, public;
+CREATE TABLE f AS TABLE f;
+-- => SELECT 1
+CREATE TABLE t (LIKE t);
+SELECT *, (SELECT count(a) FROM t) FROM f;
+-- => 1|NULL|0
+DROP SCHEMA front CASCADE;

@@ -64,6 +64,13 @@ pub fn parse_array(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
     let malformed = || -> SqlError {
         sql_error!(INVALID_TEXT_REPRESENTATION, "malformed array literal: \"{text}\"")
     };
+    if trim_space(text)
+        .strip_prefix('[')
+        .and_then(|it| it.split_once(']'))
+        .is_some_and(|it| it.1.starts_with('['))
+    {
+        return Err(multidimensional());
+    }
     let bounds = read_bounds(trim_space(text));
     let body = bounds.map_or(trim_space(text), |bounds| bounds.2);
     let body = trim_space(body.strip_prefix('{').ok_or_else(malformed)?);

@@ -100,8 +100,9 @@ pub fn parse_text(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
         Bool => parse_bool(text).ok_or_else(invalid)?.into(),
         Float4 | Float8 => number::parse_float(ty, text)?.into(),
         Numeric => self::Numeric::parse(text)?.into(),
-        Oid | Xid => number::parse_oid(ty, text)?.into(),
-        Xid8 => Value::Xid8(trim_space(text).parse().map_err(|_| invalid())?),
+        Oid => number::parse_oid(ty, text)?.into(),
+        Xid => (number::parse_transaction_id(ty, text)? as u32).into(),
+        Xid8 => Value::Xid8(number::parse_transaction_id(ty, text)?),
         RegClass | RegType | RegProc | RegNamespace | RegRole => parse_alias(cx, ty, text)?.into(),
         Bytea => match text.strip_prefix("\\x") {
             Some(digits) => bytes::parse_hex(digits)?.into(),

@@ -87,6 +87,9 @@ impl<'a> Node<'a> {
             _ if text.is_null() => Ok(text),
             (Some(items), _, Type::Array(_)) => {
                 let element = ty.element().expect("an array type");
+                if items.first().map_or(Ok(None), |first| first.items())?.is_some() {
+                    return Err(crate::array::multidimensional());
+                }
                 let items = items.into_iter().map(|item| item.into_column(cx, element));
                 Value::array(items.collect::<Result<_>>()?).checked()
             }

@@ -41,7 +41,7 @@ pub fn register(r: &mut Registry) {
             }
             let step = c.optional(2).map_or(&Numeric::ONE, Value::as_numeric).clone();
             series(c, step.signum().cmp(&0), move |last| {
-                Some(last.as_numeric().add(&step).map(Value::from))
+                Some(Ok(last.as_numeric().add(&step).ok()?.into()))
             })
         });
     }

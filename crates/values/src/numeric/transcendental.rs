@@ -203,7 +203,7 @@ impl Numeric {
             let quotient = divide(above * ten_to(scale), below, Rounding::Nearest);
             return Numeric::from_big(quotient, scale);
         }
-        if estimate >= MAX_EXPONENT || exponent.magnitude() > MAX_INEXACT_SCALE {
+        if estimate >= MAX_EXPONENT || exponent.magnitude() > 2 * MAX_INEXACT_SCALE {
             return Err(overflow());
         }
         let working = scale + magnitude.max(0) + exponent.magnitude().max(0) + GUARD_DIGITS;

@@ -254,10 +254,8 @@ impl Reader<'_> {
                 "time zone displacement out of range"
             ));
         }
-        Ok(self
-            .values
-            .get("sign")
-            .map(|sign| TimeZone::fixed((sign * (hours * 60 + minutes) * 60) as i32)))
+        let sign = self.values.get("sign").or(self.values.get("TZM").and(Some(&1)));
+        Ok(sign.map(|sign| TimeZone::fixed((sign * (hours * 60 + minutes) * 60) as i32)))
     }
 }
 

@@ -7,6 +7,7 @@ use crate::{Result, Typmod, sql_error};
 
 #[derive(Default)]
 struct Total {
+    years: i64,
     months: i64,
     days: i64,
     micros: i128,
@@ -22,9 +23,10 @@ fn parse_amount(text: &str) -> Result<(i64, f64), Fault> {
     if unsigned.is_empty() || !whole.bytes().chain(fraction.bytes()).all(|c| c.is_ascii_digit()) {
         return Err(Fault::Syntax);
     }
-    let whole: i64 = format!("0{whole}").parse().map_err(|_| Fault::Range)?;
+    let whole: i64 =
+        format!("{}0{whole}", if sign < 0 { "-" } else { "" }).parse().map_err(|_| Fault::Range)?;
     let fraction: f64 = format!("0.{fraction}").parse().map_err(|_| Fault::Syntax)?;
-    Ok((sign * whole, sign as f64 * fraction))
+    Ok((whole, sign as f64 * fraction))
 }
 
 /// The whole part and the fraction of the number that `text` starts with, and the text after it.
@@ -84,11 +86,17 @@ impl Total {
                 self.add_fraction(fraction, length);
             }
             (_, _, Some(length)) => {
-                self.months +=
-                    small? * length + (fraction * length as f64).round_ties_even() as i64;
+                self.years += small? * (length / 12);
+                self.months += (fraction * length as f64).round_ties_even() as i64;
             }
         }
-        Ok(())
+        self.check_range()
+    }
+
+    /// Each field must fit after every step, even if a later step would bring it back.
+    fn check_range(&self) -> Result<(), Fault> {
+        let fits = [self.years, self.months, self.days].iter().all(|it| i32::try_from(*it).is_ok());
+        (fits && i64::try_from(self.micros).is_ok()).then_some(()).ok_or(Fault::Range)
     }
 
     fn add_clock(&mut self, text: &str, minutes_first: bool) -> Result<(), Fault> {
@@ -108,7 +116,7 @@ impl Total {
                 i128::from(hours) * i128::from(HOUR) + i128::from(rest)
             };
         self.micros += if text.starts_with('-') { -micros } else { micros };
-        Ok(())
+        self.check_range()
     }
 
     fn add_years_and_months(&mut self, text: &str, dash: usize) -> Result<(), Fault> {
@@ -140,13 +148,18 @@ impl Total {
                 self.add_years_and_months(word, dash + 1)?;
                 unit = Unit::Month;
             } else {
+                let has_fraction = parse_amount(word)?.1 != 0.0;
+                if unit == Unit::Second && has_fraction {
+                    self.claim(&[Unit::Millisecond, Unit::Microsecond])?;
+                }
                 self.claim(&[unit])?;
                 self.add(word, unit)?;
                 unit = if unit == Unit::Hour { Unit::Day } else { unit };
             }
         }
         if ago {
-            (self.months, self.days, self.micros) = (-self.months, -self.days, -self.micros);
+            (self.years, self.months) = (-self.years, -self.months);
+            (self.days, self.micros) = (-self.days, -self.micros);
         }
         if self.seen == 0 { Err(Fault::Syntax) } else { Ok(()) }
     }
@@ -236,13 +249,17 @@ impl Interval {
     /// The modifier says what a number without a unit means, as in `INTERVAL '3' DAY`.
     pub fn parse(text: &str, typmod: Typmod) -> Result<Interval> {
         let mut total = Total::default();
-        let overflow =
-            || sql_error!(INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"{text}\"");
-        match total.read(text, typmod) {
-            Ok(()) => Interval::checked(0, total.days, total.micros).map_err(|_| overflow())?,
-            Err(Fault::Range) => return Err(overflow()),
+        match total.read(text, typmod).and_then(|()| total.check_range()) {
+            Ok(()) => {}
+            Err(Fault::Range) => {
+                return Err(sql_error!(
+                    INTERVAL_FIELD_OVERFLOW,
+                    "interval field value out of range: \"{text}\""
+                ));
+            }
             Err(fault) => return Err(fault.error("interval", text)),
-        };
-        Ok(Interval::checked(total.months, total.days, total.micros)?.fit(typmod))
+        }
+        Ok(Interval::checked(12 * total.years + total.months, total.days, total.micros)?
+            .fit(typmod))
     }
 }

@@ -158,7 +158,7 @@ impl<'a> Fields<'a> {
                 (Kind::Number, None) if self.is_time || self.has_date() || token.contains('.') => {
                     self.read_compact_time(token)?;
                 }
-                (Kind::Number, None) if token.len() >= 6 => {
+                (Kind::Number, None) if token.len() >= 6 && (is_blank || self.hours.is_none()) => {
                     let (year, rest) = token.split_at(token.len() - 4);
                     set(&mut self.year, Year::read(year)?)?;
                     set(&mut self.month, number(&rest[..2])?)?;

@@ -31,13 +31,10 @@ pub enum Unit {
 
 impl Unit {
     pub fn parse(name: &str) -> Option<Unit> {
-        Some(match name.to_ascii_lowercase().as_str() {
-            "us" | "usec" | "usecs" | "usecond" | "useconds" | "microsecond" | "microseconds" => {
-                Unit::Microsecond
-            }
-            "ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecond" | "milliseconds" => {
-                Unit::Millisecond
-            }
+        // As in PostgreSQL, only the first ten letters count.
+        Some(match name[..name.floor_char_boundary(10)].to_ascii_lowercase().as_str() {
+            "us" | "usec" | "usecs" | "usecond" | "useconds" | "microsecon" => Unit::Microsecond,
+            "ms" | "msec" | "msecs" | "msecond" | "mseconds" | "millisecon" => Unit::Millisecond,
             "s" | "sec" | "secs" | "second" | "seconds" => Unit::Second,
             "m" | "min" | "mins" | "minute" | "minutes" => Unit::Minute,
             "h" | "hr" | "hrs" | "hour" | "hours" => Unit::Hour,
@@ -56,8 +53,8 @@ impl Unit {
             "isoyear" => Unit::IsoYear,
             "j" | "jd" | "julian" => Unit::Julian,
             "timezone" => Unit::Zone,
-            "timezone_hour" => Unit::ZoneHour,
-            "timezone_minute" => Unit::ZoneMinute,
+            "timezone_h" => Unit::ZoneHour,
+            "timezone_m" => Unit::ZoneMinute,
             _ => return None,
         })
     }

@@ -178,7 +178,11 @@ impl TimeZone {
         };
         let rules = match parse_offset(offset) {
             Some(west) => Rules::Fixed { offset: -west, abbreviation: abbreviation.into() },
-            None => Rules::Changing(jiff::tz::TimeZone::posix(&name).ok()?),
+            None => {
+                // Without dates of its own, a zone changes its clocks when the United States do.
+                let dates = if name.contains(',') { "" } else { ",M3.2.0,M11.1.0" };
+                Rules::Changing(jiff::tz::TimeZone::posix(&format!("{name}{dates}")).ok()?)
+            }
         };
         Some(TimeZone::new(&name, rules))
     }
