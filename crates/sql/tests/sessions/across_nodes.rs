@@ -139,19 +139,31 @@ fn a_snapshot_older_than_an_index_never_reads_it_short() {
 
 #[test]
 fn an_index_built_concurrently_misses_no_write() {
+    build_beside_writers(&[], "CREATE UNIQUE INDEX CONCURRENTLY by_v ON t (v)", "CREATE INDEX");
+}
+
+#[test]
+fn nor_does_one_that_is_rebuilt_concurrently() {
+    let indexes = ["ALTER TABLE t ADD UNIQUE (v)", "CREATE INDEX ON t ((v % 7)) WHERE k > 0"];
+    build_beside_writers(&indexes, "REINDEX TABLE CONCURRENTLY t", "REINDEX");
+}
+
+fn build_beside_writers(setup: &[&'static str], build: &'static str, tag: &'static str) {
     for seed in 0..4 {
-        with_two(seed, async |nodes, a, b| {
+        let setup = setup.join(";");
+        with_two(seed, async move |nodes, a, b| {
             a.run("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t SELECT n, n FROM generate_series(1, 3000) n").await;
+            a.run(&setup).await;
             // The build can't pass this row, so for a while it is certainly half done.
             let mut blocker = nodes[2].connect().await;
             blocker.run("BEGIN; SELECT FROM t WHERE k = 1501 FOR UPDATE").await;
             // This writer knows nothing of the index.
             b.run("BEGIN; INSERT INTO t VALUES (0, 0), (5000, 5000)").await;
-            a.start_waiting("CREATE UNIQUE INDEX CONCURRENTLY by_v ON t (v)").await;
+            a.start_waiting(build).await;
             b.run("COMMIT").await;
             let built = Cell::new(false);
             let build = async {
-                assert_eq!(a.answer().await, "CREATE INDEX");
+                assert_eq!(a.answer().await, tag);
                 built.set(true);
             };
             let write = async {

@@ -155,6 +155,7 @@ scripts!(
     sequences,
     settings,
     stored_meaning,
+    syntax,
     transactions,
     views
 );

@@ -93,11 +93,11 @@ impl Parser<'_> {
         Ok(())
     }
 
-    fn at_keyword_function(&self) -> bool {
+    pub(crate) fn at_keyword_function(&self) -> bool {
         match self.peek(0).bare() {
             "current_date" | "current_time" | "current_timestamp" | "localtime"
             | "localtimestamp" | "current_role" | "current_user" | "session_user" | "user"
-            | "current_catalog" => !self.is_ahead(1, "."),
+            | "current_catalog" => true,
             "current_schema" => !self.is_ahead(1, "(") && self.peek(1).kind != Kind::String,
             _ => false,
         }
@@ -105,9 +105,6 @@ impl Parser<'_> {
 
     fn keyword_function(&mut self) -> Result<Expr> {
         let (name, mut args) = (self.text(), Vec::new());
-        if self.at("( )") && self.repair(2, "") {
-            self.take("( )");
-        }
         if name.contains("time") && self.at("(") {
             args.push(number(self.in_parens(Self::unsigned)?.to_string()));
         }
@@ -126,9 +123,8 @@ impl Parser<'_> {
         if !self.is_ahead(1, "(") {
             return Ok(None);
         }
-        let is_substring = self.at("SUBSTR") && self.repair_substr();
+
         let read: fn(&mut Self, &str) -> Result<Expr> = match self.peek(0).bare() {
-            _ if is_substring => Self::part_of_string,
             "coalesce" | "greatest" | "least" => {
                 |this, name| special(name, this.list(Self::expression)?)
             }

@@ -42,14 +42,14 @@ impl Parser<'_> {
     }
 
     fn arbiter_key(&mut self) -> Result<Expr> {
-        let key = self.index_key()?;
+        let (key, _) = (self.index_key()?, self.collation()?);
         if self.at("ASC") || self.at("DESC") || self.nulls_first().is_some() {
             let message = "ASC, DESC and NULLS are not allowed in ON CONFLICT clause";
             return Err(self.here(sql_error!(INVALID_COLUMN_REFERENCE, "{message}")));
         }
-        // An index doesn't keep them, so they can't choose among indexes.
-        if self.at("COLLATE") || self.is_ident(0) {
-            return self.unsupported("a collation or an operator class in ON CONFLICT");
+        // An index doesn't keep its classes, so one can't choose among indexes.
+        if self.is_ident(0) {
+            return self.unsupported("an operator class in ON CONFLICT");
         }
         Ok(key)
     }

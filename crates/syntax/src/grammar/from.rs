@@ -68,8 +68,12 @@ impl Parser<'_> {
         if lateral || self.at_call() && !self.at("ONLY") {
             return self.function_item();
         }
+        let start = self.place();
         if self.take("(") {
             let joined = self.table_reference()?;
+            if joined.alias.is_some() && self.repair_parentheses(start) {
+                return self.expect(")").map(|()| joined);
+            }
             if !matches!(joined, FromItem { source: Source::Joined(..), alias: None }) {
                 return Err(self.unexpected());
             }

@@ -147,8 +147,7 @@ impl Parser<'_> {
         let mut path = Vec::new();
         while self.peek(0).kind == Kind::Symbol {
             if self.take(".") {
-                if self.at("*") || self.peek(0).text == "*" && self.repair(1, "*") {
-                    self.skip();
+                if self.take("*") {
                     path.push(Access::AllFields);
                     break;
                 }

@@ -3,7 +3,7 @@
 use baton_values::{Result, Text, sql_error};
 
 use crate::ast::{Expr, LikeKind, Literal, SubqueryKind, Test};
-use crate::lexer::Kind;
+use crate::lexer::{Kind, Token};
 use crate::limits::check_chain;
 use crate::parser::Parser;
 
@@ -60,11 +60,9 @@ impl Parser<'_> {
     }
 
     pub(crate) fn restricted_expression(&mut self) -> Result<Expr> {
-        if !self.is_format_1() {
-            return self.above(Rank::Lowest, Operators::Restricted);
-        }
-        let (start, expr) = (self.place(), self.above(Rank::Like, Operators::All)?);
-        if self.since(start).iter().any(|token| matches!(token.bare(), "zone" | "collate")) {
+        let (start, expr) = (self.place(), self.above(Rank::Lowest, Operators::Restricted)?);
+        let is_word = |token: &Token| matches!(token.bare(), "at" | "collate" | "not");
+        if self.is_format_1() && self.since(start).iter().any(is_word) {
             self.enclose(start);
         }
         Ok(expr)
@@ -182,7 +180,10 @@ impl Parser<'_> {
         };
         // In `SELECT a is FROM t`, the word is the column's label.
         let is_label = self.ends_target(1) && !self.needs_as(0) && !self.is_format_1();
-        (!is_label && (allowed == Operators::All || token.text == "is")).then_some(rank)
+        let is_allowed = allowed == Operators::All
+            || token.text == "is"
+            || self.is_format_1() && rank > Rank::Like;
+        (is_allowed && !is_label).then_some(rank)
     }
 
     /// Reads the operator that comes next, and what it takes on its right.
@@ -192,13 +193,11 @@ impl Parser<'_> {
         }
         let left = Box::new(left);
         if self.peek(0).kind == Kind::Operator || self.at("OPERATOR") {
-            let (is_spelled_out, operator) = (self.at("OPERATOR"), self.operator()?);
+            let (was_looser, operator) = (self.at_operator_that_was_looser(), self.operator()?);
             if allowed == Operators::All && self.at_quantifier() {
                 return self.quantified(left, operator);
             }
-            if self.is_format_1()
-                && (is_spelled_out || operator.trim_start_matches('!').starts_with('~'))
-            {
+            if was_looser {
                 return Ok(Expr::Binary(left, operator, self.format_1_operand()?));
             }
             return Ok(Expr::Binary(left, operator, self.right_operand(rank, allowed)?));
@@ -221,7 +220,7 @@ impl Parser<'_> {
         }
     }
 
-    /// Format 1 ranked `~` and `OPERATOR(...)` lower: `a ~ b || c` matched with the joined pattern.
+    /// The right operand of an operator that format 1 ranked lower.
     fn format_1_operand(&mut self) -> Result<Box<Expr>> {
         let (start, pattern) = (self.place(), self.right_operand(Rank::Like, Operators::All)?);
         if matches!(*pattern, Expr::Binary(..)) {

@@ -86,20 +86,12 @@ impl Parser<'_> {
             } else if self.take("IN ROLE") || self.take("IN GROUP") {
                 options.push(RoleOption::InRoles(self.list(Self::role)?));
             } else if !lacking.iter().any(|power| self.take(power)) {
-                self.refuse(&[
-                    "CREATEDB",
-                    "CREATEROLE",
-                    "REPLICATION",
-                    "BYPASSRLS",
-                    "ADMIN",
-                    "ROLE",
-                    "USER",
-                    "SYSID",
-                    "UNENCRYPTED PASSWORD",
-                    "ADD USER",
-                    "DROP USER",
-                ])?;
-                self.refuse(&["CONNECTION LIMIT", "VALID UNTIL"])?;
+                const OTHERS: &str = "ADD USER,ADMIN,BYPASSRLS,CONNECTION LIMIT,CREATEDB,CREATEROLE,\
+                    DROP USER,REPLICATION,ROLE,SYSID,UNENCRYPTED PASSWORD,\
+                    USER,VALID UNTIL";
+                if let Some(clause) = OTHERS.split(',').find(|clause| self.at(clause)) {
+                    return self.unsupported(format_args!("{clause} for a role"));
+                }
                 return Err(self.unexpected());
             }
         }
@@ -193,10 +185,11 @@ impl Parser<'_> {
         if self.take_before_name("SCHEMA") {
             return Ok(GrantTarget::Schemas(self.list(Self::identifier)?));
         }
-        let others = ["ALL", "DATABASE", "DOMAIN", "FOREIGN", "FUNCTION", "LANGUAGE", "PARAMETER"];
-        let more = ["PROCEDURE", "ROUTINE", "TABLESPACE", "TYPE", "LARGE OBJECT"];
+        const OTHERS: &str = "ALL FUNCTIONS,ALL PROCEDURES,ALL ROUTINES,DATABASE,DOMAIN,\
+            FOREIGN DATA WRAPPER,FOREIGN SERVER,FUNCTION,LANGUAGE,LARGE OBJECT,PARAMETER,PROCEDURE,\
+            ROUTINE,TABLESPACE,TYPE";
         let is_table = matches!(self.peek(1).bare(), "to" | "from" | "," | ".");
-        if let Some(kind) = others.iter().chain(&more).find(|kind| self.at(kind) && !is_table) {
+        if let Some(kind) = OTHERS.split(',').find(|kind| self.at(kind) && !is_table) {
             return self.unsupported(format_args!("this privilege ON {kind}"));
         }
         if !self.take("TABLE") {

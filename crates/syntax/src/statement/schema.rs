@@ -183,7 +183,8 @@ impl Parser<'_> {
             FOREIGN DATA WRAPPER,FOREIGN TABLE,FUNCTION,LANGUAGE,LARGE OBJECT,MATERIALIZED VIEW,\
             OPERATOR CLASS,OPERATOR FAMILY,OPERATOR,OWNED,POLICY,PROCEDURAL LANGUAGE,PROCEDURE,\
             PUBLICATION,RECURSIVE VIEW,ROUTINE,RULE,SERVER,STATISTICS,SUBSCRIPTION,SYSTEM,\
-            TABLESPACE,TEXT SEARCH,TRANSFORM,TRIGGER,TRUSTED,ASSERTION,USER MAPPING FOR,\
+            TABLESPACE,TEXT SEARCH CONFIGURATION,TEXT SEARCH DICTIONARY,TEXT SEARCH PARSER,\
+            TEXT SEARCH TEMPLATE,TRANSFORM,TRIGGER,TRUSTED,ASSERTION,USER MAPPING FOR,\
             USER MAPPING IF";
         if let Some(other) = OTHERS.split(',').find(|other| self.at(other)) {
             let other = other.trim_end_matches(" FOR").trim_end_matches(" IF");
@@ -204,7 +205,11 @@ impl Parser<'_> {
             return Err(self.unexpected());
         }
         // Every table is logged, which keeps each promise that an unlogged one makes.
-        self.take("UNLOGGED");
+        if self.take("UNLOGGED")
+            && !matches!(self.peek(0).bare(), "table" | "sequence" | "materialized")
+        {
+            return Err(self.unexpected());
+        }
         if self.take("UNIQUE INDEX") {
             return self.create_index(true);
         }
@@ -415,13 +420,16 @@ impl Parser<'_> {
     pub(super) fn unsupported_action<T>(&self, kind: &str) -> Result<T> {
         const VERBS: &str = "add alter attach cluster depends detach disable drop enable force \
             inherit no not of options owner rename replica reset set validate";
-        let [verb, noun] = [0, 1].map(|ahead| self.peek(ahead).bare());
-        if !VERBS.split(' ').any(|known| known == verb) {
+        const MORE: &str = "access always attribute column compression constraint extension \
+            identity level logged method on partition row rule security tablespace to trigger \
+            unlogged without";
+        let is_among = |words: &str, ahead| words.split(' ').any(|word| self.is_ahead(ahead, word));
+        if !is_among(VERBS, 0) {
             return Err(self.unexpected());
         }
-        let has_noun = self.is_label(1) && !matches!(verb, "inherit" | "of");
-        let action = if has_noun { format!("{verb} {noun}") } else { verb.to_owned() };
-        self.unsupported(format_args!("ALTER {kind} ... {}", action.trim_end().to_uppercase()))
+        let ahead = (0..).take_while(|ahead| is_among(VERBS, *ahead) || is_among(MORE, *ahead));
+        let words: Vec<_> = ahead.take(5).map(|ahead| self.peek(ahead).bare()).collect();
+        self.unsupported(format_args!("ALTER {kind} ... {}", words.join(" ").to_uppercase()))
     }
 
     fn role_default(&mut self, role: Option<String>) -> Result<Ddl> {

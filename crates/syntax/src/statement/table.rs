@@ -119,7 +119,10 @@ impl Parser<'_> {
     pub(super) fn create_table(&mut self) -> Result<CreateTable> {
         let if_not_exists = self.take("IF NOT EXISTS");
         let name = self.name()?;
-        self.refuse(&["OF", "PARTITION OF"])?;
+        if self.at("OF") {
+            return self.unsupported("a typed table");
+        }
+        self.refuse(&["PARTITION OF"])?;
         let (mut columns, mut likes, mut constraints) = (Vec::new(), Vec::new(), Vec::new());
         let only_names = self.is_ident(1) && matches!(self.peek(2).bare(), "," | ")");
         let defines = self.at("(") && !only_names;
