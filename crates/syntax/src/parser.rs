@@ -24,12 +24,23 @@ pub(crate) struct Parser<'s> {
     depth: usize,
     deepest: usize,
     pub queries: usize,
+    /// No parenthesis that opens before this place, and is still to be read, holds just a query.
+    pub no_query_before: usize,
 }
 
 impl<'s> Parser<'s> {
     pub fn new(sql: &'s str) -> Result<Self> {
         let tokens = lexer::tokenize(sql)?;
-        Ok(Self { sql, tokens, at: 0, repairs: None, depth: 0, deepest: 0, queries: 0 })
+        Ok(Self {
+            sql,
+            tokens,
+            at: 0,
+            repairs: None,
+            depth: 0,
+            deepest: 0,
+            queries: 0,
+            no_query_before: 0,
+        })
     }
 
     #[inline]

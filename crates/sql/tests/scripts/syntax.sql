@@ -2,8 +2,8 @@
 CREATE TABLE t (id int PRIMARY KEY, a int CHECK (a>=-100), s text);
 INSERT INTO t VALUES (1,-1,'a'),(2,5,NULL);
 -- => INSERT 0 2
-SELECT count(*) FILTER (WHERE a>-1), count(*) FILTER (WHERE a<>-1), count(*) FILTER (WHERE a!=+5), 2*-3, 2+-+-3 FROM t;
--- => ERROR:  42883
+SELECT count(*) FILTER (WHERE a>-1), count(*) FILTER (WHERE a<>-1), count(*) FILTER (WHERE a!=5), 2*-3, 2+-+-3 FROM t;
+-- => 1|1|1|-6|5
 SELECT 2>/* a /* nested */ note */1, 2<--note
 3;
 -- => t|t

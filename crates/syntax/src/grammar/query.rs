@@ -29,15 +29,23 @@ impl Parser<'_> {
 
     /// Whether parentheses come next that hold a query and nothing else. `((SELECT 1) UNION ...)`
     /// does and `((SELECT 1) + 1)` doesn't, which only what follows the inner pair can tell.
-    pub(crate) fn at_query_in_parens(&self) -> bool {
+    pub(crate) fn at_query_in_parens(&mut self) -> bool {
+        if !self.at("(") || self.place() < self.no_query_before {
+            return false;
+        }
         let mut inside = 1;
-        while self.is_ahead(inside, "(") && self.at("(") {
+        let holds_query = loop {
             match self.after_parens(inside) {
                 Some(after) if self.is_ahead(after, ")") => inside += 1,
-                after => return after.is_some_and(|after| self.continues_query(after)),
+                Some(after) => break self.continues_query(after),
+                None => break self.starts_query(inside),
             }
+        };
+        // The answer is the same for each pair that was passed, and asking again would be quadratic.
+        if !holds_query {
+            self.no_query_before = self.place() + inside;
         }
-        self.at("(") && self.starts_query(inside)
+        holds_query
     }
 
     pub(super) fn query_in_parens(&mut self) -> Result<Box<Query>> {
