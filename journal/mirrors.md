@@ -49,8 +49,8 @@ then a cold start would need a quorum before any mirror could catch up. Incarnat
 carry addresses, so moving a mirror and adding a seat came at no further cost.
 
 A rolled-back folder looks like a restart. Comparing it with what the others last saw of it misses the newest
-writes, and demanding both others at every start would leave two of three unable to resume. So a mirror copies from
-both whenever it can, and falls back on the comparison. That makes every restart a catch-up, which must be cheap. A
+writes, and demanding both others at every start would leave two of three unable to resume. So a mirror copied from
+both whenever it could, and fell back on the comparison, until [that lost commits](copies-and-older-folders.md). That makes every restart a catch-up, which must be cheap. A
 list of recent writes in memory would be lost at just that time, so it is a file, at 4 KiB for each batch.
 
 Growing from one server passes through a set of two, in which both are needed. Going straight to three would let the

@@ -78,6 +78,6 @@ The last two lay between parts that each passed their own tests.
 One failure in about 19,000 seeds was the checker's. A mirror synced and confirmed an append, and was rolled back before a second
 mirror confirmed it too. The check of rule 3 forgot the first copy, although it allowed the same loss of a wiped disk.
 
-One fault is found and not fixed. A node that knew only a lone server's address was frozen while storage grew to three and that
-server moved. It never came back (seed 11061001931 at `54604a4`). We first had the simulated operator restart such nodes (`d2b4a94`),
-and took that back: the node still knew living peers, so the check was right. The fix is for it to ask them where storage is.
+A node that knew only a lone server's address was frozen while storage grew to three and that server moved. It never came back
+(seed 11061001931 at `54604a4`). We first had the simulated operator restart such nodes (`d2b4a94`), and took that back: the node still
+knew living peers, so the check was right. It now asks them where storage is.

@@ -12,6 +12,9 @@ use crate::options;
 
 pub const DEFAULT_FOLDER: &str = "baton-data";
 
+/// This file is there from the first run until the database has been made.
+const NEW: &str = "new";
+
 pub struct Folder(PathBuf);
 
 fn is_storage_folder(path: &Path) -> bool {
@@ -71,7 +74,22 @@ impl Folder {
     }
 
     pub fn keep_storage_address(&self, address: &str) -> Result<()> {
+        if self.storage_address().is_none() {
+            self.write(NEW, "no database has been made here yet")?;
+        }
         self.write("storage-address", address)
+    }
+
+    /// Whether a database may be made here. Later, missing data is an error and no reason for one.
+    pub fn is_new(&self) -> bool {
+        self.path(NEW).exists()
+    }
+
+    pub fn mark_as_used(&self) -> Result<()> {
+        if self.is_new() {
+            fs::remove_file(self.path(NEW)).with_context(|| self.unwritable())?;
+        }
+        Ok(())
     }
 
     /// The value of `variable` if it is set, or else that of the file `name`, made up on first use.

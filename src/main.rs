@@ -41,6 +41,8 @@ enum Command {
     Restore(commands::restore::Options),
     /// Evict nodes without the consent of half of them, so that fewer can carry on
     Evict(commands::evict::Options),
+    /// Have two waiting mirrors go on without the third, and whatever only it holds
+    Abandon(commands::abandon::Options),
     /// Print the key that opens the cluster page
     PageKey(options::SecretSource),
     /// Run the Ferrowing payments workload against any PostgreSQL-protocol server
@@ -60,6 +62,7 @@ fn main() -> ExitCode {
         Command::Backup(options) => commands::backup::run(&options),
         Command::Restore(options) => commands::restore::run(&options),
         Command::Evict(options) => commands::evict::run(&options),
+        Command::Abandon(options) => commands::abandon::run(&options),
         Command::PageKey(source) => {
             source.secret().and_then(|secret| commands::say(baton_node::page_key(&secret)))
         }

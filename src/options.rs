@@ -12,12 +12,14 @@ use crate::machine::unless;
 
 pub const SECRET: &str = "BATON_SECRET";
 pub const PASSWORD: &str = "BATON_PASSWORD";
+pub const CREATE: &str = "BATON_CREATE";
 const ENCRYPT_LOOPBACK: &str = "BATON_ENCRYPT_LOOPBACK";
 
 pub const ENVIRONMENT: &str = "\
 Environment:
   BATON_SECRET            What storage, nodes and commands prove to each other
   BATON_PASSWORD          The first password of the superuser `baton`
+  BATON_CREATE            Set to 1 to let storage make a new database, like --create
   BATON_ENCRYPT_LOOPBACK  Set to 1 to encrypt all traffic on loopback too, clients' included
   BATON_LOG               error, warn, info (the default) or debug
   BATON_LOG_FORMAT        Set to json for one JSON object per line";
@@ -32,9 +34,14 @@ pub fn variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
+/// Whether a variable is set to anything but 0.
+pub fn is_on(name: &str) -> bool {
+    variable(name).is_some_and(|value| value != "0")
+}
+
 /// Whether to protect traffic that stays on this machine like any other.
 pub fn encrypts_loopback() -> bool {
-    variable(ENCRYPT_LOOPBACK).is_some_and(|value| value != "0")
+    is_on(ENCRYPT_LOOPBACK)
 }
 
 pub fn secret_from(text: &str) -> Secret {

@@ -44,6 +44,11 @@ impl Process {
         Ok(Self { name, log, command, child })
     }
 
+    /// Leaves a variable out of the environment from the next restart on.
+    pub fn unset(&mut self, variable: &str) {
+        self.command.env_remove(variable);
+    }
+
     /// Waits for the process to end, and says how it did.
     pub async fn death(&mut self) -> String {
         let status = self.child.wait().await.expect("the process is this one's child");

@@ -1,5 +1,6 @@
 //! One module for each command.
 
+pub mod abandon;
 pub mod backup;
 pub mod check;
 pub mod evict;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_model::{Member, View};
-use baton_storage::{Mirror, Roster};
+use baton_storage::{Mirror, MirrorState, Roster};
 use serde_json::json;
 
 use super::say;
@@ -85,6 +85,19 @@ fn as_table(storage: &Storage, Roster { view, joiners }: &Roster, members: &[&Me
     lines.extend(storage.mirrors.iter().map(|Mirror { address, state, .. }| {
         let progress = state.percent().map(|percent| format!(", {percent}%")).unwrap_or_default();
         format!("storage at {address}: {state}{progress}")
+    }));
+    let is_in = |state| storage.mirrors.iter().filter(move |mirror| mirror.state == state);
+    if is_in(MirrorState::Unproven).next().is_some() {
+        let absent = is_in(MirrorState::Unreachable).chain(is_in(MirrorState::Forked));
+        lines.extend(absent.map(|Mirror { address, .. }| {
+            format!(
+                "{address} may have commits that the others lack: start it, replace it, or run \
+                 `baton abandon --mirror {address}`"
+            )
+        }));
+    }
+    lines.extend(is_in(MirrorState::Forked).map(|Mirror { address, .. }| {
+        format!("{address} holds writes that the others went on without: give it an empty folder")
     }));
     if !storage.is_serving {
         lines.push("too few mirrors answer, so nothing commits and this view may be old".into());

@@ -9,7 +9,7 @@ use crate::{machine, memory, options};
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Where the data is kept. An empty folder becomes a new database, or a copy of its mirrors
+    /// Where the data is kept. An empty folder becomes a copy of its mirrors
     #[arg(long)]
     dir: PathBuf,
     /// Where nodes reach this server
@@ -18,9 +18,15 @@ pub struct Options {
     /// The three servers of the mirror set, this one included
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = options::address)]
     mirrors: Vec<String>,
+    /// Make a new database, if the folders of all servers are empty. BATON_CREATE=1 does the same
+    #[arg(long)]
+    create: bool,
     /// Go on from this mirror alone, because both other folders are lost. Recent commits may be too
     #[arg(long, conflicts_with = "mirrors")]
     sole_survivor: bool,
+    /// Go on from a lone server's folder that was found to be an older copy, without what it lacks
+    #[arg(long, conflicts_with = "sole_survivor")]
+    accept_older: bool,
     /// Memory for recent blocks and log appends [default: an eighth of the memory, up to 6GiB]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<8>)]
     cache: Option<u64>,
@@ -37,7 +43,9 @@ pub fn run(options: Options) -> Result<()> {
     let bytes = options.cache.unwrap_or_else(default_cache) as usize;
     let config = ServerConfig {
         mirrors: options.mirrors,
-        sole_survivor: options.sole_survivor,
+        create: options.create || options::is_on(options::CREATE),
+        sole_survivor: options.sole_survivor.then_some(baton_log::Append::dependencies),
+        accept_older: options.accept_older,
         cache_bytes: bytes / 3 * 2,
         log_memory: bytes / 3,
         ..ServerConfig::new(options.dir, options.listen, options::secret()?)

@@ -16,7 +16,7 @@ use super::say;
 use crate::folder::{DEFAULT_FOLDER, Folder};
 use crate::machine::{self, unless};
 use crate::memory;
-use crate::options::{self, PASSWORD, SECRET};
+use crate::options::{self, CREATE, PASSWORD, SECRET};
 use crate::supervisor::Process;
 
 /// Where the other ports are, if they are free, counted from each node's SQL port.
@@ -84,8 +84,13 @@ pub fn run(options: &Options) -> Result<()> {
 async fn supervise(plan: &Plan, processes: &mut [Process]) -> Result<()> {
     let deaths = select_all(processes.iter_mut().map(|process| Box::pin(process.death())));
     let first_death = async { bail!(deaths.await.0) };
-    let ready = async { plan.await_readiness().await.and_then(|()| plan.announce()) };
+    let ready = async {
+        plan.await_readiness().await?;
+        plan.folder.mark_as_used()?;
+        plan.announce()
+    };
     select_all([futures::FutureExt::boxed_local(first_death), Box::pin(ready)]).await.0?;
+    processes.iter_mut().for_each(|process| process.unset(CREATE));
     join_all(processes.iter_mut().map(Process::keep_running)).await;
     Ok(())
 }
@@ -134,7 +139,8 @@ impl Plan {
     fn start(&self) -> Result<Vec<Process>> {
         let (Self { cache, threads, .. }, storage) = (self, self.storage.join(","));
         let password = self.password.as_deref().unwrap_or_default();
-        let environment = [(SECRET, self.secret.as_str()), (PASSWORD, password)];
+        let mut environment = vec![(SECRET, self.secret.as_str()), (PASSWORD, password)];
+        environment.extend(self.folder.is_new().then_some((CREATE, "1")));
         let start = |name: String, words: String, last: Option<PathBuf>| {
             let words = words.split(' ').map(OsString::from);
             let arguments: Vec<_> = words.chain(last.map(OsString::from)).collect();

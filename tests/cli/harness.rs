@@ -175,7 +175,8 @@ impl Cluster {
     pub fn start_mirror(&mut self, index: usize) {
         let (all, dir) = (&self.storage, self.dir.path().join(index.to_string()));
         let own = all.split(',').nth(index).unwrap();
-        let mut command = baton(&format!("storage --threads 2 --listen {own} --mirrors {all}"));
+        let mut command =
+            baton(&format!("storage --create --threads 2 --listen {own} --mirrors {all}"));
         self.servers[index] = Some(Process::start(command.arg("--dir").arg(dir)));
     }
 

@@ -27,8 +27,9 @@ def test_a_self_signed_node_proves_itself_by_channel_binding(tmp_path: Path) -> 
         finally:
             await connection.close()
 
+    data = str(tmp_path / "data")
     with (
-        baton(tmp_path / "s.log", "storage", "--dir", str(tmp_path / "data"), "--listen", storage),
+        baton(tmp_path / "s.log", "storage", "--create", "--dir", data, "--listen", storage),
         baton(tmp_path / "n.log", "node", *options),
     ):
         wait_for(tmp_path / "n.log", "serving clients")

@@ -9,19 +9,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use baton_host::{blocking, spawn_task};
-use baton_model::{BlockId, LifeId, MAX_MEMBERS, Page};
+use baton_model::{BlockId, Page};
 use baton_storage::Seed;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::changes::Merge;
 use crate::{Error, Manifest, Progress, Result, Store, frame, manifest};
-
-/// The original went on after the cut, and clients may hold transaction IDs of lives that it admitted
-/// since. The new database skips this many lives, so those IDs are aborted there and never issued
-/// again. It skips up to as many again at random, which keeps it clear of other restores.
-const SKIPPED_LIVES: u32 = 1 << 16;
-/// Lives stay below 2^24, and the highest lend their addresses to the members' scratch blocks.
-const LAST_LIFE: u32 = (1 << 24) - 1 - MAX_MEMBERS as u32;
 
 const READS_IN_FLIGHT: usize = 8;
 const WRITES_IN_FLIGHT: usize = 4;
@@ -62,11 +55,7 @@ impl Backup {
     /// succeeds, a server refuses the folder. Returns the number of blocks.
     pub async fn restore(&self, dir: &Path, progress: Progress<'_>) -> Result<u64> {
         let Manifest { block_size, last_life, clock, .. } = self.manifest;
-        let skipped = SKIPPED_LIVES + baton_host::random_u64() as u32 % SKIPPED_LIVES;
-        let last_life = LifeId(last_life.0.saturating_add(skipped));
-        if last_life.0 > LAST_LIFE - SKIPPED_LIVES {
-            return Err(Error::OutOfLives);
-        }
+        let last_life = last_life.skip_ahead(baton_host::random_u64()).ok_or(Error::OutOfLives)?;
         let dir = dir.to_owned();
         let seed = Arc::new(blocking(move || Seed::create(dir, block_size)).await?);
 

@@ -265,7 +265,7 @@ impl LocalCluster {
         let mut command = self.command();
         match process {
             Process::Storage(index) => command
-                .args(["storage", "--listen", &address(self.storage_ports[index])])
+                .args(["storage", "--create", "--listen", &address(self.storage_ports[index])])
                 .args(["--mirrors", &self.storage_address(), "--dir"])
                 .arg(self.data_path(index)),
             Process::Node(index) => command

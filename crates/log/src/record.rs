@@ -1,13 +1,16 @@
 //! The log's format. It is physical, so replay knows nothing of trees or rows.
 //!
-//! An append is a format byte, its own position in the log (8 bytes), and changes. A change is a
-//! block ID (8), the version that it produces (8), the length of its edits (4) and the edits, all
-//! little-endian. Storage keeps or loses an append whole, so changes that share one are atomic
-//! (rule 7).
+//! An append is a format byte, its own position in the log (8 bytes), changes, the frontier that
+//! they depend on, and its length (2). A change is a block ID (8), the version that it produces (8),
+//! the length of its edits (4) and the edits, all little-endian. Storage keeps or loses an append
+//! whole, so changes that share one are atomic (rule 7).
 
 use baton_model::{BlockId, Lsn, Page, Version};
+use baton_storage::Frontier;
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
+/// Its appends end with their changes.
+const FORMAT_WITHOUT_FRONTIER: u8 = 2;
 
 /// Offset, length, then the bytes.
 const PUT: u8 = 1;
@@ -121,6 +124,7 @@ pub struct Append<'a> {
     pub at: Lsn,
     /// Encoded, end to end.
     pub changes: &'a [u8],
+    frontier: &'a [u8],
 }
 
 impl<'a> Append<'a> {
@@ -130,10 +134,33 @@ impl<'a> Append<'a> {
         out.extend_from_slice(&at.0.to_le_bytes());
     }
 
-    pub fn decode(append: &'a [u8]) -> Result<Self, BadRecord> {
-        let foreign = BadRecord("its format is not one that this release reads");
-        let mut changes = append.strip_prefix(&[FORMAT]).ok_or(foreign)?;
-        Ok(Self { at: Lsn(u64::from_le_bytes(array(&mut changes)?)), changes })
+    /// Writes what comes after the changes.
+    pub fn finish(frontier: &Frontier, out: &mut Vec<u8>) {
+        let start = out.len();
+        frontier.encode(out);
+        let len = u16::try_from(out.len() - start).expect("a frontier lists only members");
+        out.extend_from_slice(&len.to_le_bytes());
+    }
+
+    pub fn decode(mut append: &'a [u8]) -> Result<Self, BadRecord> {
+        let ([format], early_end) = (array(&mut append)?, BadRecord("it ends early"));
+        let frontier = match format {
+            FORMAT => {
+                let (mut rest, len) = append.split_last_chunk().ok_or(early_end.clone())?;
+                let start = rest.len().checked_sub(u16::from_le_bytes(*len).into());
+                append = take(&mut rest, start.ok_or(early_end)?)?;
+                rest
+            }
+            FORMAT_WITHOUT_FRONTIER => &[],
+            _ => return Err(BadRecord("its format is not one that this release reads")),
+        };
+        Ok(Self { at: Lsn(u64::from_le_bytes(array(&mut append)?)), changes: append, frontier })
+    }
+
+    /// What an append depends on. One that cannot be read is left for recovery to report.
+    pub fn dependencies(append: &[u8]) -> Frontier {
+        let frontier = Append::decode(append).ok().map(|append| append.frontier);
+        frontier.and_then(Frontier::decode).unwrap_or_default()
     }
 }
 

@@ -119,8 +119,10 @@ impl Log {
 
     /// Sends under the mutex, which keeps the appends in order.
     fn send(&self, state: &mut State) {
-        let (at, bytes) = (state.sent, std::mem::take(&mut state.buffer));
+        let (at, mut bytes) = (state.sent, std::mem::take(&mut state.buffer));
+        Append::finish(&self.0.storage.vector_clock().frontier(), &mut bytes);
         let end = Lsn(at.0 + bytes.len() as u64);
+        self.0.end.store(end.0, Ordering::Release);
         state.sent = end;
         state.in_flight += 1;
         state.appends += 1;

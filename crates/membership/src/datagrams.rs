@@ -1,4 +1,5 @@
-//! Heartbeats on the wire: one encrypted UDP datagram each, which begins with the protocol's version.
+//! Heartbeats on the wire: one encrypted UDP datagram each, which begins with the protocol's version
+//! and the database's ID.
 
 use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
@@ -9,6 +10,7 @@ use baton_host::{Instant, UdpSocket};
 use baton_model::HashMap;
 use baton_wire::Secret;
 
+use crate::acquaintances::Acquaintances;
 use crate::port::PROTOCOL;
 use crate::protocol::Heartbeat;
 
@@ -20,6 +22,7 @@ const LOOK_UP_AFTER: Duration = Duration::from_secs(1);
 pub(crate) struct Datagrams {
     socket: UdpSocket,
     secret: Secret,
+    senders: Acquaintances,
     buffer: Vec<u8>,
     names: HashMap<String, Rc<Name>>,
 }
@@ -31,12 +34,12 @@ struct Name {
 }
 
 impl Datagrams {
-    pub fn new(socket: UdpSocket, secret: Secret) -> Self {
-        Self { socket, secret, buffer: vec![0; LONGEST], names: HashMap::default() }
+    pub fn new(socket: UdpSocket, secret: Secret, senders: Acquaintances) -> Self {
+        Self { socket, secret, senders, buffer: vec![0; LONGEST], names: HashMap::default() }
     }
 
     pub fn send(&mut self, heartbeat: &Heartbeat, to: impl IntoIterator<Item = String>) {
-        let datagram = self.secret.seal(&(PROTOCOL.version, heartbeat));
+        let datagram = self.secret.seal(&(PROTOCOL.version, self.senders.database, heartbeat));
         for peer in to {
             if let Ok(address) = peer.parse() {
                 self.socket.send_to(&datagram, address);
@@ -65,8 +68,10 @@ impl Datagrams {
     }
 
     fn verify(&mut self, length: usize) -> Option<Heartbeat> {
-        let (version, heartbeat): (u32, _) = self.secret.open(&mut self.buffer[..length])?;
-        (version == PROTOCOL.version).then_some(heartbeat)
+        let (version, database, heartbeat): (u32, _, Heartbeat) =
+            self.secret.open(&mut self.buffer[..length])?;
+        (version == PROTOCOL.version && self.senders.recognize(database, heartbeat.opinion.token))
+            .then_some(heartbeat)
     }
 
     /// The last known addresses of a host name. A slow name server never delays a heartbeat.

@@ -11,6 +11,7 @@ use baton_storage::{Joiner, Storage};
 use futures::future::{Either, join, join_all, select};
 use tokio::sync::mpsc;
 
+use crate::acquaintances::Acquaintances;
 use crate::datagrams::Datagrams;
 use crate::membership::Shared;
 use crate::protocol::{Effect, Event, Machine, PathTests};
@@ -36,7 +37,8 @@ pub(crate) async fn run(
     spawn(follow_roster(shared.clone(), storage.clone()));
     spawn(watchdog::run(shared.clone()));
 
-    let datagrams = Datagrams::new(socket, config.secret.clone());
+    let senders = Acquaintances::new(storage.clone());
+    let datagrams = Datagrams::new(socket, config.secret.clone(), senders);
     let mut driver = Driver { shared, storage, datagrams };
     let mut effects = Vec::new();
     loop {

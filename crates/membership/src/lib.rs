@@ -4,6 +4,7 @@
 //! decisions are made by the I/O-free machine in `protocol`, which `driver` runs on a thread of
 //! its own. A life's messages travel over one `link` per other member, served by the workers.
 
+mod acquaintances;
 mod datagrams;
 mod driver;
 mod life;
@@ -16,6 +17,7 @@ mod port;
 mod protocol;
 mod unacked;
 mod watchdog;
+mod whereabouts;
 
 pub use life::{Channel, Life};
 pub use membership::{Config, Membership, StartError};

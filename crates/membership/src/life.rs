@@ -165,7 +165,9 @@ impl Life {
         let circle = self.circle.read();
         let result = match circle.links.get(&to) {
             _ if self.is_ended() => return,
-            Some(link) => link.send(channel, circle.view.number, message),
+            Some(link) => {
+                link.send(channel, circle.view.number, self.storage.vector_clock(), message)
+            }
             None if circle.view.fences(to) => return,
             None => {
                 drop(circle);

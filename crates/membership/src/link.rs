@@ -3,7 +3,8 @@
 //!
 //! The younger member dials. Each side counts the messages that it has delivered, and tells the
 //! other on connecting, and now and then after. A message is its channel (1 byte), its sender's view
-//! number (4, little-endian) and its body. An acknowledgement is the byte 255 and the count (8).
+//! number (4, little-endian), the news of its sender's vector clock, and its body.
+//! An acknowledgement is the byte 255 and the count (8).
 //! A probe is the byte 254 and its sender's clock (8), which come back after the byte 253.
 //!
 //! A broken connection alone says nothing of the other member. The link counts as closed only once
@@ -16,6 +17,7 @@ use std::sync::atomic::Ordering;
 
 use baton_host::{Instant, planted, rare};
 use baton_model::{Member, ViewNumber};
+use baton_storage::VectorClock;
 use baton_wire::{HANDSHAKE_TIME, Receiver, Sender, WireError};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -62,6 +64,8 @@ pub(crate) struct Link {
 struct Outgoing {
     unacked: Unacked,
     sender: Option<Sender>,
+    /// How much of the vector clock the other member has been told.
+    told: u64,
 }
 
 pub(crate) struct Overflow;
@@ -71,12 +75,14 @@ impl Link {
         &self,
         channel: Channel,
         view: ViewNumber,
+        clock: &VectorClock,
         message: &impl Serialize,
     ) -> Result<(), Overflow> {
-        let Outgoing { unacked, sender } = &mut *self.outgoing.lock();
+        let Outgoing { unacked, sender, told } = &mut *self.outgoing.lock();
         let encoded = unacked.push(|out| {
             out.push(channel as u8);
             out.extend(view.0.to_le_bytes());
+            clock.write_news(told, out);
             baton_wire::encode(message, out);
         });
         if let Some(sender) = sender {
@@ -178,8 +184,8 @@ impl Keeper {
     }
 
     async fn dial(&self) -> Result<Connection, WireError> {
-        let (from, token, received) = (self.life.id(), self.peer.token, self.delivered.get());
-        let purpose = Purpose::Link { from, to: self.peer.life, token, received };
+        let [from, to] = [self.life.member(), &self.peer].map(|end| (end.life, end.token));
+        let purpose = Purpose::Link { from, to, received: self.delivered.get() };
         let secret = &self.life.shared().config.secret;
         let (sender, mut receiver) = call(&self.peer.peer, secret, purpose).await?;
         Ok(Connection { received: receiver.recv().await?, sender, receiver })
@@ -249,6 +255,9 @@ impl Keeper {
             }
             let Some((&[channel, a, b, c, d], body)) = frame.split_first_chunk() else {
                 return WireError::Damaged("it is shorter than its header".into());
+            };
+            let Some(body) = self.life.storage().vector_clock().read_news(body) else {
+                return WireError::Damaged("its vector clock is malformed".into());
             };
             let view = ViewNumber(u32::from_le_bytes([a, b, c, d]));
             if view > adopted && !planted!("rule-6-no-catch-up") {

@@ -110,7 +110,9 @@ impl Membership {
             let result = connect_to_storage(&for_thread.config).await;
             let storage = result.as_ref().ok().cloned();
             if let (Ok(()), Some(storage)) = (report.send(result), storage) {
-                baton_host::spawn(port::serve(listener, for_thread.clone()));
+                let secret = for_thread.config.secret.clone();
+                baton_host::spawn(crate::whereabouts::follow_storage(storage.clone(), secret));
+                baton_host::spawn(port::serve(listener, for_thread.clone(), storage.clone()));
                 driver::run(for_thread, storage, socket, inbox).await;
             }
         });

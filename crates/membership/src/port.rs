@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use baton_host::{TcpListener, TcpStream};
-use baton_model::LifeId;
+use baton_model::{LifeId, View};
+use baton_storage::Storage;
 use baton_wire::{HANDSHAKE_TIME, Lobby, Path, Protocol, Receiver, Secret, Sender, WireError};
 use serde::{Deserialize, Serialize};
 
@@ -16,14 +17,16 @@ pub(crate) const PROTOCOL: Protocol = Protocol { name: "peer", version: 2 };
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    /// A younger member opens its link. The token keeps another cluster's member out.
+    /// A younger member opens its link. Each end is named with its token too, because a copy of the
+    /// database has lives with the same numbers.
     Link {
-        from: LifeId,
-        to: LifeId,
-        token: u64,
+        from: (LifeId, u64),
+        to: (LifeId, u64),
         received: u64,
     },
     Operator,
+    /// Answered by the addresses of the mirrors.
+    FindStorage,
 }
 
 pub(crate) async fn call(
@@ -46,11 +49,12 @@ pub(crate) async fn test_path(peer: &str, config: &Config) -> Path {
     baton_wire::test_path(peer, &config.secret, PROTOCOL, config.timing.silence).await
 }
 
-pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
+pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>, storage: Storage) {
     let lobby = Lobby::new("peer");
     loop {
         let (stream, stranger) = lobby.admit(&listener).await;
-        let greeting = baton_host::timeout(HANDSHAKE_TIME, greet(stream, shared.clone()));
+        let greeting =
+            baton_host::timeout(HANDSHAKE_TIME, greet(stream, shared.clone(), storage.clone()));
         baton_host::spawn(async move {
             if let Ok(Err(error)) = greeting.await
                 && error.is_permanent()
@@ -61,12 +65,26 @@ pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
     }
 }
 
-async fn greet(stream: TcpStream, shared: Arc<Shared>) -> Result<(), WireError> {
+async fn greet(stream: TcpStream, shared: Arc<Shared>, storage: Storage) -> Result<(), WireError> {
     let (sender, mut receiver) =
         baton_wire::accept(stream, &shared.config.secret, PROTOCOL).await?;
     match receiver.recv().await? {
         Purpose::Operator => drop(shared.operators.try_send((sender, receiver))),
-        Purpose::Link { from, to, token, received } => {
+        Purpose::FindStorage => {
+            sender.send(&storage.whereabouts());
+            // The caller closes the connection once it has read the answer.
+            let _ = receiver.recv::<()>().await;
+        }
+        Purpose::Link { from: (from, their_token), to: (to, token), received } => {
+            let mut views = shared.view.subscribe();
+            let is_listed =
+                |view: &View| view.member(from).is_some_and(|it| it.token == their_token);
+            let view = views.wait_for(|view| view.last_life >= from).await.map(|view| view.clone());
+            if !view.is_ok_and(|view| is_listed(&view))
+                && !baton_host::planted!("nodes-take-a-copys-links")
+            {
+                return Ok(());
+            }
             // The caller may have seen the view that admits this life before this process has.
             let is_meant = |life: &Arc<Life>| life.id() == to && life.member().token == token;
             let mut lives = shared.life.subscribe();

@@ -64,6 +64,21 @@ number! {
     Timestamp(u64)
 }
 
+impl LifeId {
+    const SKIPPED: u32 = 1 << 16;
+    /// The highest lives lend their addresses to the members' scratch blocks.
+    const LAST: u32 = (1 << 24) - 1 - crate::MAX_MEMBERS as u32;
+
+    /// The last life to count as used, when a database goes on from a point at which this one was the
+    /// last. Clients may hold transaction IDs of lives that were admitted since, which must never be
+    /// issued again. The `random` share keeps it clear of others that go on from the same point.
+    /// `None` if that would leave too few.
+    pub fn skip_ahead(self, random: u64) -> Option<Self> {
+        let last = self.0.saturating_add(Self::SKIPPED + random as u32 % Self::SKIPPED);
+        (last <= Self::LAST - Self::SKIPPED).then_some(Self(last))
+    }
+}
+
 impl BlockId {
     /// This many consecutive blocks share a bucket.
     const RUN: u64 = 4;

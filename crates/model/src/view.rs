@@ -59,6 +59,11 @@ impl View {
         self.fences(life) && !self.unretired.contains(&life)
     }
 
+    /// How many lives are fenced. It rises with every eviction.
+    pub fn departed(&self) -> u32 {
+        self.last_life.0 - self.members.len() as u32
+    }
+
     pub fn lives(&self) -> impl Iterator<Item = LifeId> + '_ {
         self.members.iter().map(|member| member.life)
     }

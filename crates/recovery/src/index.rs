@@ -86,7 +86,7 @@ impl LogIndex {
         is_wanted: impl Fn(BlockId) -> bool,
         records: &mut Vec<u8>,
     ) -> Result<(), BadRecord> {
-        let Append { at, changes: mut rest } = Append::decode(append)?;
+        let Append { at, changes: mut rest, .. } = Append::decode(append)?;
         if at != self.end {
             return Ok(());
         }
@@ -150,6 +150,7 @@ mod tests {
             Append::begin(at, &mut append);
             Change { block: BlockId(block), version: Version(version), edits: &[] }
                 .encode(&mut append);
+            Append::finish(&Default::default(), &mut append);
             at.0 += append.len() as u64;
             append
         };

@@ -1,6 +1,6 @@
 //! The machines of the nodes and of storage, and what the clients have recorded so far.
 
-use std::cell::{Cell, OnceCell, RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::rc::Rc;
@@ -46,8 +46,15 @@ pub struct Cluster {
     pub may_be_rotten: Cell<bool>,
     /// The mirror that has been given an older folder, until it is whole again.
     pub(crate) rolled_back: Cell<Option<Machine>>,
+    /// The machines that run a copy of the database.
+    pub(crate) copies: RefCell<Vec<Machine>>,
+    /// A disaster has begun, which takes logs and blocks back against the rules.
+    pub(crate) data_is_lost: Cell<bool>,
+    /// The options of storage's next start.
+    pub(crate) sole_survivor: Cell<bool>,
+    pub(crate) accept_older: Cell<bool>,
     history: RefCell<History>,
-    observer: OnceCell<Storage>,
+    observer: RefCell<Option<Storage>>,
 }
 
 /// Looks into a node's process for the life that is serving.
@@ -63,8 +70,12 @@ pub(crate) struct NodeMachine {
 
 impl NodeMachine {
     fn new(name: &str) -> Self {
+        Self::on(Machine::new(name))
+    }
+
+    pub fn on(machine: Machine) -> Self {
         let (current, leave, restart) = Default::default();
-        Self { machine: Machine::new(name), current, leave, restart }
+        Self { machine, current, leave, restart }
     }
 
     pub fn current(&self) -> Option<(Arc<Life>, Cache)> {
@@ -92,21 +103,35 @@ impl Cluster {
             folder_is_older: Cell::new(false),
             disk_has_failed: Cell::new(false),
             history: RefCell::default(),
-            observer: OnceCell::new(),
+            copies: RefCell::default(),
+            data_is_lost: Cell::new(false),
+            sole_survivor: Cell::new(false),
+            accept_older: Cell::new(false),
+            observer: RefCell::default(),
         })
     }
 
     /// Starts every process, and waits until all the nodes serve.
     pub(crate) async fn boot(self: &Rc<Self>) {
         self.heal();
+        self.connect_observer().await;
+        self.whole().await;
+    }
+
+    /// Connects afresh, as an operator's next command would.
+    pub(crate) async fn connect_observer(&self) {
         let address = self.storage_addresses().join(",");
-        while self.observer.get().is_none() {
+        loop {
             sleep(POLL).await;
             if let Ok(storage) = Storage::connect(&address, &process::secret()).await {
-                self.observer.get_or_init(|| storage);
+                self.observer.replace(Some(storage));
+                return;
             }
         }
-        self.whole().await;
+    }
+
+    pub(crate) fn disconnect_observer(&self) {
+        self.observer.take();
     }
 
     pub fn history(&self) -> RefMut<'_, History> {
@@ -144,8 +169,8 @@ impl Cluster {
     }
 
     /// An operator's connection to storage.
-    pub fn observer(&self) -> &Storage {
-        self.observer.get().expect("the cluster has booted")
+    pub fn observer(&self) -> Storage {
+        self.observer.borrow().clone().expect("the cluster has booted")
     }
 
     pub async fn view(&self) -> Arc<View> {
@@ -189,6 +214,7 @@ impl Cluster {
         restart.set(machine.is_running());
         if !machine.is_running() {
             current.take();
+            self.copies.borrow_mut().retain(|copy| copy != machine);
             machine.start(self.scenario.workers, process::node(self.clone(), node));
         }
     }
@@ -224,6 +250,7 @@ impl Cluster {
         baton_simhost::heal_network();
         Machine::all().for_each(Machine::resume);
         self.twin.machine.kill();
+        self.stop_copies();
         self.mend_disks();
         self.start_storage();
         (0..self.nodes.len()).for_each(|node| self.start_node(node));

@@ -9,6 +9,8 @@ mod ailment;
 pub mod blocks;
 pub mod checks;
 mod cluster;
+mod copies;
+pub mod disasters;
 mod faults;
 pub mod history;
 mod logs;
@@ -23,6 +25,7 @@ mod sweep;
 
 pub use ailment::{Ailment, SMALLEST_BLOCK};
 pub use cluster::Cluster;
+pub use copies::Replica;
 pub use logs::print_logs;
 pub use run::{Run, random_run, simulate, simulate_seed};
 pub use scenario::{Scenario, Stack, Weather};

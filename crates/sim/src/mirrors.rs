@@ -79,6 +79,18 @@ impl Cluster {
         found.is_ok_and(|found| found.problems.is_empty() && found.unreachable.is_empty())
     }
 
+    pub async fn state_of(&self, mirror: Machine) -> Option<MirrorState> {
+        let (mirrors, address) = (self.observer().mirrors().await, address_of(mirror));
+        mirrors.into_iter().find(|it| it.address == address).map(|it| it.state)
+    }
+
+    /// Like `baton abandon`, repeated until the other two are waiting for `mirror`.
+    pub async fn abandon(&self, mirror: Machine) {
+        while self.observer().abandon(&address_of(mirror)).await.is_err() {
+            sleep(POLL * 10).await;
+        }
+    }
+
     pub fn fill_disk(&self, mirror: Machine) {
         self.disk_has_been_full.set(true);
         mirror.disk().set_full(true);

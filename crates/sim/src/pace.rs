@@ -53,6 +53,11 @@ impl Pace {
         self.commits.get()
     }
 
+    pub fn start_again(&self) {
+        self.stopped.set(false);
+        self.orderly.set(false);
+    }
+
     pub fn stop(&self) {
         self.stopped.set(true);
         self.granted.notify_waiters();

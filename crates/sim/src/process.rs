@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_cache::Cache;
 use baton_membership::{Membership, Timing};
 use baton_simhost::Machine;
-use baton_storage::{Server, ServerConfig};
+use baton_storage::{Server, ServerConfig, ServerError};
 use baton_wire::Secret;
 use futures::future::{Either, select};
 
@@ -31,22 +31,34 @@ fn supervise(cluster: &Rc<Cluster>, start: impl FnOnce(&Rc<Cluster>) + 'static) 
     }));
 }
 
-pub async fn storage(cluster: Rc<Cluster>, machine: Machine) {
+pub fn storage_config(cluster: &Cluster, machine: Machine, set: Vec<String>) -> ServerConfig {
     let block_size = cluster.scenario.block_size;
     let mut config = ServerConfig::tiny("/data", address_of(machine), secret(), block_size);
     if cluster.scenario.short_append_queue {
         config.queued_append_bytes = 1 << 10;
     }
-    if cluster.is_mirrored() {
-        config.mirrors = cluster.storage_addresses();
-    }
+    config.mirrors = set;
     config.clock_reserve = cluster.scenario.clock_reserve;
+    config
+}
+
+pub async fn run_storage(config: ServerConfig) -> ServerError {
     let error = match Server::start(config).await {
         Ok(server) => server.run().await,
         Err(error) => error,
     };
     tracing::info!(%error, "storage stops");
-    if cluster.folder_is_older.get() && matches!(error, baton_storage::ServerError::Older(_)) {
+    error
+}
+
+pub async fn storage(cluster: Rc<Cluster>, machine: Machine) {
+    let mut config = storage_config(&cluster, machine, cluster.storage_addresses());
+    config.sole_survivor = cluster.sole_survivor.get().then_some(baton_log::Append::dependencies);
+    config.accept_older = cluster.accept_older.take();
+    let error = run_storage(config).await;
+    if cluster.folder_is_older.get() && matches!(error, ServerError::Older)
+        || cluster.sole_survivor.get() && matches!(error, ServerError::Incomplete)
+    {
         return;
     }
     if cluster.disk_has_failed.get() || cluster.disk_has_been_full.get() {
@@ -68,20 +80,36 @@ pub async fn twin(cluster: Rc<Cluster>, node: usize) {
     serve(&cluster, &cluster.twin, node).await;
 }
 
+/// It has an SQL port of its own, so that the original's clients do not find it.
+pub async fn node_of_copy(cluster: Rc<Cluster>, machine: Machine, node: usize, set: Vec<String>) {
+    let result = run_node(&cluster, &NodeMachine::on(machine), node, set, SQL_PORT + 1).await;
+    tracing::info!(?result, "a node of a copy stops");
+}
+
 async fn serve(cluster: &Cluster, slot: &NodeMachine, node: usize) {
+    if let Err(error) = run_node(cluster, slot, node, cluster.storage_addresses(), SQL_PORT).await {
+        let id = Cluster::node_id(node);
+        cluster.report(Checker::Progress.violation(format!("node {id} stopped: {error}")));
+    }
+}
+
+async fn run_node(
+    cluster: &Cluster,
+    slot: &NodeMachine,
+    node: usize,
+    storage: Vec<String>,
+    sql_port: u16,
+) -> Exit {
     let (id, peer) = (Cluster::node_id(node), slot.machine.address(PEER_PORT).to_string());
-    let storage = cluster.storage_addresses().join(",");
+    let storage = storage.join(",");
     let mut config = baton_membership::Config::new(id, &storage, &peer, secret());
-    config.sql = slot.machine.address(SQL_PORT).to_string();
+    config.sql = slot.machine.address(sql_port).to_string();
     config.timing = Timing { silence: cluster.scenario.silence };
     config.buckets = cluster.scenario.buckets;
     config.handover_locks = 16;
-    let result = match cluster.scenario.stack {
+    match cluster.scenario.stack {
         Stack::Sql => whole_node(&cluster.scenario, slot, config).await,
         Stack::Blocks => cache_only(&cluster.scenario, slot, config).await,
-    };
-    if let Err(error) = result {
-        cluster.report(Checker::Progress.violation(format!("node {id} stopped: {error}")));
     }
 }
 

@@ -14,8 +14,9 @@ use futures::future::{Either, join_all, select};
 use crate::checks::{self, Checker, LONGEST_STALL, Verdict, Violation, require, rules};
 use crate::cluster::Cluster;
 use crate::faults::{self, Tally};
+use crate::history::FinalState;
 use crate::scenario::{Scenario, Stack};
-use crate::{blocks, sql};
+use crate::{blocks, disasters, sql};
 
 /// How long a healthy cluster gets for each step that the simulator waits on.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -64,7 +65,15 @@ pub fn simulate<T: 'static>(
             let output = timeout(LONGEST_SCRIPT, script(&cluster)).await;
             let output =
                 output.map_err(|_| Checker::Progress.violation("the script is stuck"))??;
-            let concluded = conclude(&cluster).await;
+            let concluded = async {
+                conclude(&cluster).await?;
+                if cluster.scenario.ends_in_disaster {
+                    disasters::any(&cluster).await?;
+                    conclude(&cluster).await?;
+                }
+                Verdict::Ok(())
+            };
+            let concluded = concluded.await;
             match (concluded, cluster.lateness.take()) {
                 (Err(graver), _) if graver.checker != Checker::Progress => Err(graver),
                 (_, Some(lateness)) => Err(lateness),
@@ -104,7 +113,7 @@ async fn keep_connections_alive() {
     }
 }
 
-async fn step<T>(what: &str, work: impl Future<Output = T>) -> Verdict<T> {
+pub(crate) async fn step<T>(what: &str, work: impl Future<Output = T>) -> Verdict<T> {
     tracing::info!("{what}");
     timeout(PATIENCE, work).await.map_err(|_| Checker::Progress.violation(format!("stuck {what}")))
 }
@@ -172,13 +181,10 @@ async fn conclude(cluster: &Rc<Cluster>) -> Verdict {
         // Any two of them must have everything.
         pick(&cluster.mirrors()).kill();
     }
-    let last = match scenario.stack {
-        Stack::Blocks => step("reading everything", blocks::read_everything(cluster)).await?,
-        Stack::Sql => {
-            step("recalling outcomes", sql::recall_outcomes(cluster)).await?;
-            step("reading everything", sql::read_everything(cluster)).await??
-        }
-    };
+    if scenario.stack == Stack::Sql {
+        step("recalling outcomes", sql::recall_outcomes(cluster)).await?;
+    }
+    let last = read_everything(cluster).await?;
     cluster.history().last = last;
     checks::check(&cluster.history())?;
     cluster.start_storage();
@@ -186,4 +192,11 @@ async fn conclude(cluster: &Rc<Cluster>) -> Verdict {
     let problems = step("checking the structure", cluster.problems()).await?;
     require!(Checker::Structure, problems.is_empty(), "{problems:?}");
     Ok(())
+}
+
+pub(crate) async fn read_everything(cluster: &Rc<Cluster>) -> Verdict<FinalState> {
+    match cluster.scenario.stack {
+        Stack::Blocks => step("reading everything", blocks::read_everything(cluster)).await,
+        Stack::Sql => step("reading everything", sql::read_everything(cluster)).await?,
+    }
 }

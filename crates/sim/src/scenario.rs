@@ -58,6 +58,8 @@ pub struct Scenario {
     pub short_append_queue: bool,
     pub weather: Weather,
     pub faults: usize,
+    /// Once the run has passed, it goes on to lose data that only an operator can get past.
+    pub ends_in_disaster: bool,
     /// The run goes on until this many writing transactions have been acknowledged.
     pub commits: usize,
 }
@@ -105,6 +107,7 @@ impl Scenario {
             tiny_transaction_limits: !(seed / 2).is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
+            ends_in_disaster: seed % 5 >= 3,
             commits: 1000,
             snapshot_lifetime: Duration::from_millis(pick(&[60, 3_600_000, 3_600_000])),
             clock_reserve: pick(&[16, 512, 512, 512]),
@@ -136,6 +139,7 @@ impl Scenario {
             tiny_transaction_limits: false,
             weather: Weather::Storm,
             faults: 0,
+            ends_in_disaster: false,
             commits: 0,
             clock_reserve: 512,
             short_append_queue: false,

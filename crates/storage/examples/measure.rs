@@ -32,6 +32,7 @@ fn main() {
         let addresses: Vec<_> = (0..mirrors).map(free_address).collect();
         for (index, address) in addresses.iter().enumerate() {
             let config = ServerConfig {
+                create: true,
                 mirrors: addresses.clone(),
                 cache_bytes: BLOCKS as usize * 8192 / 8,
                 ..ServerConfig::new(folder.path().join(index.to_string()), address, secret.clone())

@@ -105,6 +105,11 @@ impl Acceptor {
         self.decree.view.has(life) && !self.sealed.contains(&life) || planted!("rule-1-no-fence")
     }
 
+    /// The newest decree that may have been decided.
+    pub fn newest(&self) -> &Arc<Decree> {
+        self.accepted.as_ref().map_or(&self.decree, |(_, accepted)| accepted)
+    }
+
     /// Whether the next decree has been begun.
     pub fn is_open(&self) -> bool {
         self.promised != Ballot::default()

@@ -13,7 +13,9 @@
 
 pub mod agreement;
 mod client;
+mod epoch;
 mod error;
+mod frontier;
 mod history;
 mod hold;
 mod protocol;
@@ -23,8 +25,9 @@ mod server;
 mod status;
 pub mod ticks;
 
-pub use client::{ConnectError, Cut, Follower, Session, Storage};
+pub use client::{AbandonError, ConnectError, Cut, Follower, Session, Storage};
 pub use error::Error;
+pub use frontier::{Frontier, VectorClock};
 pub use hold::{End, Wanted};
 pub use protocol::{MAX_APPEND, MAX_LOG_READ, MAX_TICKS, Verification};
 pub use roster::{Contact, Joiner, Roster, Swap};

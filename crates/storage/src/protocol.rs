@@ -13,10 +13,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Acceptor, Ballot, Decree, Extents, Objection, Promise};
+use crate::epoch::Epoch;
 use crate::history::{Progress, Witness, WrongFolder};
-use crate::hold::{Account, Wanted};
+use crate::hold::{Account, Positions, Wanted};
 use crate::seats::{MAX_MIRRORS, Seats};
-use crate::{Contact, DiskUse, Error, Joiner, MirrorState};
+use crate::{Contact, DiskUse, Error, Frontier, Joiner, MirrorState};
 
 pub const PROTOCOL: Protocol = Protocol { name: "storage", version: 3 };
 
@@ -78,8 +79,20 @@ impl Purpose {
 pub enum Hello {
     /// Answered by a [`Report`], and nothing more.
     Survey,
+    /// Answered by a [`Report`], once the server has saved this epoch of this database.
+    Enter(u64, Box<Epoch>),
     /// Answered by a [`Greeting`].
-    Open { purpose: Purpose, database: u64, seat: usize, witness: Option<Witness> },
+    Open(Opening),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Opening {
+    pub purpose: Purpose,
+    pub database: u64,
+    /// The digest of another mirror's epochs.
+    pub epochs: u64,
+    pub seat: usize,
+    pub witness: Option<Witness>,
 }
 
 /// What a server says of itself.
@@ -87,10 +100,22 @@ pub enum Hello {
 pub struct Report {
     /// None while the folder is empty.
     pub database: Option<u64>,
+    /// Whether the operator has asked it for a new database.
+    pub may_create: bool,
+    /// Whether it has new addresses, and has yet to find out if it was moved or copied.
+    pub is_displaced: bool,
+    /// The folders that became this database when they were found at new addresses.
+    pub moved_together: Vec<Witness>,
+    pub epochs: Vec<Epoch>,
     pub block_size: usize,
     pub seat: Option<usize>,
     pub seats: Seats,
     pub decree: Arc<Decree>,
+    /// The number of the newest decree that it has accepted.
+    pub accepted: u64,
+    pub ends: Positions,
+    /// It has the blocks that were written by this many former members.
+    pub departed: u32,
     pub witness: Witness,
     /// What it has seen of each of the others.
     pub witnesses: [Option<Witness>; MAX_MIRRORS],
@@ -119,6 +144,15 @@ pub enum ToServer<R = Request> {
     Heartbeat(Option<LifeId>),
     /// Replaces this connection's request to join.
     Join(Option<Joiner>),
+    Vouch(Voucher),
+}
+
+/// Says that the witness in this connection's greeting covers all that these lives were told.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Voucher {
+    pub lives: Vec<LifeId>,
+    /// The newest that the sender has seen.
+    pub decree: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -132,7 +166,7 @@ pub enum Request {
     /// The mirror must hold the log up to the end of the range.
     ReadLog(LifeId, Range<Lsn>),
     ReadBlock(BlockId),
-    WriteBlocks(Vec<Page>),
+    WriteBlocks(Vec<Page>, Frontier),
     StoredVersions(Vec<BlockId>),
 
     Contacts,
@@ -213,7 +247,8 @@ pub enum Answer {
     Claimed(Box<Inheritance>),
     Summary(Box<Summary>),
     Changes(Box<Changes>),
-    Fetched(Vec<Result<Page, Error>>),
+    /// With all that they may depend on.
+    Fetched(Vec<Result<Page, Error>>, Frontier),
 
     Account(Box<Account>),
     /// Whether the pause had lasted.
@@ -266,6 +301,8 @@ pub struct Changes {
     pub through: Witness,
     /// Whether that point is short of the present.
     pub has_more: bool,
+    /// Whether the mirror votes. Until it does, its folder may be an older copy.
+    pub votes: bool,
 }
 
 /// Every message after the greeting is a pair of the folder's progress and one of these.

@@ -26,6 +26,10 @@ pub enum MirrorState {
     },
     /// It cannot take its seat until it reaches more of the others.
     Waiting,
+    /// It has restarted, and nobody who is running can tell whether its folder is the latest.
+    Unproven,
+    /// It holds writes that the others went on without, and stays out.
+    Forked,
     Unreachable,
 }
 
@@ -34,7 +38,7 @@ impl MirrorState {
     pub fn percent(self) -> Option<u8> {
         match self {
             Self::CatchingUp { percent } | Self::Rebuilding { percent } => Some(percent),
-            Self::InSync | Self::Waiting | Self::Unreachable => None,
+            _ => None,
         }
     }
 }
@@ -46,6 +50,8 @@ impl fmt::Display for MirrorState {
             Self::CatchingUp { .. } => "catching up",
             Self::Rebuilding { .. } => "rebuilding",
             Self::Waiting => "waiting for the others",
+            Self::Unproven => "waiting for the third mirror",
+            Self::Forked => "forked",
             Self::Unreachable => "unreachable",
         })
     }

@@ -2,6 +2,7 @@
 
 mod availability;
 mod data;
+pub(crate) mod losses;
 mod order;
 mod outcomes;
 pub mod rules;

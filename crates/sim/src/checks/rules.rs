@@ -106,6 +106,9 @@ pub(crate) fn watch(cluster: &Rc<Cluster>) {
     let (cluster, mut rules) = (cluster.clone(), Rules::default());
     baton_simhost::on_observation(move |name, numbers| {
         tracing::trace!(name, ?numbers);
+        if cluster.data_is_lost.get() || cluster.copies.borrow().contains(&Machine::current()) {
+            return;
+        }
         rules.speaker_was_rolled_back = cluster.rolled_back.get() == Some(Machine::current());
         if let Err(violation) = rules.observe(name, numbers) {
             cluster.report(violation);
@@ -137,6 +140,8 @@ impl Rules {
                 self.change(Change { life, block, version, log_end })?;
             }
             ("block-leaves", &[_, block, version]) => self.has_left(block, version)?,
+            // A backup may fail for this, and the database loses nothing.
+            ("hold-lapsed", _) => {}
             _ => panic!("no checker knows the observation {name} {numbers:?}"),
         }
         Ok(())

@@ -50,7 +50,7 @@ const OF_NODES: &[Fault] = faults![
 const OF_EVERYTHING: &[Fault] = faults![
     crash_everything: 1, strike_at_mark: 3, partition: 1, cut_link: 1, cut_from_storage: 1,
     hold_link: 2, slow_link: 1, reset_connections: 2, crash_storage: 2, pause_storage: 1,
-    fail_syncs: 1, fill_disk: 1,
+    fail_syncs: 1, fill_disk: 1, start_copy: 2,
 ];
 const OF_MIRRORS: &[Fault] = faults![
     crash_mirror_and_node: 2, crash_several_mirrors: 2, cut_off_mirror: 3, slow_mirror: 1,

@@ -1,10 +1,15 @@
 //! Faults that stop a storage server, and leave it what it had synced.
 
-use baton_host::sleep;
+use std::time::Duration;
+
+use baton_host::{sleep, timeout};
 use baton_simhost::Machine;
 use baton_simhost::random::{below, millis, one_in, pick};
 
 use super::{Injector, crash, some_of};
+
+/// A backup is given up after this long, since other faults may be holding it up.
+const BACKUP_TIME: Duration = Duration::from_secs(3);
 
 /// Mostly by a power cut between two operations on the disk.
 async fn crash_mirror(mirror: Machine) {
@@ -46,6 +51,26 @@ impl Injector {
             self.cluster.start_mirror(mirror);
             self.last().await;
         }
+    }
+
+    /// Snapshots of the folders, or a restored backup, run for a while with a node of their own.
+    pub async fn start_copy(&self) {
+        let cluster = &self.cluster;
+        let copy = match one_in(3) {
+            true => timeout(BACKUP_TIME, cluster.start_restored_backup()).await.ok().flatten(),
+            false => Some(cluster.start_snapshot()),
+        };
+        let Some(copy) = copy else { return self.count("start_copy", -1) };
+        let node = below(cluster.scenario.nodes);
+        if one_in(2) {
+            copy.take_over_machine(node)
+        } else {
+            copy.start_node(node)
+        }
+        sleep(cluster.scenario.silence * 2).await;
+        self.last().await;
+        cluster.stop_copies();
+        self.restart_nodes().await;
     }
 
     pub async fn pause_storage(&self) {

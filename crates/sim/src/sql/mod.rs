@@ -15,7 +15,7 @@ use baton_simhost::random::{below, millis, one_in, pick, within};
 
 use crate::checks::{Checker, LONGEST_STALL, Verdict, require};
 use crate::cluster::Cluster;
-use crate::history::{AttemptId, Ending, FinalState, Outcome, Row};
+use crate::history::{Attempt, AttemptId, Ending, FinalState, Outcome, Row};
 use crate::scenario::Weather;
 use program::Author;
 use session::number;
@@ -173,9 +173,12 @@ pub async fn write_through(cluster: &Rc<Cluster>, node: usize, keys: Range<u64>)
 
 /// Asks again about every outcome that was ever unknown, and about some others.
 pub async fn recall_outcomes(cluster: &Rc<Cluster>) {
+    ask_for_outcomes(cluster, |attempt| attempt.ending == Ending::Unknown || one_in(40)).await;
+}
+
+pub async fn ask_for_outcomes(cluster: &Rc<Cluster>, is_chosen: impl Fn(&Attempt) -> bool) {
     let attempts = cluster.history().attempts.clone();
-    let chosen =
-        attempts.iter().filter(|a| a.xid.is_some() && (a.ending == Ending::Unknown || one_in(40)));
+    let chosen = attempts.iter().filter(|attempt| attempt.xid.is_some() && is_chosen(attempt));
     let mut ids: Vec<_> = chosen.map(|attempt| attempt.id).collect();
     let ask = async |session: &mut Session| {
         while let Some(&id) = ids.last() {

@@ -1,6 +1,8 @@
 //! Scripted races. Every story runs under a few seeds, and ends as a random run does: the faults
 //! heal, every node must commit, and all the checkers read the history.
 
+mod copies;
+mod disasters;
 mod disk;
 mod errands;
 mod eviction;

@@ -112,12 +112,11 @@ fn a_commit_that_reached_one_mirror_keeps_its_outcome_whichever_mirrors_are_left
 
             stage.servers().into_iter().for_each(Machine::cut_power);
             stage.heal();
-            if ends_without_it {
-                missed.kill()
-            } else {
-                reached.kill()
-            }
-            assert_eq!(within(5000, look_up(stage, id)).await, outcome);
+            let absent = if ends_without_it { missed } else { reached };
+            absent.kill();
+            let answer = async { futures::join!(stage.abandon(absent), look_up(stage, id)).1 };
+            assert_eq!(within(5000, answer).await, outcome);
+            wipe(absent);
         });
     }
 }

@@ -17,24 +17,23 @@ impl Storage {
     /// Each mirror's own account of itself. A set that is growing is followed by those of the given
     /// addresses that have no seat yet.
     pub async fn mirrors(&self) -> Vec<Mirror> {
-        let mirror = async |address: String| {
-            let report = baton_host::timeout(PATIENCE, self.link.survey(&address)).await;
-            let ours = self.link.known().database;
-            let report = report.ok().and_then(Result::ok);
-            let report =
-                report.filter(|report| report.database.is_none_or(|theirs| theirs == ours));
-            Mirror {
-                address,
-                state: report.as_ref().map_or(MirrorState::Unreachable, |report| report.state),
-                disk_use: report.map(|report| report.disk_use),
-            }
-        };
         let (seated, seeds) = (self.link.mirrors(), &self.link.seeds);
         let mut addresses: Vec<_> = (0..seated).map(|seat| self.address(seat)).collect();
         let newcomers =
             seeds.iter().filter(|seed| seated < seeds.len() && !addresses.contains(seed));
         addresses.extend(newcomers.cloned().collect::<Vec<_>>());
-        join_all(addresses.into_iter().map(mirror)).await
+        join_all(addresses.into_iter().map(|address| self.describe(address))).await
+    }
+
+    async fn describe(&self, address: String) -> Mirror {
+        let report = baton_host::timeout(PATIENCE, self.link.survey(&address)).await;
+        let (report, ours) = (report.ok().and_then(Result::ok), self.database());
+        let report = report.filter(|report| report.database.is_none_or(|theirs| theirs == ours));
+        Mirror {
+            address,
+            state: report.as_ref().map_or(MirrorState::Unreachable, |report| report.state),
+            disk_use: report.map(|report| report.disk_use),
+        }
     }
 
     /// Has each mirror read every stored block and log back from its disk, and check it.
@@ -53,7 +52,12 @@ impl Storage {
         for (seat, result) in results.into_iter().enumerate() {
             let address = self.address(seat);
             let Some(found) = result.transpose()? else {
-                all.unreachable.push(address);
+                if self.describe(address.clone()).await.state == MirrorState::Forked {
+                    let cause = "it holds writes that the others went on without, and stays out";
+                    all.problems.push(format!("mirror {address}: {cause}"));
+                } else {
+                    all.unreachable.push(address);
+                }
                 continue;
             };
             let place = if is_alone { String::new() } else { format!("mirror {address}: ") };
@@ -63,7 +67,7 @@ impl Storage {
         Ok(all)
     }
 
-    fn address(&self, seat: usize) -> String {
+    pub(super) fn address(&self, seat: usize) -> String {
         self.link.addresses(seat).into_iter().next().unwrap_or_default()
     }
 

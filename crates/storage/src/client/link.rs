@@ -12,10 +12,11 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use crate::agreement::Decree;
+use crate::epoch::Epoch;
 use crate::history::Witness;
-use crate::protocol::{Greeting, Hello, PROTOCOL, Purpose, Refusal, Report};
+use crate::protocol::{Greeting, Hello, Opening, PROTOCOL, Purpose, Refusal, Report, Voucher};
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats, quorum};
-use crate::{Joiner, Roster};
+use crate::{Joiner, Roster, VectorClock};
 
 /// Short enough that an attempt made during a partition does not outlast it by much.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,8 +29,12 @@ pub enum ConnectError {
     TimedOut,
     #[error(transparent)]
     Refused(#[from] Refusal),
-    #[error("the server has an empty folder, and is waiting for all of the other mirrors")]
+    #[error("the server has no seat yet, and is waiting for the other mirrors; its log says why")]
     Empty,
+    #[error(
+        "the servers at {0} and {1} hold different databases; give --storage only one's addresses"
+    )]
+    Mixture(String, String),
 }
 
 impl ConnectError {
@@ -38,7 +43,7 @@ impl ConnectError {
         match self {
             Self::Wire(error) => error.is_permanent(),
             Self::TimedOut | Self::Empty | Self::Refused(Refusal::NotSeated) => false,
-            Self::Refused(Refusal::WrongFolder(_)) => true,
+            Self::Refused(Refusal::WrongFolder(_)) | Self::Mixture(..) => true,
         }
     }
 }
@@ -60,6 +65,7 @@ pub struct Link {
     disks_full: [AtomicBool; MAX_MIRRORS],
     /// The seat that was last the first to answer.
     fastest: AtomicUsize,
+    pub vector_clock: VectorClock,
     pub seats_changed: Notify,
     pub roster_changed: Notify,
 }
@@ -67,14 +73,26 @@ pub struct Link {
 #[derive(Default)]
 pub struct Known {
     pub database: u64,
+    /// On a mirror, the digest of its epochs.
+    pub epochs: u64,
     pub block_size: usize,
     pub seats: Seats,
     pub mirrors: [KnownMirror; MAX_MIRRORS],
     pub decree: Arc<Decree>,
     pub roster: Roster,
     pub joiner: Option<Joiner>,
-    /// The life that heartbeats speak for.
-    pub life: Option<LifeId>,
+    /// The lives that this process has run, and that may be members. Heartbeats speak for the last.
+    pub lives: Vec<LifeId>,
+}
+
+impl Known {
+    pub fn life(&self) -> Option<LifeId> {
+        self.lives.last().copied()
+    }
+
+    pub fn voucher(&self) -> Voucher {
+        Voucher { lives: self.lives.clone(), decree: self.decree.number }
+    }
 }
 
 #[derive(Default)]
@@ -99,6 +117,7 @@ impl Link {
             incarnations: Default::default(),
             disks_full: Default::default(),
             fastest: AtomicUsize::new(0),
+            vector_clock: VectorClock::default(),
             seats_changed: Notify::new(),
             roster_changed: Notify::new(),
         }
@@ -158,10 +177,20 @@ impl Link {
 
     /// Asks the server at `address` about itself.
     pub async fn survey(&self, address: &str) -> Result<Report, ConnectError> {
+        self.ask_once(address, &Hello::Survey).await
+    }
+
+    /// Has the server at `address` enter an epoch.
+    pub async fn announce(&self, address: &str, epoch: &Epoch) -> Result<Report, ConnectError> {
+        let database = self.known().database;
+        self.ask_once(address, &Hello::Enter(database, Box::new(epoch.clone()))).await
+    }
+
+    async fn ask_once(&self, address: &str, hello: &Hello) -> Result<Report, ConnectError> {
         in_time(async {
             let (sender, mut receiver) =
                 baton_wire::connect(address, &self.secret, PROTOCOL).await?;
-            sender.send(&Hello::Survey);
+            sender.send(hello);
             Ok(receiver.recv().await?)
         })
         .await
@@ -186,17 +215,34 @@ impl Link {
         in_time(async {
             let (sender, mut receiver) =
                 baton_wire::connect(address, &self.secret, PROTOCOL).await?;
-            let database = self.known().database;
-            let witness = self.known().mirrors[seat].witness;
-            sender.send(&Hello::Open { purpose, database, seat, witness });
+            let opening = {
+                let &Known { database, epochs, ref mirrors, .. } = &*self.known();
+                Opening { purpose, database, epochs, seat, witness: mirrors[seat].witness }
+            };
+            sender.send(&Hello::Open(opening));
             let witness = receiver.recv::<Greeting>().await??;
-            self.saw(seat, &witness);
+            self.greeted(opening, &witness)?;
             if witness.incarnation >= self.incarnation(seat) {
                 self.reached(seat, address);
             }
             Ok(Connection { sender, receiver, witness })
         })
         .await
+    }
+
+    /// A server that has restarted was checked against the witness in the opening. If a late answer
+    /// from its last run has shown more since, it must be checked again. Any later one is void.
+    fn greeted(&self, opening: Opening, witness: &Witness) -> Result<(), Refusal> {
+        let Opening { seat, purpose, .. } = opening;
+        let seen = &mut self.known().mirrors[seat].witness;
+        let is_unchecked = *seen != opening.witness && seen.is_some_and(|it| it.run != witness.run);
+        let is_superseded = witness.incarnation < self.incarnation(seat);
+        if is_unchecked || is_superseded && !purpose.is_between_mirrors() {
+            return Err(Refusal::NotSeated);
+        }
+        seen.get_or_insert(*witness).update(witness);
+        self.incarnations[seat].fetch_max(witness.incarnation.0, SeqCst);
+        Ok(())
     }
 
     pub fn reached(&self, seat: usize, address: &str) {
@@ -215,7 +261,7 @@ impl Link {
         }
         let Known { seats, mirrors, .. } = &mut *known;
         for (index, seat) in seats.iter().enumerate() {
-            self.incarnations[index].store(seat.incarnation.0, SeqCst);
+            self.incarnations[index].fetch_max(seat.incarnation.0, SeqCst);
             if before.get(index).is_some_and(|old| old.address != seat.address) {
                 mirrors[index].reached_at = None;
             }
@@ -234,6 +280,7 @@ impl Link {
             if pushed.number > decree.number {
                 assert!(pushed.view.number >= decree.view.number, "the view went back");
                 joiner.take_if(|joiner| joiner.is_admitted_by(&pushed.view));
+                self.vector_clock.enter(&pushed.view);
                 (roster.view, *decree) = (pushed.view.clone(), pushed);
             }
         }

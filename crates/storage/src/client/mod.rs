@@ -1,6 +1,8 @@
 //! The client. It reconnects and resends by itself, so an outage of storage is only a delay.
 
+mod abandon;
 mod clock;
+mod discovery;
 mod follower;
 mod inspect;
 mod lane;
@@ -15,16 +17,15 @@ use std::time::Duration;
 use baton_host::until;
 use baton_model::{LifeId, View};
 use baton_wire::Secret;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 
-use crate::protocol::{Answer, Purpose, Report, Request, ToServer};
+use crate::protocol::{Answer, Purpose, Request, ToServer};
 use crate::seats::quorum;
 use crate::{Contact, Error, Joiner, Roster, Swap};
 
+pub use abandon::AbandonError;
 pub use follower::{Cut, Follower};
 pub use link::ConnectError;
-pub(crate) use link::Link;
+pub(crate) use link::{Known, Link};
 pub(crate) use round::{Fan, Round};
 pub use session::Session;
 
@@ -42,22 +43,18 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// Makes one attempt to reach any of `addresses`, which commas separate, and learns of the other
-    /// mirrors from it. From then on the client accepts only this database, at this point in its
-    /// history or a later one.
+    /// Makes one attempt to reach `addresses`, which commas separate, and learns of the other
+    /// mirrors from those that answer. From then on the client accepts only this database, at this
+    /// point in its history or a later one.
     pub async fn connect(addresses: &str, secret: &Secret) -> Result<Self, ConnectError> {
         let link = Arc::new(Link::new(addresses.split(',').map(str::to_owned).collect(), secret));
-        let (address, report) = first_report(&link).await?;
-        let (Some(database), Some(seat)) = (report.database, report.seat) else {
-            return Err(ConnectError::Empty);
-        };
-        link.known().database = database;
-        link.known().block_size = report.block_size;
-        link.learn_seats(&report.seats);
-        link.reached(seat, address);
-        link.saw(seat, &report.witness);
-        link.roster_pushed(seat, Some(report.decree), Vec::new());
+        discovery::find_database(&link).await?;
         Ok(Self { fan: Fan::open(None, &link, Purpose::Membership), link })
+    }
+
+    /// The database's random ID.
+    pub fn database(&self) -> u64 {
+        self.link.known().database
     }
 
     pub fn block_size(&self) -> usize {
@@ -147,7 +144,13 @@ impl Storage {
 
     /// Opens the connections of an admitted life, on the workers.
     pub fn session(&self, life: LifeId) -> Session {
-        self.link.known().life = Some(life);
+        let voucher = {
+            let known = &mut *self.link.known();
+            known.lives.retain(|&earlier| !known.decree.view.fences(earlier));
+            known.lives.push(life);
+            known.voucher()
+        };
+        self.tell(&ToServer::Vouch(voucher));
         self.tell(&ToServer::Heartbeat(Some(life)));
         Session::open(&self.link, life)
     }
@@ -155,23 +158,4 @@ impl Storage {
     fn tell(&self, message: &ToServer) {
         self.fan.lanes().iter().for_each(|lane| lane.tell(message));
     }
-}
-
-/// The first report from a server that has a seat. If none has, the failure that says most.
-async fn first_report(link: &Link) -> Result<(&String, Report), ConnectError> {
-    let survey = async |address| (address, link.survey(String::as_str(address)).await);
-    let mut surveys: FuturesUnordered<_> = link.seeds.iter().map(survey).collect();
-    let mut failures = Vec::new();
-    while let Some((address, result)) = surveys.next().await {
-        match result {
-            Ok(report) if report.seat.is_some() && !report.seats.is_empty() => {
-                return Ok((address, report));
-            }
-            Ok(_) => failures.push(ConnectError::Empty),
-            Err(error) => failures.push(error),
-        }
-    }
-    let weight =
-        |error: &ConnectError| (error.is_permanent(), matches!(error, ConnectError::Empty));
-    Err(failures.into_iter().max_by_key(weight).expect("there is an address"))
 }

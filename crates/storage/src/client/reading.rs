@@ -37,7 +37,7 @@ fn settle_block(round: &mut Round, id: BlockId, block_size: usize) -> Option<Pag
     let (mut found, mut held) = ([None; MAX_MIRRORS], [None; MAX_MIRRORS]);
     for (seat, request, answer) in round.exchanges() {
         let version = match (request, answer) {
-            (Request::WriteBlocks(pages), Answer::Done) => pages[0].version,
+            (Request::WriteBlocks(pages, _), Answer::Done) => pages[0].version,
             (_, Answer::Block(page)) if page.id == id => page.version,
             (_, Answer::Versions(versions)) => versions[0],
             (_, other) => other.mismatched(),
@@ -68,11 +68,12 @@ fn settle_block(round: &mut Round, id: BlockId, block_size: usize) -> Option<Pag
     for seat in (0..MAX_MIRRORS).filter(|&seat| held[seat].is_some_and(|has| has < page.version)) {
         let writes = |(asked, request): (usize, &Request)| {
             asked == seat
-                && matches!(request, Request::WriteBlocks(sent) if sent[0].version >= page.version)
+                && matches!(request, Request::WriteBlocks(sent, _) if sent[0].version >= page.version)
         };
         if !round.requests().any(writes) {
             rare!("storage-read-writes-back");
-            round.ask(seat, Request::WriteBlocks(vec![page.clone()]));
+            let frontier = round.fan().link().vector_clock.frontier();
+            round.ask(seat, Request::WriteBlocks(vec![page.clone()], frontier));
         }
     }
     None

@@ -22,7 +22,7 @@ use super::reading;
 use super::round::Fan;
 use crate::agreement::furthest;
 use crate::protocol::{Answer, BEAT, MAX_APPEND, MAX_VERSIONS, MAX_WRITE, Purpose, Request};
-use crate::{Error, Ticks};
+use crate::{Error, Ticks, VectorClock};
 
 /// How many parts of big reads and writes are under way at a time.
 const WINDOW: usize = 8;
@@ -74,6 +74,11 @@ impl Session {
         self.0.block_size
     }
 
+    /// What this life's changes may depend on.
+    pub fn vector_clock(&self) -> &VectorClock {
+        &self.0.link.vector_clock
+    }
+
     /// Fails every present and future call with [`Error::Fenced`].
     pub fn close(&self) {
         self.0.close();
@@ -111,8 +116,13 @@ impl Session {
         assert!((1..=MAX_APPEND).contains(&bytes.len()), "an append of {} bytes", bytes.len());
         let (life, end) = (self.0.life, at.0 + bytes.len() as u64);
         let confirmed = self.0.appends.on_majority(Request::Append(at, bytes));
+        let link = self.0.link.clone();
         async move {
             confirmed.await?;
+            // A server on its own has every confirmed append, so nobody needs to be told of them.
+            if link.mirrors() > 1 {
+                link.vector_clock.confirmed(life, Lsn(end));
+            }
             baton_host::observe!("log-confirmed", life.0.into(), end);
             Ok(())
         }
@@ -203,9 +213,11 @@ impl Session {
 
     /// Succeeds once storage durably holds each page's version or a later one.
     pub async fn write_blocks(&self, pages: Vec<Page>) -> Result<(), Error> {
+        let frontier = self.vector_clock().frontier();
         let parts = pages.chunks(MAX_WRITE).map(async |part| {
             let _turn = self.0.write_window.acquire().await;
-            self.0.writes.on_majority(Request::WriteBlocks(part.to_vec())).await.map(drop)
+            let request = Request::WriteBlocks(part.to_vec(), frontier.clone());
+            self.0.writes.on_majority(request).await.map(drop)
         });
         try_join_all(parts).await.map(drop)
     }

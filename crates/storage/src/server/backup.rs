@@ -6,7 +6,7 @@ use baton_model::Lsn;
 
 use super::service::Service;
 use crate::Error;
-use crate::hold::{Account, Wanted};
+use crate::hold::{Account, Accounts, Wanted};
 use crate::protocol::{Answer, ForBackup};
 
 impl Service {
@@ -57,30 +57,42 @@ impl Service {
         })
     }
 
-    /// The ends are read before the seals, and all of them at one moment.
     fn account(&self) -> Answer {
+        Answer::Account(Box::new(self.take_stock()))
+    }
+
+    /// The parts of the logs that have been neither trimmed nor retired.
+    pub fn unstored(&self) -> Wanted {
+        Accounts { all: vec![self.take_stock()], quorum: 1 }.unstored()
+    }
+
+    /// The ends are read before the seals, and all of them at one moment.
+    fn take_stock(&self) -> Account {
         let extents = self.logs.extents();
         let fence = self.fence.read();
         let view = &fence.decree.view;
         let start = |life| (life, extents.get(&life).map_or(Lsn(0), |extent| extent.start));
-        Answer::Account(Box::new(Account {
+        Account {
             last_life: view.last_life,
             starts: view.lives().chain(view.unretired.iter().copied()).map(start).collect(),
             ends: extents.iter().map(|(&life, extent)| (life, extent.end)).collect(),
             served: view.lives().filter(|&life| fence.serves(life)).collect(),
             finals: self.holds.lock().finals.clone(),
             clock: self.clock.lock().next(),
-        }))
+        }
     }
 
     /// Ends the holds that are due to lapse, and frees what they kept.
     pub fn review_holds(self: &Arc<Self>, limit: u64) {
         let is_too_much = self.health.is_disk_full() || self.logs.held_bytes() > limit;
-        if self.holds.lock().lapse(is_too_much) {
+        let has_dropped_own = is_too_much && self.holds.lock().drop_unstored();
+        let has_lapsed = self.holds.lock().lapse(is_too_much);
+        if has_lapsed {
             baton_host::observe!("hold-lapsed", self.health.folder);
             tracing::warn!(is_too_much, "no longer keeping logs for a backup that has stalled");
-            let service = self.clone();
-            baton_host::spawn(async move { service.save().await });
+        }
+        if has_lapsed || has_dropped_own {
+            self.save_soon();
         }
     }
 }

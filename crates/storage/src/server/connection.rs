@@ -1,6 +1,7 @@
 //! Serves one connection. A request that needs no disk is answered on the thread that read it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_model::LifeId;
 use baton_wire::Receiver;
@@ -19,6 +20,8 @@ use crate::protocol::{
 const MAX_BACKLOG: usize = 32 << 20;
 /// How many blocks one step of a scan reads.
 const SCAN_STEP: u64 = 512;
+/// How long a block write may wait for the logs that it depends on, and hold up those behind it.
+const LOG_PATIENCE: Duration = Duration::from_millis(50);
 
 pub struct Connection {
     pub service: Arc<Service>,
@@ -32,6 +35,7 @@ impl Connection {
             match message {
                 ToServer::Heartbeat(life) => service.clients.lock().heartbeat(client.id, life),
                 ToServer::Join(joiner) => service.clients.lock().asks_to_join(client.id, joiner),
+                ToServer::Vouch(voucher) => service.take_voucher(voucher),
                 ToServer::Call(call, request) => {
                     let replier = Replier::Client { client: client.clone(), call };
                     match client.purpose.life() {
@@ -61,7 +65,7 @@ impl Connection {
             Request::StoredVersions(ids) => ids.len() <= MAX_VERSIONS,
             Request::FetchBlocks(ids) => ids.len() <= MAX_WRITE,
             Request::Backup(request) => request.is_within_limits(),
-            Request::WriteBlocks(pages) => {
+            Request::WriteBlocks(pages, _) => {
                 pages.len() <= MAX_WRITE && pages.iter().all(|page| self.service.blocks.fits(page))
             }
             _ => true,
@@ -73,7 +77,7 @@ impl Connection {
         match request {
             Request::Append(..)
             | Request::Trim(_)
-            | Request::WriteBlocks(_)
+            | Request::WriteBlocks(..)
             | Request::Learn(_) => true,
             Request::Prepare(..) | Request::Accept(..) => self.service.mirroring.votes(),
             _ if self.client.purpose.is_between_mirrors() => self.service.is_whole(),
@@ -126,7 +130,8 @@ impl Connection {
                 self.later(replier, async |service| service.serve_backup(request).await);
             }
             Request::FetchBlocks(ids) => self.later(replier, async move |service| {
-                Ok(Answer::Fetched(join_all(ids.iter().map(|&id| service.blocks.read(id))).await))
+                let pages = join_all(ids.iter().map(|&id| service.blocks.read(id))).await;
+                Ok(Answer::Fetched(pages, service.frontier()))
             }),
             request => self.read_logs(request, replier),
         }
@@ -168,7 +173,12 @@ impl Connection {
                 let versions = ids.into_iter().map(|id| blocks.version(id));
                 self.answer(replier, versions.collect::<Result<_, _>>().map(Answer::Versions));
             }
-            Request::WriteBlocks(pages) => blocks.write(Author::Life(life), pages, replier).await,
+            Request::WriteBlocks(pages, frontier) => {
+                match self.service.reach(&frontier, LOG_PATIENCE).await {
+                    Ok(()) => blocks.write(Author::Life(life), pages, replier).await,
+                    Err(behind) => replier.reply(Err(behind)),
+                }
+            }
             request => self.read_logs(request, replier),
         }
     }

@@ -18,7 +18,7 @@ use super::format_2;
 use super::frame::{self, Flaw, Stamp};
 use super::health::Health;
 use super::holds::Holds;
-use super::mirror::Place;
+use super::mirror::{Copied, Lineage, Place};
 use crate::agreement::Acceptor;
 use crate::history::{History, Progress, Witness};
 use crate::seats::MAX_MIRRORS;
@@ -46,6 +46,8 @@ pub struct Record {
     pub ceiling: u64,
     pub log_starts: LogStarts,
     pub holds: Holds,
+    pub lineage: Lineage,
+    pub copied: Copied,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,6 +74,8 @@ impl Record {
             ceiling: 1,
             log_starts: LogStarts::default(),
             holds: Holds::default(),
+            lineage: Lineage::default(),
+            copied: Copied::default(),
         }
     }
 

@@ -7,9 +7,10 @@ use serde::Deserialize;
 
 use super::control::{self, LogStarts};
 use super::holds::Holds;
-use super::mirror::Place;
+use super::mirror::{Copied, Lineage, Place};
 use crate::agreement::Acceptor;
 use crate::history::{History, Progress, Witness};
+use crate::hold::Wanted;
 use crate::seats::MAX_MIRRORS;
 
 #[derive(Deserialize)]
@@ -33,6 +34,9 @@ impl Record {
         // It did not count its segments. But a server that has stored a life's blocks has one at least.
         let has_journal = self.progress.blocks > 0 && !self.log_starts.is_empty();
         let limit = self.journal_start + u64::from(has_journal);
+        let view = &self.acceptor.decree.view;
+        let unstored = Wanted { from: self.log_starts.clone(), last_life: view.last_life };
+        let copied = Copied { view: view.number, unstored, departed: 0 };
         control::Record {
             history: self.history,
             progress: self.progress,
@@ -46,6 +50,8 @@ impl Record {
             ceiling: self.ceiling,
             log_starts: LogStarts { journal: self.journal_start, limit, lives: self.log_starts },
             holds: self.holds,
+            lineage: Lineage::default(),
+            copied,
         }
     }
 }

@@ -6,19 +6,17 @@ use std::time::Duration;
 use baton_host::{TcpStream, until_true};
 use baton_wire::{Secret, Stranger, WireError};
 
-use super::ServerError;
 use super::clients::Client;
 use super::connection::Connection;
 use super::service::Service;
-use crate::history::{Witness, WrongFolder};
-use crate::protocol::{BEAT, Greeting, Hello, PROTOCOL, Purpose, Refusal, ToServer};
+use crate::history::WrongFolder;
+use crate::protocol::{BEAT, Greeting, Hello, Opening, PROTOCOL, Purpose, Refusal, ToServer};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Greets a client, and serves it on a worker that suits its purpose.
 pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, Stranger), id: u64) {
     let (stream, stranger) = caller;
-    let peer = stream.peer_addr();
     let handshake = async {
         let (sender, mut receiver) = baton_wire::accept(stream, &secret, PROTOCOL).await?;
         let hello = receiver.recv::<Hello>().await?;
@@ -35,11 +33,16 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
             sender.send(&service.report());
             Err(None)
         }
-        Hello::Open { purpose, database, seat, witness } => {
-            check(&service, purpose, (database, seat), witness)
-                .await
-                .map(|()| purpose)
-                .map_err(Some)
+        Hello::Enter(database, epoch) => {
+            if service.record.lock().place.database == Some(database) {
+                service.enter(&epoch);
+                service.save_apart().await;
+                sender.send(&service.report());
+            }
+            Err(None)
+        }
+        Hello::Open(opening) => {
+            check(&service, opening).await.map(|()| opening.purpose).map_err(Some)
         }
     };
     let purpose = match verdict {
@@ -48,11 +51,6 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
             refusal.inspect(|&refusal| sender.send(&Greeting::Err(refusal)));
             // The client closes the connection once it has read the message.
             let _ = baton_host::timeout(BEAT, receiver.recv::<ToServer>()).await;
-            // Nodes that saw less would accept this folder, and could evict the one that knows better.
-            let is_older = matches!(refusal, Some(Refusal::WrongFolder(WrongFolder::Older)));
-            if is_older && service.link.mirrors() == 1 {
-                service.health.fail(ServerError::Older(peer));
-            }
             return;
         }
     };
@@ -66,26 +64,31 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
     });
 }
 
-async fn check(
-    service: &Service,
-    purpose: Purpose,
-    (database, seat): (u64, usize),
-    witness: Option<Witness>,
-) -> Result<(), Refusal> {
+async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> {
+    let Opening { purpose, database, epochs, seat, witness } = opening;
+    let is_of_another_epoch = purpose.is_between_mirrors() && epochs != service.link.known().epochs;
+    let is_forked = service.record.lock().lineage.is_forked;
+    let is_apart = is_of_another_epoch || is_forked || service.mirroring.is_displaced();
     let place = service.record.lock().place.clone();
     let is_seated = service.clients.lock().is_seated();
     if place.database.is_some_and(|ours| ours != database) {
         baton_host::rare!("storage-wrong-folder");
         return Err(WrongFolder::OtherDatabase.into());
-    } else if place.seat != Some(seat) || !place.is_whole && !is_seated {
+    } else if is_apart || place.seat != Some(seat) || !place.is_whole && !is_seated {
         return Err(Refusal::NotSeated);
     } else if witness.is_some_and(|witness| !service.check_witness(&witness)) {
         baton_host::rare!("storage-wrong-folder");
         return Err(WrongFolder::Older.into());
     }
     // A node can hear of its admission before this mirror has made its log.
-    let is_known =
-        |life| service.logs.accepted(life).is_some() || service.decree().view.fences(life);
+    // A member from before an epoch may have seen what was given up, so it waits to be fenced.
+    let is_known = |life| {
+        let is_skipped = life <= service.record.lock().lineage.last_skipped_life();
+        service.logs.accepted(life).is_some() && !is_skipped || service.decree().view.fences(life)
+    };
+    if !purpose.life().is_none_or(is_known) {
+        service.mirroring.logs.hurry();
+    }
     let is_ready = || {
         let is_seated = service.clients.lock().is_seated();
         purpose.is_between_mirrors() || is_seated && purpose.life().is_none_or(is_known)

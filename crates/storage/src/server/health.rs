@@ -4,7 +4,6 @@
 //! server, and so does any failed sync, because the kernel may have dropped the data (rule 3).
 
 use std::io;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -33,10 +32,26 @@ pub enum ServerError {
     )]
     Format { found: u32, known: u32 },
     #[error(
-        "this folder lacks writes that storage confirmed to the client at {0}, so it is an older \
-         copy: start on the right folder, or stop every node to go on from this one"
+        "this folder lacks writes that storage has confirmed, so it is an older copy: start on the \
+         right folder, or give --accept-older once to go on without them"
     )]
-    Older(SocketAddr),
+    Older,
+    #[error(
+        "this is not a lone server's folder that was found to be older: leave out --accept-older"
+    )]
+    NotOlder,
+    #[error(
+        "{} holds no database: check that its disk is mounted, or give --create to make a new one",
+        .0.display()
+    )]
+    NoDatabase(PathBuf),
+    #[error(
+        "this mirror was still copying from the others, so its folder is not a database by itself: \
+         bring back another mirror, or restore a backup"
+    )]
+    Incomplete,
+    #[error(transparent)]
+    Log(crate::Error),
     #[error("{} is not empty; choose another --dir", .0.display())]
     NotEmpty(PathBuf),
     #[error("the restore into {} did not finish; run `baton restore` again", .0.display())]

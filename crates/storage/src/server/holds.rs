@@ -3,6 +3,8 @@
 //! A hold only delays the dropping. Nodes trim and retire as ever, and recovery reads no more. It
 //! lapses when its backup falls silent, when it keeps too much, or when the disk is full. The backup
 //! then finds a gap and fails, and the database loses nothing.
+//!
+//! A mirror also has a hold of its own, on the logs that its blocks may still be behind on.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +18,8 @@ use crate::hold::{Positions, Wanted};
 use crate::protocol::LEASE;
 
 const MAX_HOLDS: usize = 8;
+/// Names the mirror's own hold. It needs no renewal, since it matters most when the others are gone.
+const OWN: u64 = 0;
 
 /// Part of the control record, so a backup outlasts a restart.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -34,21 +38,34 @@ struct Hold {
 
 impl Holds {
     pub fn renew(&mut self, id: u64, wanted: Wanted) -> Result<(), Error> {
-        if self.holds.len() >= MAX_HOLDS && !self.holds.contains_key(&id) {
+        if self.holds.range(OWN + 1..).count() >= MAX_HOLDS && !self.holds.contains_key(&id) {
             return Err(Error::TooManyBackups(MAX_HOLDS));
         }
         self.holds.insert(id, Hold { wanted, renewed: now() });
         Ok(())
     }
 
+    /// Sets the mirror's own hold, and says whether it had none.
+    pub fn keep_unstored(&mut self, wanted: Wanted) -> bool {
+        let hold = Hold { wanted, renewed: now() };
+        !baton_host::planted!("mirrors-drop-logs-ahead-of-blocks")
+            && self.holds.insert(OWN, hold).is_none()
+    }
+
+    /// Ends the mirror's own hold, and says whether it had one.
+    pub fn drop_unstored(&mut self) -> bool {
+        self.holds.remove(&OWN).is_some()
+    }
+
     pub fn release(&mut self, id: u64) {
         self.holds.remove(&id);
     }
 
-    /// Ends the holds that have not been renewed, or all if they keep too much. Says whether any ended.
+    /// Ends the backups' holds that have not been renewed, or all if they keep too much. Says whether
+    /// any ended.
     pub fn lapse(&mut self, is_too_much: bool) -> bool {
         let lapses = |_: &u64, hold: &mut Hold| is_too_much || hold.renewed.elapsed() > LEASE;
-        self.holds.extract_if(.., lapses).count() > 0
+        self.holds.extract_if(OWN + 1.., lapses).count() > 0
     }
 
     /// From where a log is held, if it is.

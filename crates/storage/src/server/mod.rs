@@ -35,6 +35,7 @@ use futures::future::{Either, select};
 
 use crate::protocol::BEAT;
 use crate::seats::MAX_MIRRORS;
+use mirror::Dependencies;
 use service::Service;
 
 pub use health::ServerError;
@@ -49,8 +50,12 @@ pub struct ServerConfig {
     pub listen: String,
     /// The addresses of the whole set, this server's among them. Empty for a server on its own.
     pub mirrors: Vec<String>,
+    /// Makes a new database if the folders of the whole set are empty.
+    pub create: bool,
     /// Makes a mirror's folder a database of its own, because both other folders are lost.
-    pub sole_survivor: bool,
+    pub sole_survivor: Option<Dependencies>,
+    /// Goes on from a lone server's folder that has been found to be an older copy.
+    pub accept_older: bool,
     pub secret: Secret,
     /// For a new database. An existing one keeps its own.
     pub block_size: usize,
@@ -76,7 +81,9 @@ impl ServerConfig {
             dir: dir.into(),
             listen: listen.to_string(),
             mirrors: Vec::new(),
-            sole_survivor: false,
+            create: false,
+            sole_survivor: None,
+            accept_older: false,
             secret,
             block_size: 8192,
             segment_size: SEGMENT_SIZE,
@@ -97,6 +104,7 @@ impl ServerConfig {
         block_size: usize,
     ) -> Self {
         Self {
+            create: true,
             block_size,
             segment_size: 32 * ALIGNMENT as u64,
             cache_bytes: 16 * block_size,
@@ -145,7 +153,7 @@ pub struct Server {
 
 impl Server {
     /// Takes the folder, repairs what a crash tore, and starts to serve. An empty folder becomes a
-    /// new database, or a copy of the other mirrors'. A mirror takes its seat in the background.
+    /// copy of the other mirrors', or a new database. A mirror takes its seat in the background.
     pub async fn start(config: ServerConfig) -> Result<Self, ServerError> {
         if !config.block_size.is_power_of_two() || !(64..=65536).contains(&config.block_size) {
             return Err(ServerError::BlockSize(config.block_size));
@@ -160,6 +168,11 @@ impl Server {
         let opening = config.clone();
         let service = baton_host::blocking(move || Service::open(&opening, own_address)).await?;
         let service = Arc::new(service);
+        let is_mirror = service.record.lock().place.needs_others();
+        let dependencies = config.sole_survivor.filter(|_| is_mirror);
+        if dependencies.is_some() || config.accept_older {
+            service.secede(dependencies).await?;
+        }
         let begin = async {
             service.begin_run().await;
             baton_host::spawn(service.clone().keep_seat());

@@ -19,7 +19,7 @@ use crate::seats::MAX_MIRRORS;
 
 const UNFINISHED: &str = "restore-unfinished";
 /// A file system of its own has this, and still counts as empty.
-const LOST_AND_FOUND: &str = "lost+found";
+pub const LOST_AND_FOUND: &str = "lost+found";
 
 /// Every call blocks.
 pub struct Seed {

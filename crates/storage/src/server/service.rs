@@ -1,5 +1,6 @@
 //! The server's parts, and what spans them: starting up, saving the control record, and the fence.
 
+use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
@@ -16,11 +17,13 @@ use super::file::lock_folder;
 use super::health::Health;
 use super::holds::Holds;
 use super::logs::Logs;
-use super::mirror::{Mirroring, secede};
+use super::mirror::Mirroring;
+use super::seed::LOST_AND_FOUND;
 use super::views::Proposer;
 use super::{Seed, ServerConfig, ServerError};
 use crate::agreement::{Acceptor, Decree};
 use crate::client::{Fan, Link};
+use crate::epoch::Epoch;
 use crate::history::{History, Run, Witness};
 use crate::protocol::Purpose;
 
@@ -55,6 +58,11 @@ impl Service {
     /// Reads the folder. The others reach this server at `address`. Blocks.
     pub fn open(config: &ServerConfig, address: String) -> Result<Self, ServerError> {
         let folder = &config.dir;
+        let may_be_empty = config.create || config.is_mirrored();
+        let is_bare = |names: Vec<String>| names.iter().all(|name| name == LOST_AND_FOUND);
+        if !may_be_empty && disk::list(folder).map_or_else(|it| it.kind() == NotFound, is_bare) {
+            return Err(ServerError::NoDatabase(folder.clone()));
+        }
         disk::create_dir_all(folder).map_err(ServerError::io(folder))?;
         let lock = lock_folder(folder)?;
         Seed::refuse_unfinished(folder)?;
@@ -63,10 +71,6 @@ impl Service {
         let is_new = saved.is_none();
         let mut record =
             saved.unwrap_or_else(|| Record::new(config.block_size, config.segment_size));
-        let secedes = config.sole_survivor && record.place.needs_others() && record.place.is_whole;
-        if !config.is_mirrored() && record.place.needs_others() && !secedes {
-            return Err(ServerError::NeedsMirrors(folder.clone()));
-        }
         let health = Arc::new(Health::new(record.history.folder(), record.progress.control));
         let fence = Arc::new(RwLock::new(record.acceptor.clone()));
         let logs = Logs::open(config, &record, &fence, &health)?;
@@ -74,15 +78,18 @@ impl Service {
         if is_new && (logs.disk_use() > 0 || blocks.file_count() > 0) {
             return Err(ServerError::damaged(folder, "it holds data, but no control record"));
         }
-        if secedes {
-            secede(&mut record, &logs.extents());
-            *fence.write() = record.acceptor.clone();
-        }
+        check_options(config, &record)?;
         record.history.begin(Run { id: health.run, began_at: health.progress() });
 
         let seeds =
             if config.is_mirrored() { config.mirrors.clone() } else { vec![address.clone()] };
+        let is_displaced =
+            config.is_mirrored() && record.lineage.is_displaced(&record.place, &address, &seeds);
+        if !is_displaced {
+            record.lineage.listed.clone_from(&seeds);
+        }
         let link = Arc::new(Link::new(seeds, &config.secret));
+        link.known().epochs = Epoch::digest(&record.lineage.epochs);
         link.known().database = record.place.database.unwrap_or_default();
         for (mirror, cursor) in link.known().mirrors.iter_mut().zip(record.cursors) {
             mirror.witness = cursor;
@@ -100,7 +107,7 @@ impl Service {
             agreement: Fan::open(Some(0), &link, Purpose::Agreement),
             link,
             proposer: Proposer::default(),
-            mirroring: Mirroring::new(address),
+            mirroring: Mirroring::new(address, config.create, is_displaced),
             changed: Notify::new(),
             raising_ceiling: AtomicBool::new(false),
             saves_begun: AtomicU64::new(0),
@@ -162,8 +169,8 @@ impl Service {
                 clients.disconnect(|purpose| purpose.life() == Some(life));
             }
             clients.show(after.decree.clone());
-            let service = self.clone();
-            baton_host::spawn(async move { service.save().await });
+            self.mirroring.logs.hurry();
+            self.save_soon();
         }
         drop(clients);
         self.changed.notify_waiters();
@@ -196,10 +203,15 @@ impl Service {
             return;
         }
         self.saves_begun.fetch_add(1, SeqCst);
+        // The holds come first, so that they keep at least what the record calls unstored.
+        let holds = self.holds.lock().clone();
+        self.note_if_alone();
         let mut record = self.record.lock().clone();
+        record.lineage.is_doubted &= !baton_host::planted!("storage-forgets-a-doubt");
         record.acceptor = self.fence.read().clone();
         record.ceiling = self.clock.lock().ceiling_to_save();
-        record.holds = self.holds.lock().clone();
+        record.holds = holds;
+        record.holds.finals.extend(self.holds.lock().finals.clone());
         record.log_starts = self.logs.starts_to_save(&record.acceptor.decree.view, &record.holds);
         record.block_files = self.blocks.file_count();
         record.progress = self.health.progress();
@@ -210,8 +222,25 @@ impl Service {
         self.clock.lock().saved(record.ceiling);
         self.logs.saved(&record.log_starts);
         self.clients.lock().show_seats(&record.place);
-        self.link.learn_seats(&record.place.seats);
+        self.mirroring.saved_view.store(record.copied.view.0, SeqCst);
+        if !self.mirroring.is_displaced() {
+            self.link.learn_seats(&record.place.seats);
+        }
         self.changed.notify_waiters();
+    }
+
+    /// A server on its own has everything, which matters once it gets mirrors.
+    fn note_if_alone(&self) {
+        if !self.record.lock().place.needs_others() && self.is_whole() {
+            let (_, copied) = self.due_to_be_copied();
+            self.record.lock().copied = copied;
+        }
+    }
+
+    /// Starts a save, and does not wait for it.
+    pub fn save_soon(self: &Arc<Self>) {
+        let service = self.clone();
+        baton_host::spawn(async move { service.save().await });
     }
 
     /// Like [`Self::save`], for a caller that may be cancelled.
@@ -222,5 +251,22 @@ impl Service {
             let _ = done.send(());
         });
         saved.await.expect("a save ends only with the process");
+    }
+}
+
+/// Refuses a folder that the operator's options do not fit.
+fn check_options(config: &ServerConfig, record: &Record) -> Result<(), ServerError> {
+    let (is_mirror, folder) = (record.place.needs_others(), config.dir.clone());
+    let is_older = record.lineage.is_doubted && !is_mirror;
+    if record.place.database.is_none() && !config.create && !config.is_mirrored() {
+        Err(ServerError::NoDatabase(folder))
+    } else if is_older != config.accept_older {
+        Err(if is_older { ServerError::Older } else { ServerError::NotOlder })
+    } else if is_mirror && !config.is_mirrored() && config.sole_survivor.is_none() {
+        Err(ServerError::NeedsMirrors(folder))
+    } else if is_mirror && config.sole_survivor.is_some() && !record.place.is_whole {
+        Err(ServerError::Incomplete)
+    } else {
+        Ok(())
     }
 }

@@ -45,6 +45,7 @@ impl Service {
             if last.view == next {
                 return Ok(true);
             } else if next.number > number
+                || self.view_for_epoch(&last.view).is_some()
                 || is_unused && self.link.mirrors() < self.link.seeds.len()
             {
                 // A new database waits for its whole set, so that it never has just one copy.
@@ -55,6 +56,17 @@ impl Service {
             check_succession(&last.view, &next).map_err(|rule| Error::Invalid(rule.to_owned()))?;
             self.decide(&last, &next).await;
         }
+    }
+
+    /// The view that must follow `last` if an epoch has begun since. It evicts every member, because
+    /// their caches may hold what was given up, and skips the lives that may have been admitted.
+    fn view_for_epoch(&self, last: &View) -> Option<Arc<View>> {
+        let last_life = self.record.lock().lineage.last_skipped_life();
+        (last_life > last.last_life).then(|| {
+            let unretired = last.unretired.iter().copied().chain(last.lives()).collect();
+            let (number, buckets) = (last.number.next(), last.buckets.clone());
+            Arc::new(View { number, members: Vec::new(), buckets, unretired, last_life })
+        })
     }
 
     /// Waits until any decree that this mirror has accepted is settled one way or the other.
@@ -68,8 +80,11 @@ impl Service {
         // One that a restart interrupted is not waited for.
         let mut patience = if self.fence.read().is_open() { Duration::ZERO } else { PATIENCE };
         loop {
-            until_true(&self.changed, || self.mirroring.votes() && self.fence.read().is_open())
-                .await;
+            let is_due = || {
+                let is_open = self.fence.read().is_open();
+                is_open || self.view_for_epoch(&self.decree().view).is_some()
+            };
+            until_true(&self.changed, || self.mirroring.votes() && is_due()).await;
             let last = self.decree();
             if baton_host::timeout(patience, self.outdated(&last)).await.is_err() {
                 let _turn = self.proposer.turn.lock().await;
@@ -79,6 +94,7 @@ impl Service {
                     wish.number == last.view.number.next()
                         && check_succession(&last.view, wish).is_ok()
                 });
+                let wish = self.view_for_epoch(&last.view).or(wish);
                 self.decide(&last, wish.as_ref().unwrap_or(&last.view)).await;
             }
             patience = PATIENCE;

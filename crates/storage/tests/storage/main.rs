@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod folders;
+mod histories;
 mod load;
 mod lost_writes;
 mod mirror_crashes;

@@ -9,6 +9,7 @@ use crate::rig::{admit, pattern, secret};
 fn a_real_folder_serves_one_server_at_a_time() {
     let folder = tempfile::tempdir().unwrap();
     let config = ServerConfig {
+        create: true,
         segment_size: 1 << 20,
         cache_bytes: 0,
         log_memory: 0,

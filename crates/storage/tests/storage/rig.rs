@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_model::{BLOCK_HEADER, BlockId, LifeId, Member, NodeId, Page, Slot, Version, View};
 use baton_simhost::{DiskImage, Machine};
-use baton_storage::{MirrorState, Server, ServerConfig, Session, Storage, Swap};
+use baton_storage::{Frontier, MirrorState, Server, ServerConfig, Session, Storage, Swap};
 use baton_wire::Secret;
 
 /// Two sectors, so that a block can tear.
@@ -27,6 +27,7 @@ pub struct Rig {
     pub machine: Machine,
     /// Its `--mirrors`.
     pub mirrors: Vec<String>,
+    pub create: bool,
     pub sole_survivor: bool,
     stopped_by: Rc<RefCell<Option<String>>>,
 }
@@ -36,6 +37,7 @@ impl Rig {
         Self {
             machine: Machine::new(name),
             mirrors: Vec::new(),
+            create: true,
             sole_survivor: false,
             stopped_by: Rc::default(),
         }
@@ -59,7 +61,8 @@ impl Rig {
         }
         let config = ServerConfig {
             mirrors: self.mirrors.clone(),
-            sole_survivor: self.sole_survivor,
+            create: self.create,
+            sole_survivor: self.sole_survivor.then_some(|_| Frontier::default()),
             ..ServerConfig::tiny(FOLDER, self.address(), secret(), BLOCK_SIZE)
         };
         let stopped_by = self.stopped_by.clone();

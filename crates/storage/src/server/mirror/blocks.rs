@@ -25,10 +25,17 @@ impl Service {
     pub(super) async fn follow_blocks(self: Arc<Self>, fan: Fan, seat: usize) {
         loop {
             self.until_another_holds(seat).await;
-            let pass = self.mirroring.blocks.begin();
+            let (pass, due) = (self.mirroring.blocks.begin(), self.due_to_be_copied());
+            // One other mirror has all that this one missed, but only if neither folder is older.
+            let is_proven = self.mirroring.votes();
             match self.copy_changes(&fan, seat).await {
                 Ok(Changes { has_more: true, .. }) => {}
-                Ok(_) => self.mirroring.blocks.end(seat, pass),
+                Ok(Changes { votes, .. }) => {
+                    if votes && is_proven {
+                        self.blocks_copied(due).await;
+                    }
+                    self.mirroring.blocks.end(seat, pass);
+                }
                 Err(_) => baton_host::sleep(PERIOD / 5).await,
             }
         }
@@ -36,6 +43,7 @@ impl Service {
 
     /// Answers another mirror that has followed this one up to `cursor`.
     pub async fn changes(&self, cursor: Option<Witness>) -> Changes {
+        let votes = self.mirroring.votes();
         let newest = self.blocks.all_placed().await;
         let mut through = self.witness();
         let cursor = cursor.filter(|cursor| self.history.contains(cursor, through.progress));
@@ -45,7 +53,7 @@ impl Service {
         };
         through.progress.blocks = listed.as_ref().map_or(newest, |(last, _)| *last);
         let has_more = through.progress.blocks < newest;
-        Changes { written: listed.map(|(_, written)| written), through, has_more }
+        Changes { written: listed.map(|(_, written)| written), through, has_more, votes }
     }
 
     async fn copy_changes(self: &Arc<Self>, fan: &Fan, seat: usize) -> Result<Changes, Error> {
@@ -138,7 +146,7 @@ impl Service {
         let copy = async |ids: &[BlockId]| {
             rare!("storage-copies-blocks");
             let (mut pages, mut unreadable) = (Vec::new(), Vec::new());
-            for (&id, page) in ids.iter().zip(fetch(fan, seat, ids).await?) {
+            for (&id, page) in ids.iter().zip(self.fetch(fan, seat, ids).await?) {
                 match page {
                     Ok(page) => pages.push(page),
                     Err(_) => unreadable.push(id),
@@ -153,15 +161,23 @@ impl Service {
         };
         stream::iter(ids.chunks(MAX_WRITE)).map(copy).buffered(WINDOW).try_concat().await
     }
-}
 
-pub(super) async fn fetch(
-    fan: &Fan,
-    seat: usize,
-    ids: &[BlockId],
-) -> Result<Vec<Result<baton_model::Page, Error>>, Error> {
-    match fan.ask(seat, Request::FetchBlocks(ids.to_vec())).await? {
-        Answer::Fetched(pages) => Ok(pages),
-        other => other.mismatched(),
+    /// Returns another mirror's pages, once this one's logs hold all that they may depend on.
+    pub(super) async fn fetch(
+        &self,
+        fan: &Fan,
+        seat: usize,
+        ids: &[BlockId],
+    ) -> Result<Vec<Result<baton_model::Page, Error>>, Error> {
+        loop {
+            match fan.ask(seat, Request::FetchBlocks(ids.to_vec())).await? {
+                Answer::Fetched(pages, frontier) => {
+                    if self.reach(&frontier, PERIOD * 4).await.is_ok() {
+                        return Ok(pages);
+                    }
+                }
+                other => other.mismatched(),
+            }
+        }
     }
 }

@@ -19,9 +19,12 @@ impl Service {
     pub(super) async fn follow_logs(self: Arc<Self>, fan: Fan, seat: usize) {
         loop {
             self.until_another_holds(seat).await;
-            let pass = self.mirroring.logs.begin();
+            let (pass, view) = (self.mirroring.logs.begin(), self.decree().view.number);
             match self.copy_logs(&fan, seat).await {
-                Ok(()) => self.mirroring.logs.end(seat, pass),
+                Ok(()) => {
+                    self.logs_copied(view).await;
+                    self.mirroring.logs.end(seat, pass);
+                }
                 Err(_) => baton_host::sleep(PERIOD / 5).await,
             }
         }

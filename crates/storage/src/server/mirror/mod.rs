@@ -3,13 +3,17 @@
 //! A server on its own takes its seat in the same way, and has nobody to copy from.
 
 mod blocks;
+mod cut;
+mod lineage;
 mod logs;
 mod repair;
 mod seating;
+mod survey;
 mod survivor;
+mod vouching;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use baton_host::{Instant, now, until_true};
@@ -23,7 +27,9 @@ use crate::protocol::{Answer, Purpose, Report, Summary};
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
 use crate::{DiskUse, MirrorState};
 
-pub use survivor::secede;
+pub use cut::Copied;
+pub use lineage::Lineage;
+pub use survivor::Dependencies;
 
 /// How often a mirror compares itself with each of the others. It copies only what they had a period
 /// ago, since anything newer is probably on its way from a node.
@@ -52,23 +58,36 @@ impl Place {
     }
 }
 
+#[derive(Default)]
 pub struct Mirroring {
     /// Where the others reach this server.
     address: String,
+    may_create: bool,
     /// Whether it answers ticks, reads and proposals. Before that it only takes writes.
     votes: AtomicBool,
-    /// Someone has seen more of this seat than the folder holds. It is not saved until the rebuild
-    /// can begin, so that older copies of all folders can still be started on purpose.
-    is_doubted: AtomicBool,
+    /// While it may be a copy, it talks to no address but those that the operator listed.
+    is_displaced: AtomicBool,
+    /// It has waited in vain for the members to vouch for its folder.
+    is_unproven: AtomicBool,
+    vouchers: Mutex<vouching::Vouchers>,
+    /// Counts the times that it had to give up its seat, and take it afresh.
+    unseatings: AtomicU64,
     claiming: tokio::sync::Mutex<()>,
     pub logs: Passes,
     blocks: Passes,
+    /// The view of [`Copied`], as it has been saved.
+    pub saved_view: AtomicU32,
+    /// When the pass began that [`Copied`] has its other fields from.
+    blocks_copied_at: Mutex<Instant>,
 }
 
 impl Mirroring {
-    pub fn new(address: String) -> Self {
-        let (votes, is_doubted, claiming, logs, blocks) = Default::default();
-        Self { address, votes, is_doubted, claiming, logs, blocks }
+    pub fn new(address: String, may_create: bool, is_displaced: bool) -> Self {
+        Self { address, may_create, is_displaced: is_displaced.into(), ..Self::default() }
+    }
+
+    pub fn is_displaced(&self) -> bool {
+        self.is_displaced.load(SeqCst)
     }
 
     pub fn votes(&self) -> bool {
@@ -133,6 +152,7 @@ impl Service {
     /// Starts the tasks that only a mirror with others needs.
     pub fn start_mirroring(self: &Arc<Self>, scrub_pause: Duration) {
         let service = self.clone();
+        baton_host::spawn(self.clone().watch_for_epochs());
         baton_host::spawn_on(baton_host::workers() - 1, move || async move {
             let open = || Fan::open(None, &service.link, Purpose::Copying);
             let (for_logs, for_blocks) = (open(), open());
@@ -146,7 +166,8 @@ impl Service {
     }
 
     pub fn is_whole(&self) -> bool {
-        self.record.lock().place.is_whole && !self.mirroring.is_doubted.load(SeqCst)
+        let record = self.record.lock();
+        record.place.is_whole && !record.lineage.is_doubted && !record.lineage.is_forked
     }
 
     /// The seats of the other mirrors.
@@ -160,15 +181,26 @@ impl Service {
     }
 
     pub fn report(&self) -> Report {
-        let place = self.record.lock().place.clone();
+        let (place, Lineage { epochs, moved_together, .. }, departed) = {
+            let record = self.record.lock();
+            (record.place.clone(), record.lineage.clone(), record.copied.departed)
+        };
+        let accepted = self.fence.read().newest().number;
         let witnesses = self.link.known().mirrors.each_ref().map(|mirror| mirror.witness);
         let seats = self.clients.lock().seats().clone();
         Report {
             database: place.database,
+            may_create: self.mirroring.may_create,
+            is_displaced: self.mirroring.is_displaced(),
+            moved_together,
+            epochs,
             block_size: self.blocks.block_size(),
             seat: place.seat,
             seats,
             decree: self.decree(),
+            accepted,
+            ends: self.log_ends(),
+            departed,
             witness: self.witness(),
             witnesses,
             is_whole: self.is_whole(),
@@ -199,8 +231,13 @@ impl Service {
         };
         let percent = others.iter().map(percent).min().unwrap_or(0);
         let is_seated = self.clients.lock().is_seated();
-        if self.mirroring.votes() && others.iter().all(is_fresh) {
+        let is_forked = self.record.lock().lineage.is_forked;
+        if is_forked {
+            MirrorState::Forked
+        } else if self.mirroring.votes() && others.iter().all(is_fresh) {
             MirrorState::InSync
+        } else if self.mirroring.is_unproven.load(SeqCst) {
+            MirrorState::Unproven
         } else if self.is_whole() && is_seated {
             MirrorState::CatchingUp { percent }
         } else if !self.is_whole() && !others.is_empty() {

@@ -11,7 +11,6 @@ use baton_host::{rare, until_true};
 use baton_model::{BlockId, Page};
 use futures::future::{join_all, try_join_all};
 
-use super::blocks::fetch;
 use super::seating::Obstacle;
 use crate::Error;
 use crate::client::Fan;
@@ -69,7 +68,8 @@ impl Service {
         let damaged = self.blocks.damage.begin_repair(damaged);
         self.claim(seat, &others).await?;
         for ids in damaged.chunks(MAX_WRITE) {
-            let copies = try_join_all(others.iter().map(|&other| fetch(fan, other, ids))).await?;
+            let copies =
+                try_join_all(others.iter().map(|&other| self.fetch(fan, other, ids))).await?;
             let newest = |(index, &id): (usize, &BlockId)| {
                 let theirs = copies.iter().map(|pages| pages[index].clone().ok());
                 let theirs: Vec<Page> = theirs.collect::<Option<_>>()?;
@@ -83,7 +83,8 @@ impl Service {
 
     /// Takes those of one mirror's pages that are as new as the lost ones.
     async fn restore_from(&self, fan: &Fan, seat: usize, ids: &[BlockId]) -> Option<()> {
-        let theirs = baton_host::timeout(REPAIR_PAUSE, fetch(fan, seat, ids)).await.ok()?.ok()?;
+        let theirs =
+            baton_host::timeout(REPAIR_PAUSE, self.fetch(fan, seat, ids)).await.ok()?.ok()?;
         let will_do = |page: &Page| {
             self.blocks.damage.has(page.id)
                 && self.blocks.recorded(page.id).is_ok_and(|lost| page.version >= lost)

@@ -2,39 +2,36 @@
 //!
 //! A server cannot tell by itself whether its folder is the one that it stopped with. So at every
 //! start it claims its seat as a new incarnation ([`crate::seats`]), and copies from all of the
-//! others before it votes. Only if one of them cannot help does it trust its folder, and then only if
-//! nobody has seen more of its seat than the folder holds.
+//! others before it votes. If one of them cannot help, it votes only once the members have vouched
+//! for its folder ([`super::vouching`]), or that mirror has been given up ([`crate::epoch`]).
 //!
 //! The same steps rebuild an empty folder, move a mirror, and add a seat. A new set is one server
 //! that the other two join.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use baton_host::{planted, random_u64, rare, until_true};
-use futures::StreamExt;
+use baton_host::{now, planted, random_u64, rare, until_true};
 use futures::future::{Either, join, select, try_join_all};
-use futures::stream::FuturesUnordered;
 
 use super::PERIOD;
-use crate::Error;
-use crate::history::Witness;
+use super::survey::Survey;
+use crate::epoch::Epoch;
 use crate::protocol::{Answer, Inheritance, Report, Request};
-use crate::seats::{Seat, Seats, quorum};
+use crate::seats::{MAX_MIRRORS, Seat, Seats, quorum};
 use crate::server::ServerError;
 use crate::server::service::Service;
+use crate::{Error, MirrorState};
 
-/// How long another mirror may take to describe itself.
-const SURVEY_TIME: Duration = Duration::from_secs(1);
+/// How long the members get to vouch for a folder, before the mirror is said to wait for the third.
+const VOUCH_TIME: Duration = Duration::from_secs(1);
 const CLAIM_TIME: Duration = Duration::from_secs(5);
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 /// A new seat is claimed only once a pass takes less than this, because commits wait for the last.
 const SHORT_PASS: Duration = Duration::from_millis(500);
-
-/// Each other server that answered, with its address.
-type Survey = Vec<(String, Report)>;
 
 /// Why a server cannot take its seat yet.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,6 +44,15 @@ pub enum Obstacle {
     NotNext,
     #[error("the server at {0} holds another database")]
     OtherDatabase(String),
+    #[error("no server of the set holds a database: check the disks, or give --create to make one")]
+    NoDatabase,
+    #[error("this folder has new addresses, so it needs a mirror of its set or all three there")]
+    Displaced,
+    #[error(
+        "this folder holds writes that the other mirrors went on without, so it stays out: start \
+         this mirror on an empty folder, and keep this one if you want to salvage them"
+    )]
+    Forked,
     #[error("another mirror did not answer")]
     Silence,
     #[error(transparent)]
@@ -54,45 +60,36 @@ pub enum Obstacle {
 }
 
 impl Service {
-    /// Takes the seat, and takes it again whenever the folder proves to be an older copy.
+    /// Takes the seat, and takes it again whenever it had to be given up.
     pub async fn keep_seat(self: Arc<Self>) {
         loop {
-            let was_doubted = self.mirroring.is_doubted.load(SeqCst);
-            let doubted = || until_true(&self.changed, || self.mirroring.is_doubted.load(SeqCst));
-            if was_doubted {
-                self.take_seat().await;
-                doubted().await;
-            } else if let Either::Left((_, doubted)) =
-                select(pin!(self.take_seat()), pin!(doubted())).await
+            let count = self.mirroring.unseatings.load(SeqCst);
+            let unseated =
+                until_true(&self.changed, || self.mirroring.unseatings.load(SeqCst) > count);
+            // An unseating is looked at first, so that nothing is concluded from what came before it.
+            if let Either::Right((_, unseated)) =
+                select(pin!(unseated), pin!(self.take_seat())).await
             {
-                doubted.await;
+                unseated.await;
             }
             self.step_down();
+            self.save_apart().await;
+            let is_alone = !self.record.lock().place.needs_others();
+            if is_alone && !self.is_whole() {
+                // There is nothing to rebuild it from, and nodes that saw less would accept it.
+                return self.health.fail(ServerError::Older);
+            }
         }
     }
 
-    /// Whether the folder holds, or is getting back, all that `witness` saw. If not, the server
-    /// rebuilds it, unless there is nothing to rebuild it from.
-    pub fn check_witness(&self, witness: &Witness) -> bool {
-        let is_restored = witness.incarnation < self.record.lock().place.restored_in;
-        let is_sound = is_restored || self.history.contains(witness, self.health.progress());
-        if !is_sound && self.link.mirrors() > 1 {
-            self.doubt();
-        }
-        is_sound
-    }
-
-    fn doubt(&self) {
-        if self.is_whole() {
-            rare!("storage-mirror-is-older");
-            tracing::warn!("this folder lacks writes that it confirmed, so it will be rebuilt");
-            self.mirroring.is_doubted.store(true, SeqCst);
-            self.step_down();
-        }
+    pub(super) fn unseat(&self) {
+        self.mirroring.unseatings.fetch_add(1, SeqCst);
+        self.step_down();
     }
 
     fn step_down(&self) {
         self.mirroring.votes.store(false, SeqCst);
+        self.mirroring.is_unproven.store(false, SeqCst);
         self.clients.lock().set_seated(false);
         self.changed.notify_waiters();
     }
@@ -146,8 +143,18 @@ impl Service {
     }
 
     async fn try_to_take_seat(self: &Arc<Self>) -> Result<(), Obstacle> {
+        if self.mirroring.is_displaced() {
+            self.find_set().await?;
+        }
+        let had_database = self.record.lock().place.database.is_some();
         let mut survey = self.survey().await;
         self.adopt_database(&mut survey)?;
+        if self.record.lock().lineage.is_forked {
+            return Err(Obstacle::Forked);
+        } else if !had_database && survey.iter().any(|(_, report)| !report.epochs.is_empty()) {
+            // The next survey enters them.
+            return Err(Obstacle::NotNext);
+        }
         for (address, report) in &survey {
             report.seat.inspect(|&seat| self.link.reached(seat, address));
             self.hear_of(&report.seats).await;
@@ -161,36 +168,47 @@ impl Service {
             self.check_witness(&witness);
         }
 
-        let mut helpers = self.others();
-        helpers.retain(|&other| other != seat);
-        let others = helpers.len();
-        let helps = |other: &usize, report: &Report| report.seat == Some(*other) && report.is_whole;
-        helpers.retain(|other| survey.iter().any(|(_, report)| helps(other, report)));
-        let has_all = helpers.len() == others;
+        let mut others = self.others();
+        others.retain(|&other| other != seat);
+        let helpers = helpers_among(&others, &survey);
+        let is_spared = |other: usize| self.is_whole() && self.is_vacated(other);
+        let has_all = others.iter().all(|&other| helpers.contains(&other) || is_spared(other));
         if !has_all && !self.is_whole() {
             return Err(Obstacle::NeedsAll);
-        } else if helpers.len() + 1 < quorum(others + 1) {
+        } else if helpers.len() + 1 < quorum(others.len() + 1) {
             return Err(Obstacle::NeedsMajority);
+        } else if !self.is_whole() && self.link.mirrors() == MAX_MIRRORS {
+            self.await_voters(seat, &survey).await?;
         }
         if seat == self.link.mirrors() {
             while baton_host::timeout(SHORT_PASS, self.copy_from(&helpers)).await.is_err() {}
         }
+        let was_vacated: Vec<_> = others.iter().map(|&other| self.is_vacated(other)).collect();
         self.claim(seat, &helpers).await?;
+        if others.iter().zip(was_vacated).any(|(&other, was)| was && !self.is_vacated(other)) {
+            return Err(Obstacle::NotNext);
+        }
         self.begin_serving().await;
-        if has_all && others > 0 && !planted!("mirrors-vote-before-copying") {
-            let stuck = self.until_others_cannot_help(others);
-            if let Either::Right(_) = select(pin!(self.copy_from(&helpers)), pin!(stuck)).await {
-                return Ok(());
+        if !(others.is_empty() || has_all && planted!("mirrors-vote-before-copying")) {
+            let copying = async {
+                if !has_all {
+                    std::future::pending::<()>().await;
+                }
+                let due = self.due_to_be_copied();
+                self.copy_from(&helpers).await;
+                self.blocks_copied(due).await;
+            };
+            let vouching = self.await_vouchers(&others, &survey, has_all);
+            if let Either::Right((vouched, _)) = select(pin!(copying), pin!(vouching)).await {
+                self.mirroring.is_unproven.store(false, SeqCst);
+                return vouched;
             }
             tracing::info!("this mirror has caught up");
-        } else if !has_all {
-            rare!("storage-mirror-trusts-its-folder");
-            return Ok(());
         }
         {
             let place = &mut self.record.lock().place;
             place.is_whole = true;
-            if others > 0 {
+            if !others.is_empty() {
                 place.restored_in = place.claimed;
             }
         }
@@ -198,81 +216,75 @@ impl Service {
         Ok(())
     }
 
-    /// Asks every other address, until each of the other seats has answered.
-    async fn survey(&self) -> Survey {
-        let place = self.record.lock().place.clone();
-        let held = place.seats.iter().enumerate().filter(|(seat, _)| Some(*seat) != place.seat);
-        let mut addresses = self.link.seeds.clone();
-        addresses
-            .extend(held.filter(|_| place.seat.is_some()).map(|(_, seat)| seat.address.clone()));
-        addresses.sort();
-        addresses.dedup();
-        addresses.retain(|address| *address != self.mirroring.address);
-        let ask = async |address: String| {
-            let report = baton_host::timeout(SURVEY_TIME, self.link.survey(&address)).await.ok()?;
-            match report {
-                Ok(report) => return Some((address, report)),
-                Err(error) if error.is_permanent() => self.link.report(0, &address, Some(&error)),
-                Err(_) => {}
+    /// A rebuilt mirror would prove the others' folders with nothing but their own contents. So if
+    /// they are waiting for this seat, its former holder is given up first.
+    async fn await_voters(&self, seat: usize, survey: &Survey) -> Result<(), Obstacle> {
+        let helpers = survey.iter().filter(|(_, it)| it.is_whole && it.seat != Some(seat));
+        let (addresses, reports): (Vec<_>, Vec<_>) =
+            helpers.map(|(address, report)| (address.clone(), report)).unzip();
+        if reports.iter().all(|report| report.votes) || planted!("mirrors-replace-without-an-epoch")
+        {
+            return Ok(());
+        } else if reports.iter().any(|report| report.state == MirrorState::Unproven) {
+            let mut epoch = Epoch::new(seat, &reports);
+            if !self.record.lock().place.is_whole {
+                epoch.founders.push(self.witness());
             }
-            None
-        };
-        let (mut answers, mut survey) =
-            (FuturesUnordered::from_iter(addresses.into_iter().map(ask)), Survey::new());
-        let has_answered =
-            |survey: &Survey, seat| survey.iter().any(|(_, one)| one.seat == Some(seat));
-        while let Some(answer) = answers.next().await {
-            survey.extend(answer);
-            if place.seat.is_some()
-                && self.others().into_iter().all(|seat| has_answered(&survey, seat))
-            {
-                break;
+            // If an older folder is ahead of both others, they have lost writes too.
+            if !self.is_past(&epoch) {
+                self.link.begin(&epoch, &addresses).await.map_err(|_| Obstacle::Silence)?;
             }
         }
-        survey
+        Err(Obstacle::NeedsAll)
     }
 
-    /// Gives an empty folder the others' database, or a new one if they are all empty. Leaves in the
-    /// survey only the servers that hold this database or none.
-    fn adopt_database(&self, survey: &mut Survey) -> Result<(), Obstacle> {
-        let place = &mut self.record.lock().place;
-        let theirs = survey.iter().find(|(_, report)| report.database.is_some());
-        let database = place.database.or(theirs.and_then(|(_, report)| report.database));
-        let is_foreign = |(_, report): &(String, Report)| {
-            report.database.is_some()
-                && (report.database != database || report.block_size != self.blocks.block_size())
+    /// Waits until this mirror's vote is needed, and the members have vouched for its folder. Fails
+    /// once other mirrors can help than in the `first` survey.
+    async fn await_vouchers(
+        self: &Arc<Self>,
+        others: &[usize],
+        first: &Survey,
+        has_all: bool,
+    ) -> Result<(), Obstacle> {
+        if !self.is_whole() {
+            return std::future::pending().await;
+        }
+        let departed_in = |survey: &Survey| {
+            survey.iter().map(|(_, report)| report.departed).max().unwrap_or_default()
         };
-        match survey.iter().find(|one| is_foreign(one)) {
-            Some((address, _)) if place.seat.is_none() => {
-                return Err(Obstacle::OtherDatabase(address.clone()));
+        let (departed, is_needed) = (Cell::new(departed_in(first)), Cell::new(!has_all));
+        let (helpers, began) = (helpers_among(others, first), now());
+        let watch = async {
+            loop {
+                baton_host::sleep(PERIOD).await;
+                let mut survey = self.survey().await;
+                if self.adopt_database(&mut survey).is_err()
+                    || helpers_among(others, &survey) != helpers
+                {
+                    return;
+                }
+                departed.set(departed.get().max(departed_in(&survey)));
+                is_needed.set(survey.iter().filter(|(_, it)| it.votes).count() < others.len());
+                self.changed.notify_waiters();
+                let is_unproven = !has_all && began.elapsed() >= VOUCH_TIME;
+                if is_unproven && !self.mirroring.is_unproven.swap(true, SeqCst) {
+                    rare!("storage-mirror-waits-for-the-third");
+                    tracing::warn!(
+                        "waiting for the third mirror, which may have writes that this one lacks: \
+                         start it, replace it, or run `baton abandon`"
+                    );
+                }
             }
-            _ => survey.retain(|one| !is_foreign(one)),
-        }
-        if database.is_none() {
-            self.check_is_next(survey)?;
-            (place.seat, place.is_whole) = (Some(0), true);
-        }
-        self.link.known().database = *place.database.insert(database.unwrap_or_else(random_u64));
-        Ok(())
-    }
-
-    /// Servers without a seat take theirs in order of address, and only with all of the set in view.
-    fn check_is_next(&self, survey: &Survey) -> Result<(), Obstacle> {
-        if survey.len() + 1 < self.link.seeds.len() {
-            return Err(Obstacle::NeedsAll);
-        }
-        let goes_first = |(address, report): &(String, Report)| {
-            report.seat.is_none() && *address < self.mirroring.address
         };
-        if survey.iter().any(goes_first) { Err(Obstacle::NotNext) } else { Ok(()) }
-    }
-
-    /// The first seat that none of the listed servers holds.
-    fn vacant_seat(&self, survey: &Survey) -> Result<usize, Obstacle> {
-        self.check_is_next(survey)?;
-        let is_vacant = |&seat: &usize| survey.iter().all(|(_, report)| report.seat != Some(seat));
-        let mirrors = self.link.mirrors();
-        (0..=mirrors).find(is_vacant).filter(|_| mirrors > 0).ok_or(Obstacle::NotNext)
+        let vouched =
+            until_true(&self.changed, || is_needed.get() && self.is_vouched_for(departed.get()));
+        match select(pin!(vouched), pin!(watch)).await {
+            Either::Left(_) => {
+                rare!("storage-mirror-is-vouched-for");
+                Ok(())
+            }
+            Either::Right(_) => Err(Obstacle::NotNext),
+        }
     }
 
     /// Announces a new incarnation to `helpers`, and takes on their votes and their clocks.
@@ -310,8 +322,9 @@ impl Service {
     /// Starts to take writes, having noted for good if the folder must be rebuilt.
     async fn begin_serving(self: &Arc<Self>) {
         {
-            let place = &mut self.record.lock().place;
-            place.is_whole &= !self.mirroring.is_doubted.swap(false, SeqCst);
+            let record = &mut *self.record.lock();
+            let place = &mut record.place;
+            place.is_whole &= !std::mem::take(&mut record.lineage.is_doubted);
             if !place.is_whole {
                 rare!("storage-mirror-rebuilds");
                 tracing::info!("copying the database from the other mirrors");
@@ -319,7 +332,8 @@ impl Service {
             }
         }
         self.save_apart().await;
-        self.clients.lock().set_seated(true);
+        let is_doubted = self.record.lock().lineage.is_doubted;
+        self.clients.lock().set_seated(!is_doubted);
         self.changed.notify_waiters();
     }
 
@@ -337,17 +351,11 @@ impl Service {
     async fn copy_from(&self, seats: &[usize]) {
         join(self.mirroring.logs.complete(seats), self.mirroring.blocks.complete(seats)).await;
     }
+}
 
-    /// Waits until this mirror's vote is needed, if its folder can be trusted.
-    async fn until_others_cannot_help(&self, others: usize) {
-        loop {
-            baton_host::sleep(PERIOD).await;
-            if self.is_whole() {
-                let survey = self.survey().await;
-                if survey.iter().filter(|(_, report)| report.votes).count() < others {
-                    return;
-                }
-            }
-        }
-    }
+/// Those of the `seats` whose holders have answered, and have complete folders.
+fn helpers_among(seats: &[usize], survey: &Survey) -> Vec<usize> {
+    let helps = |seat: usize, report: &Report| report.seat == Some(seat) && report.is_whole;
+    let has_helper = |&seat: &usize| survey.iter().any(|(_, report)| helps(seat, report));
+    seats.iter().copied().filter(has_helper).collect()
 }

@@ -1,0 +1,107 @@
+//! Finding the database: at the addresses that the operator gave, and again after it has moved.
+
+use std::time::Duration;
+
+use baton_host::{now, planted, rare, timeout_at};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+
+use super::Storage;
+use super::link::{ConnectError, Link};
+use crate::protocol::Report;
+use crate::seats::quorum;
+
+/// Once one address has answered, the others get this long to contradict it.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+fn has_seat(report: &Report) -> bool {
+    report.seat.is_some() && !report.seats.is_empty() && !report.is_displaced
+}
+
+/// A copy of a lone server's folder has the same ID, but no two servers share its only seat.
+fn is_same_database(one: &Report, other: &Report) -> bool {
+    let are_alone = [one, other].iter().all(|it| it.seat == Some(0) && it.seats.len() == 1);
+    one.database == other.database && (!are_alone || one.witness.run == other.witness.run)
+}
+
+/// Binds `link` to the one database that its addresses lead to.
+pub(super) async fn find_database(link: &Link) -> Result<(), ConnectError> {
+    let mut reports = reports(link).await?;
+    let (first_address, first) = &reports[0];
+    if let Some((address, _)) = reports.iter().find(|(_, other)| !is_same_database(first, other)) {
+        if !planted!("nodes-take-the-first-answer") {
+            return Err(ConnectError::Mixture(first_address.to_string(), address.to_string()));
+        }
+        reports.truncate(1);
+    }
+    link.known().database = reports[0].1.database.expect("a server with a seat has a database");
+    link.known().block_size = reports[0].1.block_size;
+    // A mirror that has missed an epoch may show a view that the others went on without.
+    let epochs = reports.iter().map(|(_, report)| report.epochs.len()).max();
+    reports.retain(|(_, report)| Some(report.epochs.len()) == epochs);
+    reports.iter().for_each(|(_, report)| link.learn_seats(&report.seats));
+    for (address, report) in reports {
+        let seat = report.seat.expect("only those with a seat are kept");
+        if report.witness.incarnation >= link.incarnation(seat) {
+            link.reached(seat, address);
+        }
+        link.saw(seat, &report.witness);
+        link.roster_pushed(seat, Some(report.decree), Vec::new());
+    }
+    Ok(())
+}
+
+/// The reports of the servers that have a seat. If none has, the failure that says most.
+async fn reports(link: &Link) -> Result<Vec<(&String, Report)>, ConnectError> {
+    let survey = async |address| (address, link.survey(String::as_str(address)).await);
+    let mut surveys: FuturesUnordered<_> = link.seeds.iter().map(survey).collect();
+    let (mut reports, mut failures, mut deadline) = (Vec::new(), Vec::new(), None);
+    while let Some((address, result)) = match deadline {
+        Some(deadline) => timeout_at(deadline, surveys.next()).await.unwrap_or(None),
+        None => surveys.next().await,
+    } {
+        match result {
+            Ok(report) if has_seat(&report) => {
+                deadline.get_or_insert(now() + PATIENCE);
+                reports.push((address, report));
+            }
+            Ok(_) => failures.push(ConnectError::Empty),
+            Err(error) => failures.push(error),
+        }
+    }
+    if !reports.is_empty() {
+        return Ok(reports);
+    }
+    let weight =
+        |error: &ConnectError| (error.is_permanent(), matches!(error, ConnectError::Empty));
+    Err(failures.into_iter().max_by_key(weight).expect("there is an address"))
+}
+
+impl Storage {
+    /// Whether too few mirrors are connected to make a majority.
+    pub fn is_out_of_reach(&self) -> bool {
+        let connected = self.fan.lanes().iter().filter(|lane| lane.is_connected());
+        connected.count() < quorum(self.link.mirrors())
+    }
+
+    /// Where the mirrors are, for a process that has lost track of them. A server on its own is not
+    /// named, because it could not be told from a copy of its folder.
+    pub fn whereabouts(&self) -> Vec<String> {
+        let seats = self.link.known().seats.clone();
+        seats.iter().filter(|_| seats.len() > 1).map(|seat| seat.address.clone()).collect()
+    }
+
+    /// Learns where the mirrors are from any of `addresses` that holds this database.
+    pub async fn look_at(&self, addresses: &[String]) {
+        let look = async |address: &String| {
+            let report = self.link.survey(address).await.ok()?;
+            let is_ours = report.database == Some(self.database()) && has_seat(&report);
+            is_ours.then(|| {
+                rare!("storage-is-found-through-a-peer");
+                self.link.learn_seats(&report.seats);
+            })
+        };
+        join_all(addresses.iter().map(look)).await;
+    }
+}

@@ -1,0 +1,79 @@
+//! Going on without a mirror that may hold the only copy of some writes.
+//!
+//! Two restarted mirrors cannot tell a power loss from one of their disks having been rolled back,
+//! so they wait for the third. If the operator gives that one up, they begin an *epoch*, which says
+//! how far the two had got. A folder that turns up later, and had got further, belongs to another
+//! history. It stays out, because merging the two by block version would corrupt both.
+//!
+//! There is no I/O here.
+
+use baton_host::random_u64;
+use baton_model::{LifeId, Lsn};
+use serde::{Deserialize, Serialize};
+
+use crate::history::Witness;
+use crate::hold::{Positions, Wanted};
+use crate::protocol::Report;
+use crate::seats::{Incarnation, Seat};
+
+/// More than one mirror's clock can be ahead of another's.
+pub const CLOCK_LEAD: u64 = 1 << 40;
+/// More than the times that a seat can have been claimed without another mirror hearing of it.
+const INCARNATION_LEAD: u64 = 1 << 48;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub id: u64,
+    /// The seat that was given up.
+    pub without: usize,
+    /// Its holder until it is rebuilt. The incarnation is above any from before the epoch, in every
+    /// seat, so clients stop counting the old mirror, and what they saw earlier raises no doubt.
+    pub vacancy: Seat,
+    /// The folders that went on.
+    pub founders: Vec<Witness>,
+    /// The newest decree that they had accepted.
+    decree: u64,
+    /// The parts of the logs that they did not have.
+    missing: Wanted,
+    /// Lives up to this one may have been admitted without them, and are never admitted again.
+    pub last_life: LifeId,
+}
+
+impl Epoch {
+    /// The epoch in which the mirrors that gave `reports` go on without a seat.
+    pub fn new(without: usize, reports: &[&Report]) -> Self {
+        let newest = reports.iter().max_by_key(|report| report.decree.number);
+        let decree = &newest.expect("some mirror goes on").decree;
+        let holder = reports.iter().find_map(|report| report.seats.get(without));
+        let address = holder.expect("a mirror waits only for a seat that it knows").address.clone();
+        let end = |life| {
+            let ends = reports.iter().filter_map(|report| report.ends.get(&life));
+            (life, ends.max().copied().unwrap_or(Lsn(0)))
+        };
+        let holders = reports.iter().flat_map(|report| report.seats.iter());
+        let highest = holders.map(|seat| seat.incarnation).max().unwrap_or_default();
+        let incarnation = Incarnation(highest.0 + INCARNATION_LEAD).successor(random_u64() as u32);
+        let view = &decree.view;
+        Self {
+            id: random_u64(),
+            without,
+            vacancy: Seat { incarnation, address },
+            founders: reports.iter().map(|report| report.witness).collect(),
+            decree: reports.iter().map(|report| report.accepted).max().unwrap_or_default(),
+            missing: Wanted { from: view.lives().map(end).collect(), last_life: view.last_life },
+            last_life: view.last_life.skip_ahead(random_u64()).unwrap_or(view.last_life),
+        }
+    }
+
+    /// Whether a folder with this decree and these logs may hold acknowledged writes that the
+    /// founders lacked. No mirror knows if its last appends were acknowledged, so they count too.
+    pub fn is_passed_by(&self, decree: u64, ends: &Positions) -> bool {
+        let is_longer = |(&life, &end)| self.missing.start_of(life).is_some_and(|had| end > had);
+        decree > self.decree || ends.iter().any(is_longer)
+    }
+
+    /// The same for any two lists of the same epochs. Mirrors copy from each other only then.
+    pub fn digest(epochs: &[Self]) -> u64 {
+        epochs.iter().fold(0, |digest, epoch| digest ^ epoch.id)
+    }
+}

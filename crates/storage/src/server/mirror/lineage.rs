@@ -1,0 +1,178 @@
+//! Which history a folder belongs to: whether it is older, a copy, or on a branch that was given up.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use baton_host::{planted, random_u64, rare};
+use baton_model::LifeId;
+use serde::{Deserialize, Serialize};
+
+use super::Place;
+use super::seating::Obstacle;
+use crate::epoch::{CLOCK_LEAD, Epoch};
+use crate::history::Witness;
+use crate::hold::Positions;
+use crate::protocol::Report;
+use crate::server::service::Service;
+
+/// How often a mirror that cannot reach another asks whether the others have gone on without it.
+const WATCH_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Someone has seen more of this seat than the folder holds. Only a rebuild or the operator
+    /// clears this.
+    pub is_doubted: bool,
+    /// The others went on without writes that this folder holds, so it never rejoins them.
+    pub is_forked: bool,
+    pub epochs: Vec<Epoch>,
+    /// The addresses of the set, as the operator last gave them.
+    pub listed: Vec<String>,
+    /// The folders that were found at new addresses together, and so became this database.
+    pub moved_together: Vec<Witness>,
+}
+
+impl Lineage {
+    /// Whether a mirror at `address` may be a copy, whose saved seats would lead to the original.
+    pub fn is_displaced(&self, place: &Place, address: &String, listed: &[String]) -> bool {
+        let Some(own) = place.seat.and_then(|seat| place.seats.get(seat)) else { return false };
+        let mut others = place.seats.iter().filter(|seat| seat.address != *address);
+        let is_at_home =
+            own.address == *address && others.any(|seat| listed.contains(&seat.address));
+        place.seats.len() > 1
+            && self.listed != listed
+            && !is_at_home
+            && !planted!("copies-follow-their-saved-seats")
+    }
+
+    /// No life up to this one may be served or admitted.
+    pub fn last_skipped_life(&self) -> LifeId {
+        let lives = self.epochs.iter().map(|epoch| epoch.last_life);
+        lives.max().filter(|_| !planted!("epochs-skip-no-lives")).unwrap_or_default()
+    }
+}
+
+impl Service {
+    /// Whether the folder holds, or is getting back, all that `witness` saw. If not, it is doubted.
+    pub fn check_witness(self: &Arc<Self>, witness: &Witness) -> bool {
+        let is_restored = witness.incarnation < self.record.lock().place.restored_in;
+        let is_sound = is_restored || self.has_been(witness);
+        if !is_sound {
+            self.doubt();
+        }
+        is_sound
+    }
+
+    fn has_been(&self, witness: &Witness) -> bool {
+        self.history.contains(witness, self.health.progress())
+    }
+
+    pub(super) fn doubt(self: &Arc<Self>) {
+        if self.is_whole() {
+            rare!("storage-mirror-is-older");
+            tracing::warn!("this folder lacks writes that it confirmed, so it is an older copy");
+            self.record.lock().lineage.is_doubted = true;
+            self.unseat();
+        }
+    }
+
+    /// Decides, from the listed addresses alone, what a displaced folder is. If one of them holds a
+    /// seat of its set, the operator has moved it there. Otherwise the whole set has been moved or
+    /// copied, and it takes a new identity, which the original and its nodes refuse.
+    pub(super) async fn find_set(self: &Arc<Self>) -> Result<(), Obstacle> {
+        let survey = self.ask_around(self.link.seeds.clone(), |_| false).await;
+        let ours = self.record.lock().place.database;
+        let find = |wanted: &dyn Fn(&Report) -> bool| survey.iter().find(|(_, one)| wanted(one));
+        let has_moved_along = |one: &Report| one.moved_together.iter().any(|it| self.has_been(it));
+        let goes_first = |(address, report): &(String, Report)| {
+            report.database == ours && *address < self.mirroring.address
+        };
+        if find(&|one| one.database == ours && one.seat.is_some() && !one.is_displaced).is_some() {
+            tracing::info!("this mirror has moved");
+        } else if let Some((_, first)) = find(&|one| one.database != ours && has_moved_along(one)) {
+            self.rename(first.database, first.moved_together.clone());
+        } else if let Some((at, _)) = find(&|one| one.database.is_some() && one.database != ours) {
+            return Err(Obstacle::OtherDatabase(at.clone()));
+        } else if survey.len() + 1 < self.link.seeds.len() || survey.iter().any(goes_first) {
+            return Err(Obstacle::Displaced);
+        } else {
+            let folders = survey.iter().map(|(_, report)| report.witness);
+            self.rename(Some(random_u64()), folders.collect());
+        }
+        self.record.lock().lineage.listed.clone_from(&self.link.seeds);
+        self.mirroring.is_displaced.store(false, SeqCst);
+        self.save_apart().await;
+        Ok(())
+    }
+
+    fn rename(&self, database: Option<u64>, folders: Vec<Witness>) {
+        rare!("storage-set-takes-a-new-identity");
+        tracing::warn!("the whole set has new addresses, so it is now a database of its own");
+        self.link.known().database = database.unwrap_or_default();
+        let record = &mut self.record.lock();
+        (record.place.database, record.lineage.moved_together) = (database, folders);
+    }
+
+    pub(super) fn log_ends(&self) -> Positions {
+        self.logs.extents().into_iter().map(|(life, extent)| (life, extent.end)).collect()
+    }
+
+    /// Whether this folder may hold acknowledged writes that `epoch` went on without.
+    pub(super) fn is_past(&self, epoch: &Epoch) -> bool {
+        !epoch.founders.iter().any(|founder| self.has_been(founder))
+            && epoch.is_passed_by(self.decree().number, &self.log_ends())
+            && !planted!("mirrors-rejoin-from-a-fork")
+    }
+
+    /// Joins an epoch, unless this folder is past its beginning. Either way, the seat is given up.
+    pub fn enter(self: &Arc<Self>, epoch: &Epoch) {
+        let is_past = self.is_past(epoch);
+        {
+            let record = &mut *self.record.lock();
+            let (place, lineage) = (&mut record.place, &mut record.lineage);
+            if lineage.is_forked || lineage.epochs.contains(epoch) {
+                return;
+            } else if is_past {
+                rare!("storage-mirror-has-forked");
+                tracing::error!("{}", Obstacle::Forked);
+                lineage.is_forked = true;
+            } else {
+                rare!("storage-enters-an-epoch");
+                let mirror = &epoch.vacancy.address;
+                tracing::warn!(mirror, "the set goes on without what only that mirror had");
+                lineage.epochs.push(epoch.clone());
+                lineage.is_doubted |= place.seat == Some(epoch.without);
+                place.seats.offer(epoch.without, &epoch.vacancy);
+                place.claimed = place.claimed.max(epoch.vacancy.incarnation);
+                place.restored_in = place.restored_in.max(epoch.vacancy.incarnation);
+            }
+        }
+        if !is_past {
+            self.link.known().epochs ^= epoch.id;
+            let mut clock = self.clock.lock();
+            let ahead = clock.next() + CLOCK_LEAD;
+            clock.raise(ahead);
+        }
+        self.unseat();
+        self.clients.lock().disconnect(|_| true);
+    }
+
+    /// Whether a seat was given up and has not been rebuilt, so that it has confirmed nothing since.
+    pub(super) fn is_vacated(&self, seat: usize) -> bool {
+        let record = self.record.lock();
+        let holder = record.place.seats.incarnation(seat);
+        let mut epochs = record.lineage.epochs.iter();
+        epochs.any(|epoch| (epoch.without, epoch.vacancy.incarnation) == (seat, holder))
+    }
+
+    /// Mirrors of different epochs refuse each other's connections, so only a survey brings the news.
+    pub(super) async fn watch_for_epochs(self: Arc<Self>) {
+        loop {
+            baton_host::sleep(WATCH_PERIOD).await;
+            if self.others().into_iter().any(|seat| !self.agreement.lanes()[seat].is_connected()) {
+                self.survey().await;
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Asking the other servers about themselves, and finding a database and a seat among them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::random_u64;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::seating::Obstacle;
+use crate::MirrorState;
+use crate::epoch::Epoch;
+use crate::protocol::Report;
+use crate::server::service::Service;
+
+/// How long another mirror may take to describe itself.
+const SURVEY_TIME: Duration = Duration::from_secs(1);
+
+/// Each other server that answered, with its address.
+pub type Survey = Vec<(String, Report)>;
+
+impl Service {
+    /// Asks every other address, until each of the other seats has answered, and enters the epochs
+    /// that they tell of. It leaves out the servers that may be copies, or of another history.
+    pub(super) async fn survey(self: &Arc<Self>) -> Survey {
+        let place = self.record.lock().place.clone();
+        let held = place.seats.iter().enumerate().filter(|(seat, _)| Some(*seat) != place.seat);
+        let mut addresses = self.link.seeds.clone();
+        addresses
+            .extend(held.filter(|_| place.seat.is_some()).map(|(_, seat)| seat.address.clone()));
+        let is_apart = |report: &Report| report.is_displaced || report.state == MirrorState::Forked;
+        let is_ours = |report: &Report| {
+            place.database.is_some() && report.database == place.database && !is_apart(report)
+        };
+        let is_complete = |survey: &Survey| {
+            let holds = |seat, report: &Report| is_ours(report) && report.seat == Some(seat);
+            let has_answered = |seat| survey.iter().any(|(_, report)| holds(seat, report));
+            place.seat.is_some() && self.others().into_iter().all(has_answered)
+        };
+        let mut survey = self.ask_around(addresses, is_complete).await;
+        let ours = survey.iter().filter(|(_, report)| is_ours(report));
+        ours.flat_map(|(_, report)| &report.epochs).for_each(|epoch| self.enter(epoch));
+        let epochs = self.link.known().epochs;
+        let is_behind =
+            |report: &Report| is_ours(report) && Epoch::digest(&report.epochs) != epochs;
+        survey.retain(|(_, report)| !is_apart(report) && !is_behind(report));
+        survey
+    }
+
+    /// Asks those of `addresses` that are not this server's, until all have answered or it `is_complete`.
+    pub(super) async fn ask_around(
+        &self,
+        mut addresses: Vec<String>,
+        is_complete: impl Fn(&Survey) -> bool,
+    ) -> Survey {
+        addresses.sort();
+        addresses.dedup();
+        addresses.retain(|address| *address != self.mirroring.address);
+        let ask = async |address: String| {
+            let report = baton_host::timeout(SURVEY_TIME, self.link.survey(&address)).await.ok()?;
+            match report {
+                Ok(report) => return Some((address, report)),
+                Err(error) if error.is_permanent() => self.link.report(0, &address, Some(&error)),
+                Err(_) => {}
+            }
+            None
+        };
+        let (mut answers, mut survey) =
+            (FuturesUnordered::from_iter(addresses.into_iter().map(ask)), Survey::new());
+        while let Some(answer) = answers.next().await {
+            survey.extend(answer);
+            if is_complete(&survey) {
+                break;
+            }
+        }
+        survey
+    }
+
+    /// Gives an empty folder the others' database, or a new one if they are all empty. Leaves in the
+    /// survey only the servers that hold this database or none.
+    pub(super) fn adopt_database(&self, survey: &mut Survey) -> Result<(), Obstacle> {
+        let place = &mut self.record.lock().place;
+        let theirs = survey.iter().find(|(_, report)| report.database.is_some());
+        let database = place.database.or(theirs.and_then(|(_, report)| report.database));
+        let is_foreign = |(_, report): &(String, Report)| {
+            report.database.is_some()
+                && (report.database != database || report.block_size != self.blocks.block_size())
+        };
+        match survey.iter().find(|one| is_foreign(one)) {
+            Some((address, _)) if place.seat.is_none() => {
+                return Err(Obstacle::OtherDatabase(address.clone()));
+            }
+            _ => survey.retain(|one| !is_foreign(one)),
+        }
+        if database.is_none() {
+            let is_asked_for = survey.iter().any(|(_, report)| report.may_create);
+            if !is_asked_for && !self.mirroring.may_create {
+                return Err(Obstacle::NoDatabase);
+            }
+            self.check_is_next(survey)?;
+            (place.seat, place.is_whole) = (Some(0), true);
+        }
+        self.link.known().database = *place.database.insert(database.unwrap_or_else(random_u64));
+        Ok(())
+    }
+
+    /// Servers without a seat take theirs in order of address, and only with all of the set in view.
+    fn check_is_next(&self, survey: &Survey) -> Result<(), Obstacle> {
+        if survey.len() + 1 < self.link.seeds.len() {
+            return Err(Obstacle::NeedsAll);
+        }
+        let goes_first = |(address, report): &(String, Report)| {
+            report.seat.is_none() && *address < self.mirroring.address
+        };
+        if survey.iter().any(goes_first) { Err(Obstacle::NotNext) } else { Ok(()) }
+    }
+
+    /// The first seat that none of the listed servers holds.
+    pub(super) fn vacant_seat(&self, survey: &Survey) -> Result<usize, Obstacle> {
+        self.check_is_next(survey)?;
+        let is_vacant = |&seat: &usize| survey.iter().all(|(_, report)| report.seat != Some(seat));
+        let mirrors = self.link.mirrors();
+        (0..=mirrors).find(is_vacant).filter(|_| mirrors > 0).ok_or(Obstacle::NotNext)
+    }
+}

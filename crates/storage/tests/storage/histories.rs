@@ -1,0 +1,183 @@
+//! Folders that may belong to another history: when a mirror may vote, and when it may go on alone.
+
+use std::time::Duration;
+
+use baton_host::timeout;
+use baton_model::{BlockId, Lsn};
+use baton_simhost::Machine;
+use baton_storage::{AbandonError, ConnectError, MirrorState, Storage};
+
+use crate::load::passes;
+use crate::rig::{BLOCK_SIZE, Rig, Set, admit, evict, in_sync, page, pause, secret, states};
+
+const A_WHILE: Duration = Duration::from_secs(5);
+
+#[test]
+fn a_new_database_is_made_only_on_request() {
+    baton_simhost::run(1, async {
+        let mut alone = Rig::new("alone");
+        alone.create = false;
+        alone.restart();
+        pause(100).await;
+        assert!(alone.stopped_by().unwrap().contains("give --create"));
+        assert_eq!(alone.machine.disk().files(), []);
+
+        let mut set = Set::of(["a", "b", "c"].map(Rig::new));
+        set.0.iter_mut().for_each(|rig| rig.create = false);
+        set.0.iter().for_each(Rig::restart);
+        assert!(timeout(A_WHILE, set.0[0].connect()).await.is_err());
+        set.0[2].create = true;
+        set.0[2].restart();
+        in_sync(&set.0[0].connect().await).await;
+    });
+}
+
+#[test]
+fn a_client_refuses_addresses_that_lead_to_two_databases() {
+    for is_copy in [true, false] {
+        let story = move || async move {
+            let ((original, ..), other) = (Rig::with_session().await, Rig::new("other"));
+            other.restart_on(if is_copy {
+                original.machine.disk().image()
+            } else {
+                Default::default()
+            });
+            other.connect().await;
+            let both = format!("{},{}", original.address(), other.address());
+            assert!(matches!(
+                Storage::connect(&both, &secret()).await,
+                Err(ConnectError::Mixture(..))
+            ));
+            let twice = format!("{0},{0}", original.address());
+            assert!(Storage::connect(&twice, &secret()).await.is_ok());
+        };
+        assert!(passes(1, None, story()));
+        assert!(!passes(1, Some("nodes-take-the-first-answer"), story()));
+    }
+}
+
+#[test]
+fn members_that_kept_running_vouch_for_two_restarted_mirrors() {
+    baton_simhost::run(2, async {
+        let (Set([a, b, c]), storage) = Set::start().await;
+        let (former, session) = (admit(&storage).await, admit(&storage).await);
+        a.machine.kill();
+        evict(&storage, former.life()).await;
+        session.write_blocks(vec![page(1, 7)]).await.unwrap();
+        pause(1000).await;
+        c.machine.kill();
+        [&a, &b].into_iter().for_each(Rig::restart);
+        let read = timeout(Duration::from_secs(1), session.read_block(BlockId(1))).await;
+        assert_eq!(read, Ok(Ok(page(1, 7))));
+        let refusal = storage.abandon(&c.address()).await;
+        assert!(matches!(refusal, Err(AbandonError::NotAwaited(_))));
+    });
+}
+
+#[test]
+fn members_cannot_vouch_for_what_a_former_member_was_told() {
+    let story = async || {
+        let (Set([a, b, c]), storage) = Set::start().await;
+        let member = admit(&storage).await;
+        let (writer, local) = (Machine::new("writer"), a.clone());
+        writer.start(1, std::future::pending());
+        let former = writer.call(async move { admit(&local.connect().await).await }).await.unwrap();
+        pause(1000).await;
+        // Only a and c get the block, and nobody else hears from a meanwhile.
+        let (older, life) = (a.machine.disk().image(), former.life());
+        [Machine::current(), b.machine].iter().for_each(|it| it.link_to(a.machine).cut_both_ways());
+        writer.link_to(b.machine).cut();
+        let write = async move { former.write_blocks(vec![page(1, 7)]).await };
+        writer.call(write).await.unwrap().unwrap();
+        writer.cut_power();
+        evict(&storage, life).await;
+        [a.machine, c.machine].into_iter().for_each(Machine::cut_power);
+        a.restart_on(older);
+        baton_simhost::heal_network();
+
+        // With some seeds, b has just had time to copy the block.
+        let read = || member.read_block(BlockId(1));
+        if let Ok(early) = timeout(A_WHILE * 2, read()).await {
+            return assert_eq!(early, Ok(page(1, 7)));
+        }
+        assert_eq!(states(&storage).await[0], MirrorState::Unproven);
+        c.restart();
+        assert_eq!(read().await, Ok(page(1, 7)));
+    };
+    assert!((0..6).all(|seed| passes(seed, None, story())));
+    assert!((0..6).any(|seed| !passes(seed, Some("mirrors-forget-former-members"), story())));
+}
+
+#[test]
+fn after_a_mirror_is_abandoned_the_other_two_restart_without_it() {
+    baton_simhost::run(3, async {
+        let (Set([a, b, c]), storage) = Set::start().await;
+        admit(&storage).await.write_blocks(vec![page(1, 7)]).await.unwrap();
+        drop(storage);
+        c.machine.kill();
+        for must_abandon in [true, false] {
+            [&a, &b].into_iter().for_each(Rig::restart);
+            let storage = a.connect().await;
+            assert_eq!(timeout(A_WHILE, storage.view()).await.is_err(), must_abandon);
+            if must_abandon {
+                storage.abandon(&c.address()).await.unwrap();
+                pause(1000).await;
+            }
+            assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 7)));
+        }
+        c.restart();
+        in_sync(&a.connect().await).await;
+    });
+}
+
+/// Starts `rig` as the sole survivor, once every mirror has stopped.
+async fn go_on_alone(set: &Set, rig: &Rig) -> Rig {
+    set.0.iter().for_each(|rig| rig.machine.cut_power());
+    baton_simhost::heal_network();
+    let mut survivor = rig.clone();
+    (survivor.mirrors, survivor.sole_survivor) = (Vec::new(), true);
+    survivor.restart();
+    pause(1000).await;
+    survivor
+}
+
+#[test]
+fn a_mirror_keeps_a_trimmed_log_until_it_has_the_blocks() {
+    let story = async || {
+        let (set, storage) = Set::start().await;
+        let (session, lagging) = (admit(&storage).await, &set.0[2]);
+        session.append(Lsn(0), "a change".into()).await.unwrap();
+        pause(1000).await;
+        Machine::all().for_each(|it| it.link_to(lagging.machine).hold_large_writes(BLOCK_SIZE));
+        session.write_blocks(vec![page(1, 7)]).await.unwrap();
+        session.trim(Lsn(8)).await.unwrap();
+        pause(1000).await;
+
+        let reader = admit(&go_on_alone(&set, lagging).await.connect().await).await;
+        assert_eq!(reader.read_block(BlockId(1)).await, Ok(page(1, 0)));
+        assert_eq!(reader.read_log(session.life(), Lsn(0)..Lsn(8)).await.unwrap(), ["a change"]);
+    };
+    assert!(passes(1, None, story()));
+    assert!(!passes(1, Some("mirrors-drop-logs-ahead-of-blocks"), story()));
+}
+
+#[test]
+fn a_mirror_that_lacks_both_a_block_and_its_log_cannot_go_on_alone() {
+    let story = async || {
+        let (set, storage) = Set::start().await;
+        let (session, lagging) = (admit(&storage).await, &set.0[2]);
+        pause(1000).await;
+        lagging.machine.kill();
+        session.append(Lsn(0), "a change".into()).await.unwrap();
+        session.write_blocks(vec![page(1, 7)]).await.unwrap();
+        session.trim(Lsn(8)).await.unwrap();
+        pause(2000).await;
+        Machine::all().for_each(|it| it.link_to(lagging.machine).hold_large_writes(BLOCK_SIZE));
+        lagging.restart();
+        pause(1000).await;
+        let refusal = go_on_alone(&set, lagging).await.stopped_by();
+        assert!(refusal.is_some_and(|why| why.contains("was still copying")));
+    };
+    assert!(passes(1, None, story()));
+    assert!(!passes(1, Some("survivors-ignore-holes"), story()));
+}
