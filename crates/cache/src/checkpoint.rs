@@ -27,6 +27,8 @@ const SWEEPS_PER_HORIZON: u32 = 8;
 const STEPS: usize = 64;
 /// How many times faster a sweep goes while the log is long.
 const HASTE: u32 = 16;
+/// Leaves the worker to the writes that the last step began.
+const SHORTEST_REST: Duration = Duration::from_millis(1);
 /// How often a writer who waits for a trim looks for a reason to give up.
 const PATIENCE: Duration = Duration::from_millis(100);
 
@@ -35,6 +37,8 @@ const PATIENCE: Duration = Duration::from_millis(100);
 pub(crate) struct LogStart {
     at: AtomicU64,
     moved: Notify,
+    /// A writer has begun to wait for it to move.
+    awaited: Notify,
 }
 
 impl Config {
@@ -58,6 +62,7 @@ impl Cache {
     /// Holds a writer back while the log is too long. Call it with no block pinned.
     pub async fn wait_for_checkpoint(&self, is_bulk: bool) -> Result<(), CacheError> {
         baton_host::rare!("a writer waits for a checkpoint");
+        self.0.log_start.awaited.notify_waiters();
         let is_short = || !self.is_log_too_long(is_bulk);
         let trimmed = || baton_host::until_true(&self.0.log_start.moved, is_short);
         while baton_host::timeout(PATIENCE, trimmed()).await.is_err() {
@@ -108,11 +113,23 @@ impl Cache {
             let is_long = self.log_length() > self.0.config.log_bytes / 2 * 5;
             due += period / count as u32 / if is_long { HASTE } else { 1 };
             if done % count.div_ceil(STEPS) == 0 || done == count {
-                baton_host::sleep_until(due).await;
+                due = self.rest_until(due).await;
             }
             self.room_to_write().await;
         }
         needed
+    }
+
+    /// Returns when the rest has ended, which is early if every writer is waiting for the sweep.
+    async fn rest_until(&self, due: baton_host::Instant) -> baton_host::Instant {
+        let is_urgent = || self.log_length() > self.0.config.longest_log();
+        let urgent = baton_host::until_true(&self.0.log_start.awaited, is_urgent);
+        if baton_host::timeout_at(due, urgent).await.is_err() {
+            return due;
+        }
+        let due = due.min(baton_host::now() + SHORTEST_REST);
+        baton_host::sleep_until(due).await;
+        due
     }
 
     async fn trim(&self, before: Lsn) -> Result<(), Evicted> {
