@@ -66,6 +66,11 @@ pub fn most_files() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
+/// Only the owner may read the files and folders that this process makes from now on.
+pub fn keep_files_private() {
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+}
+
 /// A broken invariant must stop the process, and not just one of its tasks.
 pub fn abort_on_panic() {
     baton_host::abort_on_panic(baton_pgwire::SESSION_CRATES, finish_log);

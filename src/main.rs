@@ -53,6 +53,9 @@ fn main() -> ExitCode {
     machine::abort_on_panic();
     let arguments = Arguments::try_parse();
     let arguments = arguments.unwrap_or_else(|error| usage::exit(&error, &Arguments::command()));
+    if !matches!(arguments.command, Command::Bench(_)) {
+        machine::keep_files_private();
+    }
     let result = match arguments.command {
         Command::Up(options) => commands::up::run(&options),
         Command::Storage(options) => commands::storage::run(options),

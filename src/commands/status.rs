@@ -53,7 +53,7 @@ fn as_json(storage: &Storage, Roster { view, joiners }: &Roster, members: &[&Mem
         })
     });
     let joining = joiners.iter().map(|joiner| json!({ "id": joiner.node, "peer": joiner.peer }));
-    let mirrors = storage.mirrors.iter().map(|Mirror { address, state, disk_use }| {
+    let mirrors = storage.mirrors.iter().map(|Mirror { address, state, disk_use, .. }| {
         json!({
             "addr": address, "state": state.to_string(), "percent": state.percent(),
             "block_bytes": disk_use.map(|used| used.block_bytes),

@@ -175,3 +175,11 @@ fn a_store_is_not_called_without_credentials_and_its_refusals_take_one_line() {
     assert_advises(&mut to("s3://other/a"), "NoSuchBucket");
     assert_advises(&mut to("ftp://ledger/a"), "s3://BUCKET/PREFIX");
 }
+
+#[test]
+fn a_request_that_the_store_never_answers_is_sent_again() {
+    let (cluster, bucket) = (Cluster::start(1), Bucket::start());
+    bucket.ignore_a_request();
+    output(bucket.offer_to(&mut backup(&cluster, "s3://ledger/monday")));
+    output(bucket.offer_to(&mut baton("restore --verify-only --from s3://ledger/monday")));
+}

@@ -7,8 +7,10 @@ use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
+use ring::digest::{SHA256, digest};
 
 const KEY_ID: &str = "the-tests-key";
 /// Every so many requests, one is turned down as a busy store would.
@@ -18,6 +20,7 @@ const BUSY_EVERY: usize = 5;
 struct State {
     objects: BTreeMap<String, Vec<u8>>,
     requests: usize,
+    ignores_next: bool,
 }
 
 /// Its name is `ledger`.
@@ -69,6 +72,11 @@ impl Bucket {
         self.puts.closed.lock()
     }
 
+    /// Never answers the next request, and keeps its connection open.
+    pub fn ignore_a_request(&self) {
+        self.state.lock().ignores_next = true;
+    }
+
     pub fn puts(&self) -> usize {
         self.puts.arrivals.load(SeqCst)
     }
@@ -86,6 +94,9 @@ fn serve(mut stream: &TcpStream, state: &Mutex<State>, puts: &Gate) -> io::Resul
     let mut reader = BufReader::new(stream);
     loop {
         let request = read_request(&mut reader)?;
+        if std::mem::take(&mut state.lock().ignores_next) {
+            continue;
+        }
         if request.method == "PUT" {
             puts.arrivals.fetch_add(1, SeqCst);
             drop(puts.closed.lock());
@@ -128,6 +139,11 @@ impl State {
             ("GET", _) if path == "/ledger" => self.list(query),
             ("GET", Some(name)) => self.get(name, headers.get("range")),
             ("PUT", Some(name)) => {
+                // As in a bucket with Object Lock.
+                let checksum = BASE64_STANDARD.encode(digest(&SHA256, &body));
+                if headers.get("x-amz-checksum-sha256") != Some(&checksum) {
+                    return failure(400, "BadDigest");
+                }
                 self.objects.insert(name.into(), body);
                 (200, String::new(), Vec::new())
             }

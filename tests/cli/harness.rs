@@ -81,6 +81,11 @@ pub fn get(address: &str, path: &str, key: &str) -> Option<(u16, String)> {
     Some((head.split(' ').nth(1)?.parse().ok()?, body.into()))
 }
 
+/// The paths under `folder`, of these kinds of `find -type`, that anyone but their owner can use.
+pub fn open_to_others(folder: &std::path::Path, kinds: &str) -> String {
+    output(Command::new("find").arg(folder).args(["-type", kinds, "-perm", "/077"]))
+}
+
 pub fn number(client: &mut Client, query: &str) -> i64 {
     client.query_one(query, &[]).unwrap().get(0)
 }

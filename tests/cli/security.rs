@@ -139,3 +139,24 @@ fn logs_are_json_name_each_refusal_and_hold_no_secret() {
     assert!(refusals[0]["from"].as_str().unwrap().starts_with("127.0.0.1:"));
     assert_eq!(refusals[0]["reason"], "password authentication failed for user \"line\nbreak\"");
 }
+
+#[test]
+fn only_the_owner_can_read_what_storage_a_backup_and_a_restore_make() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    let [backup, restored] = ["backup", "restored"].map(|name| folder.path().join(name));
+    cluster.connect(0).batch_execute("CREATE TABLE t AS SELECT 1; CHECKPOINT").unwrap();
+    cluster.operate(&format!("backup --to {}", backup.display()));
+    output(baton("restore --from").arg(&backup).arg("--dir").arg(&restored));
+    for made in [cluster.folder(), backup, restored] {
+        assert_eq!(open_to_others(&made, "f,d"), "");
+    }
+}
+
+#[test]
+fn the_benchmark_binds_its_password_to_the_certificate() {
+    let cluster = Cluster::start(1);
+    let url = format!("postgresql://baton@{}/baton?channel_binding=require", cluster.nodes[0].sql);
+    let mut bench =
+        baton(&format!("bench --url {url} --accounts 100 --connections 2 --duration 1"));
+    output(bench.env("PGPASSWORD", PASSWORD));
+}

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use postgres::{Client, NoTls, SimpleQueryMessage};
 
-use crate::harness::{Cluster, baton, eventually, number, output};
+use crate::harness::{Cluster, baton, eventually, number, open_to_others, output};
 
 const QUESTIONS: &str = include_str!("release-0.1.0/questions.sql");
 const ANSWERS: &str = include_str!("release-0.1.0/answers.txt");
@@ -63,6 +63,7 @@ fn the_folders_of_one_server_and_of_three_mirrors_open_whole() {
         let mut cluster = Cluster::plan(2).with_storage_at(&addresses);
         unpack(servers, cluster.folder().parent().unwrap());
         assert_whole(&mut cluster);
+        assert_eq!(open_to_others(&cluster.folder(), "f"), "");
     }
 }
 

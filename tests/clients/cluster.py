@@ -7,8 +7,9 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
@@ -72,9 +73,21 @@ class Node:
         """Of the Baton node with this address."""
         return int(self.run("pgrep", "-f", f" node .*--sql[ =]{self.host}:{self.port} "))
 
-    def http_port(self) -> int:
+    def option(self, name: str) -> str:
         words = Path(f"/proc/{self.pid()}/cmdline").read_text().split("\0")
-        return int(words[words.index("--http") + 1].rpartition(":")[2])
+        return words[words.index(name) + 1]
+
+    def storage_pid(self, index: int) -> int:
+        address = self.option("--storage").split(",")[index]
+        return int(self.run("pgrep", "-f", f" storage .*--listen {address} "))
+
+    def http_port(self) -> int:
+        return int(self.option("--http").rpartition(":")[2])
+
+    def http_status(self, path: str) -> int:
+        with closing(HTTPConnection(self.host, self.http_port())) as connection:
+            connection.request("GET", path)
+            return connection.getresponse().status
 
     def memory(self, figure: str) -> int:
         """A figure of /proc/PID/status, in KiB."""

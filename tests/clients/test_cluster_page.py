@@ -14,15 +14,16 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, Route, expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
-from cluster import SECRET, Node, baton_up, own_processes
+from cluster import SECRET, Node, baton_up, eventually, own_processes
 
 pytestmark = own_processes
 expect.set_options(timeout=60_000)
 
 POSITIVE = re.compile(r"^(0\.)?[1-9]")
+UPDATES = "UPDATE tills SET n = n + 1;" * 1000
 
 
 @pytest.fixture
@@ -81,6 +82,7 @@ def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
         os.kill(victim, signal.SIGSTOP)
         expect(page.locator("#summary")).to_contain_text("2 of 2 members serving")
         expect(page.locator("#nodes b")).to_have_text(["serving", "serving", "out"])
+        expect(page.locator("#summary.bad")).to_contain_text("node 3 out")
         recovery = page.locator("article", has_text="node 3 out").first
         for phase in ["fence, at most", "remaster", "scan", "replay"]:
             expect(recovery).to_contain_text(re.compile(rf"{phase} [\d.,]+ ms"))
@@ -93,8 +95,7 @@ def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
         assert page.evaluate("document.documentElement.scrollWidth") <= 400
         photograph(page, "dark-narrow")
 
-        mirror = page.locator("#storage td").first.inner_text()
-        victim = int(nodes[0].run("pgrep", "-f", f" storage .*--listen {mirror} "))
+        victim = nodes[0].storage_pid(0)
         os.kill(victim, signal.SIGSTOP)
         expect(page.locator("#storage b")).to_have_text(["unreachable", "in sync", "in sync"])
         expect(page.locator("#summary")).to_contain_text("1 of 3 storage servers not in sync")
@@ -104,7 +105,76 @@ def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
         shown = page.content()
         assert not any(secret in shown for secret in [key, SECRET, nodes[0].password])
     expect(page.locator("#summary")).to_contain_text("This node does not answer")
+    expect(page.locator("output")).to_have_text(["–", "– / –", "–"])
+    expect(page.locator("#nodes td")).to_have_count(0)
     assert all(url.startswith(address) for url in requested)
+
+
+def test_the_page_shows_hot_rows_an_outage_and_a_restarted_mirror(page: Page) -> None:
+    with baton_up("--storage-servers=3") as nodes, load(nodes):
+        page.goto(f"http://127.0.0.1:{nodes[0].http_port()}/#{page_key(nodes[0])}")
+        nodes[0].psql("CREATE TABLE tills (name text PRIMARY KEY, n int);")
+        nodes[0].psql("INSERT INTO tills VALUES ('<i>busy</i>', 0);")
+        till = page.locator("#hot-rows tr", has_text="tills")
+        eventually(lambda: nodes[1].psql(UPDATES) == "" and till.count() > 0)
+        expect(till).to_contain_text("<i>busy</i>")
+
+        expect(page.locator("#commits output")).to_have_text(POSITIVE)
+        frozen = [nodes[0].storage_pid(index) for index in [1, 2]]
+        for pid in frozen:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            expect(page.locator("#summary.bad")).to_contain_text("0 of 3 members serving")
+            expect(page.locator("#commits output")).to_have_text("0")
+            expect(page.locator("#latency output")).to_have_text("no commits")
+            expect(page.locator("#commits .outage").nth(2)).to_be_visible()
+        finally:
+            for pid in frozen:
+                os.kill(pid, signal.SIGCONT)
+        expect(page.locator("#commits output")).to_have_text(POSITIVE)
+        # The line breaks off during the stall, and does not fall to zero.
+        assert (page.locator("#latency .first").get_attribute("d") or "").count("M") > 1
+
+        os.kill(frozen[0], signal.SIGKILL)
+        expect(page.locator("#summary.bad")).to_contain_text(re.compile(r"started \d+ s ago"))
+        expect(page.locator("#storage b")).to_have_text(["in sync"] * 3)
+        photograph(page, "outage")
+        page.reload()
+        expect(page.locator("#summary.bad")).to_contain_text(re.compile(r"started \d+ s ago"))
+
+
+def test_the_page_passes_off_no_part_as_the_whole_and_forgets_no_node(page: Page) -> None:
+    with baton_up() as nodes:
+        address, key = f"http://127.0.0.1:{nodes[0].http_port()}/", page_key(nodes[0])
+        headers = {"Authorization": f"Bearer {key}"}
+        cluster = page.request.get(f"{address}cluster.json", headers=headers).json()
+        members = cluster["nodes"]
+        cluster["storage"][0]["uptime_s"] = 10_000
+        part = {"view": 9, "started_us": 0, "remaster_ms": 1, "scan_ms": 0, "replay_ms": 0}
+        for member, total in zip(members, [1587, 0, 0], strict=True):
+            counts = {"locks_total": total, "locks_touched": 1000}
+            member["report"] |= {"recoveries": [part | counts], "changes": [], "can_commit": True}
+
+        def answer(route: Route) -> None:
+            """Each member has committed 100 times a second, however late the answer comes."""
+            for report in filter(None, (member["report"] for member in members)):
+                report["uptime_ms"] += 5000
+                report["sql"]["commits"] += 500
+            route.fulfill(json=cluster)
+
+        page.route("**/cluster.json", answer)
+        page.goto(f"{address}#{key}")
+        expect(page.locator("#commits output")).to_have_text("300")
+        expect(page.locator("article")).to_contain_text(". 3,000 locks touched")
+        members[2]["report"] = None
+        expect(page.locator("#commits output")).to_have_text("at least 200")
+
+        # Neither of the others remembers it, as after their own restarts.
+        lost = members.pop()["id"]
+        page.reload()
+        expect(page.locator("#summary.bad")).to_contain_text(f"serving, node {lost} out")
+        page.get_by_role("button", name="Dismiss").click()
+        expect(page.locator("#summary.good")).to_contain_text("2 of 2 members serving")
 
 
 def test_with_encryption_on_the_page_needs_https_and_monitors_do_not(

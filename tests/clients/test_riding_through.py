@@ -9,6 +9,7 @@ import socketserver
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
@@ -160,6 +161,28 @@ def test_a_payment_through_haproxy_is_made_once(
     trap = Trap(fault, "committed")
     with relays(bank, trap) as nodes, haproxy(bank, nodes, tmp_path) as front:
         check_paid_once(bank, trap, lambda: pay(programs["python"], [front]))
+
+
+def test_haproxy_keeps_the_clients_of_a_node_that_answers_but_cannot_commit(
+    tmp_path: Path,
+) -> None:
+    """A draining node answers in the same way, but not for long enough to outlast every check."""
+    with (
+        baton_up() as nodes,
+        haproxy(nodes, nodes, tmp_path) as front,
+        psycopg.connect(front.url(), autocommit=True) as db,
+    ):
+        storage = nodes[0].storage_pid(0)
+        os.kill(storage, signal.SIGSTOP)
+        try:
+            eventually(lambda: all(node.http_status("/ready") == 404 for node in nodes))
+            time.sleep(3)
+            with pytest.raises(psycopg.OperationalError, match="closed the connection"):
+                psycopg.connect(front.url(), sslmode="disable")
+        finally:
+            os.kill(storage, signal.SIGCONT)
+        eventually(lambda: all(node.http_status("/ready") == 200 for node in nodes))
+        assert db.execute("SELECT 1").fetchall() == [(1,)]
 
 
 def test_haproxy_cuts_loose_a_frozen_nodes_clients_and_sends_it_no_more(

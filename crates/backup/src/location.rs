@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::limit::LimitStore;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
@@ -20,9 +20,12 @@ use crate::{Error, Result, Store};
 const MAX_REQUESTS: usize = 64;
 /// Enough for the largest object at half a megabyte a second.
 const REQUEST_TIME: Duration = Duration::from_secs(300);
-/// How long a request that fails is retried: hours of work should not be lost to a short outage.
-const OUTAGE: Duration = Duration::from_secs(240);
-const FIRST_OUTAGE: Duration = Duration::from_secs(5);
+/// How long a request is retried: hours of work should not be lost to a short outage. An attempt that
+/// stalls uses up all of its time first, so this must cover several.
+const OUTAGE: Duration = REQUEST_TIME.saturating_mul(3);
+/// The first requests only read, so a short silence already shows that one has stalled.
+const FIRST_SILENCE: Duration = Duration::from_secs(8);
+const FIRST_OUTAGE: Duration = FIRST_SILENCE.saturating_add(Duration::from_secs(2));
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {
@@ -72,14 +75,16 @@ impl Location {
         match self {
             Self::Folder(path) => self.open_folder(path),
             Self::Bucket { name, prefix } => {
-                let open = |retry_timeout| {
+                let open = |retry_timeout, client| {
                     let retry =
                         RetryConfig { retry_timeout, max_retries: usize::MAX, ..<_>::default() };
-                    let bucket = bucket(name)?.with_retry(retry).build();
+                    let bucket = bucket(name, client)?.with_retry(retry).build();
                     let bucket = bucket.map_err(|cause| self.failed(cause))?;
                     Ok::<_, Error>(PrefixStore::new(bucket, prefix.clone()))
                 };
-                Ok(self.store(open(OUTAGE)?).probed_through(open(FIRST_OUTAGE)?))
+                let client = ClientOptions::new().with_timeout(REQUEST_TIME);
+                let probe = open(FIRST_OUTAGE, client.clone().with_read_timeout(FIRST_SILENCE))?;
+                Ok(self.store(open(OUTAGE, client)?).probed_through(probe))
             }
         }
     }
@@ -101,7 +106,7 @@ impl Location {
     }
 }
 
-fn bucket(name: &str) -> Result<AmazonS3Builder> {
+fn bucket(name: &str, client: ClientOptions) -> Result<AmazonS3Builder> {
     let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
     let credentials = variable("AWS_ACCESS_KEY_ID").zip(variable("AWS_SECRET_ACCESS_KEY"));
     let (key, secret) = credentials.ok_or(Error::NoCredentials)?;
@@ -109,7 +114,9 @@ fn bucket(name: &str) -> Result<AmazonS3Builder> {
     #[allow(deprecated, reason = "the other provider needs more than a C compiler")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     let mut builder = AmazonS3Builder::new()
-        .with_client_options(ClientOptions::new().with_timeout(REQUEST_TIME))
+        .with_client_options(client)
+        // The store then refuses an upload that was damaged on its way. Object Lock requires it.
+        .with_checksum_algorithm(Checksum::SHA256)
         .with_bucket_name(name)
         .with_access_key_id(key)
         .with_secret_access_key(secret);

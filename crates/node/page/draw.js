@@ -41,3 +41,17 @@ export const count = (n) => (typeof n === "number" ? Math.round(n).toLocaleStrin
 /** @param {number | null | undefined} n */
 export const millis = (n) =>
   typeof n === "number" ? `${n < 10 ? n.toFixed(1) : count(n)} ms` : "–";
+
+/** @param {number | null} seconds */
+export function duration(seconds) {
+  if (seconds === null) return "–";
+  if (seconds < 120) return `${seconds} s`;
+  return seconds < 7200 ? `${count(seconds / 60)} min` : `${count(seconds / 3600)} h`;
+}
+
+/** @param {number[]} ids @param {string} verb */
+export const tell = (ids, verb) => {
+  const nodes = [...new Set(ids)].toSorted((a, b) => a - b);
+  if (nodes.length > 3) return [`${nodes.length} nodes ${verb}`];
+  return nodes.length ? [`${nodes.length > 1 ? "nodes" : "node"} ${nodes.join(", ")} ${verb}`] : [];
+};

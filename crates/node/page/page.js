@@ -1,18 +1,20 @@
 // Asks this node for the whole cluster's figures each second, and shows them.
 
-import { count, fillTable, find, html, millis, sum, svg } from "./draw.js";
+import { absentNodes, dismiss } from "./absent.js";
+import { addSample } from "./charts.js";
+import { count, duration, fillTable, find, html, millis, sum, tell } from "./draw.js";
 import { showRecoveries } from "./recoveries.js";
 
-/** @import { Cluster, Member, Report, StorageServer } from "./types.js" */
+/** @import { Cluster, HotRow, Member, Report, StorageServer } from "./types.js" */
 /** @typedef {ReturnType<typeof ratesOf>} Rates */
 /** @typedef {Member & { rates: Rates }} Rated */
-/** @typedef {{ at: number, view: number, commits: number, sent: number, p99: number | null, median: number | null }} Sample */
 
-const HISTORY_MS = 120_000;
+/** A storage server that started less long ago is pointed out. */
+const RECENT_START_S = 600;
+/** Servers that started closer together than this were started together. */
+const SAME_START_S = 3;
 
-/** @type {Sample[]} */
-let samples = [];
-/** Each life's last report. @type {Map<number, { report: Report, at: number }>} */
+/** Each life's last report. @type {Map<number, Report>} */
 const earlier = new Map();
 
 /** @param {number[]} buckets Number i counts times from 2^i to 2^(i+1) µs. @param {number} fraction */
@@ -25,15 +27,17 @@ function percentile(buckets, fraction) {
   return null;
 }
 
-/** What a member has done each second since its last report. @param {Member} member @param {number} now */
-function ratesOf({ life, report }, now) {
+/** What a member has done each second since its last report. @param {Member} member */
+function ratesOf({ life, report }) {
   const before = earlier.get(life);
+  // A rate over a silence would show the work of that time as if it were done now.
+  earlier.delete(life);
   if (report?.life !== life) return null;
-  earlier.set(life, { report, at: now });
-  if (!before) return null;
+  earlier.set(life, report);
+  if (!before || before.uptime_ms >= report.uptime_ms) return null;
   /** A count of blocks to one node starts again with that node's life. @param {(it: Report) => number} pick */
   const rate = (pick) =>
-    (Math.max(0, pick(report) - pick(before.report)) * 1000) / (now - before.at);
+    (Math.max(0, pick(report) - pick(before)) * 1000) / (report.uptime_ms - before.uptime_ms);
   return {
     commits: rate((it) => it.sql.commits),
     sent: rate((it) => it.cache.blocks_sent),
@@ -44,39 +48,22 @@ function ratesOf({ life, report }, now) {
   };
 }
 
-/**
- * @param {string} selector
- * @param {("commits" | "sent" | "p99" | "median")[]} series The first has the highest values.
- * @param {typeof count} format
- * @param {number} now
- */
-function chart(selector, series, format, now) {
-  const top = Math.max(0, ...samples.map((sample) => sample[series[0]] ?? 0));
-  const seconds = Math.max(1, Math.ceil((now - (samples[0]?.at ?? now)) / 15_000)) * 15;
-  /** @param {Sample} sample */
-  const x = (sample) => 320 * (1 - (now - sample.at) / 1000 / seconds);
-  /** @param {number | null} value */
-  const y = (value) => 94 - (78 * (value ?? 0)) / (top || 1);
-  const changes = samples.filter((sample, i) => i > 0 && sample.view !== samples[i - 1].view);
-  const picture = svg(
-    "svg",
-    { viewBox: "0 0 320 110" },
-    ...[16, 94].map((at) => svg("line", { x2: 320, y1: at, y2: at })),
-    svg("text", { y: 11 }, format(top)),
-    svg("text", { y: 108 }, `${seconds} s ago`),
-    svg("text", { x: 320, y: 108, "text-anchor": "end" }, "now; dashes mark new views"),
-    ...changes.map((it) => svg("line", { x1: x(it), x2: x(it), y1: 16, y2: 94, class: "change" })),
-    ...series.map((key, i) => {
-      const points = samples.map((sample) => `${x(sample)},${y(sample[key])}`).join(" ");
-      return svg("polyline", { points, class: i ? "second" : "first" });
-    }),
-  );
-  const latest = html("output", "", series.map((key) => format(samples.at(-1)?.[key])).join(" / "));
-  find(selector).replaceChildren(find(`${selector} h2`), latest, picture);
+/** @param {Rated[]} nodes */
+function figuresOf(nodes) {
+  const rates = nodes.map((node) => node.rates).filter((it) => it !== null);
+  if (rates.length === 0) return {};
+  const latency = rates[0].latency.map((_, i) => sum(rates.map((it) => it.latency[i])));
+  return {
+    commits: sum(rates.map((it) => it.commits)),
+    sent: sum(rates.map((it) => it.sent)),
+    p99: percentile(latency, 0.99),
+    median: percentile(latency, 0.5),
+    isPartial: rates.length < nodes.length,
+  };
 }
 
-/** @param {Rated[]} nodes */
-function showNodes(nodes) {
+/** @param {Rated[]} nodes @param {{ id: number, sql: string }[]} absent */
+function showNodes(nodes, absent) {
   const headings = ["Node", "Address", "State", "Life", "Sessions", "Commits/s", "p99"];
   headings.push("Blocks out/s", "Blocks in/s", "Buckets", "Locks mastered", "Dirty", "Past images");
   const rows = nodes.map(({ id, sql, life, buckets, report, rates }) => {
@@ -93,12 +80,14 @@ function showNodes(nodes) {
       ),
     ];
   });
-  const gone = new Set(
-    nodes.flatMap((node) => node.report?.changes ?? []).flatMap((it) => it.gone),
-  );
-  for (const node of nodes) gone.delete(node.id);
-  for (const id of gone)
-    rows.push([String(id), "", html("b", "bad", "out"), ...headings.slice(3).map(() => "")]);
+  for (const { id, sql } of absent) {
+    const button = html("button", "", "Dismiss");
+    // The table is drawn afresh each second, which could come between a press and its release.
+    button.addEventListener("pointerdown", () => dismiss(id));
+    button.addEventListener("click", () => dismiss(id));
+    const state = html("span", "", html("b", "bad", "out"), " ", button);
+    rows.push([String(id), sql, state, ...headings.slice(3).map(() => "")]);
+  }
   fillTable("#nodes", headings, rows);
 }
 
@@ -119,49 +108,80 @@ function showTraffic(nodes) {
   fillTable("#traffic", ["", ...nodes.map((node) => `to ${node.id}`)], rows);
 }
 
-/** @param {StorageServer[]} servers */
-function showStorage(servers) {
-  const rows = servers.map(({ address, state, percent, disk_use }) => [
-    address,
-    html(
-      "b",
-      state === "in sync" ? "good" : "bad",
-      percent === null ? state : `${state}, ${percent}%`,
-    ),
-    ...[disk_use?.block_bytes, disk_use?.log_bytes].map((bytes) => count(bytes && bytes / 2 ** 20)),
+/**
+ * The servers that started lately, and after another server or a node that still runs.
+ * @param {Cluster} cluster
+ */
+function restartedServers({ nodes, storage }) {
+  const oldest = Math.max(
+    ...storage.map((it) => it.uptime_s ?? 0),
+    ...nodes.map((it) => (it.report?.uptime_ms ?? 0) / 1000),
+  );
+  const limit = Math.min(RECENT_START_S, oldest - SAME_START_S);
+  return storage.filter((it) => it.uptime_s !== null && it.uptime_s < limit);
+}
+
+/** @param {StorageServer[]} servers @param {StorageServer[]} restarted */
+function showStorage(servers, restarted) {
+  const rows = servers.map((server) => {
+    const { address, state, percent, disk_use, uptime_s } = server;
+    const progress = percent === null ? state : `${state}, ${percent}%`;
+    return [
+      address,
+      html("b", state === "in sync" ? "good" : "bad", progress),
+      html("span", restarted.includes(server) ? "bad" : "", duration(uptime_s)),
+      ...[disk_use?.block_bytes, disk_use?.log_bytes].map((it) => count(it && it / 2 ** 20)),
+    ];
+  });
+  fillTable("#storage", ["Address", "State", "Up for", "Blocks, MiB", "Logs, MiB"], rows);
+}
+
+/** @param {HotRow[] | null} hot */
+function showHotRows(hot) {
+  const rows = (hot ?? []).map((it) => [
+    it.table ?? "–",
+    it.index ? `an entry of ${it.index}` : (it.key ?? "–"),
+    ...[it.locks_per_s, it.waits_per_s].map(count),
   ]);
-  fillTable("#storage", ["Address", "State", "Blocks, MiB", "Logs, MiB"], rows);
+  if (rows.length === 0) rows.push([hot ? "None" : "Not known just now", "", "", ""]);
+  fillTable("#hot-rows", ["Table", "Key", "Locks/s", "Waits/s"], rows);
 }
 
 /** @param {Cluster} cluster */
-function show({ view, unretired, nodes: members, storage, sick }) {
-  const now = performance.now();
+function show(cluster) {
+  const { view, unretired, nodes: members, storage, sick } = cluster;
   const nodes = members
-    .map((it) => ({ ...it, rates: ratesOf(it, now) }))
+    .map((it) => ({ ...it, rates: ratesOf(it) }))
     .toSorted((a, b) => a.id - b.id);
-  const rates = nodes.map((node) => node.rates).filter((it) => it !== null);
-  if (rates.length > 0) {
-    const latency = rates[0].latency.map((_, i) => sum(rates.map((it) => it.latency[i])));
-    const [commits, sent] = [sum(rates.map((it) => it.commits)), sum(rates.map((it) => it.sent))];
-    const [p99, median] = [percentile(latency, 0.99), percentile(latency, 0.5)];
-    samples.push({ at: now, view, commits, sent, p99, median });
-  }
-  samples = samples.filter((sample) => now - sample.at <= HISTORY_MS);
-
+  const [absent, restarted] = [absentNodes(members), restartedServers(cluster)];
   const serving = nodes.filter((node) => node.report?.can_commit).length;
   const behind = storage.filter((server) => server.state !== "in sync").length;
-  const news = [`View ${view}: ${serving} of ${nodes.length} members serving`];
-  if (unretired.length) news.push("recovering");
-  if (behind) news.push(`${behind} of ${storage.length} storage servers not in sync`);
-  for (const { id, why } of sick) news.push(`node ${id} is sick (${why})`);
-  say(news.join(", "), serving > 0 && serving === nodes.length && !behind && !sick.length);
-  chart("#commits", ["commits"], count, now);
-  chart("#latency", ["p99", "median"], millis, now);
-  chart("#transfers", ["sent"], count, now);
-  showNodes(nodes);
+  const troubles = tell(
+    absent.map((it) => it.id),
+    "out",
+  );
+  for (const { id, why } of sick) troubles.push(`node ${id} is sick (${why})`);
+  if (unretired.length) troubles.push("recovering");
+  if (behind) troubles.push(`${behind} of ${storage.length} storage servers not in sync`);
+  for (const { address, uptime_s } of restarted)
+    troubles.push(`storage at ${address} started ${duration(uptime_s)} ago`);
+  say(
+    [`View ${view}: ${serving} of ${nodes.length} members serving`, ...troubles].join(", "),
+    serving > 0 && serving === nodes.length && troubles.length === 0,
+  );
+  addSample({ ...figuresOf(nodes), view, isOutage: serving === 0 });
+  showNodes(nodes, absent);
   showTraffic(nodes);
-  showStorage(storage);
+  showStorage(storage, restarted);
   showRecoveries(members.map((member) => member.report).filter((report) => report !== null));
+}
+
+/** Takes back every figure that would pass for a present one. */
+function showSilence() {
+  say("This node does not answer. Any other serves this page too.", false);
+  earlier.clear();
+  addSample({});
+  for (const table of ["#nodes", "#traffic", "#storage"]) fillTable(table, ["Not known"], []);
 }
 
 /** @param {string} text @param {boolean} isGood */
@@ -169,12 +189,17 @@ function say(text, isGood) {
   Object.assign(find("#summary"), { textContent: text, className: isGood ? "good" : "bad" });
 }
 
-/** @param {string | null} key @returns {Promise<Cluster | "locked" | "silent">} */
-async function ask(key) {
+/**
+ * @template T
+ * @param {string} path
+ * @returns {Promise<T | "locked" | "silent">}
+ */
+async function ask(path) {
+  const key = sessionStorage.getItem("key");
   if (!key) return "locked";
   try {
     const headers = { Authorization: `Bearer ${encodeURIComponent(key)}` };
-    const response = await fetch("cluster.json", { headers, signal: AbortSignal.timeout(2000) });
+    const response = await fetch(path, { headers, signal: AbortSignal.timeout(2000) });
     return response.ok ? await response.json() : "locked";
   } catch {
     return "silent";
@@ -187,15 +212,22 @@ async function refresh() {
     history.replaceState(null, "", location.pathname);
   }
   const key = sessionStorage.getItem("key");
-  const answer = await ask(key);
+  /** @type {Cluster | "locked" | "silent"} */
+  const answer = await ask("cluster.json");
   setTimeout(refresh, 1000);
   find("main").classList.toggle("stale", answer === "silent");
-  if (answer === "silent")
-    return say("This node does not answer. Any other serves this page too.", false);
+  if (answer === "silent") return showSilence();
   find("#locked").hidden = answer !== "locked";
   find("main").hidden = answer === "locked";
   if (answer !== "locked") return show(answer);
   say(key ? "That is not this cluster's key" : "This page needs a key", false);
+}
+
+async function refreshHotRows() {
+  /** @type {HotRow[] | null | "locked" | "silent"} */
+  const answer = find("main").hidden ? null : await ask("hot-rows.json");
+  setTimeout(refreshHotRows, 2000);
+  showHotRows(Array.isArray(answer) ? answer : null);
 }
 
 find("form").addEventListener("submit", (event) => {
@@ -203,3 +235,4 @@ find("form").addEventListener("submit", (event) => {
   sessionStorage.setItem("key", document.querySelector("input")?.value.trim() ?? "");
 });
 await refresh();
+await refreshHotRows();

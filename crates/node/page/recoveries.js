@@ -1,9 +1,9 @@
 // Draws each recovery as a timeline of its phases.
 
-import { count, find, html, millis, sum, svg } from "./draw.js";
+import { count, find, html, millis, sum, svg, tell } from "./draw.js";
 
 /** @import { Change, RecoveryPart, Report } from "./types.js" */
-/** @typedef {RecoveryPart & { cause: string, detect_ms: number }} Step All nodes' work for one view. */
+/** @typedef {RecoveryPart & { cause: string, detect_ms: number, reporting: number, members: number }} Step The work for one view, of those members that still report it. */
 
 const SHOWN = 6;
 const LABELS = new Map([
@@ -11,13 +11,6 @@ const LABELS = new Map([
   ["replay", "background replay"],
 ]);
 const [WIDTH, LEFT, RIGHT, ROW] = [1060, 20, 200, 17];
-
-/** @param {number[]} ids @param {string} verb */
-const tell = (ids, verb) => {
-  const nodes = [...new Set(ids)].toSorted((a, b) => a - b);
-  if (nodes.length > 3) return [`${nodes.length} nodes ${verb}`];
-  return nodes.length ? [`${nodes.length > 1 ? "nodes" : "node"} ${nodes.join(", ")} ${verb}`] : [];
-};
 
 /** @param {Change[]} changes What the nodes saw of one view. A newcomer doesn't know who went. */
 function causeOf(changes) {
@@ -51,7 +44,10 @@ function stepsOf(reports) {
       cause: causeOf(seen),
       detect_ms: Math.max(0, ...seen.map((change) => change.silence_ms ?? 0)),
       started_us: parts[0].started_us,
-      locks_total: total((it) => it.locks_total),
+      reporting: parts.length,
+      members: Math.max(parts.length, ...seen.map((change) => change.members)),
+      // A node counts its locks some time after its part is done, and says zero until then.
+      locks_total: parts.every((it) => it.locks_total > 0) ? total((it) => it.locks_total) : 0,
       locks_touched: total((it) => it.locks_touched),
       blocks_replayed: total((it) => it.blocks_replayed),
       blocks_from_past_image: total((it) => it.blocks_from_past_image),
@@ -95,11 +91,16 @@ function phasesOf({ detect_ms, remaster_ms, scan_ms, replay_ms }) {
 
 /** @param {Step} step */
 function caption(step) {
-  const facts = [`${count(step.locks_touched)} of ${count(step.locks_total)} locks touched`];
+  const { reporting, members, locks_touched, locks_total } = step;
+  const hasTotal = reporting === members && locks_total > 0 && locks_total >= locks_touched;
+  const facts = [
+    `${count(locks_touched)}${hasTotal ? ` of ${count(locks_total)}` : ""} locks touched`,
+  ];
   if (step.scan_ms !== 0) {
     facts.push(`${count(step.blocks_replayed)} blocks replayed`);
     facts.push(`${count(step.blocks_from_past_image)} built on past images`);
   }
+  if (reporting < members) facts.push(`counting only ${reporting} of its ${members} members`);
   return [svg("tspan", {}, `View ${step.view}: ${step.cause}. `), facts.join(", ")];
 }
 

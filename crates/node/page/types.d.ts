@@ -26,9 +26,26 @@ export interface StorageServer {
   /** How much it has copied, while it is copying. */
   percent: number | null;
   disk_use: { block_bytes: number; log_bytes: number } | null;
+  uptime_s: number | null;
+}
+
+/** `/hot-rows.json` holds a list of these, or null. */
+export interface HotRow {
+  table: string | null;
+  index: string | null;
+  key: string | null;
+  locks_per_s: number;
+  waits_per_s: number;
+}
+
+export interface Departure {
+  life: number;
+  sql: string;
 }
 
 export interface Report {
+  /** When the figures were taken, by that node's clock. */
+  uptime_ms: number;
   can_commit: boolean;
   life: number | null;
   sql: { sessions: number; commits: number; latency: number[] };
@@ -42,6 +59,8 @@ export interface Report {
   };
   recoveries: RecoveryPart[];
   changes: Change[];
+  /** By node ID. */
+  departures: Record<string, Departure>;
 }
 
 /** One node's part in the recovery of one view. A phase that has not ended is null. */
@@ -59,6 +78,7 @@ export interface RecoveryPart {
 
 export interface Change {
   view: number;
+  members: number;
   joined: number[];
   gone: number[];
   silence_ms: number | null;

@@ -1,6 +1,6 @@
 //! What the cluster page shows: the view, each member's report, and who came and went.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_host::timeout;
@@ -17,10 +17,13 @@ use crate::operator;
 /// A member that takes longer to report is shown as silent.
 const REPORT_TIME: Duration = Duration::from_millis(400);
 const CHANGES_KEPT: usize = 32;
+const HOT_ROWS_SHOWN: usize = 5;
 
 /// A node's figures. The counts of its cache start from zero with each life.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Report {
+    /// When the figures were taken, so that an answer that travels slowly distorts no rate.
+    pub uptime_ms: f64,
     pub can_commit: bool,
     pub is_sick: bool,
     pub life: Option<LifeId>,
@@ -31,28 +34,42 @@ pub(crate) struct Report {
     pub transactions: baton_transactions::Statistics,
     pub recoveries: Vec<baton_cache::RecoveryReport>,
     pub changes: VecDeque<Change>,
+    pub departures: BTreeMap<NodeId, Departure>,
 }
 
 /// How a view's members differ from those of the last view that this process adopted.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Change {
     view: ViewNumber,
+    members: usize,
     joined: Vec<NodeId>,
     gone: Vec<NodeId>,
     /// How long ago the first of those was last heard.
     silence_ms: Option<f64>,
 }
 
+/// A node that this process has seen as a member, and that has not come back.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Departure {
+    /// The life that ended.
+    life: LifeId,
+    sql: String,
+}
+
 #[derive(Default)]
 pub(crate) struct Changes {
     members: Vec<Member>,
     recent: VecDeque<Change>,
+    departures: BTreeMap<NodeId, Departure>,
 }
 
 impl Changes {
     /// `life` is the one that adopts the view. In its first view, it can't tell who has just gone.
     pub fn adopt(&mut self, life: LifeId, view: &View, membership: &Membership) {
         let before = std::mem::replace(&mut self.members, view.members.clone());
+        let departure = |it: &Member| (it.node, Departure { life: it.life, sql: it.sql.clone() });
+        self.departures.extend(before.iter().map(departure));
+        self.departures.retain(|&node, _| view.members.iter().all(|member| member.node != node));
         let was_there = before.iter().any(|member| member.life == life);
         let gone = before.iter().filter(|member| was_there && !view.has(member.life));
         let joined = view.members.iter().filter(|member| match was_there {
@@ -63,6 +80,7 @@ impl Changes {
         let change = Change {
             silence_ms: silence.map(|time| time.as_secs_f64() * 1e3),
             view: view.number,
+            members: view.members.len(),
             joined: joined.map(|member| member.node).collect(),
             gone: gone.map(|member| member.node).collect(),
         };
@@ -77,7 +95,12 @@ impl Report {
     pub fn of(state: &State) -> Self {
         let (parts, view) = (state.current(), state.view());
         let parts = parts.as_ref();
+        let (changes, departures) = {
+            let changes = state.changes.lock();
+            (changes.recent.clone(), changes.departures.clone())
+        };
         Self {
+            uptime_ms: state.started.elapsed().as_secs_f64() * 1e3,
             can_commit: state.can_commit(),
             is_sick: state.sickness().is_some(),
             life: parts.map(|parts| parts.life.id()),
@@ -87,7 +110,8 @@ impl Report {
             cache: parts.map(|parts| parts.cache.statistics()).unwrap_or_default(),
             transactions: parts.map(|parts| parts.database.statistics()).unwrap_or_default(),
             recoveries: parts.map(|parts| parts.cache.recoveries()).unwrap_or_default(),
-            changes: state.changes.lock().recent.clone(),
+            changes,
+            departures,
         }
     }
 }
@@ -105,10 +129,10 @@ pub(crate) async fn describe(state: &State) -> Value {
         })
     };
     let (nodes, mirrors) = join(join_all(view.members.iter().map(describe)), state.mirrors()).await;
-    let storage = mirrors.iter().map(|Mirror { address, state, disk_use }| {
+    let storage = mirrors.iter().map(|Mirror { address, state, disk_use, uptime }| {
         json!({
             "address": address, "state": state.to_string(), "percent": state.percent(),
-            "disk_use": disk_use,
+            "disk_use": disk_use, "uptime_s": uptime.map(|time| time.as_secs()),
         })
     });
     let storage: Vec<_> = storage.collect();
@@ -118,4 +142,10 @@ pub(crate) async fn describe(state: &State) -> Value {
         "view": view.number, "unretired": view.unretired, "nodes": nodes, "storage": storage,
         "sick": sick,
     })
+}
+
+/// Null if they can't be read now. They need locks and blocks, so the page asks for them apart.
+pub(crate) async fn hot_rows(state: &State) -> Value {
+    let rows = baton_sql::hot_rows(&state.engine).await;
+    json!(rows.ok().map(|rows| Vec::from_iter(rows.into_iter().take(HOT_ROWS_SHOWN))))
 }

@@ -20,10 +20,12 @@ use crate::metrics;
 use crate::node::State;
 
 const PAGE_KEY: &str = "cluster page";
-const FILES: [(&str, &str, &str); 5] = [
+const FILES: [(&str, &str, &str); 7] = [
     ("/", "text/html", include_str!("../page/index.html")),
     ("/page.css", "text/css", include_str!("../page/page.css")),
     ("/page.js", "text/javascript", include_str!("../page/page.js")),
+    ("/charts.js", "text/javascript", include_str!("../page/charts.js")),
+    ("/absent.js", "text/javascript", include_str!("../page/absent.js")),
     ("/draw.js", "text/javascript", include_str!("../page/draw.js")),
     ("/recoveries.js", "text/javascript", include_str!("../page/recoveries.js")),
 ];
@@ -64,6 +66,10 @@ struct Response {
 impl Response {
     fn text(status: &'static str, line: &str) -> Self {
         Self { status, ..Self::ok("text/plain", format!("{line}\n")) }
+    }
+
+    fn json(value: &serde_json::Value) -> Self {
+        Self::ok("application/json", value.to_string())
     }
 
     fn ok(content_type: &'static str, body: String) -> Self {
@@ -138,18 +144,22 @@ impl Server {
         match request.path.as_str() {
             _ if !request.is_get => Response::text("405 Method Not Allowed", "only GET is served"),
             "/health" => self.health(),
+            "/ready" if state.can_commit() => Response::text("200 OK", "ok"),
+            // HAProxy takes only this code to mean "no new clients, but keep the present ones".
+            "/ready" => Response::text("404 Not Found", "this node cannot commit now"),
             "/metrics" => Response::ok("text/plain; version=0.0.4", self.metrics().await),
             _ if !is_private => Response {
                 location: Some(format!("https://{}/", request.host)),
                 ..Response::text("307 Temporary Redirect", "the cluster page needs HTTPS")
             },
-            "/cluster.json" if state.secret.is_token(PAGE_KEY, &request.bearer) => {
-                Response::ok("application/json", cluster::describe(state).await.to_string())
-            }
-            "/cluster.json" => {
+            "/cluster.json" | "/hot-rows.json"
+                if !state.secret.is_token(PAGE_KEY, &request.bearer) =>
+            {
                 caller.log_refusal("it lacks the page key");
                 Response::text("403 Forbidden", "`baton page-key` prints the key")
             }
+            "/cluster.json" => Response::json(&cluster::describe(state).await),
+            "/hot-rows.json" => Response::json(&cluster::hot_rows(state).await),
             path => match FILES.iter().find(|file| file.0 == path) {
                 Some(&(_, content_type, text)) => Response::ok(content_type, text.into()),
                 None => Response::text("404 Not Found", "try /, /health or /metrics"),

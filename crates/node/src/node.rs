@@ -69,6 +69,7 @@ pub(crate) struct State {
     /// Set once storage has answered.
     pub membership: OnceLock<Membership>,
     pub changes: Mutex<Changes>,
+    pub started: baton_host::Instant,
     parts: Mutex<Option<Parts>>,
 }
 
@@ -130,7 +131,9 @@ impl Node {
         let secret = config.membership.secret.clone();
         config.clients.decoy_key = secret.token("unknown users");
         let (membership, changes, parts) = Default::default();
-        let state = Arc::new(State { engine: engine.clone(), secret, membership, changes, parts });
+        let started = baton_host::now();
+        let state =
+            Arc::new(State { engine: engine.clone(), started, secret, membership, changes, parts });
 
         let listener = ports::listen("--sql", &mut config.membership.sql).await?;
         let tls = config.clients.tls.clone();

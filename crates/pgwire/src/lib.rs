@@ -25,7 +25,7 @@ pub use baton_sql::SESSION_CRATES;
 
 use crate::admission::{Door, Pass};
 use crate::login::Login;
-pub use crate::tls::{Certificate, Tls, TlsError};
+pub use crate::tls::{Certificate, Tls, TlsError, end_point_of};
 
 /// How many connections are accepted before the sessions that are running get a turn.
 const ACCEPTS_PER_TURN: usize = 8;

@@ -59,7 +59,7 @@ impl Tls {
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, TlsError> {
         let own = chain.first().ok_or(TlsError::Certificate(pem::Error::NoItemsFound))?;
-        let end_point = signature_hash(own).map(|hash| digest::digest(hash, own));
+        let end_point = end_point_of(own);
         #[allow(
             deprecated,
             reason = "ring lacks post-quantum key exchange, but builds with cc alone"
@@ -107,6 +107,11 @@ impl Certificate {
     pub(crate) fn end_point(&self) -> Option<&[u8]> {
         self.end_point.as_ref().map(AsRef::as_ref)
     }
+}
+
+/// The `tls-server-end-point` channel binding of a certificate, if it defines one.
+pub fn end_point_of(certificate: &[u8]) -> Option<digest::Digest> {
+    signature_hash(certificate).map(|hash| digest::digest(hash, certificate))
 }
 
 /// The hash that the certificate was signed with, if that was RSA or ECDSA over SHA-2.

@@ -26,6 +26,7 @@ pub use client::{
 };
 pub use engine::{Attached, Config, Engine, Statistics, Waits};
 pub use session::Session;
+pub use system::{HotRow, hot_rows};
 
 /// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].
 pub const SESSION_CRATES: &[&str] = &["catalog", "pgwire", "query", "sql", "syntax", "values"];

@@ -124,6 +124,7 @@ pub struct Report {
     pub votes: bool,
     pub state: MirrorState,
     pub disk_use: DiskUse,
+    pub uptime: Duration,
 }
 
 /// The server's first message on a connection that stays open.

@@ -10,6 +10,7 @@ pub struct Mirror {
     pub state: MirrorState,
     /// Unknown while it is unreachable.
     pub disk_use: Option<DiskUse>,
+    pub uptime: Option<std::time::Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

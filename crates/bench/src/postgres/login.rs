@@ -1,21 +1,20 @@
 //! Connecting and logging in.
 
 use std::io;
-use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
-use parking_lot::Mutex;
+use fallible_iterator::FallibleIterator;
 use postgres_protocol::message::backend::Message;
 use postgres_protocol::message::frontend;
-use ring::{digest, hmac, pbkdf2};
+use ring::digest::Digest;
 use tokio::net::TcpStream;
 use tokio::time::Instant;
-use tokio_postgres::config::{Config, Host, SslMode};
+use tokio_postgres::config::{ChannelBinding, Config, Host, SslMode};
 
-use super::{Connection, Failure, Stream, tls};
+use super::scram::{BOUND, Binding, Exchange, PLAIN, Password};
+use super::{Connection, Failure, tls};
 
 /// How long [`Servers::on_any`] keeps trying.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -25,16 +24,12 @@ pub struct Servers {
     hosts: Vec<(String, u16)>,
     user: String,
     database: String,
-    password: Vec<u8>,
+    password: Password,
+    channel_binding: ChannelBinding,
     may_use_tls: bool,
     /// Set by the URL, or by a server that refuses a plain connection.
     uses_tls: AtomicBool,
-    /// The last salt and its key. Real clients stretch their passwords on their own machines, and
-    /// doing it here for thousands would take the cores from the servers being measured.
-    stretched: Mutex<Option<(Salt, hmac::Key)>>,
 }
-
-type Salt = (Vec<u8>, NonZeroU32);
 
 impl Servers {
     pub fn parse(url: &str) -> Result<Self> {
@@ -49,14 +44,18 @@ impl Servers {
         let user = user.context("the URL must name a user and a host")?.to_owned();
         let password = config.get_password().map(<[u8]>::to_vec);
         let password = password.or_else(|| Some(std::env::var("PGPASSWORD").ok()?.into_bytes()));
+        let must_bind = config.get_channel_binding() == ChannelBinding::Require;
+        if must_bind && config.get_ssl_mode() == SslMode::Disable {
+            bail!("channel_binding=require needs TLS, which sslmode=disable forbids");
+        }
         Ok(Self {
             hosts,
             database: config.get_dbname().unwrap_or(&user).to_owned(),
             user,
-            password: password.unwrap_or_default(),
+            password: Password::new(password.unwrap_or_default()),
+            channel_binding: config.get_channel_binding(),
             may_use_tls: config.get_ssl_mode() != SslMode::Disable,
-            uses_tls: AtomicBool::new(config.get_ssl_mode() == SslMode::Require),
-            stretched: Mutex::default(),
+            uses_tls: AtomicBool::new(must_bind || config.get_ssl_mode() == SslMode::Require),
         })
     }
 
@@ -110,60 +109,139 @@ impl Servers {
         let (name, port) = &self.hosts[host];
         let socket = TcpStream::connect((name.as_str(), *port)).await?;
         socket.set_nodelay(true)?;
-        let stream: Box<dyn Stream> =
-            if uses_tls { Box::new(tls::start(socket, name).await?) } else { Box::new(socket) };
-        let mut connection = Connection::over(stream);
+        let (mut connection, end_point) = if uses_tls {
+            let stream = tls::start(socket, name).await?;
+            let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+            let end_point = certificate.and_then(|it| baton_pgwire::end_point_of(it));
+            (Connection::over(Box::new(stream)), end_point)
+        } else {
+            (Connection::over(Box::new(socket)), None)
+        };
         let parameters = [("user", &*self.user), ("database", &*self.database)];
         frontend::startup_message(parameters, &mut connection.outgoing)?;
 
-        let hello = format!("n=,r={}", BASE64.encode(fastrand::u128(..).to_le_bytes()));
+        let refuse = |why: &str| Err(Failure::Unexpected(why.into()));
+        let must_bind = self.channel_binding == ChannelBinding::Require;
+        let (mut exchange, mut is_proved) = (None::<Exchange>, false);
         loop {
             let message = connection.receive().await?;
             let out = &mut connection.outgoing;
-            match message {
-                Message::AuthenticationSasl(_) => {
-                    let first = format!("n,,{hello}");
-                    frontend::sasl_initial_response("SCRAM-SHA-256", first.as_bytes(), out)?;
+            match (message, &mut exchange) {
+                (Message::AuthenticationSasl(offer), None) => {
+                    let is_offered = offer.mechanisms().any(|name| Ok(name == BOUND))?;
+                    let begun = exchange.insert(Exchange::new(self.binding(end_point, is_offered)));
+                    if must_bind && !begun.is_bound() {
+                        return refuse("the server does not offer channel binding");
+                    }
+                    let mechanism = if begun.is_bound() { BOUND } else { PLAIN };
+                    frontend::sasl_initial_response(
+                        mechanism,
+                        begun.first_message().as_bytes(),
+                        out,
+                    )?;
                 }
-                Message::AuthenticationSaslContinue(challenge) => {
-                    let proof = self.prove(&hello, &String::from_utf8_lossy(challenge.data()));
-                    let malformed = || Failure::Unexpected("a malformed SCRAM challenge".into());
-                    frontend::sasl_response(proof.ok_or_else(malformed)?.as_bytes(), out)?;
+                (Message::AuthenticationSaslContinue(challenge), Some(exchange)) => {
+                    let challenge = String::from_utf8_lossy(challenge.data());
+                    let Some(proof) = exchange.prove(&self.password, &challenge) else {
+                        return refuse("a malformed SCRAM challenge");
+                    };
+                    frontend::sasl_response(proof.as_bytes(), out)?;
                 }
-                Message::AuthenticationCleartextPassword
-                | Message::AuthenticationMd5Password(_) => {
-                    return Err(Failure::Unexpected("only SCRAM passwords are supported".into()));
+                (Message::AuthenticationSaslFinal(last), Some(exchange)) => {
+                    is_proved = exchange.is_proved_by(last.data());
                 }
-                Message::ErrorResponse(response) => return Err(Failure::from_response(&response)),
-                Message::ReadyForQuery(_) => return Ok(connection),
+                (
+                    Message::AuthenticationCleartextPassword
+                    | Message::AuthenticationMd5Password(_),
+                    _,
+                ) => {
+                    return refuse("only SCRAM passwords are supported");
+                }
+                (Message::ErrorResponse(response), _) => {
+                    return Err(Failure::from_response(&response));
+                }
+                // A server may ask for no password at all, unless the URL wants it to prove itself.
+                (Message::ReadyForQuery(_), begun)
+                    if !is_proved && (must_bind || begun.is_some()) =>
+                {
+                    return refuse("the server did not prove that it knows the password");
+                }
+                (Message::ReadyForQuery(_), _) => return Ok(connection),
                 _ => {}
             }
         }
     }
 
-    /// The client's final message of RFC 5802.
-    fn prove(&self, hello: &str, challenge: &str) -> Option<String> {
-        let field = |name| challenge.split(',').find_map(|field| field.strip_prefix(name));
-        let salt = (BASE64.decode(field("s=")?).ok()?, field("i=")?.parse().ok()?);
-        let client_key = hmac::sign(&self.stretch(salt), b"Client Key");
-        let stored_key = digest::digest(&digest::SHA256, client_key.as_ref());
-        let reply = format!("c=biws,r={}", field("r=")?);
-        let signature = hmac::sign(
-            &hmac::Key::new(hmac::HMAC_SHA256, stored_key.as_ref()),
-            format!("{hello},{challenge},{reply}").as_bytes(),
-        );
-        let proof = client_key.as_ref().iter().zip(signature.as_ref()).map(|(a, b)| a ^ b);
-        Some(format!("{reply},p={}", BASE64.encode(proof.collect::<Vec<_>>())))
+    fn binding(&self, end_point: Option<Digest>, is_offered: bool) -> Binding {
+        match end_point.filter(|_| self.channel_binding != ChannelBinding::Disable) {
+            Some(hash) if is_offered => Binding::Certificate(hash),
+            Some(_) => Binding::NotOffered,
+            None => Binding::None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    const OFFER: (u32, &str) = (10, "SCRAM-SHA-256\0\0");
+    const CHALLENGE: (u32, &str) = (11, "r=NONCE,s=c2FsdA==,i=1");
+
+    /// Sends these authentication messages, and then lets the client in.
+    async fn impostor(
+        mut client: impl super::super::Stream,
+        script: &[(u32, &str)],
+    ) -> io::Result<()> {
+        let (mut heard, mut nonce) = ([0; 512], String::new());
+        for &(kind, text) in script.iter().chain(&[(0, "")]) {
+            if kind >= OFFER.0 {
+                let count = client.read(&mut heard).await?;
+                let said = String::from_utf8_lossy(&heard[..count]);
+                nonce = said.split_once(",r=").map_or(nonce, |(_, rest)| rest.to_owned());
+            }
+            let text = text.replace("NONCE", &nonce);
+            let head = [8 + text.len() as u32, kind].map(u32::to_be_bytes).concat();
+            client.write_all(&[b"R", &head[..], text.as_bytes()].concat()).await?;
+        }
+        client.write_all(b"Z\0\0\0\x05I").await?;
+        client.read_to_end(&mut Vec::new()).await.map(drop)
     }
 
-    fn stretch(&self, salt: Salt) -> hmac::Key {
-        let mut last = self.stretched.lock();
-        last.take_if(|(known, _)| *known != salt);
-        let (_, key) = last.get_or_insert_with(|| {
-            let mut key = [0; 32];
-            pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, salt.1, &salt.0, &self.password, &mut key);
-            (salt, hmac::Key::new(hmac::HMAC_SHA256, &key))
-        });
-        key.clone()
+    /// Why a client with these URL options refuses a server that doesn't know its password.
+    fn refusal(options: &str, script: &[(u32, &str)]) -> Option<String> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("postgresql://a:b@{}?{options}", listener.local_addr().unwrap());
+            let serve = async {
+                let (mut client, _) = listener.accept().await?;
+                client.read_u64().await?;
+                client.write_all(b"S").await?;
+                let tls = baton_pgwire::Tls::self_signed().unwrap();
+                impostor(tls.accept(client).await?, script).await
+            };
+            let connect = async { Servers::parse(&url).unwrap().connect(0).await.err() };
+            futures::future::join(connect, serve).await.0.map(|failure| failure.to_string())
+        })
+    }
+
+    #[test]
+    fn a_server_that_does_not_know_the_password_is_refused() {
+        let unproved = Some("the server did not prove that it knows the password".to_owned());
+        assert_eq!(refusal("sslmode=require", &[]), None);
+        assert_eq!(refusal("sslmode=require", &[OFFER, CHALLENGE]), unproved);
+        assert_eq!(refusal("sslmode=require", &[OFFER, CHALLENGE, (12, "v=c2FsdA==")]), unproved);
+        let replayed = refusal("sslmode=require", &[OFFER, (11, "r=old,s=c2FsdA==,i=1")]);
+        assert_eq!(replayed.unwrap(), "a malformed SCRAM challenge");
+        assert_eq!(refusal("channel_binding=require", &[]), unproved);
+        let unbound = refusal("channel_binding=require", &[OFFER]);
+        assert_eq!(unbound.unwrap(), "the server does not offer channel binding");
+        assert!(
+            Servers::parse("postgresql://a@b?sslmode=disable&channel_binding=require").is_err()
+        );
     }
 }

@@ -2,6 +2,7 @@
 //! it cannot send a transaction as one pipeline, as pgbench does.
 
 mod login;
+mod scram;
 mod tls;
 
 use std::io;

@@ -2,7 +2,7 @@
 
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -28,7 +28,15 @@ impl Disk for OsDisk {
             Err(error) if options.direct && error.kind() == ErrorKind::InvalidInput => {
                 self.open(path, OpenOptions { direct: false, ..options })
             }
-            opened => Ok(Arc::new(OsFile { file: opened?, direct: options.direct })),
+            opened => {
+                let file = opened?;
+                // The file may have been copied or made with wider rights. Only its owner can narrow
+                // them, and some file systems have none.
+                if file.metadata()?.permissions().mode() & 0o077 != 0 {
+                    let _refused = file.set_permissions(fs::Permissions::from_mode(0o600));
+                }
+                Ok(Arc::new(OsFile { file, direct: options.direct }))
+            }
         }
     }
 

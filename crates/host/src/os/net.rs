@@ -110,10 +110,11 @@ pub async fn resolve(address: String) -> io::Result<Vec<SocketAddr>> {
 }
 
 /// Where BBR is the default, it paces bursts and nearly stops a connection for 200 ms in every ten
-/// seconds. Reno is the one algorithm that Linux lets every program choose instead.
+/// seconds. Reno is the one algorithm that Linux lets every program choose instead. Some sandboxes
+/// refuse even that, and their default costs only time.
 fn tcp_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-    socket.set_tcp_congestion(b"reno")?;
+    let _refused = socket.set_tcp_congestion(b"reno");
     Ok(socket)
 }
 

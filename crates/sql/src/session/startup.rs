@@ -52,6 +52,14 @@ impl Session {
         Ok(Environment::new(&Self::for_role(engine, &directory, superuser, &[], &[])?.0, service))
     }
 
+    /// The same, but not listed among the node's sessions, so that it can't be seen in what it reports.
+    pub(crate) async fn observer(engine: &Arc<Engine>) -> Result<Rc<Environment>> {
+        let (service, directory) = engine.admit().await?;
+        let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
+        let settings = Settings::new(superuser, &directory, &[])?;
+        Ok(Environment::new(&Self::with(engine, Handle::unlisted(), settings).0, service))
+    }
+
     /// The same for a life that admits no sessions yet.
     pub(crate) fn unlisted(engine: &Arc<Engine>, service: Arc<Service>) -> Rc<Environment> {
         let session = Self::guest(engine).0;

@@ -9,6 +9,7 @@ mod definitions;
 mod directory;
 mod functions;
 mod listing;
+mod page;
 mod privileges;
 mod relations;
 mod standard;
@@ -19,6 +20,7 @@ mod views;
 use baton_values::{Oid, Result, Value};
 pub(crate) use functions::{FUNCTIONS, call};
 pub(crate) use listing::{Listing, Names};
+pub use page::{HotRow, hot_rows};
 pub(crate) use table::definitions;
 
 use crate::environment::Environment;

@@ -32,6 +32,7 @@ impl Storage {
         Mirror {
             address,
             state: report.as_ref().map_or(MirrorState::Unreachable, |report| report.state),
+            uptime: report.as_ref().map(|report| report.uptime),
             disk_use: report.map(|report| report.disk_use),
         }
     }

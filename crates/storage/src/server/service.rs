@@ -48,6 +48,7 @@ pub struct Service {
     pub mirroring: Mirroring,
     /// Wakes those who wait on the decree, the votes, a save or this mirror's standing.
     pub changed: Notify,
+    pub started: baton_host::Instant,
     raising_ceiling: AtomicBool,
     saves_begun: AtomicU64,
     files: tokio::sync::Mutex<ControlFiles>,
@@ -109,6 +110,7 @@ impl Service {
             proposer: Proposer::default(),
             mirroring: Mirroring::new(address, config.create, is_displaced),
             changed: Notify::new(),
+            started: baton_host::now(),
             raising_ceiling: AtomicBool::new(false),
             saves_begun: AtomicU64::new(0),
             files: tokio::sync::Mutex::new(files),

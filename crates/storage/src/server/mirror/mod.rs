@@ -210,6 +210,7 @@ impl Service {
                 block_bytes: self.blocks.disk_use(),
                 log_bytes: self.logs.disk_use(),
             },
+            uptime: self.started.elapsed(),
         }
     }
 
