@@ -42,8 +42,10 @@ pub struct Cluster {
     pub folder_is_older: Cell<bool>,
     /// Storage may stop itself, because its disk has failed.
     pub(crate) disk_has_failed: Cell<bool>,
-    /// Bits have flipped in a mirror's blocks, and it has not been seen without damage since.
+    /// A server's blocks have been harmed, and it has not been seen without damage since.
     pub may_be_rotten: Cell<bool>,
+    /// The server that may refuse to start, because it has lost files.
+    pub lacks_files: Cell<Option<Machine>>,
     /// The mirror that has been given an older folder, until it is whole again.
     pub(crate) rolled_back: Cell<Option<Machine>>,
     /// The machines that run a copy of the database.
@@ -92,6 +94,7 @@ impl Cluster {
             storage: mirrors[0],
             mirrors: RefCell::new(mirrors),
             may_be_rotten: Cell::new(false),
+            lacks_files: Cell::new(None),
             rolled_back: Cell::new(None),
             nodes: (1..=scenario.nodes).map(|id| NodeMachine::new(&format!("node{id}"))).collect(),
             twin: NodeMachine::new("twin"),

@@ -61,6 +61,9 @@ pub async fn storage(cluster: Rc<Cluster>, machine: Machine) {
     {
         return;
     }
+    if cluster.lacks_files.get() == Some(machine) && matches!(error, ServerError::Damaged { .. }) {
+        return;
+    }
     if cluster.disk_has_failed.get() || cluster.disk_has_been_full.get() {
         supervise(&cluster, move |cluster| cluster.start_mirror(machine));
     } else if machine.is_running() {

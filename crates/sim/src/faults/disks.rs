@@ -8,7 +8,7 @@ use baton_host::{sleep, timeout};
 use baton_simhost::random::{below, one_in, pick, within};
 use baton_simhost::{DiskImage, Machine};
 
-use super::{Injector, OF_NODES, draw};
+use super::{Injector, OF_NODES, crash, draw};
 
 /// How long a fault waits for the mirrors to be whole, while other faults may be keeping them apart.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -96,6 +96,75 @@ impl Injector {
             tracing::info!(machine = mirror.name(), "rots");
         };
         self.harm_a_disk("flip_bits", flip).await;
+    }
+
+    /// What the disk will go back to: zeros, or what it holds now, before a rush of writes.
+    async fn some_past(&self, mirror: Machine) -> DiskImage {
+        let past = if one_in(2) { mirror.disk().image() } else { DiskImage::default() };
+        self.cluster.pace.rush(self.rush).await;
+        sleep(self.a_while()).await;
+        past
+    }
+
+    /// Stops the mirror, or every process, so that nobody remembers what was written.
+    async fn stop_for_harm(&self, mirror: Machine, harm: impl FnOnce()) {
+        let victims = if one_in(2) { self.cluster.servers() } else { vec![mirror] };
+        victims.into_iter().for_each(crash);
+        harm();
+        self.restart_nodes().await;
+    }
+
+    /// Some of a mirror's blocks, or whole files of them, are zeroed or rolled back.
+    pub async fn lose_blocks(&self) {
+        let lose = async |mirror: Machine| {
+            let past = self.some_past(mirror).await;
+            let (disk, block_size) = (mirror.disk(), self.cluster.scenario.block_size as u64);
+            let harm = || {
+                let blocks = disk.written_pieces("/data/blocks".as_ref(), block_size);
+                self.cluster.may_be_rotten.set(true);
+                for _ in 0..blocks.len().min(1 + below(16)) {
+                    let (file, start) = pick(&blocks);
+                    let part = if one_in(16) { 0..u64::MAX } else { start..start + block_size };
+                    disk.roll_back(&file, part, &past);
+                }
+                tracing::info!(machine = mirror.name(), "loses writes of blocks");
+            };
+            if one_in(2) { harm() } else { self.stop_for_harm(mirror, harm).await }
+        };
+        self.harm_a_disk("lose_blocks", lose).await;
+    }
+
+    /// A mirror's table of versions is zeroed or rolled back, and it must rebuild that by itself.
+    pub async fn lose_versions(&self) {
+        let lose = async |mirror: Machine| {
+            let past = self.some_past(mirror).await;
+            let harm = || mirror.disk().roll_back("/data/versions".as_ref(), 0..u64::MAX, &past);
+            self.stop_for_harm(mirror, harm).await;
+        };
+        self.harm_a_disk("lose_versions", lose).await;
+    }
+
+    /// Any one file of a mirror is lost or zeroed. The mirror may refuse to start, and may serve for a
+    /// while if it finds no need to. Then the operator gives it an empty folder.
+    pub async fn lose_file(&self) {
+        let lose = async |mirror: Machine| {
+            let harm = || {
+                let (disk, (file, _)) = (mirror.disk(), pick(&mirror.disk().files()));
+                tracing::info!(machine = mirror.name(), ?file, "loses a file");
+                self.cluster.lacks_files.set(Some(mirror));
+                self.cluster.may_be_rotten.set(true);
+                match one_in(2) {
+                    true => disk.lose(&file),
+                    false => disk.roll_back(&file, 0..u64::MAX, &DiskImage::default()),
+                }
+            };
+            self.stop_for_harm(mirror, harm).await;
+            self.cluster.start_storage();
+            self.last().await;
+            replace_disk(mirror, DiskImage::default());
+            self.cluster.lacks_files.set(None);
+        };
+        self.harm_a_disk("lose_file", lose).await;
     }
 
     /// A lone server becomes three mirrors. Later faults strike while the new ones copy.

@@ -19,6 +19,7 @@ use crate::scenario::Weather;
 
 /// The forms in which a fault or a rival may reach a client.
 const RETRYABLE: [&str; 4] = ["40001", "40P01", "57P01", "57P03"];
+const DAMAGED: &str = "XX001";
 const DISK_FULL: &str = "53100";
 
 pub struct Session {
@@ -89,6 +90,7 @@ impl Session {
         if let Some(code) = failure.code()
             && !RETRYABLE.contains(&code)
             && !excused.contains(&code)
+            && !(code == DAMAGED && self.cluster.may_be_rotten.get() && !self.cluster.is_mirrored())
             && !(code == DISK_FULL && self.cluster.disk_has_been_full.get())
         {
             let detail = format!("node {} said {failure:?}", self.node + 1);

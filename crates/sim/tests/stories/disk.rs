@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use baton_host::timeout;
 use baton_sim::Stack;
 use baton_sim::sql::{self, Failure, Query, Statement};
+use baton_simhost::{DiskImage, Machine};
 
 use crate::stage::*;
 
@@ -70,6 +72,91 @@ fn a_flipped_bit_in_a_row_is_reported_and_never_served() {
         flip();
         cold_start(stage).await;
     });
+}
+
+/// The registers as a new client reads them, unless it gets an error or no service.
+async fn registers(stage: &Stage) -> Option<Vec<Vec<String>>> {
+    let query = Query::new("SELECT key, version, writer FROM registers ORDER BY key");
+    let read = async { sql::connect(stage, None).await.query(&query, &[]).await.ok() };
+    timeout(Duration::from_secs(2), read).await.ok().flatten()
+}
+
+/// Zeroes or rolls back each block that some commits changed, one at each cold start.
+async fn lose_each_block(stage: &Stage) {
+    let (disk, size) = (stage.storage.disk(), stage.scenario.block_size as u64);
+    stage.write_through(0, 0..4).await;
+    cold_start(stage).await;
+    let older = disk.image();
+    let place = |(file, start): &(PathBuf, u64)| disk.read_part(file, *start..start + size);
+    let blocks = disk.written_pieces("/data/blocks".as_ref(), size);
+    let before: Vec<_> = blocks.iter().map(place).collect();
+    stage.write_through(1, 0..4).await;
+    cold_start(stage).await;
+    let right = registers(stage).await.expect("nothing is harmed yet");
+    let changed = blocks.iter().zip(before).filter(|(block, before)| place(block) != *before);
+
+    let mut reported = 0;
+    stage.may_be_rotten.set(true);
+    for (block, _) in changed.collect::<Vec<_>>() {
+        for past in [&DiskImage::default(), &older] {
+            let (file, part) = (&block.0, block.1..block.1 + size);
+            stage.servers().into_iter().for_each(Machine::cut_power);
+            let whole = disk.image();
+            disk.roll_back(file, part.clone(), past);
+            let harmed = place(block);
+            stage.heal();
+            match registers(stage).await {
+                Some(rows) => assert_eq!(rows, right, "{block:?}"),
+                None => reported += 1,
+            }
+            // Unless a write has replaced it meanwhile.
+            stage.storage.kill();
+            if place(block) == harmed {
+                disk.roll_back(file, part, &whole);
+            }
+            cold_start(stage).await;
+        }
+    }
+    stage.may_be_rotten.set(false);
+    assert!(reported >= 2, "the rows' own block was not among them");
+}
+
+#[test]
+fn a_block_that_is_zeroed_or_rolled_back_at_a_cold_start_gives_no_wrong_answer() {
+    tell(Stack::Sql, 2, lose_each_block);
+    let violation = expose("blocks-lost-write-served", Stack::Sql, 2, lose_each_block);
+    assert!(violation.to_string().contains("/data/blocks"), "{violation}");
+}
+
+/// Commits, and takes the whole journal away at a cold start, until the operator puts it back.
+async fn lose_the_journal(stage: &Stage, is_zeroed: bool) {
+    stage.write_through(0, 0..4).await;
+    cold_start(stage).await;
+    stage.write_through(1, 0..4).await;
+    let right = registers(stage).await;
+    stage.servers().into_iter().for_each(Machine::cut_power);
+    let (disk, whole) = (stage.storage.disk(), stage.storage.disk().image());
+    for (file, size) in disk.files().iter().filter(|(file, _)| file.starts_with("/data/journal")) {
+        match is_zeroed {
+            true => disk.roll_back(file, 0..*size, &DiskImage::default()),
+            false => disk.lose(file),
+        }
+    }
+    stage.lacks_files.set(Some(stage.storage));
+    stage.heal();
+    assert_eq!(registers(stage).await, None);
+    assert!(!stage.storage.is_running());
+    disk.restore(whole);
+    stage.lacks_files.set(None);
+    cold_start(stage).await;
+    assert_eq!(registers(stage).await, right);
+}
+
+#[test]
+fn a_journal_that_is_missing_or_zeroed_at_a_cold_start_loses_no_commit() {
+    for is_zeroed in [false, true] {
+        tell(Stack::Sql, 2, async move |stage| lose_the_journal(stage, is_zeroed).await);
+    }
 }
 
 #[test]

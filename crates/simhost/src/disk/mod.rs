@@ -122,12 +122,13 @@ impl DiskControl {
     }
 
     pub fn read(self, path: &Path) -> Vec<u8> {
-        self.with(|disk| {
-            let contents = disk.names[path].lock();
-            let mut bytes = vec![0; contents.size() as usize];
-            contents.read(&mut bytes, 0);
-            bytes
-        })
+        self.read_part(path, 0..self.with(|disk| disk.names[path].lock().size()))
+    }
+
+    pub fn read_part(self, path: &Path, range: Range<u64>) -> Vec<u8> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.with(|disk| disk.names[path].lock().read(&mut bytes, range.start));
+        bytes
     }
 
     /// The file and offset of each aligned piece of `size` bytes under `folder` that is not all zeros.
