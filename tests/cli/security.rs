@@ -1,8 +1,9 @@
 //! What someone without the secret or a password can see, and can cost.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Stdio;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -154,9 +155,15 @@ fn only_the_owner_can_read_what_storage_a_backup_and_a_restore_make() {
 
 #[test]
 fn the_benchmark_binds_its_password_to_the_certificate() {
-    let cluster = Cluster::start(1);
-    let url = format!("postgresql://baton@{}/baton?channel_binding=require", cluster.nodes[0].sql);
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(1));
+    let mut up = baton(&format!("up --nodes 1 --threads 1 --cache 16MiB --port {port} --dir"));
+    up.arg(folder.path()).env("BATON_ENCRYPT_LOOPBACK", "1").stdout(Stdio::piped());
+    let mut up = Process::start(&mut up);
+    let mut lines = BufReader::new(up.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.starts_with("ready:")));
+    let url = format!("postgresql://baton@127.0.0.1:{port}/baton?channel_binding=require");
     let mut bench =
         baton(&format!("bench --url {url} --accounts 100 --connections 2 --duration 1"));
     output(bench.env("PGPASSWORD", PASSWORD));
+    assert!(up.stop(Signal::TERM).success());
 }

@@ -222,7 +222,7 @@ mod tests {
                 client.read_u64().await?;
                 client.write_all(b"S").await?;
                 let tls = baton_pgwire::Tls::self_signed().unwrap();
-                impostor(tls.accept(client).await?, script).await
+                impostor(tls.current().accept(client).await?, script).await
             };
             let connect = async { Servers::parse(&url).unwrap().connect(0).await.err() };
             futures::future::join(connect, serve).await.0.map(|failure| failure.to_string())

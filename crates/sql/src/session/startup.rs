@@ -56,7 +56,7 @@ impl Session {
     pub(crate) async fn observer(engine: &Arc<Engine>) -> Result<Rc<Environment>> {
         let (service, directory) = engine.admit().await?;
         let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
-        let settings = Settings::new(superuser, &directory, &[])?;
+        let settings = Settings::new(superuser, &directory, &[], &[], &mut Vec::new())?;
         Ok(Environment::new(&Self::with(engine, Handle::unlisted(), settings).0, service))
     }
 

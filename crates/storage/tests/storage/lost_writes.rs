@@ -9,7 +9,7 @@ use baton_simhost::{DiskControl, DiskImage, Machine};
 use baton_storage::Error;
 
 use crate::load::passes;
-use crate::rig::{BLOCK_SIZE, Rig, admit, page, pattern, pause};
+use crate::rig::{BLOCK_SIZE, Rig, admit, flush_staging, page, pattern, pause};
 
 /// In two files, and in three pages of the table of versions.
 const BLOCKS: [u64; 4] = [1, 2, 1000, 1 << 17];
@@ -172,6 +172,33 @@ fn a_lost_block_is_reported_until_it_is_written_again() {
 fn a_lost_table_of_versions_is_rebuilt_unless_a_block_is_lost_too() {
     assert!(passes(2, None, lose_the_table()));
     assert!(!passes(2, Some("versions-trusted-unchecked"), lose_the_table()));
+}
+
+#[test]
+fn a_block_that_outlives_its_batch_is_recorded_before_it_is_served() {
+    baton_simhost::run(4, async {
+        let (rig, disk) = (Rig::start(), |rig: &Rig| rig.machine.disk());
+        let (writer, server) = (Machine::new("writer"), rig.clone());
+        writer.start(1, std::future::pending());
+        let write = async move {
+            let session = admit(&server.connect().await).await;
+            session.write_blocks(vec![page(1, 1)]).await.unwrap();
+            flush_staging(&session, 2).await;
+            let older = disk(&server).image();
+            session.write_blocks(vec![page(1, 5)]).await.unwrap();
+            (session.life(), older)
+        };
+        let (life, older) = writer.call(write).await.unwrap();
+        writer.kill();
+        disk(&rig).roll_back(&file("staging"), WHOLE, &older);
+        rig.restart();
+
+        let session = rig.connect().await.session(life);
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 5)));
+        session.write_blocks(vec![page(1, 3)]).await.unwrap();
+        rig.restart();
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 5)));
+    });
 }
 
 #[test]

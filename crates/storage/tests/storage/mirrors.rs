@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_model::{BlockId, Lsn};
 use baton_simhost::{Delay, DiskImage, Machine};
 use baton_storage::{Error, MirrorState, Session};
+use futures::future::{join, join_all};
 
 use crate::load::{Load, passes};
 use crate::rig::{
@@ -282,6 +283,34 @@ fn a_block_that_is_damaged_on_two_mirrors_is_served_only_if_the_third_has_its_la
             }
         });
     }
+}
+
+#[test]
+fn a_lost_version_that_only_one_mirror_had_gives_way_to_the_others() {
+    baton_simhost::run(8, async {
+        let (Set([a, b, c]), storage) = Set::start().await;
+        let session = admit(&storage).await;
+        session.write_blocks(vec![page(1, 8)]).await.unwrap();
+        pause(1000).await;
+        [&b, &c].iter().for_each(|rig| rig.machine.kill());
+        let (writer, server, life) = (Machine::new("writer"), a.clone(), session.life());
+        writer.start(1, async move {
+            let session = server.connect().await.session(life);
+            let busy = (1..9).map(async |version| {
+                pause(100 * version).await;
+                session.write_blocks(vec![page(2, version)]).await
+            });
+            let _never = join(session.write_blocks(vec![page(1, 9)]), join_all(busy)).await;
+        });
+        pause(2000).await;
+        writer.kill();
+        a.flip_bit_in("blocks", page(1, 9).body());
+        [&a, &b, &c].iter().for_each(|rig| rig.restart());
+        pause(8000).await;
+        in_sync(&storage).await;
+        assert_eq!(storage.verify().await.unwrap().problems, [""; 0]);
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 8)));
+    });
 }
 
 #[test]
