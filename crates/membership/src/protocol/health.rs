@@ -2,7 +2,7 @@
 //!
 //! Each process judges itself, from its own vital signs and from what its peers report. A trouble
 //! first shows as a *symptom*, which heartbeats carry, and becomes a *sickness* if it lasts. A sick
-//! member steps out only if half of the nodes are members without any symptom. So a trouble that
+//! member steps out only if half of the nodes are members with no symptom as grave. So a trouble that
 //! most nodes share, such as overload or slow storage, puts nobody out, and nodes that fall sick
 //! together have heard of each other before any of them acts.
 
@@ -165,9 +165,12 @@ impl Health {
                 self.appends_before.entry(peer.opinion.token).or_insert(count);
             }
         }
-        let mut findings = [stuck, paths, log, starved, lossy].into_iter().flatten();
-        let symptom = findings.clone().next().map(|(symptom, _)| symptom);
-        let sickness = findings.find(|&(_, is_sick)| is_sick).map(|(sickness, _)| sickness);
+        let findings = [stuck, paths, log, starved, lossy].into_iter().flatten();
+        let gravest = |counts: fn(bool) -> bool| {
+            let counted = findings.clone().filter(|&(_, is_sick)| counts(is_sick));
+            counted.map(|(trouble, _)| trouble).max_by_key(|trouble| trouble.gravity())
+        };
+        let (symptom, sickness) = (gravest(|_| true), gravest(|is_sick| is_sick));
         if let Some(probation) = self.probation.as_mut().filter(|_| symptom.is_some()) {
             probation.until = now + timing.probation(self.relapses);
         }
@@ -193,7 +196,13 @@ impl Health {
             sickness != Sickness::BlockedLog
                 || before.is_some_and(|n| peer.condition.test_appends >= n + APPENDS_MEANWHILE)
         };
-        can_spare(me, view, heard, bears_witness).then_some(sickness)
+        // Of several that leave together, the least sick has counted only nodes that stay.
+        let is_better_off = |peer: &Heartbeat| {
+            peer.condition.symptom.is_none_or(|symptom| symptom.gravity() < sickness.gravity())
+        };
+        let witnesses = members(view, heard).filter(|it| is_better_off(it) && bears_witness(it));
+        let can_be_spared = has_half(me, view, heard, witnesses.count());
+        (can_be_spared || planted!("sick-node-leaves-too-few")).then_some(sickness)
     }
 
     /// `sickness` is why the life ended, if it ended for one.
@@ -229,18 +238,6 @@ pub(super) fn members<'a>(
     heard: &'a [&'a Heartbeat],
 ) -> impl Iterator<Item = &'a Heartbeat> {
     heard.iter().copied().filter(|peer| peer.is_member_of(view))
-}
-
-/// Whether half of the nodes are members without a symptom, that bear witness against this one.
-fn can_spare(
-    me: NodeId,
-    view: &View,
-    heard: &[&Heartbeat],
-    bears_witness: impl Fn(&Heartbeat) -> bool,
-) -> bool {
-    let well = members(view, heard).filter(|peer| peer.condition.symptom.is_none());
-    let witnesses = well.filter(|peer| bears_witness(peer)).count();
-    has_half(me, view, heard, witnesses) || planted!("sick-node-leaves-too-few")
 }
 
 /// Nodes that are already out count among the whole, or members could leave one by one until a

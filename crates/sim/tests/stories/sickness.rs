@@ -142,6 +142,18 @@ fn slow_storage_evicts_nobody_even_if_only_one_node_writes() {
 }
 
 #[test]
+fn a_stuck_node_is_put_out_even_while_all_the_others_are_slow() {
+    tell_shipped(3, async |stage| {
+        let strike = async {
+            millis(6000).await;
+            assert_eq!(lives(stage).await.len(), 3);
+            BLOCKED.during(stage, 2, within(1000, evicted(stage, 2))).await;
+        };
+        Ailment::Throttled.during(stage, 0, Ailment::Throttled.during(stage, 1, strike)).await;
+    });
+}
+
+#[test]
 fn one_slow_disk_of_three_delays_nobody() {
     tell_shipped(3, async |stage| {
         let before = lives(stage).await;
