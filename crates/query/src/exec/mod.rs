@@ -7,6 +7,7 @@
 
 mod aggregate;
 mod auto_index;
+mod chunks;
 mod combine;
 mod computed;
 mod cte;

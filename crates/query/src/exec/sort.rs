@@ -6,6 +6,7 @@ use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
 use baton_values::{Result, SortOrder, Value};
 
+use super::chunks::Chunks;
 use super::memory::row_size;
 use super::{Cx, Reservation};
 use crate::plan::{Node, SortKey};
@@ -22,13 +23,13 @@ fn compare(orders: &[SortOrder], a: &[Value], b: &[Value]) -> Ordering {
 
 pub(super) struct Sorter<'o> {
     orders: &'o [SortOrder],
-    runs: Vec<Vec<Row>>,
+    runs: Chunks<std::vec::IntoIter<Row>>,
     open: Vec<Row>,
 }
 
 impl<'o> Sorter<'o> {
     pub fn new(orders: &'o [SortOrder]) -> Self {
-        Self { orders, runs: Vec::new(), open: Vec::new() }
+        Self { orders, runs: Chunks::default(), open: Vec::new() }
     }
 
     pub fn push(&mut self, row: Row) {
@@ -40,13 +41,12 @@ impl<'o> Sorter<'o> {
 
     fn close_run(&mut self) {
         self.open.sort_by(|a, b| compare(self.orders, a, b));
-        self.runs.push(std::mem::take(&mut self.open));
+        self.runs.push(std::mem::take(&mut self.open).into_iter());
     }
 
     pub fn finish(mut self) -> impl Iterator<Item = Row> {
         self.close_run();
-        let orders = self.orders;
-        let mut runs: Vec<_> = self.runs.into_iter().map(Vec::into_iter).collect();
+        let Self { orders, mut runs, .. } = self;
         let heads = runs.iter_mut().enumerate();
         let mut heads: BinaryHeap<_> = heads
             .filter_map(|(rank, run)| Some(Reverse(Ranked { row: run.next()?, rank, orders })))

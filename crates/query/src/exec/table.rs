@@ -9,6 +9,7 @@ use baton_values::{Result, Value};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 
+use super::chunks::Chunks;
 use super::memory::row_size;
 use super::{Cx, Reservation};
 
@@ -19,7 +20,7 @@ const NONE: u32 = u32::MAX;
 /// Rows of one width.
 #[derive(Default)]
 pub(super) struct RowList {
-    chunks: Vec<Vec<Value>>,
+    chunks: Chunks<Vec<Value>>,
     width: usize,
     len: usize,
 }
