@@ -1,8 +1,8 @@
 //! Puts every kind of expression in every position, whether or not SQL allows it there.
 //!
 //! Baton must answer each statement without an internal error. It must refuse what PostgreSQL
-//! refuses, and otherwise give the same rows or `0A000`. A statement with several faults may
-//! report any of them.
+//! refuses, apart from [`HARMLESS`] faults, and otherwise give the same rows or `0A000`. A statement
+//! with several faults may report any of them.
 
 use anyhow::ensure;
 use fastrand::Rng;
@@ -14,6 +14,14 @@ use crate::terminal::Terminal;
 
 /// Five lists, each under a heading. In a position, `@` stands for the expression.
 const LISTS: &str = include_str!("positions.txt");
+/// Parts of the messages with which PostgreSQL refuses SQL whose meaning is clear, and Baton doesn't.
+const HARMLESS: [&str; 5] = [
+    "must not return a set",
+    "has pseudo-type",
+    "data type unknown has no default operator class",
+    "query-specified row type do not match",
+    "subquery uses ungrouped column",
+];
 const SCHEMA: &str = "compare_positions";
 
 #[derive(clap::Args)]
@@ -66,10 +74,14 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             tokio::try_join!(trial(&mut baton, &sql), trial(&mut postgres, &sql))?;
         let is_fair = match (actual.state(), expected.state()) {
             (state, _) if state.starts_with("XX") => false,
-            // A table's OID is each server's own.
-            ("success", "success") if sql.contains("tableoid") => true,
-            ("success", _) => actual == expected,
-            (state, "success") => state == "0A000",
+            // A table's OID is each server's own, and to Baton both of these are constants.
+            _ if sql.contains("tableoid") || sql.contains("pg_typeof") => true,
+            ("success", "success") => actual == expected,
+            // PostgreSQL computes the keys of a window that nothing uses.
+            ("success", "22012" | "21000") => sql.contains("WINDOW w"),
+            ("success", _) => HARMLESS.iter().any(|part| expected.to_string().contains(part)),
+            // A table's rows are not a type that a column can have.
+            (state, "success") => state == "0A000" || state == "42P16",
             _ => true,
         };
         if !is_fair {

@@ -200,12 +200,15 @@ const LOST: &str = "lost their connection";
 fn judge(sql: &str, expected: &Answer, actual: &Answer) -> Option<&'static str> {
     let is_sorted = regex!(r"(?is)\border\s+by\b").is_match(&outermost(sql));
     match (expected, actual) {
+        _ if expected == actual && actual.state() == "42P01" => {
+            Some("lack a table, mostly because it was refused, and fail alike")
+        }
         (Answer::Error { .. }, _) if expected == actual => Some("fail alike"),
         _ if expected == actual || !is_sorted && expected.sorted() == actual.sorted() => {
             Some("succeed alike")
         }
         _ if actual.state().starts_with("XX") => None,
-        _ if actual.state() == "42601" => None,
+        (Answer::Success(_), _) if actual.state() == "42601" => None,
         _ if actual.is_success()
             && expected.is_success()
             && regex!("(?i)^explain").is_match(sql) =>

@@ -137,22 +137,28 @@ impl Binder<'_, '_> {
                 _ => vec![key],
             };
             for key in parts {
-                if self.reads_local(&key, Source::Aggregate) {
-                    return Err(sql_error!(
-                        GROUPING_ERROR,
-                        "aggregate functions are not allowed in GROUP BY"
-                    ));
-                }
-                if self.reads_local(&key, Source::Window) {
-                    return Err(sql_error!(
-                        WINDOWING_ERROR,
-                        "window functions are not allowed in GROUP BY"
-                    ));
-                }
+                self.check_key(&key)?;
                 keys.push(self.comparable(key)?);
             }
         }
         Ok((!items.is_empty()).then_some(keys))
+    }
+
+    /// Fails unless `expr` can be computed before the rows are grouped.
+    pub(super) fn check_key(&self, expr: &Expr) -> Result<()> {
+        if self.reads_local(expr, Source::Aggregate) {
+            return Err(sql_error!(
+                GROUPING_ERROR,
+                "aggregate functions are not allowed in GROUP BY"
+            ));
+        }
+        if self.reads_local(expr, Source::Window) {
+            return Err(sql_error!(
+                WINDOWING_ERROR,
+                "window functions are not allowed in GROUP BY"
+            ));
+        }
+        Ok(())
     }
 
     pub(super) fn grouping(&mut self, exprs: Vec<Expr>, input: &Node) -> Grouping {

@@ -6,7 +6,7 @@ use baton_values::{Result, Text, sql_error};
 
 use super::change::{only_default, whole_column};
 use super::from::table_item;
-use super::scope::Source;
+use super::scope::{Item, Source};
 use super::select::expand;
 use super::{Binder, Bound, Place};
 use crate::plan::{
@@ -172,7 +172,8 @@ impl Binder<'_, '_> {
         if !assignments.is_empty() {
             self.require(Privileges::UPDATE, &Relation::Table(table.clone()))?;
             // The table may be called `excluded` too, until a name is ambiguous.
-            self.level().items.push(table_item(&rules.row, Some("excluded".into())));
+            let excluded = table_item(&rules.row, Some("excluded".into()));
+            self.level().items.push(Item { relation: None, ..excluded });
             let assignments = self.assignments(table, assignments)?;
             let conditions = self.conditions(condition.as_ref(), Place::Clause("WHERE"))?;
             update = Some(ConflictUpdate { existing: existing.clone(), conditions, assignments });

@@ -51,6 +51,10 @@ impl Binder<'_, '_> {
         if is_grouped {
             let keys = keys.unwrap_or_default();
             let early = take_needed(&mut sets, &keys);
+            early
+                .iter()
+                .flat_map(|(_, call)| &call.args)
+                .try_for_each(|arg| self.check_key(arg))?;
             let mut grouping = self.grouping(keys, &node);
             let outputs = targets.outputs.iter_mut().map(|output| &mut output.expr);
             let later = outputs

@@ -262,12 +262,17 @@ impl Binder<'_, '_> {
             return item.columns_now.take().unwrap_or(then);
         }
         self.note_unwritten_columns();
-        for column in &then {
+        self.note_unnamed(&then);
+        then
+    }
+
+    /// Records columns that the text reads without naming them.
+    fn note_unnamed(&mut self, columns: &[Output]) {
+        for column in columns {
             self.note_read(column, false);
             let own = self.recorder().and_then(|recording| recording.own_table.as_mut());
             own.zip(source_column(column)).map(|(own, column)| own_column(own, column));
         }
-        then
     }
 
     /// Records the columns that a `*` stands for. `takes_list` says that a list could stand there.
@@ -276,7 +281,7 @@ impl Binder<'_, '_> {
             return;
         }
         let list: Option<Vec<_>> = columns.iter().map(|it| self.reference_to(it)).collect();
-        columns.iter().for_each(|column| self.note_read(column, false));
+        self.note_unnamed(columns);
         let recording = self.recorder().expect("it is recording");
         let list = list.filter(|list| !list.is_empty() && takes_list).map(|list| list.join(", "));
         let is_keyword = recording.text[star.bytes()].eq_ignore_ascii_case("TABLE");

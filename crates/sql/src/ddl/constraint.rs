@@ -230,6 +230,16 @@ impl Draft<'_> {
             return Err(sql_error!(INVALID_FOREIGN_KEY, "{message}"));
         }
         let Reference { match_full, on_update, on_delete, deferral, .. } = *to;
+        let sets =
+            |action| matches!(action, ReferentialAction::SetNull | ReferentialAction::SetDefault);
+        if columns.iter().any(|at| self.table.columns[*at].is_generated())
+            && (sets(on_update) || sets(on_delete) || on_update == ReferentialAction::Cascade)
+        {
+            return Err(sql_error!(
+                SYNTAX_ERROR,
+                "a foreign key's action can't change a generated column"
+            ));
+        }
         let on_delete = narrowed(on_delete, &self.table, &columns, &to.set_columns)?;
         let name = self.name_or(name, &columns, "fkey").await?;
         let key = ForeignKey {

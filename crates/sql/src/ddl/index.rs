@@ -10,7 +10,7 @@ use baton_query::Purpose;
 use baton_syntax::ast::Expr;
 use baton_syntax::{CreateIndex, Kind, Name};
 use baton_transactions::TableLock;
-use baton_values::{Oid, Result, sql_error};
+use baton_values::{Oid, Result, Type, sql_error};
 
 use super::concurrently::{Backfill, retire};
 use super::constraint::positions;
@@ -60,6 +60,12 @@ impl Draft<'_> {
                     if bytes.len() == sql.text.len() =>
                 {
                     (self.table.columns[column].name.clone(), Key::Column(column))
+                }
+                _ if bound.ty() == Type::Record => {
+                    return Err(sql_error!(
+                        INVALID_TABLE_DEFINITION,
+                        "an index's key can't be a record"
+                    ));
                 }
                 _ => (label(&sql)?, Key::Expression { sql, ty: bound.ty() }),
             };

@@ -139,7 +139,9 @@ async fn alter(
         named = find_owned(env, name, TableLock::AccessExclusive).await?;
     }
     let Some(named) = named else {
-        return skip_or_fail(env, if_exists, no_relation(name));
+        let schema =
+            name.qualifier().filter(|it| env.access.directory().schema_named(it).is_none());
+        return skip_or_fail(env, if_exists, schema.map_or_else(|| no_relation(name), no_schema));
     };
     // For historical reasons, ALTER TABLE and ALTER INDEX rename anything, and dumps rely on it.
     if matches!(kind, Kind::View | Kind::Sequence) {

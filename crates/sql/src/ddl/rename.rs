@@ -127,7 +127,11 @@ pub(super) async fn comment(
                     "column \"{column}\" of relation \"{name}\" does not exist"
                 )
             };
-            &mut columns.iter_mut().find(|it| it.name == *column).ok_or_else(missing)?.comment
+            &mut columns
+                .iter_mut()
+                .find(|it| it.name == *column && !it.dropped)
+                .ok_or_else(missing)?
+                .comment
         }
     };
     comment.clone_from(text);

@@ -31,6 +31,14 @@ pub(super) async fn create_owned(
 /// one, which goes on from where the old one stood.
 pub(super) async fn alter(env: &Env, old: &Sequence, options: &[SequenceOption]) -> Result<()> {
     let mut new = define(env, old.clone(), options, false).await?;
+    if let Some((table, column)) = old.owned_by.filter(|_| new.owned_by != old.owned_by) {
+        let table = env.access.table(table, TableLock::AccessShare).await?;
+        if table.columns[column].identity().is_some() {
+            return Err(baton_values::SqlError::unsupported(
+                "changing the owner of an identity's sequence",
+            ));
+        }
+    }
     let restarts = options.iter().any(|option| matches!(option, SequenceOption::Restart(_)));
     if restarts || new.counter() != old.counter() {
         new.counter = env.access.new_oid().await?.into();

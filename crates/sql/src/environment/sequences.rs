@@ -39,7 +39,9 @@ impl Environment {
             }
             None => {
                 let last = self.session.drawn.borrow().last_sequence;
-                self.sequence(last.ok_or_else(|| not_yet_defined("lastval"))?).await?
+                let last = last.ok_or_else(|| not_yet_defined("lastval"))?;
+                let found = self.access.by_oid(last, TableLock::RowExclusive, Wait::Block).await?;
+                as_sequence(found.ok_or_else(|| not_yet_defined("lastval"))?)?
             }
         };
         let any_of = match name {

@@ -173,6 +173,9 @@ impl Conversation<'_> {
                 self.enter().await?;
                 self.confirm().await?;
                 let at = self.find_savepoint(name)?;
+                // READ ONLY lasts only as long as the savepoint under which it was set.
+                let read_only = self.savepoints()[at].settings.modes.read_only;
+                self.state.settings.borrow_mut().modes.read_only = read_only;
                 self.savepoints().drain(at..).rev().for_each(drop);
                 Ok("RELEASE")
             }

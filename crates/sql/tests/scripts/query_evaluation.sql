@@ -179,6 +179,23 @@ SELECT (f).f1, (SELECT 'f'::regclass = tableoid) FROM f GROUP BY f1, tableoid;
 -- => 1|t
 SELECT tableoid FROM t, f;
 -- => ERROR:  42702
+ALTER TABLE f ADD CHECK (ROW(f.*) IS NULL);
+SELECT generate_series(1, count(*)) FROM f GROUP BY 1;
+CREATE INDEX ON f ((ROW(f1, f2)));
+ALTER TABLE nowhere.f ADD x int;
+CREATE TABLE g (a int, b int GENERATED ALWAYS AS (a) STORED REFERENCES t ON UPDATE CASCADE);
+CREATE TABLE g (a int NULL GENERATED ALWAYS AS IDENTITY);
+CREATE TABLE g (a int GENERATED ALWAYS AS IDENTITY);
+INSERT INTO g DEFAULT VALUES;
+ALTER SEQUENCE g_a_seq OWNED BY NONE;
+DROP TABLE g;
+SELECT lastval();
+BEGIN;
+SAVEPOINT p;
+SET TRANSACTION READ ONLY;
+RELEASE p;
+SHOW transaction_read_only;
+COMMIT;
 
 -- A new table is not its own source.
 CREATE SCHEMA front;

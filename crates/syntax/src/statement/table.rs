@@ -198,6 +198,12 @@ impl Parser<'_> {
             } else if constraint_name.is_some() {
                 return Err(self.unexpected());
             } else if !self.collation()? {
+                if not_null == Some(false) && matches!(generation, Some(Generation::Identity(..))) {
+                    return Err(sql_error!(
+                        SYNTAX_ERROR,
+                        "identity column \"{name}\" can't be NULL"
+                    ));
+                }
                 let not_null = not_null.unwrap_or(false);
                 return Ok(ColumnDefinition { name, ty, not_null, generation });
             }

@@ -256,7 +256,7 @@ impl<'a> Fields<'a> {
             "at" | "on" => Ok(()),
             "am" | "pm" => set(&mut self.afternoon, word == "pm"),
             "ad" | "bc" => set(&mut self.before_christ, word == "bc"),
-            "dst" => set(&mut self.daylight, ()),
+            "dst" if self.zone.is_some() => set(&mut self.daylight, ()),
             "allballs" => self.set_time(0, 0).and(set(&mut self.zone, TimeZone::UTC)),
             "now" => {
                 let (days, time) = now();
@@ -326,7 +326,7 @@ fn read(cx: &dyn Context, ty: Type, text: &str) -> Result<Value, Fault> {
     let mut fields = Fields { is_time: ty == Type::Time, ..Fields::default() };
     fields.read(cx, &text)?;
     let (time, days) = (fields.time()?, fields.days()?);
-    if fields.daylight.is_some() && fields.zone.as_ref().is_none_or(TimeZone::needs_date) {
+    if fields.daylight.is_some() && fields.zone.as_ref().is_some_and(TimeZone::needs_date) {
         return Err(Fault::Syntax);
     }
     if ty == Type::Time {
@@ -336,6 +336,7 @@ fn read(cx: &dyn Context, ty: Type, text: &str) -> Result<Value, Fault> {
             .ok_or(Fault::Syntax);
     }
     if let Some(moment) = fields.special {
+        days.is_none().then_some(()).ok_or(Fault::Syntax)?;
         let date = Value::Date(timestamp::to_date(moment));
         return Ok(if ty == Type::Date { date } else { Value::Timestamp(moment) });
     }
