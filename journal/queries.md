@@ -46,6 +46,19 @@ stayed because it saves an allocation for each row.
 
 What remains is that a condition which matches most of a table still goes through its secondary index.
 
+## Subqueries that run for each row
+
+A correlated subquery without an index scanned its table for each outer row. Three ways out were weighed, and the last two were built.
+
+| Option | Outcome |
+| --- | --- |
+| Rewrite every subquery as a join | Each form needs its own rule for NULLs, counts and limits, and a subquery under `OR` or `CASE` must stay lazy. |
+| Rewrite `EXISTS` and `IN` in a scan's conditions | Kept for these, since a semi-join hashes all the equalities at once. |
+| Hash the inner rows while running, as SQLite's automatic index does | Chosen for the rest. It needs no rule for any form, and builds only when it has already spent as much on scanning. |
+
+Moving window frames merge states in two stacks. PostgreSQL's inverse functions were passed over, because they don't cover `min` and
+`max`, and a `numeric` sum has to start again when its widest scale leaves the frame.
+
 ## What went wrong
 
 - A turn was 1,024 rows. With a costly expression, a 300 ms timeout fired after 10.7 s. A turn now also ends by the clock, and the

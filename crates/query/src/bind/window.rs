@@ -91,6 +91,7 @@ impl Binder<'_, '_> {
         ])?;
         let (function, args, filter, ty) = self.window_function(call)?;
         let place = self.level().place;
+        refuse([(place == Place::Clause("ORDER BY"), "a window function in this ORDER BY")])?;
         if place != Place::Select {
             let place = place.name();
             return Err(sql_error!(WINDOWING_ERROR, "window functions are not allowed in {place}"));

@@ -236,7 +236,13 @@ impl Settings {
         let name = match known {
             Some(known) if known.form == Form::ReadOnly => return Err(known.unchangeable()),
             Some(known) => known.name.to_owned(),
-            None if name.contains('.') => name.to_lowercase(),
+            None if name.contains('.') && name.split('.').all(is_plain_name) => name.to_lowercase(),
+            None if name.contains('.') => {
+                return Err(sql_error!(
+                    INVALID_NAME,
+                    "invalid configuration parameter name \"{name}\""
+                ));
+            }
             None => return Err(unrecognized(name)),
         };
         // The role that logged in is known by its OID, because its name may have passed to another.
@@ -302,4 +308,10 @@ fn unrecognized(name: &str) -> SqlError {
         return SqlError::unsupported(format_args!("the setting \"{name}\""));
     }
     sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+}
+
+/// Whether SQL could write it without quotes.
+fn is_plain_name(name: &str) -> bool {
+    let starts = |c: char| c.is_ascii_alphabetic() || c == '_' || !c.is_ascii();
+    name.starts_with(starts) && name.chars().all(|c| starts(c) || c.is_ascii_digit() || c == '$')
 }

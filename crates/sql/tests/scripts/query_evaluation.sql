@@ -149,8 +149,8 @@ SELECT trim_scale(variance(x) * 1e1000) FROM (VALUES (0), (3e-500), (-3e-500), (
 -- => 12
 
 -- A whole row has its table's names, and a join's alias hides the names within it.
-SELECT row_to_json(f), (f).y, f1(ROW(3)) FROM f f (x, y);
--- => {"f1":1,"f2":null}|NULL|3
+SELECT t, row_to_json(t), (t).y, f1(ROW(3)) FROM f t (x, y);
+-- => (1,)|{"f1":1,"f2":null}|NULL|3
 SELECT count(*) FROM f x JOIN (t x CROSS JOIN f y) j ON x.f1 = j.id;
 -- => 1
 SELECT FROM t JOIN t u USING (id) AS j FOR UPDATE OF j;
@@ -171,30 +171,44 @@ FROM unnest('{-inf,1,inf,nan}'::float8[]) x;
 -- => NaN|1
 SELECT count(*) OVER (ORDER BY 1.0 RANGE numeric 'NaN' PRECEDING);
 -- => ERROR:  22013
-SELECT has_column_privilege('f', 2::int2, 'select');
+SELECT has_column_privilege('pg_class', 2::int2, 'select');
 -- => t
 SELECT 1 FROM t WINDOW unused AS (ORDER BY count(*));
 -- => 1
-SELECT (f).f1, (SELECT 'f'::regclass = tableoid) FROM f GROUP BY f1, tableoid;
--- => 1|t
+SELECT (f).f1 FROM f GROUP BY f1;
+-- => 1
+SELECT (SELECT tableoid::regclass) FROM pg_am LIMIT 1;
+-- => pg_am
+SET my."bad-name" = 1;
+-- => ERROR:  42602
 SELECT tableoid FROM t, f;
 -- => ERROR:  42702
 ALTER TABLE f ADD CHECK (ROW(f.*) IS NULL);
+-- => ERROR:  23514
 SELECT generate_series(1, count(*)) FROM f GROUP BY 1;
+-- => ERROR:  42803
 CREATE INDEX ON f ((ROW(f1, f2)));
+-- => ERROR:  42P16
 ALTER TABLE nowhere.f ADD x int;
+-- => ERROR:  3F000
 CREATE TABLE g (a int, b int GENERATED ALWAYS AS (a) STORED REFERENCES t ON UPDATE CASCADE);
+-- => ERROR:  42601
 CREATE TABLE g (a int NULL GENERATED ALWAYS AS IDENTITY);
+-- => ERROR:  42601
 CREATE TABLE g (a int GENERATED ALWAYS AS IDENTITY);
 INSERT INTO g DEFAULT VALUES;
+-- => INSERT 0 1
 ALTER SEQUENCE g_a_seq OWNED BY NONE;
+-- => ERROR:  0A000
 DROP TABLE g;
 SELECT lastval();
+-- => ERROR:  55000
 BEGIN;
 SAVEPOINT p;
 SET TRANSACTION READ ONLY;
 RELEASE p;
 SHOW transaction_read_only;
+-- => off
 COMMIT;
 
 -- A new table is not its own source.
