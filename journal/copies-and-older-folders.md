@@ -29,8 +29,9 @@ proves that. A story showed the rolled-back mirror proving it to itself, from th
 A mirror that returns after the others went on without it can't know whether its last appends were acknowledged. Counting only those that it knows
 to be would merge the histories after a single lost commit. So any longer log is a fork, and the price is a needless rebuild after some power losses.
 
-An epoch does not cut the two remaining mirrors' logs as a sole survivor's are cut. After a plain power loss there is nothing to cut. If the
-rollback went to within one copying period of the stale mirror's stop, their logs can depend on a lost append, which replay reports as a gap.
+An epoch does not cut the two remaining mirrors' logs as a sole survivor's are cut, since after a plain power loss there is nothing to cut. One
+case stays open: a disk that was rolled back to within about half a second of the stale mirror's stop, and then an override. The two can then hold
+an append without one that it depends on, or a trim without its blocks. Closing it would take an epoch's decree that brings trimmed logs back.
 
 ## A consistent cut from one mirror
 
@@ -53,3 +54,12 @@ Storage reads need no vector, because the lock on a block always comes by a chai
 | The frontier in an append | One mutex and 4 bytes, and with mirrors about 5 bytes more for each member. No further sync or round trip. |
 | News of the vector clock in a message | One atomic load and one byte. With mirrors, a mutex at each end and about 5 bytes for each log that has moved. |
 | A block waiting for logs, and a log held for blocks | Nothing. A mirror keeps about half a second more of log, and saves its control record when that hold moves. |
+
+All checks together were measured on Ferrowing, as the ratio of `9c2642f` to its parent. Both clusters ran at the same time on one 32-core machine, each
+with three nodes of two threads and `baton bench --accounts 100000 --connections 192 --duration 8`, six times. Other work kept the machine's load
+near 100, so each cluster made only 1,400 to 2,500 transactions a second, and a cost of under about 15% can't be told from the noise.
+
+| Storage | Median ratio of rates | Range |
+| --- | --- | --- |
+| One server | 0.94 | 0.85 to 1.07 |
+| Three mirrors | 1.05 | 1.00 to 1.15 |

@@ -41,7 +41,8 @@ pub enum ServerError {
     )]
     NotOlder,
     #[error(
-        "{} holds no database: check that its disk is mounted, or give --create to make a new one",
+        "{} holds no database: check that its disk is mounted, or set BATON_CREATE=1 or give \
+         --create to make a new one",
         .0.display()
     )]
     NoDatabase(PathBuf),
