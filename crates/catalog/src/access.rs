@@ -12,7 +12,7 @@ use baton_model::Timestamp;
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
 use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, SqlError, Type, sql_error};
 
-use crate::cache::Definitions;
+use crate::cache::{Definitions, Listed};
 use crate::store::{self, Store};
 use crate::{
     Catalog, Directory, Header, IndexState, OrSqlError, PG_CATALOG, Privileges, Relation,
@@ -350,9 +350,28 @@ impl Access {
         readable
     }
 
-    /// Every stored relation in order of creation, unlocked.
-    pub async fn all_relations(&self, sight: Sight) -> Result<Vec<Relation>> {
-        self.store().list(store::RELATION_PREFIX, sight).await
+    /// Every stored relation in order of creation, unlocked. While none changes, all sessions get
+    /// the same list.
+    pub async fn all_relations(&self, sight: Sight) -> Result<Arc<[Relation]>> {
+        let store = self.store();
+        let read = async || store.list(store::RELATION_PREFIX, sight).await.map(Arc::from);
+        if self.has_changes() {
+            return read().await;
+        }
+        // Without a snapshot, a commit may come during any of these reads, so the stamps are read twice.
+        let read_stamps = async || store.list::<u64>(store::STAMP_PREFIX, sight).await;
+        let stamps = read_stamps().await?;
+        let known = self.catalog.listed.read().clone().filter(|known| known.stamps == stamps);
+        if let Some(known) = known
+            && read_stamps().await? == stamps
+        {
+            return Ok(known.relations);
+        }
+        let relations = read().await?;
+        if read_stamps().await? == stamps {
+            *self.catalog.listed.write() = Some(Listed { stamps, relations: relations.clone() });
+        }
+        Ok(relations)
     }
 
     /// Fails with `42501` unless `role` has all of `wanted`. That is [`Access::role`], or the

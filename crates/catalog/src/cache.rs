@@ -19,8 +19,16 @@ const MAX_ENTRIES: usize = 100_000;
 
 pub struct Catalog {
     pub(crate) committed: RwLock<Definitions>,
+    /// Every relation as last read, with the stamps that stood then.
+    pub(crate) listed: RwLock<Option<Listed>>,
     virtual_tables: Vec<Arc<VirtualTable>>,
     generations: AtomicU64,
+}
+
+#[derive(Clone)]
+pub(crate) struct Listed {
+    pub stamps: Vec<u64>,
+    pub relations: Arc<[Relation]>,
 }
 
 #[derive(Default)]
@@ -41,8 +49,8 @@ impl Definitions {
 
 impl Catalog {
     pub fn new(virtual_tables: Vec<Arc<VirtualTable>>) -> Arc<Self> {
-        let (committed, generations) = Default::default();
-        Arc::new(Self { committed, virtual_tables, generations })
+        let (committed, listed, generations) = Default::default();
+        Arc::new(Self { committed, listed, virtual_tables, generations })
     }
 
     pub fn virtual_tables(&self) -> &[Arc<VirtualTable>] {

@@ -88,6 +88,7 @@ impl Access {
     pub async fn save(&self, relation: impl Into<Relation>) -> Result<()> {
         let relation = relation.into();
         let store = self.begin_change(relation.oid).await?;
+        store.stamp().await?;
         let key = store::relation_key(relation.oid);
         let old = store.get::<Relation>(&key).await?;
         let mut old_names = old.iter().flat_map(names).collect::<Vec<_>>();
@@ -113,6 +114,7 @@ impl Access {
     /// caller's business.
     pub async fn remove(&self, relation: &Relation) -> Result<()> {
         let store = self.begin_change(relation.oid).await?;
+        store.stamp().await?;
         for (schema, name) in names(relation) {
             store.delete(&store::name_key(schema, name)).await?;
         }

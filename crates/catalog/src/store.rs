@@ -2,6 +2,7 @@
 //!
 //! | Key | Value |
 //! | --- | --- |
+//! | `c`, transaction ID | that ID, as a *stamp*: see [`Store::stamp`] |
 //! | `d` | the [`Directory`] |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
@@ -14,7 +15,10 @@
 
 use std::ops::Bound;
 
-use baton_transactions::{Direction, Inserted, Sight, Statement, Transaction, Tree};
+use baton_transactions::{
+    Approach, Change, Current, Direction, Error, Inserted, RowLock, Sight, Statement, Transaction,
+    Tree, Wait,
+};
 use baton_values::{Oid, Result, sql_error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,6 +27,7 @@ use crate::{Directory, OrSqlError};
 
 const FORMAT: u8 = 2;
 
+pub(crate) const STAMP_PREFIX: u8 = b'c';
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
 pub(crate) const SETTINGS_KEY: &[u8] = b"s";
@@ -74,6 +79,29 @@ impl Store {
             records.push(decode(entry.value)?);
         }
         Ok(records)
+    }
+
+    /// Notes that this transaction changes some relation. It adds a stamp that no other has had,
+    /// and removes the earlier ones, so two states of the relations never have the same stamps.
+    /// One counter would do as well, but would make all DDL run in turn.
+    pub async fn stamp(&self) -> Result<()> {
+        let key = |id: u64| [&[STAMP_PREFIX], &id.to_be_bytes()[..]].concat();
+        let own = self.statement.transaction().xid().or_sql()?.0;
+        if !self.insert(&key(own), &own).await? {
+            return Ok(());
+        }
+        let unless_taken =
+            Approach { sight: Sight::Latest, lock: RowLock::Update, wait: Wait::SkipLocked };
+        for earlier in self.list::<u64>(STAMP_PREFIX, Sight::Latest).await? {
+            if earlier != own {
+                let delete = |_: Current<'_>| Ok::<_, Error>(Change::Delete);
+                self.statement
+                    .change(self.tree, &key(earlier), unless_taken, delete)
+                    .await
+                    .or_sql()?;
+            }
+        }
+        Ok(())
     }
 
     /// False if the key is taken. Waits for a rival that is taking it.

@@ -31,7 +31,12 @@ pub trait Environment: Context {
     ) -> LocalBoxFuture<'_, Result<i64>>;
 
     /// Every row of a virtual table, or the one row of a sequence.
-    fn rows<'a>(&'a self, relation: &'a Relation) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>>;
+    /// With a `key`, rows that don't have that value in one of the table's keys may be left out.
+    fn rows<'a>(
+        &'a self,
+        relation: &'a Relation,
+        key: Option<&'a Value>,
+    ) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>>;
 
     /// Lets the context read and spell `regclass` values for the rest of the statement.
     fn load_relation_names(&self) -> LocalBoxFuture<'_, Result<()>>;

@@ -18,7 +18,7 @@ pub async fn check_indexes(engine: &Arc<Engine>) -> Result<Vec<String>> {
     let relations = env.access.all_relations(Sight::Latest).await?;
     env.end();
     let mut problems = Vec::new();
-    for relation in relations {
+    for relation in relations.iter() {
         let mut attempts = 0;
         problems.extend(loop {
             env.begin();

@@ -65,6 +65,8 @@ pub struct View {
 pub struct VirtualTable {
     pub header: Header,
     pub columns: Vec<Column>,
+    /// The columns by which rows can be found without computing all of them.
+    pub keys: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,21 +1,28 @@
 //! Reads virtual tables, whose rows the session computes.
 //!
-//! They are computed once for a statement. Tools read the catalogs with correlated subqueries, so
-//! an equality with an outer column is served by a hash table that is made on first use.
+//! A statement's first few look-ups by a key compute only the rows of the relation that they name.
+//! Otherwise a table is computed once for a statement. Tools read the catalogs with joins and
+//! correlated subqueries, so an equality is then served by a hash table that is made on first use.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use baton_catalog::Relation;
 use baton_model::HashMap;
-use baton_values::{Comparison, Oid, Result, Value};
+use baton_values::{Oid, Result, Value};
 
 use super::memory::row_size;
 use super::{Cx, Reservation};
-use crate::plan::{Expr, Kind, Op, Slot};
+use crate::plan::{Expr, Lookup, Slot};
+
+/// A statement that looks up more than this probably goes through the whole catalog.
+const MAX_LOOKUPS: usize = 200;
 
 #[derive(Default)]
-pub(super) struct ComputedTables(RefCell<HashMap<Oid, Rc<Computed>>>);
+pub(super) struct ComputedTables {
+    whole: RefCell<HashMap<Oid, Rc<Computed>>>,
+    lookups: Cell<usize>,
+}
 
 /// The positions of the rows that have each value in one column.
 type Positions = HashMap<Value, Vec<usize>>;
@@ -40,18 +47,6 @@ impl Computed {
     }
 }
 
-/// A column among `slots`, and the slot of an enclosing query that it must equal.
-fn correlation(condition: &Expr, slots: &[Slot]) -> Option<(usize, Slot)> {
-    let Kind::Apply(Op::Compare(Comparison::Eq), sides) = &condition.kind else { return None };
-    let (left, right) = (sides[0].as_slot()?, sides[1].as_slot()?);
-    let column = |slot| slots.iter().position(|own| *own == slot);
-    match (column(left), column(right)) {
-        (Some(column), None) => Some((column, right)),
-        (None, Some(column)) => Some((column, left)),
-        _ => None,
-    }
-}
-
 impl<'a> Cx<'a> {
     /// Emits the rows for which the conditions hold.
     pub(super) async fn virtual_rows(
@@ -60,10 +55,14 @@ impl<'a> Cx<'a> {
         slots: &[Slot],
         conditions: &'a [Expr],
     ) -> Result<()> {
-        let table = self.compute(relation).await?;
-        let candidates = match conditions.iter().find_map(|condition| correlation(condition, slots))
-        {
-            Some((column, outer)) => table.rows_with(column, &self.get(outer)),
+        let mut sought = None;
+        if let Some(lookup) = Lookup::find(relation, slots, conditions) {
+            sought = Some((self.eval(&lookup.value).await?, lookup));
+        }
+        let key = sought.as_ref().filter(|(_, lookup)| lookup.is_key).map(|(value, _)| value);
+        let table = self.compute(relation, key).await?;
+        let candidates = match &sought {
+            Some((value, lookup)) => table.rows_with(lookup.column, value),
             None => (0..table.rows.len()).collect(),
         };
         for row in candidates.into_iter().map(|at| &table.rows[at]) {
@@ -74,15 +73,18 @@ impl<'a> Cx<'a> {
         Ok(())
     }
 
-    async fn compute(self, relation: &Relation) -> Result<Rc<Computed>> {
-        let tables = &self.run.computed.0;
-        if let Some(table) = tables.borrow().get(&relation.oid) {
+    async fn compute(self, relation: &Relation, key: Option<&Value>) -> Result<Rc<Computed>> {
+        let ComputedTables { whole, lookups } = &self.run.computed;
+        if let Some(table) = whole.borrow().get(&relation.oid) {
             return Ok(table.clone());
         }
-        let (rows, mut memory) = (self.run.env.rows(relation).await?, Reservation::default());
+        let key = key.filter(|_| lookups.replace(lookups.get() + 1) < MAX_LOOKUPS);
+        let (rows, mut memory) = (self.run.env.rows(relation, key).await?, Reservation::default());
         self.reserve(&mut memory, rows.iter().map(|row| row_size(row)).sum())?;
         let table = Rc::new(Computed { rows, by_column: RefCell::default(), _memory: memory });
-        tables.borrow_mut().insert(relation.oid, table.clone());
+        if key.is_none() {
+            whole.borrow_mut().insert(relation.oid, table.clone());
+        }
         Ok(table)
     }
 }

@@ -5,11 +5,13 @@
 //! condition can move anywhere without being renumbered, and a correlated subquery or the inner
 //! side of a nested loop just reads the slots of the row around it.
 
+mod catalog;
 mod expr;
 mod node;
 mod read;
 mod write;
 
+pub use catalog::Lookup;
 pub use expr::*;
 pub use node::*;
 pub use read::*;

@@ -7,7 +7,9 @@ use crate::plan::*;
 /// Filters a planned node, by conditions that all depend on it or are volatile.
 pub(super) fn filter(mut node: Node, mut conditions: Vec<Expr>) -> Node {
     let has_key = conditions.iter().any(|condition| own_side(condition, &node).is_some());
-    if !has_key || node.as_lookup().is_some() || !is_constant(&mut node) {
+    let has_own_index = matches!(&node.operator, Operator::Virtual { relation, slots }
+        if Lookup::find(relation, slots, &conditions).is_some_and(|lookup| lookup.is_key));
+    if !has_key || has_own_index || node.as_lookup().is_some() || !is_constant(&mut node) {
         return node.filter(conditions);
     }
     let mut keys = Vec::new();

@@ -8,6 +8,8 @@ pub(super) const TABLE_ROWS: f64 = 100_000.0;
 pub(super) const OPEN_RANGE_SHARE: f64 = 0.1;
 /// A catalog table, a function's rows or a CTE's.
 const OTHER_ROWS: f64 = 100.0;
+/// Those that a catalog table has for one relation.
+const CATALOG_KEY_ROWS: f64 = 2.0;
 /// What sorting costs for each row.
 const SORT_COST: f64 = 3.0;
 /// The share of its rows that a query with a LIMIT is taken to read.
@@ -50,6 +52,11 @@ pub(super) fn estimate(node: &Node, conditions: Vec<Expr>, goal: &Goal) -> Estim
     crate::with_stack(|| match &node.operator {
         Operator::Current(_) => fixed(1.0),
         Operator::Values { rows, .. } => fixed(rows.len() as f64),
+        Operator::Virtual { relation, slots }
+            if Lookup::find(relation, slots, &conditions).is_some_and(|lookup| lookup.is_key) =>
+        {
+            fixed(CATALOG_KEY_ROWS)
+        }
         Operator::Virtual { .. } | Operator::CteScan(_) => fixed(OTHER_ROWS),
         Operator::Scan(scan) => {
             let one = path::choose(scan, &conditions, goal).estimate;

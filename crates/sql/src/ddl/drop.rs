@@ -1,6 +1,7 @@
 //! `DROP`, and what depends on what.
 
 use std::cell::OnceCell;
+use std::sync::Arc;
 
 use baton_catalog::{
     Column, ColumnDefault, DefaultPrivileges, Index, Named, Relation, Schema, StoredSql, Table,
@@ -101,7 +102,7 @@ pub(super) struct Dropping {
     listed: Vec<Oid>,
     /// Relations that are locked, so that they get no new dependents, and all the relations that
     /// there were then. It spares reading the list again for each relation of a schema.
-    survey: OnceCell<(HashSet<Oid>, Vec<Relation>)>,
+    survey: OnceCell<(HashSet<Oid>, Arc<[Relation]>)>,
 }
 
 impl Dropping {

@@ -22,7 +22,7 @@ pub(crate) async fn run(env: &Env) -> Result<()> {
         return Ok(());
     }
     let mut views = Vec::new();
-    for relation in env.access.all_relations(Sight::Latest).await? {
+    for relation in env.access.all_relations(Sight::Latest).await?.iter() {
         match env.access.by_oid(relation.oid, TableLock::AccessExclusive, Wait::Block).await? {
             Some(Relation::Table(table)) => Draft::of(env, &table).upgrade(&table).await?,
             Some(Relation::View(view)) => views.push(view),

@@ -75,6 +75,8 @@ pub(crate) struct Service {
     pub cache: Cache,
     pub database: Database,
     pub catalog: Arc<Catalog>,
+    /// The last one that a session made of committed definitions.
+    pub listing: Mutex<Option<Arc<system::Listing>>>,
     pub peers: Arc<Peers>,
 }
 
@@ -110,6 +112,7 @@ impl Engine {
             cache: cache.clone(),
             database: database.clone(),
             catalog: Catalog::new(system::definitions()),
+            listing: Mutex::default(),
             peers: Peers::start(life, cache, database, &self.sessions, &self.waits),
         };
         Attached { engine: self.clone(), service: Arc::new(service) }

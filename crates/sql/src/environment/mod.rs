@@ -73,7 +73,7 @@ pub(crate) struct Environment {
     /// The enum and the position of each label that the transaction has added.
     pub new_labels: RefCell<Vec<(Oid, i64)>>,
     applied: RefCell<Option<Rc<Values>>>,
-    listing: RefCell<Option<Rc<Listing>>>,
+    listing: RefCell<Option<Arc<Listing>>>,
     /// It was read at the transaction's one snapshot. `pg_dump` sends thousands of queries so.
     listing_lasts: Cell<bool>,
 }
@@ -238,13 +238,18 @@ impl Environment {
 
     /// Every relation, read once for the statement. `regclass` values can be read and spelled
     /// only after this.
-    pub async fn listing(&self) -> Result<Rc<Listing>> {
+    pub async fn listing(&self) -> Result<Arc<Listing>> {
         if let Some(listing) = self.listing.borrow().clone() {
             return Ok(listing);
         }
         // Reading a snapshot would fix the isolation level, which planning must not do.
         let sight = if self.queried.get() { Sight::Snapshot } else { Sight::Latest };
-        let listing = Rc::new(Listing::new(&self.access, self.access.all_relations(sight).await?));
+        let relations = self.access.all_relations(sight).await?;
+        let known = self.service.listing.lock().clone().filter(|known| known.is_of(&relations));
+        let listing = known.unwrap_or_else(|| Arc::new(Listing::new(&self.access, relations)));
+        if !self.access.has_changes() {
+            *self.service.listing.lock() = Some(listing.clone());
+        }
         self.listing.replace(Some(listing.clone()));
         let one_snapshot = self.session.modes().isolation != Isolation::ReadCommitted;
         self.listing_lasts.set(one_snapshot && sight == Sight::Snapshot);
@@ -352,13 +357,17 @@ impl baton_query::Environment for Environment {
         self.draw_default(sequence, identity).boxed_local()
     }
 
-    fn rows<'a>(&'a self, relation: &'a Relation) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>> {
+    fn rows<'a>(
+        &'a self,
+        relation: &'a Relation,
+        key: Option<&'a Value>,
+    ) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>> {
         match relation {
             Relation::Sequence(sequence) => self.sequence_rows(sequence).boxed_local(),
             _ if !self.session.handle.is_listed() => {
                 ready(Err(SqlError::unsupported("a system table in an errand"))).boxed_local()
             }
-            _ => system::rows(self, relation.oid).boxed_local(),
+            _ => system::rows(self, relation.oid, key).boxed_local(),
         }
     }
 

@@ -84,8 +84,7 @@ impl Source<'_> {
     /// `pg_dump` dumps the privileges of system objects unless it finds them here.
     pub(super) fn initial_privileges(&self, out: &mut Output) {
         let schemas = self.names.directory.schemas.iter().filter(|it| Schema::is_system(it.oid));
-        let tables =
-            self.listing.relations().iter().filter(|it| matches!(it, Relation::Virtual(_)));
+        let tables = self.scope.iter().filter(|it| matches!(it, Relation::Virtual(_)));
         let schemas = schemas.map(|schema| ("pg_namespace", schema.oid, self.schema_acl(schema)));
         let tables = tables.map(|table| ("pg_class", table.oid, self.relation_acl(table)));
         for (catalog, oid, acl) in schemas.chain(tables).filter(|(_, _, acl)| acl.is_some()) {
@@ -115,7 +114,7 @@ impl Source<'_> {
     }
 
     pub(super) fn descriptions(&self, out: &mut Output) {
-        for comment in self.comments(self.listing.relations()) {
+        for comment in self.comments(self.scope) {
             row!(out, objoid = comment.object, classoid = class(comment.class));
             set!(out, objsubid = comment.column, description = comment.text);
         }

@@ -203,7 +203,7 @@ impl Source<'_> {
                     return Ok(Value::Null);
                 };
                 let column = column_given(table, &args[1])?.map(|at| (table.oid, at));
-                let owned = listing.sequences().find(|sequence| sequence.owned_by == column);
+                let owned = self.each_sequence().find(|sequence| sequence.owned_by == column);
                 owned.map(|sequence| names.qualify(sequence.schema, &sequence.name)).into()
             }
             "obj_description" | "col_description" => {

@@ -8,17 +8,21 @@ use baton_catalog::{
 };
 use baton_model::HashMap;
 use baton_syntax::{Name, read_name};
-use baton_values::{Oid, Result, SqlError, Type, quote_ident, sql_error};
+use baton_values::{Oid, Result, SqlError, Type, Value, quote_ident, sql_error};
 
-use super::types;
+use super::{Source, types};
 
 /// Every relation, the system tables included.
 pub(crate) struct Listing {
+    /// The catalog's own list, by which a later statement can tell that nothing has changed.
+    stored: Arc<[Relation]>,
     relations: Vec<Relation>,
     /// For each relation, index and constraint, where its relation is in `relations`.
     places: HashMap<Oid, usize>,
     /// Each relation and index, by schema and name.
     by_name: HashMap<Oid, HashMap<String, Oid>>,
+    /// For each of `relations`, how many columns those before it have.
+    columns_before: Vec<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -71,9 +75,9 @@ pub(super) fn columns_of(relation: &Relation) -> Cow<'_, [Column]> {
 }
 
 impl Listing {
-    pub fn new(access: &Access, stored: Vec<Relation>) -> Self {
+    pub fn new(access: &Access, stored: Arc<[Relation]>) -> Self {
         let system = access.catalog().virtual_tables().iter().cloned().map(Relation::Virtual);
-        let relations: Vec<_> = system.chain(stored).collect();
+        let relations: Vec<_> = system.chain(stored.iter().cloned()).collect();
         let (mut places, mut by_name) =
             (HashMap::default(), HashMap::<_, HashMap<_, _>>::default());
         for (place, relation) in relations.iter().enumerate() {
@@ -87,7 +91,34 @@ impl Listing {
                     .extend(Constraint::all_of(table).map(|constraint| (constraint.oid(), place)));
             }
         }
-        Self { relations, places, by_name }
+        let widths = relations.iter().map(|relation| columns_of(relation).len());
+        let before = widths.scan(0, |sum, width| Some(std::mem::replace(sum, *sum + width)));
+        Self { stored, columns_before: before.collect(), relations, places, by_name }
+    }
+
+    pub fn is_of(&self, stored: &Arc<[Relation]>) -> bool {
+        Arc::ptr_eq(&self.stored, stored)
+    }
+
+    /// The relations that are or have an object with this OID or this name.
+    pub(super) fn with_key(&self, key: &Value) -> Vec<Relation> {
+        let oids = match key {
+            Value::Int(oid) => vec![*oid as Oid],
+            Value::Text(name) => self
+                .by_name
+                .values()
+                .filter_map(|names| names.get(name.as_str()).copied())
+                .collect(),
+            _ => Vec::new(),
+        };
+        let mut found: Vec<_> = oids.iter().filter_map(|oid| self.owner(*oid).cloned()).collect();
+        found.sort_by_key(|relation| relation.oid);
+        found
+    }
+
+    /// A number for a column that no other in the listing has.
+    pub(super) fn column_number(&self, relation: Oid, position: usize) -> usize {
+        self.columns_before[self.places[&relation]] + position
     }
 
     pub(super) fn relations(&self) -> &[Relation] {
@@ -96,25 +127,6 @@ impl Listing {
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.relations.iter().filter_map(as_table)
-    }
-
-    pub(super) fn views(&self) -> impl Iterator<Item = &View> {
-        self.relations.iter().filter_map(|relation| match relation {
-            Relation::View(view) => Some(&**view),
-            _ => None,
-        })
-    }
-
-    pub(super) fn sequences(&self) -> impl Iterator<Item = &Sequence> {
-        self.relations.iter().filter_map(as_sequence)
-    }
-
-    pub(super) fn indexes(&self) -> impl Iterator<Item = (&Table, &Index)> {
-        self.tables().flat_map(|table| table.indexes.iter().map(|index| (&**table, index)))
-    }
-
-    pub(super) fn constraints(&self) -> impl Iterator<Item = (&Table, Constraint<'_>)> {
-        self.tables().flat_map(|table| Constraint::all_of(table).map(|found| (&**table, found)))
     }
 
     /// The relation that is or has this object.
@@ -183,6 +195,33 @@ impl Listing {
 
     pub(super) fn look_up(&self, access: &Access, name: &Name) -> Result<Option<Oid>> {
         Ok(self.find(&access.schemas_for(name.qualifier())?, &name.name))
+    }
+}
+
+/// What a system table lists: the parts of the relations that are in scope.
+impl Source<'_> {
+    pub(super) fn each_table(&self) -> impl Iterator<Item = &Table> {
+        self.scope.iter().filter_map(as_table).map(|table| &**table)
+    }
+
+    pub(super) fn each_view(&self) -> impl Iterator<Item = &View> {
+        self.scope.iter().filter_map(|relation| match relation {
+            Relation::View(view) => Some(&**view),
+            _ => None,
+        })
+    }
+
+    pub(super) fn each_sequence(&self) -> impl Iterator<Item = &Sequence> {
+        self.scope.iter().filter_map(as_sequence)
+    }
+
+    pub(super) fn each_index(&self) -> impl Iterator<Item = (&Table, &Index)> {
+        self.each_table().flat_map(|table| table.indexes.iter().map(move |index| (table, index)))
+    }
+
+    pub(super) fn each_constraint(&self) -> impl Iterator<Item = (&Table, Constraint<'_>)> {
+        self.each_table()
+            .flat_map(|table| Constraint::all_of(table).map(move |found| (table, found)))
     }
 }
 

@@ -17,6 +17,7 @@ mod table;
 mod types;
 mod views;
 
+use baton_catalog::Relation;
 use baton_values::{Oid, Result, Value};
 pub(crate) use functions::{FUNCTIONS, call};
 pub(crate) use listing::{Listing, Names};
@@ -30,16 +31,22 @@ use table::Output;
 struct Source<'a> {
     env: &'a Environment,
     listing: &'a Listing,
+    /// The relations whose rows are wanted.
+    scope: &'a [Relation],
     names: Names,
 }
 
 impl<'a> Source<'a> {
     fn new(env: &'a Environment, listing: &'a Listing) -> Self {
-        Self { env, listing, names: Names::new(&env.access) }
+        Self { env, listing, scope: listing.relations(), names: Names::new(&env.access) }
     }
 }
 
-pub(crate) async fn rows(env: &Environment, table: Oid) -> Result<Vec<Vec<Value>>> {
+pub(crate) async fn rows(
+    env: &Environment,
+    table: Oid,
+    key: Option<&Value>,
+) -> Result<Vec<Vec<Value>>> {
     let mut output = Output::new(table);
     let out = &mut output;
     // These need no catalog, so they still answer while its blocks are being recovered.
@@ -49,7 +56,12 @@ pub(crate) async fn rows(env: &Environment, table: Oid) -> Result<Vec<Vec<Value>
         "baton_recoveries" => cluster::recoveries(env, out).await?,
         "pg_stat_activity" => cluster::activity(env, out).await?,
         "pg_settings" => cluster::settings(env, out)?,
-        _ => catalog_rows(&Source::new(env, &*env.listing().await?), out).await?,
+        _ => {
+            let listing = env.listing().await?;
+            let narrowed = key.map(|key| listing.with_key(key));
+            let scope = narrowed.as_deref().unwrap_or(listing.relations());
+            catalog_rows(&Source { scope, ..Source::new(env, &listing) }, out).await?
+        }
     }
     Ok(output.rows)
 }

@@ -24,7 +24,7 @@ pub async fn hot_rows(engine: &Arc<Engine>) -> Result<Vec<HotRow>> {
     let env = Session::observer(engine).await?;
     env.begin();
     env.start_statement().await?;
-    let found = rows(&env, view.expect("it is declared").oid).await;
+    let found = rows(&env, view.expect("it is declared").oid, None).await;
     env.end();
     let text = |value: &Value| match value {
         Value::Text(text) => Some(text.to_string()),

@@ -52,7 +52,7 @@ pub(super) fn has_row_type(relation: &Relation) -> bool {
 
 impl Source<'_> {
     pub(super) fn classes(&self, out: &mut Output) {
-        for relation in self.listing.relations() {
+        for relation in self.scope {
             let Header { oid, schema, name, owner, .. } = &**relation;
             row!(out, oid = *oid, relname = name, relnamespace = *schema, relowner = *owner);
             set!(out, relnatts = columns_of(relation).len(), relacl = self.relation_acl(relation));
@@ -83,10 +83,10 @@ impl Source<'_> {
     }
 
     pub(super) fn attributes(&self, out: &mut Output) {
-        for relation in self.listing.relations() {
+        for relation in self.scope {
             self.attributes_of(relation.oid, &columns_of(relation), out);
         }
-        for (table, index) in self.listing.indexes() {
+        for (table, index) in self.each_index() {
             self.attributes_of(index.oid, &index_columns(table, index), out);
         }
     }
@@ -124,10 +124,13 @@ impl Source<'_> {
 
     /// Each default with its OID, table and column number.
     fn numbered_defaults(&self) -> impl Iterator<Item = (Oid, (&Table, usize, &ColumnDefault))> {
-        (FIRST_DEFAULT..).zip(self.listing.tables().flat_map(|table| {
+        self.each_table().flat_map(move |table| {
             let columns = table.live_columns().filter(|(_, column)| column.identity().is_none());
-            columns.filter_map(|(at, column)| Some((&**table, at + 1, column.default.as_ref()?)))
-        }))
+            columns.filter_map(move |(at, column)| {
+                let oid = FIRST_DEFAULT + self.listing.column_number(table.oid, at) as Oid;
+                Some((oid, (table, at + 1, column.default.as_ref()?)))
+            })
+        })
     }
 
     pub(super) fn defaults(&self, out: &mut Output) {
@@ -143,7 +146,7 @@ impl Source<'_> {
     }
 
     pub(super) fn indexes(&self, out: &mut Output) {
-        for (table, index) in self.listing.indexes() {
+        for (table, index) in self.each_index() {
             let (parts, columns) = (&index.parts, index_columns(table, index));
             let keys = parts.iter().map(|part| part.column().map_or(0, |at| at + 1));
             let option = |order: baton_values::SortOrder| {
@@ -176,7 +179,7 @@ impl Source<'_> {
     }
 
     pub(super) fn constraints(&self, out: &mut Output) {
-        for (table, constraint) in self.listing.constraints() {
+        for (table, constraint) in self.each_constraint() {
             row!(out, oid = constraint.oid(), conname = constraint.name(), conrelid = table.oid);
             set!(out, connamespace = table.schema, conkey = numbers(&constraint.columns()));
             set!(
@@ -219,7 +222,7 @@ impl Source<'_> {
     }
 
     pub(super) fn sequences(&self, out: &mut Output) {
-        for sequence in self.listing.sequences() {
+        for sequence in self.each_sequence() {
             let Sequence { ty, start, increment, min, max, cycle, cache, .. } = *sequence;
             row!(out, seqrelid = sequence.oid, seqtypid = ty.oid(), seqstart = start);
             set!(out, seqincrement = increment, seqmin = min, seqmax = max, seqcycle = cycle);
@@ -229,7 +232,7 @@ impl Source<'_> {
 
     /// A view's rule has the OID after the view's.
     pub(super) fn rules(&self, out: &mut Output) {
-        for view in self.listing.views() {
+        for view in self.each_view() {
             row!(out, oid = view.oid + 1, ev_class = view.oid, ev_action = &view.query.text);
         }
     }
@@ -258,9 +261,7 @@ impl Source<'_> {
             let object = |oid| if is_enum(oid) { ("pg_type", oid, 0) } else { whole(oid) };
             sql.objects().into_iter().map(object).collect::<Vec<_>>()
         };
-        for relation in
-            self.listing.relations().iter().filter(|it| !matches!(it, Relation::Virtual(_)))
-        {
+        for relation in self.scope.iter().filter(|it| !matches!(it, Relation::Virtual(_))) {
             depends(whole(relation.oid), ("pg_namespace", relation.schema, 0), "n");
             for (number, column) in (1..).zip(columns_of(relation).iter()) {
                 if !column.dropped
@@ -278,7 +279,7 @@ impl Source<'_> {
             depends(("pg_type", found.oid, 0), ("pg_namespace", found.schema, 0), "n");
             depends(("pg_type", found.oid + 1, 0), ("pg_type", found.oid, 0), "i");
         }
-        for sequence in self.listing.sequences() {
+        for sequence in self.each_sequence() {
             if let Some((table, at)) = sequence.owned_by {
                 let kind = if self.is_identity(sequence) { "i" } else { "a" };
                 depends(whole(sequence.oid), ("pg_class", table, at + 1), kind);
@@ -294,7 +295,7 @@ impl Source<'_> {
                 depends(("pg_attrdef", oid, 0), whole(*sequence), "n");
             }
         }
-        for (table, index) in self.listing.indexes() {
+        for (table, index) in self.each_index() {
             if index.is_constraint() {
                 depends(whole(index.oid), ("pg_constraint", index.oid + 1, 0), "i");
                 continue;
@@ -303,7 +304,7 @@ impl Source<'_> {
                 depends(whole(index.oid), ("pg_class", table.oid, at + 1), "a");
             }
         }
-        for (table, constraint) in self.listing.constraints() {
+        for (table, constraint) in self.each_constraint() {
             let object = ("pg_constraint", constraint.oid(), 0);
             for at in constraint.columns() {
                 depends(object, ("pg_class", table.oid, at + 1), "a");
@@ -318,7 +319,7 @@ impl Source<'_> {
                 }
             }
         }
-        for view in self.listing.views() {
+        for view in self.each_view() {
             let rule = ("pg_rewrite", view.oid + 1, 0);
             depends(rule, whole(view.oid), "i");
             objects(&view.query).into_iter().for_each(|used| depends(rule, used, "n"));
@@ -336,7 +337,7 @@ impl Source<'_> {
     }
 
     pub(super) fn table_summaries(&self, out: &mut Output) {
-        for relation in self.listing.relations() {
+        for relation in self.scope {
             let has_triggers = match relation {
                 Relation::Table(table) => has_foreign_keys(table),
                 Relation::Virtual(_) => false,
@@ -349,21 +350,21 @@ impl Source<'_> {
     }
 
     pub(super) fn view_summaries(&self, out: &mut Output) {
-        for view in self.listing.views() {
+        for view in self.each_view() {
             row!(out, schemaname = self.names.schema(view.schema), viewname = &view.name);
             set!(out, viewowner = self.names.role(view.owner), definition = self.view_text(view));
         }
     }
 
     pub(super) fn index_summaries(&self, out: &mut Output) {
-        for (table, index) in self.listing.indexes() {
+        for (table, index) in self.each_index() {
             row!(out, schemaname = self.names.schema(table.schema), tablename = &table.name);
             set!(out, indexname = &index.name, indexdef = self.index_text(table, index, false));
         }
     }
 
     pub(super) async fn sequence_summaries(&self, out: &mut Output) -> Result<()> {
-        for sequence in self.listing.sequences() {
+        for sequence in self.each_sequence() {
             let Sequence { ty, start, increment, min, max, cycle, cache, .. } = *sequence;
             row!(
                 out,

@@ -24,15 +24,12 @@ fn modifiers(spelled: &str) -> impl Iterator<Item = i32> {
 
 impl Source<'_> {
     fn visible_tables(&self) -> impl Iterator<Item = &Relation> {
-        let tables =
-            self.listing.relations().iter().filter(|it| !matches!(it, Relation::Sequence(_)));
+        let tables = self.scope.iter().filter(|it| !matches!(it, Relation::Sequence(_)));
         tables.filter(|table| self.may_any(Privileges::ALL_ON_TABLE, table))
     }
 
     fn visible_constraints(&self) -> impl Iterator<Item = (&Table, Constraint<'_>)> {
-        self.listing
-            .constraints()
-            .filter(|(table, _)| self.may_any(Privileges::ALL_ON_TABLE, table))
+        self.each_constraint().filter(|(table, _)| self.may_any(Privileges::ALL_ON_TABLE, table))
     }
 
     fn start_table_row(&self, table: &Header, out: &mut Output) {
@@ -64,8 +61,7 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_views(&self, out: &mut Output) {
-        for view in self.listing.views().filter(|view| self.may_any(Privileges::ALL_ON_TABLE, view))
-        {
+        for view in self.each_view().filter(|view| self.may_any(Privileges::ALL_ON_TABLE, view)) {
             let is_own = self.names.directory.acts_as(self.env.access.role(), view.owner);
             self.start_table_row(view, out);
             set!(out, view_definition = is_own.then(|| self.view_text(view)));
@@ -159,7 +155,7 @@ impl Source<'_> {
     pub(super) fn standard_sequences(&self, out: &mut Output) {
         let is_shown =
             |it: &&Sequence| self.may_any(Privileges::ALL_ON_SEQUENCE, it) && !self.is_identity(it);
-        for sequence in self.listing.sequences().filter(is_shown) {
+        for sequence in self.each_sequence().filter(is_shown) {
             let Sequence { ty, start, increment, min, max, cycle, .. } = *sequence;
             row!(
                 out,

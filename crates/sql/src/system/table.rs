@@ -33,8 +33,10 @@ fn declare(paragraph: &str) -> Declared {
     let schema = if *schema == "pg_catalog" { PG_CATALOG } else { INFORMATION_SCHEMA };
     let mut header = Header::new(oid.parse().expect("an OID"), schema, name, SUPERUSER);
     header.acl.grant(PUBLIC_ROLE, Privileges::SELECT);
-    let (columns, blank_row) = columns.iter().map(|word| declare_column(word)).unzip();
-    Declared { table: Arc::new(VirtualTable { header, columns }), blank_row }
+    let keys = (0..columns.len()).filter(|at| columns[*at].starts_with('*')).collect();
+    let (columns, blank_row) =
+        columns.iter().map(|word| declare_column(word.trim_start_matches('*'))).unzip();
+    Declared { table: Arc::new(VirtualTable { header, columns, keys }), blank_row }
 }
 
 fn declare_column(word: &str) -> (Column, Value) {

@@ -140,7 +140,7 @@ impl Source<'_> {
                 );
             }
         }
-        for relation in self.listing.relations().iter().filter(|it| has_row_type(it)) {
+        for relation in self.scope.iter().filter(|it| has_row_type(it)) {
             row!(out, oid = relation.oid, typname = &relation.name, typnamespace = relation.schema);
             set!(out, typowner = relation.owner, typrelid = relation.oid, typlen = -1);
             set!(out, typtype = "c", typcategory = "C", typalign = "d", typstorage = "x");

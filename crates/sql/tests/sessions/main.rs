@@ -1,6 +1,7 @@
 //! Sessions on a simulated cluster, driven through the interface that the protocol uses.
 
 mod across_nodes;
+mod catalogs;
 mod concurrent_ddl;
 mod copy;
 mod defaults;

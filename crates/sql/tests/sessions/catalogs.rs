@@ -1,0 +1,68 @@
+//! The system tables, which are looked up by key in a list that a node keeps between statements.
+
+use crate::across_nodes::with_two;
+use crate::harness::*;
+
+const SCHEMA: &str = "CREATE TYPE mood AS ENUM ('calm'); CREATE SCHEMA other; \
+    CREATE TABLE t (id serial PRIMARY KEY, m mood DEFAULT 'calm' CHECK (m = 'calm')); \
+    CREATE TABLE other.t (id int DEFAULT 1 REFERENCES t); CREATE INDEX by_id ON other.t (id); \
+    CREATE VIEW v AS TABLE t; COMMENT ON INDEX other.by_id IS 'i'; COMMENT ON TYPE mood IS 'm'; \
+    COMMENT ON COLUMN t.m IS 'c'";
+
+/// Each table with each of its key columns.
+fn keys() -> Vec<(String, &'static str)> {
+    let paragraphs = include_str!("../../src/system/tables.txt").split("\n\n");
+    let mut keys = Vec::new();
+    for paragraph in paragraphs.filter(|paragraph| !paragraph.starts_with('#')) {
+        let words: Vec<_> = paragraph.split_whitespace().collect();
+        let columns = words.iter().filter_map(|word| word.strip_prefix('*')?.split(':').next());
+        keys.extend(columns.map(|column| (words[..2].join("."), column)));
+    }
+    keys
+}
+
+#[test]
+fn a_look_up_by_key_finds_what_a_scan_does() {
+    with_session(async |session| {
+        session.run(SCHEMA).await;
+        assert!(keys().len() > 20);
+        for (table, key) in keys() {
+            let all = format!("SELECT DISTINCT {key} FROM {table}");
+            let mut values = session.exchange([query(&all)]).await;
+            values.retain(|line| !line.starts_with('<') && !line.starts_with("SELECT "));
+            assert!(!values.is_empty(), "{table} is empty");
+            for value in values {
+                let scan = format!("SELECT * FROM {table} WHERE {key}::text || '' = '{value}'");
+                let look_up = format!("SELECT * FROM {table} WHERE {key} = '{value}'");
+                assert_eq!(session.ask(&look_up).await, session.ask(&scan).await, "{look_up}");
+            }
+        }
+        let as_psql = "SELECT count(*) FROM pg_class WHERE relname ~ ";
+        assert_eq!(session.ask(&format!("{as_psql}'^(t)$'")).await, "2, SELECT 1");
+        assert_eq!(session.ask(&format!("{as_psql}'^(t|v)$'")).await, "3, SELECT 1");
+    });
+}
+
+#[test]
+fn the_list_follows_commits_in_any_order_and_keeps_to_a_snapshot() {
+    with_two(1, async |nodes, a, b| {
+        let names = "SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_tables \
+            WHERE schemaname = 'public'";
+        let (mut reader, mut old) = (nodes[2].connect().await, nodes[2].connect().await);
+        a.run("CREATE TABLE x ()").await;
+        old.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+        a.run("BEGIN; CREATE TABLE first ()").await;
+        b.run("BEGIN; SAVEPOINT s; CREATE TABLE undone (); ROLLBACK TO s; CREATE TABLE second ()")
+            .await;
+        assert_eq!(a.ask(names).await, "first x, SELECT 1");
+        assert_eq!(nodes[0].connect().await.ask(names).await, "x, SELECT 1");
+        assert_eq!(reader.ask(names).await, "x, SELECT 1");
+        b.run("COMMIT").await;
+        assert_eq!(reader.ask(names).await, "second x, SELECT 1");
+        a.run("COMMIT").await;
+        assert_eq!(reader.ask(names).await, "first second x, SELECT 1");
+        assert_eq!(old.ask(names).await, "x, SELECT 1");
+        a.run("DROP TABLE x").await;
+        assert_eq!(reader.ask(names).await, "first second, SELECT 1");
+    });
+}
