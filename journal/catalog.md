@@ -28,7 +28,13 @@ Nothing points back from an object to its dependents. A first draft kept such a 
 `CREATE VIEW` change its tables, and so invalidate their plans. `DROP` now reads the list of all relations under its
 exclusive lock instead. That is linear in the size of the schema, and only DDL pays.
 
-It first went quadratic in two places. With 1,500 tables, each with a serial, an index and a foreign key, on a busy machine:
+A node keeps that list until the relations change. To tell without reading it, each transaction that changes one adds a stamp
+under its own ID and removes the earlier stamps that nobody else has locked. One version number would have made all DDL run in turn,
+and asking other nodes to forget would have made DDL wait for them. With 10,000 tables, on a busy machine, psql's `\d` of one table took
+913 ms when each of its queries read the list and computed whole system tables. It takes 107 ms, connecting included, with the kept list and
+look-ups by key, which is no more than with 1,000 tables.
+
+DDL and dumps first went quadratic in two places. With 1,500 tables, each with a serial, an index and a foreign key, on a busy machine:
 
 | | At first | Now | Change |
 | --- | --- | --- | --- |
