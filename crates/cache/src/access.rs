@@ -8,7 +8,7 @@ use baton_locks::{Bucket, Copy, Miss, Mode, Ticket, Want};
 use baton_model::waits::Cause;
 use baton_model::{BlockId, Evicted};
 
-use crate::{Block, BlockMut, Cache, CacheError};
+use crate::{Block, BlockMut, Cache, CacheError, Writer};
 
 /// Another thread's pin ends sooner than a sleeping task can be woken, so try again this often.
 const SPINS: usize = 12;
@@ -61,8 +61,8 @@ impl Cache {
             self.refuse_on_full_disk()?;
             self.durable(lsn).await?;
         }
-        if self.is_log_too_long(false) {
-            Box::pin(self.wait_for_checkpoint(false)).await?;
+        if self.must_wait(Writer::Started) {
+            Box::pin(self.wait_for_checkpoint(Writer::Started)).await?;
         }
         let copy = self.get(id, Want::Write, room).await?;
         Ok(BlockMut::new(self, copy.expect("a writer waits until it has the block")))
@@ -201,10 +201,6 @@ impl Cache {
             })
         })
         .await
-    }
-
-    pub(crate) fn refuse_on_full_disk(&self) -> Result<(), CacheError> {
-        if self.0.life.storage().is_disk_full() { Err(CacheError::DiskFull) } else { Ok(()) }
     }
 }
 

@@ -24,6 +24,8 @@ const LONGEST_DEARTH: usize = 20;
 /// The least time for one lap of the hand, while there is room below the ceiling.
 const SLOW_LAP: Duration = Duration::from_millis(500);
 const BUCKETS_PER_TURN: usize = 16;
+/// A full disk may leave every frame dirty. So that reads go on, they may then take this many more.
+const OVERDRAFT: usize = 256;
 
 pub(crate) struct Occupancy {
     capacity: usize,
@@ -62,7 +64,9 @@ impl Occupancy {
     fn crowds(&self, limit: usize) -> bool {
         let (frames, doomed) = (self.frames(), self.doomed.load(SeqCst));
         let staying = frames.saturating_sub(doomed);
-        staying > limit - limit / 8 || frames >= limit && doomed <= limit / 3
+        staying > limit - limit / 8
+            || frames >= limit && doomed <= limit / 3
+            || frames >= self.ceiling + OVERDRAFT / 2
     }
 
     async fn until_it_crowds(&self, limit: usize) {
@@ -90,9 +94,18 @@ impl Cache {
             if self.0.life.is_ended() {
                 return Err(Evicted.into());
             }
+            if self.0.life.storage().is_disk_full()
+                && occupancy.frames() < occupancy.ceiling + OVERDRAFT
+            {
+                rare!("a full disk overdraws the cache");
+                occupancy.room.notify_one();
+                break;
+            }
             if occupancy.is_full() {
                 rare!("a user waits for room in the cache");
-                if baton_host::timeout(Duration::from_millis(500), room).await.is_err() {
+                if baton_host::timeout(Duration::from_millis(500), room).await.is_err()
+                    && occupancy.frames() >= occupancy.ceiling + OVERDRAFT
+                {
                     self.refuse_on_full_disk()?;
                 }
             }

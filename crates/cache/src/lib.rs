@@ -29,6 +29,7 @@ use baton_model::{BLOCK_HEADER, Damage, Evicted, LifeId, Lsn, View};
 pub use block::{Block, BlockMut, Linger};
 use buckets::Buckets;
 use checkpoint::LogStart;
+pub use checkpoint::Writer;
 use eviction::Occupancy;
 pub use heat::Heat;
 use recovery::Recovery;

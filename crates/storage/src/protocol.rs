@@ -27,6 +27,8 @@ pub const MAX_APPEND: usize = 16 << 20;
 pub const MAX_TICKS: u32 = 1 << 20;
 /// The most blocks that one request may write or fetch.
 pub const MAX_WRITE: usize = 64;
+/// The most blocks that one request may reserve room for.
+pub const MAX_RESERVED: u64 = 1 << 16;
 /// The most blocks whose versions one request may ask for.
 pub const MAX_VERSIONS: usize = 1024;
 /// The longest range of a log that one request may read.
@@ -168,6 +170,11 @@ pub enum Request {
     ReadLog(LifeId, Range<Lsn>),
     ReadBlock(BlockId),
     WriteBlocks(Vec<Page>, Frontier),
+    /// Makes sure of room for these blocks. An urgent request may have some of the ballast.
+    Reserve {
+        blocks: Range<BlockId>,
+        is_urgent: bool,
+    },
     StoredVersions(Vec<BlockId>),
 
     Contacts,

@@ -20,7 +20,10 @@ pub fn secret() -> Secret {
 
 /// Starts a storage server in this process, and returns its address.
 pub async fn storage(dir: &Path, listen: &str, block_size: usize) -> String {
-    let config = ServerConfig::tiny(dir, listen, secret(), block_size);
+    serve(ServerConfig::tiny(dir, listen, secret(), block_size)).await
+}
+
+async fn serve(config: ServerConfig) -> String {
     let server = Server::start(config).await.expect("storage starts");
     let address = server.local_addr().to_string();
     baton_host::spawn(async move {
@@ -67,9 +70,18 @@ pub struct Node<T> {
 
 impl Cluster {
     pub fn new(block_size: usize, config: Config) -> Self {
+        Self::with_storage(block_size, config, |tiny| tiny)
+    }
+
+    pub fn with_storage(
+        block_size: usize,
+        config: Config,
+        adjust: impl FnOnce(ServerConfig) -> ServerConfig + 'static,
+    ) -> Self {
         let machine = Machine::new("storage");
         machine.start(2, async move {
-            storage(Path::new("/data"), &machine.address(PORT).to_string(), block_size).await;
+            let listen = machine.address(PORT).to_string();
+            serve(adjust(ServerConfig::tiny("/data", listen, secret(), block_size))).await;
             pending().await
         });
         Self { storage: machine, config }

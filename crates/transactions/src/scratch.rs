@@ -9,6 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_cache::{BlockMut, CacheError};
@@ -31,6 +32,8 @@ const EXPIRY: usize = 16;
 pub const HEADER: usize = 24;
 
 const FIRST_SPARES: usize = 2;
+/// With no old snapshot, the horizon passes a full block well within this time.
+const TIME_TO_EXPIRE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -83,12 +86,14 @@ pub struct Scratch {
     /// Full blocks, the first to expire on top.
     retired: Mutex<BinaryHeap<Reverse<(Timestamp, BlockId)>>>,
     low: Notify,
+    /// A full disk keeps the spare blocks from being topped up.
+    is_starved: AtomicBool,
 }
 
 impl Scratch {
     pub fn new(slot: Slot, wanted: usize) -> Self {
-        let (spare, retired, low) = Default::default();
-        Self { slot, wanted, spare, retired, low }
+        let (spare, retired, low, is_starved) = Default::default();
+        Self { slot, wanted, spare, retired, low, is_starved }
     }
 
     /// It leaves some for those who can't do without, such as commits.
@@ -96,6 +101,15 @@ impl Scratch {
         self.low.notify_one();
         let mut spare = self.spare.lock();
         if spare.len() > self.wanted / 2 { spare.pop_front() } else { None }
+    }
+
+    /// For old versions, which on a full disk must wait for a block to expire, or be refused.
+    pub async fn take_unless_starved(&self) -> Result<BlockId> {
+        if !self.is_starved.load(Relaxed) {
+            return Ok(self.take().await);
+        }
+        baton_host::sleep(TIME_TO_EXPIRE).await;
+        self.try_take().ok_or(Error::DiskFull)
     }
 
     pub async fn take(&self) -> BlockId {
@@ -122,6 +136,10 @@ struct Unvisited {
     skipped: Vec<(Timestamp, Range<u64>)>,
     /// Everything from here on.
     next: u64,
+    /// Storage has room for those from `next` up to this one.
+    reserved: u64,
+    /// How many blocks have been taken without that.
+    overdrawn: usize,
 }
 
 impl Unvisited {
@@ -152,6 +170,7 @@ impl NodeState {
                 let _ = timeout(self.config.gossip_period, scratch.low.notified()).await;
                 continue;
             } else if short == 0 {
+                scratch.is_starved.store(false, Relaxed);
                 scratch.low.notified().await;
                 continue;
             }
@@ -167,7 +186,15 @@ impl NodeState {
     /// Under an old snapshot, earlier lives may have left any number of blocks in use. They are
     /// skipped, and not read one by one, since commits wait for this.
     async fn stock_unvisited(&self, unvisited: &mut Unvisited, count: u64) -> Result<()> {
-        let (stretch, numbers) = unvisited.take(count, self.horizon.get());
+        let horizon = self.horizon.get();
+        let is_fresh =
+            unvisited.skipped.iter().all(|(due, left)| *due > horizon || left.is_empty());
+        let count = if is_fresh { self.room_for_scratch(unvisited, count).await? } else { count };
+        if count == 0 {
+            baton_host::sleep(self.config.gossip_period).await;
+            return Ok(());
+        }
+        let (stretch, numbers) = unvisited.take(count, horizon);
         let blocks = numbers.map(|number| self.restock(address(self.scratch.slot, number)));
         let first_free = try_join_all(blocks).await?.into_iter().min().ok_or(Error::DiskFull)?;
         match (first_free, stretch) {
@@ -180,6 +207,33 @@ impl NodeState {
             }
         }
         Ok(())
+    }
+
+    /// How many of `count` fresh blocks may be taken. A life's first need no reservation, and nor
+    /// does one that commits could not do without.
+    async fn room_for_scratch(&self, unvisited: &mut Unvisited, count: u64) -> Result<u64> {
+        let (scratch, next) = (&self.scratch, unvisited.next);
+        if next + count <= unvisited.reserved {
+            return Ok(count);
+        } else if unvisited.overdrawn < 2 * scratch.wanted {
+            unvisited.overdrawn += count as usize;
+            return Ok(count);
+        }
+        let end = outcomes::BLOCKS_PER_LIFE.min(next + 4 * scratch.wanted as u64);
+        match self
+            .cache
+            .reserve(address(scratch.slot, next)..address(scratch.slot, end), false)
+            .await
+        {
+            Ok(()) => unvisited.reserved = end,
+            Err(CacheError::DiskFull) => {
+                baton_host::rare!("scratch-blocks-find-no-room");
+                scratch.is_starved.store(true, Relaxed);
+                return Ok(scratch.spare.lock().is_empty().into());
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(count)
     }
 
     /// Finds where a run of written blocks ends, by doubling the step and then halving it.

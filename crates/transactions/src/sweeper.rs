@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use baton_cache::Writer;
 use baton_model::Timestamp;
 use baton_tree::{OverflowId, Tree};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -201,7 +202,11 @@ impl NodeState {
             let removed = self.forest().remove(system::SEQUENCES, &id.to_be_bytes()).await;
             self.carry_on(removed.map(drop).map_err(Error::from))?;
         }
-        self.carry_on(self.drop_unowned(&objects.trees).await)?;
+        match self.drop_unowned(&objects.trees).await {
+            // Dropping a tree may be just what a full disk needs.
+            Err(Error::DiskFull) => self.sweeper.objects.lock().trees.extend(objects.trees),
+            result => self.carry_on(result)?,
+        }
         if objects.audit {
             self.carry_on(self.drop_old_receipts().await)?;
             self.carry_on(self.audit_trees().await)?;
@@ -263,8 +268,8 @@ impl NodeState {
             rest.entries(&copy).map(|index| revision(copy.value(index), &mut edit, &mut encoded));
         let mut more = revisions.find_map(Result::transpose).transpose()?.is_some();
         drop(copy);
-        if more && self.cache.is_log_too_long(true) {
-            self.cache.wait_for_checkpoint(true).await?;
+        if more && self.cache.must_wait(Writer::Bulk) {
+            self.cache.wait_for_checkpoint(Writer::Bulk).await?;
         }
         while more {
             let mut leaf = self.forest().write(rest.tree, &rest.start).await?;

@@ -255,9 +255,14 @@ impl Transaction {
     pub(crate) async fn pace_writes(&self) -> Result<()> {
         self.connection().pace().await?;
         let is_bulk = !self.0.writes.borrow().is_small() || !self.0.loaded.borrow().is_empty();
+        let writer = match self.0.writer.get() {
+            _ if is_bulk => baton_cache::Writer::Bulk,
+            Some(_) => baton_cache::Writer::Started,
+            None => baton_cache::Writer::New,
+        };
         let cache = &self.node().cache;
-        if cache.is_log_too_long(is_bulk) {
-            Box::pin(self.connection().interruptible(cache.wait_for_checkpoint(is_bulk))).await??;
+        if cache.must_wait(writer) {
+            Box::pin(self.connection().interruptible(cache.wait_for_checkpoint(writer))).await??;
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 
 use crate::layout::slots;
 use crate::node::Node;
+use crate::space::DISK_FULL;
 use crate::split::Link;
 use crate::{Forest, Result, Tree, TreeError};
 
@@ -26,6 +27,7 @@ const REPAIRERS: usize = 4;
 /// How long a missing link is left to the node that made it. Every node that passes would otherwise
 /// join the queue for the parent.
 const SPLITTERS_TURN: Duration = Duration::from_millis(500);
+const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Chores {
@@ -102,7 +104,7 @@ impl<T> Queue<T> {
 /// Only the end of the life ends the chores.
 fn carry_on(outcome: Result<()>) -> Result<()> {
     match outcome {
-        Ok(()) | Err(TreeError::Dropped(_)) => {}
+        Ok(()) | Err(TreeError::Dropped(_) | DISK_FULL) => {}
         Err(evicted @ TreeError::Cache(CacheError::Evicted(_))) => return Err(evicted),
         Err(error) => tracing::warn!(%error, "tree maintenance failed"),
     }
@@ -123,7 +125,7 @@ impl Forest {
             try_join_all((0..REPAIRERS).map(refresher)),
             try_join_all((0..REPAIRERS).map(repairer)),
             chores.merges.serve(async |(tree, key)| self.merge(tree, 0, &key).await.map(drop)),
-            chores.fellings.serve(async |tree| self.fell(tree).await),
+            chores.fellings.serve(async |tree| self.fell_patiently(tree).await),
         );
     }
 
@@ -184,6 +186,16 @@ impl Forest {
 
     pub(crate) fn fell_later(&self, tree: Tree) {
         self.0.chores.fellings.push(tree.root, tree);
+    }
+
+    /// Nobody would ask again, and a full disk may be waiting for these blocks.
+    async fn fell_patiently(&self, tree: Tree) -> Result<()> {
+        loop {
+            match self.fell(tree).await {
+                Err(DISK_FULL) => baton_host::sleep(FULL_DISK_PAUSE).await,
+                result => return result,
+            }
+        }
     }
 
     async fn keep_stocked(&self) -> Result<()> {

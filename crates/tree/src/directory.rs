@@ -102,7 +102,7 @@ impl Forest {
             if leaf == owner.root {
                 return Err(TreeError::Dropped(owner.id));
             }
-            let pinned = self.0.space.pin_with_fresh([leaf, owner.root]).await?;
+            let pinned = self.0.space.pin_with_fresh([leaf, owner.root], true).await?;
             let Some(([leaf, owner_root], mut fresh)) = pinned else { continue };
             let owner_root = Node(owner_root);
             if !owner_root.is_in(owner.id) {

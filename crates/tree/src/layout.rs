@@ -43,6 +43,10 @@ impl Tree {
         Self { id: TreeId(2 * number as u64), root: BlockId(96 + 2 * number as u64) }
     }
 
+    pub(crate) fn is_fixed(self) -> bool {
+        self.root.0 < FIRST_ALLOCATED
+    }
+
     pub(crate) fn all_fixed() -> impl Iterator<Item = Self> {
         (0..=SYSTEM_TREES).map(Self::fixed)
     }

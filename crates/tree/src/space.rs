@@ -5,23 +5,31 @@
 //! under its lock. A node merely prefers its own slot's reserve, which it refills in batches and
 //! whose blocks it locks ahead of need, so that a split waits for no other node (rule 23).
 //!
+//! The high-water mark rises only over blocks that storage has reserved room for. So a full disk
+//! refuses what needs a new block, and freed blocks are a way out. Dropping or truncating a table
+//! may itself need a few, so the system trees and new trees are *urgent*, and may overdraw.
+//!
 //! The pool is a high-water mark and a chain of *trunks*. Every move between lists changes the
 //! pool block, which is how the checker knows that it has seen the lists at one moment.
 
 use std::collections::VecDeque;
 use std::ops::Deref;
 
-use baton_cache::{BlockMut, Cache, Mode};
+use baton_cache::{BlockMut, Cache, CacheError, Mode};
 use baton_model::{BlockId, HashSet, Slot};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::Result;
 use crate::forest::pin_all;
 use crate::layout::{
     FIRST_ALLOCATED, FORMAT, Kind, POOL, get_link, get_u16, get_u64, link_bytes, reserve_of,
     u16_bytes,
 };
+use crate::{Result, TreeError};
+
+pub const DISK_FULL: TreeError = TreeError::Cache(CacheError::DiskFull);
+/// How many blocks an urgent need takes from a full disk at a time.
+const OVERDRAFT: usize = 2;
 
 /// The pool block.
 pub struct Pool<B>(pub B);
@@ -124,7 +132,8 @@ pub struct Space {
     cache: Cache,
     reserve: BlockId,
     stock: Mutex<Stock>,
-    refilling: tokio::sync::Mutex<()>,
+    /// Held by whoever refills. Storage has room for the blocks below this one.
+    refilling: tokio::sync::Mutex<u64>,
     running_low: Notify,
 }
 
@@ -192,10 +201,11 @@ impl Space {
     pub async fn pin_with_fresh<const M: usize, const N: usize>(
         &self,
         ids: [BlockId; M],
+        is_urgent: bool,
     ) -> Result<Option<([BlockMut; M], Fresh<'_, N>)>> {
         let mut claims = Vec::with_capacity(N);
         for _ in 0..N {
-            claims.push(self.claim().await?);
+            claims.push(self.claim(is_urgent).await?);
         }
         if claims.iter().any(|claim| ids.contains(&claim.id)) {
             // Only a stale choice, on either side, names one block twice.
@@ -249,14 +259,21 @@ impl Space {
 
     /// Brings the stock up to its target.
     pub async fn refill(&self) -> Result<()> {
-        let _one_at_a_time = self.refilling.lock().await;
+        let mut has_room_below = self.refilling.lock().await;
         while !self.restock(&List(self.cache.write(self.reserve).await?)) {
-            self.draw().await?;
+            self.draw(&mut has_room_below, false).await?;
         }
         Ok(())
     }
 
-    async fn claim(&self) -> Result<Claim<'_>> {
+    async fn overdraw(&self) -> Result<()> {
+        baton_host::rare!("tree-overdraws-a-full-disk");
+        self.draw(&mut *self.refilling.lock().await, true).await?;
+        self.restock(&List(self.cache.write(self.reserve).await?));
+        Ok(())
+    }
+
+    async fn claim(&self, is_urgent: bool) -> Result<Claim<'_>> {
         loop {
             {
                 let mut stock = self.stock.lock();
@@ -269,7 +286,11 @@ impl Space {
                 }
                 stock.target = (stock.target * 2).min(list_capacity(self.cache.body_size()) / 4);
             }
-            self.refill().await?;
+            match self.refill().await {
+                Err(DISK_FULL) if !self.stock.lock().ready.is_empty() => {}
+                Err(DISK_FULL) if is_urgent => self.overdraw().await?,
+                result => result?,
+            }
             if self.stock.lock().ready.is_empty() {
                 baton_host::rare!("tree-whole-reserve-claimed");
                 baton_host::yield_now().await;
@@ -294,8 +315,17 @@ impl Space {
     }
 
     /// Moves a batch of blocks from the pool to the reserve, unless it is overtaken.
-    async fn draw(&self) -> Result<()> {
-        let first = Pool(self.cache.write(POOL).await?).first_trunk();
+    async fn draw(&self, has_room_below: &mut u64, is_urgent: bool) -> Result<()> {
+        let (first, high_water) = {
+            let pool = Pool(self.cache.write(POOL).await?);
+            (pool.first_trunk(), pool.high_water())
+        };
+        if first.is_none() && high_water >= *has_room_below {
+            let count = if is_urgent { OVERDRAFT } else { list_capacity(self.cache.body_size()) };
+            let end = high_water + count as u64;
+            self.cache.reserve(BlockId(high_water)..BlockId(end), is_urgent).await?;
+            *has_room_below = end;
+        }
         let ids: Vec<_> = [POOL, self.reserve].into_iter().chain(first).collect();
         let mut blocks = self.cache.write_all(&ids).await?;
         let mut trunk = first.and_then(|_| blocks.pop()).map(List);
@@ -313,8 +343,10 @@ impl Space {
                 pool.0.put(FIRST_TRUNK, &link_bytes(empty.next_trunk()));
                 reserve.free(&mut empty.0);
             }
+            None if pool.high_water() >= *has_room_below => return Ok(()),
             None => {
-                let unused = pool.high_water()..pool.high_water() + count as u64;
+                let unused =
+                    pool.high_water()..(pool.high_water() + count as u64).min(*has_room_below);
                 pool.0.put(HIGH_WATER, &unused.end.to_le_bytes());
                 reserve.extend(unused.rev().map(BlockId));
             }

@@ -54,7 +54,9 @@ impl Forest {
             let id = node.0.id();
             drop(node);
 
-            let Some(([old], mut fresh)) = self.0.space.pin_with_fresh::<1, 1>([id]).await? else {
+            let Some(([old], mut fresh)) =
+                self.0.space.pin_with_fresh::<1, 1>([id], tree.is_fixed()).await?
+            else {
                 continue;
             };
             let mut old = Node(old);

@@ -103,6 +103,8 @@ fn run_loop<T>(process: Arc<Process>, worker: usize, main: impl Future<Output = 
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .thread_name("blocking")
+        // Stacks count against `ulimit -d`, there may be many, and no blocking work goes deep.
+        .thread_stack_size(512 << 10)
         .on_thread_start(move || PROCESS.set(Some(process.clone())))
         .build()
         .expect("the operating system starts an event loop");

@@ -7,7 +7,7 @@ use fastrand::Rng;
 
 use crate::scheduler::ProcessId;
 
-const PAGE: usize = 4096;
+pub const PAGE: usize = 4096;
 
 #[derive(Clone, Default)]
 pub struct Contents {
@@ -72,11 +72,20 @@ impl Contents {
 
     /// How much of the range, from its start, can be written without more disk space.
     pub fn space_held(&self, offset: u64, length: usize) -> usize {
-        let held = |at: u64| {
-            self.pages.contains_key(&locate(at).0)
-                || self.reserved.iter().any(|range| range.contains(&at))
-        };
-        pieces(offset, length, PAGE).find(|(at, _)| !held(*at)).map_or(length, |(_, gap)| gap.start)
+        let mut pieces = pieces(offset, length, PAGE);
+        pieces.find(|(at, _)| !self.holds(*at)).map_or(length, |(_, gap)| gap.start)
+    }
+
+    fn holds(&self, at: u64) -> bool {
+        let is_reserved = || self.reserved.iter().any(|range| range.contains(&at));
+        at / PAGE as u64 * (PAGE as u64) < self.size && self.pages.contains_key(&locate(at).0)
+            || is_reserved()
+    }
+
+    /// How many of a range's pages take room, or how many take none.
+    pub fn count_pages(&self, range: Range<u64>, held: bool) -> u64 {
+        let pieces = pieces(range.start, range.end.saturating_sub(range.start) as usize, PAGE);
+        pieces.filter(|(at, _)| self.holds(*at) == held).count() as u64
     }
 
     pub fn reserve(&mut self, range: Range<u64>) {

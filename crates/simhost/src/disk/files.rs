@@ -112,7 +112,8 @@ impl Disk for Files {
 
     fn remove(&self, path: &Path) -> io::Result<()> {
         change(|disk| {
-            require(disk.names.contains_key(path), ErrorKind::NotFound)?;
+            let inode = disk.names.get(path).ok_or(ErrorKind::NotFound)?.clone();
+            disk.regain_room(&inode.lock(), 0);
             disk.change_name(NameChange { removed: Some(path.to_owned()), added: None });
             Ok(())
         })
@@ -151,8 +152,10 @@ impl FileOps for OpenFile {
         self.require_alignment(bytes, offset)?;
         change(|disk| {
             let mut contents = self.inode.lock();
-            let fits =
-                if disk.full { contents.space_held(offset, bytes.len()) } else { bytes.len() };
+            let fits = match disk.take_room(&contents, offset..offset + bytes.len() as u64) {
+                true => bytes.len(),
+                false => contents.space_held(offset, bytes.len()),
+            };
             contents.write(&bytes[..fits], offset);
             require(fits == bytes.len(), ErrorKind::StorageFull)
         })?;
@@ -168,8 +171,10 @@ impl FileOps for OpenFile {
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        change(|_| {
-            self.inode.lock().resize(size);
+        change(|disk| {
+            let mut contents = self.inode.lock();
+            disk.regain_room(&contents, size);
+            contents.resize(size);
             Ok(())
         })
     }
@@ -177,7 +182,8 @@ impl FileOps for OpenFile {
     fn allocate(&self, offset: u64, length: u64) -> io::Result<()> {
         change(|disk| {
             let mut contents = self.inode.lock();
-            let fits = !disk.full || contents.space_held(offset, length as usize) as u64 == length;
+            let fits = disk.take_room(&contents, offset..offset + length)
+                || contents.space_held(offset, length as usize) as u64 == length;
             require(fits, ErrorKind::StorageFull)?;
             contents.reserve(offset..offset + length);
             Ok(())

@@ -48,6 +48,8 @@ pub struct DiskState {
     synced_names: Names,
     unsynced_names: Vec<NameChange>,
     full: bool,
+    /// How many more pages may be taken, if that is limited.
+    room: Option<u64>,
     syncs_fail: bool,
     delay: Option<Delay>,
     /// The changes and syncs left before the power goes.
@@ -55,6 +57,19 @@ pub struct DiskState {
 }
 
 impl DiskState {
+    /// Takes the room that a range of a file lacks, if there is that much.
+    fn take_room(&mut self, contents: &Contents, range: std::ops::Range<u64>) -> bool {
+        let left = self.room.map(|room| room.checked_sub(contents.count_pages(range, false)));
+        let fits = !self.full && left != Some(None);
+        self.room = if fits { left.flatten() } else { self.room };
+        fits
+    }
+
+    /// Takes back the room of a file from this offset on.
+    fn regain_room(&mut self, contents: &Contents, from: u64) {
+        self.room = self.room.map(|room| room + contents.count_pages(from..contents.size(), true));
+    }
+
     fn change_name(&mut self, change: NameChange) {
         change.apply(&mut self.names);
         self.unsynced_names.push(change);
@@ -102,6 +117,11 @@ impl DiskControl {
     /// Replaces the configured delay, or with `None` restores it.
     pub fn set_delay(self, delay: Option<Delay>) {
         self.with(|disk| disk.delay = delay);
+    }
+
+    /// Leaves this many more bytes. Unlike a disk that is kept full, it regains what files give up.
+    pub fn set_room(self, bytes: Option<u64>) {
+        self.with(|disk| disk.room = bytes.map(|bytes| bytes / contents::PAGE as u64));
     }
 
     pub fn set_syncs_fail(self, fail: bool) {

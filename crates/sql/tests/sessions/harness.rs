@@ -14,7 +14,7 @@ use baton_sql::{
     Bind, CancelKey, Client, Config, Disconnected, Engine, Formats, Reply, Request, SqlError,
     TransactionStatus,
 };
-use baton_storage::{MAX_LOG_READ, Storage};
+use baton_storage::{MAX_LOG_READ, ServerConfig, Storage};
 use baton_transactions::Database;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -35,6 +35,12 @@ pub struct Node {
 impl Cluster {
     pub fn new() -> Self {
         Self(baton_testbed::Cluster::new(8192, baton_cache::Config::default()))
+    }
+
+    /// Its journal is in proportion to the nodes' appends, as a shipped one is.
+    pub fn with_large_journal() -> Self {
+        let adjust = |tiny| ServerConfig { segment_size: 4 << 20, ..tiny };
+        Self(baton_testbed::Cluster::with_storage(8192, baton_cache::Config::default(), adjust))
     }
 
     pub fn storage(&self) -> Machine {

@@ -8,6 +8,7 @@ mod defaults;
 mod erasing;
 mod errands;
 mod errands_agree;
+mod full_disk;
 mod harness;
 mod lives;
 mod migrations;

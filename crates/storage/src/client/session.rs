@@ -222,6 +222,11 @@ impl Session {
         try_join_all(parts).await.map(drop)
     }
 
+    /// Makes sure of room for blocks that have never been stored. Urgent ones may get it on a full disk.
+    pub async fn reserve(&self, blocks: Range<BlockId>, is_urgent: bool) -> Result<(), Error> {
+        self.0.recovery.on_majority(Request::Reserve { blocks, is_urgent }).await.map(drop)
+    }
+
     /// The version that storage durably holds of each block.
     pub async fn stored_versions(&self, ids: Vec<BlockId>) -> Result<Vec<Version>, Error> {
         let parts = ids.chunks(MAX_VERSIONS).map(async |part| {

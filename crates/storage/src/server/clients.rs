@@ -211,10 +211,14 @@ impl Clients {
         }
     }
 
+    pub fn announce(&self, disk_full: bool) {
+        self.connections.values().for_each(|any| any.client.send(&ToClient::Beat { disk_full }));
+    }
+
     /// Tells every client that the server is alive, and drops those whose heartbeats have stopped.
     pub fn beat(&mut self, disk_full: bool) {
+        self.announce(disk_full);
         for Connection { client, silent_beats, .. } in self.connections.values_mut() {
-            client.send(&ToClient::Beat { disk_full });
             if client.purpose == Purpose::Membership {
                 *silent_beats += 1;
                 if *silent_beats > SILENT_BEATS {

@@ -13,7 +13,8 @@ use super::clock::Clock;
 use super::service::Service;
 use crate::Error;
 use crate::protocol::{
-    Answer, MAX_APPEND, MAX_LOG_READ, MAX_TICKS, MAX_VERSIONS, MAX_WRITE, Request, ToServer,
+    Answer, MAX_APPEND, MAX_LOG_READ, MAX_RESERVED, MAX_TICKS, MAX_VERSIONS, MAX_WRITE, Request,
+    ToServer,
 };
 
 /// A client that leaves this much unread is not listened to until it catches up.
@@ -63,6 +64,9 @@ impl Connection {
             Request::Append(_, bytes) => (1..=MAX_APPEND).contains(&bytes.len()),
             Request::ReadLog(_, range) => range.end.0.saturating_sub(range.start.0) <= MAX_LOG_READ,
             Request::StoredVersions(ids) => ids.len() <= MAX_VERSIONS,
+            Request::Reserve { blocks, .. } => {
+                blocks.end.0.saturating_sub(blocks.start.0) <= MAX_RESERVED
+            }
             Request::FetchBlocks(ids) => ids.len() <= MAX_WRITE,
             Request::Backup(request) => request.is_within_limits(),
             Request::WriteBlocks(pages, _) => {
@@ -78,6 +82,7 @@ impl Connection {
             Request::Append(..)
             | Request::Trim(_)
             | Request::WriteBlocks(..)
+            | Request::Reserve { .. }
             | Request::Learn(_) => true,
             Request::Prepare(..) | Request::Accept(..) => self.service.mirroring.votes(),
             _ if self.client.purpose.is_between_mirrors() => self.service.is_whole(),
@@ -179,6 +184,9 @@ impl Connection {
                     Err(behind) => replier.reply(Err(behind)),
                 }
             }
+            Request::Reserve { blocks, is_urgent } => self.later(replier, async move |service| {
+                service.reserve(blocks, is_urgent).await.map(|()| Answer::Done)
+            }),
             request => self.read_logs(request, replier),
         }
     }

@@ -77,7 +77,16 @@ impl File {
 
     /// The caller syncs.
     pub fn empty(&self) -> Result<(), ServerError> {
-        self.file.set_size(0).map_err(ServerError::io(&self.path))
+        self.cut_to(0)
+    }
+
+    pub fn cut_to(&self, size: u64) -> Result<(), ServerError> {
+        self.file.set_size(size).map_err(ServerError::io(&self.path))
+    }
+
+    /// Reserves room for a range, without writing it.
+    pub fn allocate(&self, offset: u64, length: u64) -> Result<(), ServerError> {
+        self.file.allocate(offset, length).map_err(ServerError::io(&self.path))
     }
 }
 

@@ -1,16 +1,18 @@
 //! The state of the server's disk: how far it has got, whether it is full, whether it has failed.
 //!
-//! A write that finds no room is tried again until there is some. Any other failure stops the
+//! A write that finds no room gets the ballast's, and is tried again until there is some. Any other failure stops the
 //! server, and so does any failed sync, because the kernel may have dropped the data (rule 3).
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::ballast::Ballast;
 use crate::history::Progress;
 
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(100);
@@ -84,13 +86,12 @@ impl ServerError {
         Self::Damaged { path: path.to_owned(), cause: cause.to_string() }
     }
 
-    fn is_disk_full(&self) -> bool {
+    pub(super) fn is_disk_full(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
     }
 }
 
-#[derive(Default)]
 pub struct Health {
     /// Random names for the folder, and for this run of the server on it.
     pub folder: u64,
@@ -99,15 +100,33 @@ pub struct Health {
     pub control: AtomicU64,
     pub journal: AtomicU64,
     pub blocks: AtomicU64,
+    pub ballast: Arc<Ballast>,
     writers_without_room: AtomicUsize,
+    pub fullness_changed: Notify,
+    /// The last reservation found no room.
+    is_tight: AtomicBool,
+    /// Some of the ballast has been given up since the last attempt to restore it.
+    gave_ballast: AtomicBool,
     failure: Mutex<Option<ServerError>>,
     failed: Notify,
 }
 
 impl Health {
-    pub fn new(folder: u64, control: u64) -> Self {
-        let run = baton_host::random_u64() as u32;
-        Self { folder, run, control: control.into(), ..Self::default() }
+    pub fn new(folder: u64, control: u64, ballast: Ballast) -> Self {
+        Self {
+            folder,
+            run: baton_host::random_u64() as u32,
+            control: control.into(),
+            journal: AtomicU64::new(0),
+            blocks: AtomicU64::new(0),
+            ballast: Arc::new(ballast),
+            writers_without_room: AtomicUsize::new(0),
+            fullness_changed: Notify::new(),
+            is_tight: AtomicBool::new(false),
+            gave_ballast: AtomicBool::new(false),
+            failure: Mutex::default(),
+            failed: Notify::new(),
+        }
     }
 
     pub fn progress(&self) -> Progress {
@@ -122,10 +141,45 @@ impl Health {
         self.writers_without_room.load(SeqCst) > 0
     }
 
+    /// Whether the disk has so little room that nothing should be kept spare.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight.load(SeqCst) || !self.ballast.is_whole()
+    }
+
+    /// Returns what was set before.
+    pub fn set_tight(&self, is_tight: bool) -> bool {
+        self.is_tight.swap(is_tight, SeqCst)
+    }
+
+    /// Call it now and then. It takes no room that a writer is about to use.
+    pub fn restore_ballast(&self) {
+        let is_wanted = self.gave_ballast.swap(false, SeqCst) || self.is_disk_full();
+        if !is_wanted && !self.ballast.is_whole() {
+            let ballast = self.ballast.clone();
+            // The next call tries again, and the next write meets any failure of the disk.
+            drop(baton_host::blocking(move || drop(ballast.restore())));
+        }
+    }
+
+    async fn give_ballast(&self) -> bool {
+        self.gave_ballast.store(true, SeqCst);
+        let ballast = self.ballast.clone();
+        baton_host::blocking(move || ballast.give()).await.unwrap_or(false)
+    }
+
     /// Runs `write` until it succeeds, calling `on_full` each time that it finds no room. If it
     /// fails in another way, this never returns, so nothing that depends on it is ever reported.
     pub async fn persist<T>(
         &self,
+        write: impl AsyncFnMut() -> Result<T, ServerError>,
+        on_full: impl FnMut(),
+    ) -> T {
+        self.persist_with_ballast_if(|| true, write, on_full).await
+    }
+
+    pub async fn persist_with_ballast_if<T>(
+        &self,
+        is_vital: impl Fn() -> bool,
         mut write: impl AsyncFnMut() -> Result<T, ServerError>,
         mut on_full: impl FnMut(),
     ) -> T {
@@ -135,13 +189,19 @@ impl Health {
                 Ok(done) => {
                     if waited && self.writers_without_room.fetch_sub(1, SeqCst) == 1 {
                         tracing::info!("the disk has room again");
+                        self.fullness_changed.notify_one();
                     }
                     return done;
                 }
                 Err(error) if error.is_disk_full() => {
+                    if is_vital() && self.give_ballast().await {
+                        baton_host::rare!("storage-gives-up-ballast");
+                        continue;
+                    }
                     baton_host::rare!("storage-disk-full");
                     if !waited && self.writers_without_room.fetch_add(1, SeqCst) == 0 {
                         tracing::error!(%error, "refusing writes until the disk has room");
+                        self.fullness_changed.notify_one();
                     }
                     waited = true;
                     on_full();

@@ -4,6 +4,7 @@
 //! journal that holds every life's log, and another writes blocks, so neither waits for the other.
 
 mod backup;
+mod ballast;
 mod blocks;
 mod clients;
 mod clock;
@@ -17,6 +18,7 @@ mod health;
 mod holds;
 mod logs;
 mod mirror;
+mod room;
 mod seed;
 mod service;
 mod views;
@@ -216,8 +218,16 @@ async fn listen(listener: TcpListener, service: Arc<Service>, secret: Secret) {
 
 async fn beat(service: Arc<Service>, hold_bytes: u64) {
     loop {
-        baton_host::sleep(BEAT).await;
+        // The journal has little room left when it reports a full disk, so nodes hear at once.
+        let announce = async {
+            loop {
+                service.health.fullness_changed.notified().await;
+                service.clients.lock().announce(service.health.is_disk_full());
+            }
+        };
+        let _ = baton_host::timeout(BEAT, announce).await;
         service.clients.lock().beat(service.health.is_disk_full());
+        service.health.restore_ballast();
         service.review_holds(hold_bytes);
     }
 }

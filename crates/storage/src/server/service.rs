@@ -9,6 +9,7 @@ use baton_model::LifeId;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
+use super::ballast::Ballast;
 use super::blocks::Blocks;
 use super::clients::Clients;
 use super::clock::Clock;
@@ -26,6 +27,9 @@ use crate::client::{Fan, Link};
 use crate::epoch::Epoch;
 use crate::history::{History, Run, Witness};
 use crate::protocol::Purpose;
+
+/// The size of the ballast, in segments of the journal.
+const BALLAST_SEGMENTS: u64 = 4;
 
 /// Says which lives are served. It changes before anyone is shown a view or sent a promise.
 pub type Fence = Arc<RwLock<Acceptor>>;
@@ -72,7 +76,9 @@ impl Service {
         let is_new = saved.is_none();
         let mut record =
             saved.unwrap_or_else(|| Record::new(config.block_size, config.segment_size));
-        let health = Arc::new(Health::new(record.history.folder(), record.progress.control));
+        let ballast = Ballast::open(folder, BALLAST_SEGMENTS * record.segment_size)?;
+        let health =
+            Arc::new(Health::new(record.history.folder(), record.progress.control, ballast));
         let fence = Arc::new(RwLock::new(record.acceptor.clone()));
         let logs = Logs::open(config, &record, &fence, &health)?;
         let blocks = Blocks::open(config, &record, &fence, &health)?;

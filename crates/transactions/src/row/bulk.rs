@@ -19,6 +19,7 @@ impl Statement {
         if transaction.isolation() != Isolation::ReadCommitted {
             self.snapshot().await?;
         }
+        transaction.pace_writes().await?;
         let (author, step) =
             (Author::Intent(transaction.xid()?), transaction.0.boundaries.borrow().current());
         transaction.0.has_changed_rows.set(true);

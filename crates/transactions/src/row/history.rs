@@ -105,7 +105,7 @@ impl NodeState {
         if let Some(filling) = current {
             return Ok(self.cache.write(filling.block).await.map(drop::<BlockMut>)?);
         }
-        let block = self.scratch.take().await;
+        let block = self.scratch.take_unless_starved().await?;
         match &mut *self.history.0.lock() {
             Some(_) => self.scratch.retire(block, Timestamp(0)),
             none => *none = Some(self.filling(block)),

@@ -75,6 +75,10 @@ impl ChangeList {
         Some((last, changes.into_iter().flat_map(|change| change.written).collect()))
     }
 
+    pub fn growth_to_come(&self) -> Result<u64, ServerError> {
+        Ok((self.start + self.places * ALIGNMENT as u64).saturating_sub(self.file.size()?))
+    }
+
     fn offset(&self, batch: u64) -> u64 {
         self.start + batch % self.places * ALIGNMENT as u64
     }

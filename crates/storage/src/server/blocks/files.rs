@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use baton_host::disk::AlignedBuffer;
@@ -79,6 +80,17 @@ impl BlockFiles {
         }
         self.open.lock().put(number, file.clone());
         Ok((file, offset))
+    }
+
+    /// Reserves room for these blocks.
+    pub fn allocate(&self, Range { mut start, end }: Range<BlockId>) -> Result<(), ServerError> {
+        while start < end {
+            let count = (end.0 - start.0).min(BLOCKS_PER_FILE - start.0 % BLOCKS_PER_FILE);
+            let (file, offset) = self.locate(start)?;
+            file.allocate(offset, count * self.block_size as u64)?;
+            start.0 += count;
+        }
+        Ok(())
     }
 
     /// Reads `count` blocks from one file. A place that holds only zeros is `None`.

@@ -139,6 +139,16 @@ impl Blocks {
         self.files.block_size
     }
 
+    /// Blocks on the disk.
+    pub fn allocate(&self, blocks: std::ops::Range<BlockId>) -> Result<(), ServerError> {
+        self.files.allocate(blocks)
+    }
+
+    /// How much the list of writes has yet to grow. Blocks on the disk.
+    pub fn growth_to_come(&self) -> Result<u64, ServerError> {
+        self.staging.changes.growth_to_come()
+    }
+
     pub fn file_count(&self) -> usize {
         self.files.count()
     }

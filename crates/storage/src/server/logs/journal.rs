@@ -134,7 +134,10 @@ impl Journal {
             Some(used) => numbered(&self.folder, used),
             None => {
                 let path = self.folder.join("new");
-                mark_unused(&File::open(path.clone(), ALIGNMENT)?, 0..self.segment_size)?;
+                let file = File::open(path.clone(), ALIGNMENT)?;
+                // Part of a segment is of no use, and would take the room that other writes need.
+                mark_unused(&file, 0..self.segment_size)
+                    .or_else(|error| file.empty().and(Err(error)))?;
                 path
             }
         };
@@ -151,8 +154,8 @@ impl Journal {
         Ok(())
     }
 
-    pub fn has_surplus(&self, start: u64) -> bool {
-        self.used(start).len() > KEPT_FOR_REUSE
+    pub fn has_surplus(&self, start: u64, is_tight: bool) -> bool {
+        self.used(start).len() > if is_tight { 1 } else { KEPT_FOR_REUSE }
     }
 
     /// Deletes the oldest segment, which the caller has found to be surplus.

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use baton_model::{LifeId, Lsn, View};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use super::control::{LogStarts, Record};
 use super::health::Health;
@@ -30,9 +30,13 @@ use index::{Index, Log, OnDisk};
 use intake::Intake;
 use journal::{Append, Journal};
 
+/// How many reads of the journal run at once. Each takes a thread, and a few copies of a whole group.
+const MAX_READS: usize = 4;
+
 pub struct Logs {
     journal: Journal,
     max_queued: usize,
+    reading: Semaphore,
     fence: Fence,
     health: Arc<Health>,
     state: Mutex<State>,
@@ -105,6 +109,7 @@ impl Logs {
         Ok(Self {
             journal,
             max_queued: config.queued_append_bytes,
+            reading: Semaphore::new(MAX_READS),
             fence: fence.clone(),
             health: health.clone(),
             state: Mutex::new(state),
@@ -226,7 +231,7 @@ impl Logs {
             };
             let Some(on_disk) = found.on_disk else { return Ok((found.at, found.in_memory)) };
             baton_host::rare!("storage-log-read-from-disk");
-            let (logs, at) = (self.clone(), found.at);
+            let (logs, at, _turn) = (self.clone(), found.at, self.reading.acquire().await);
             match baton_host::blocking(move || logs.read_journal(life, &on_disk)).await {
                 Ok(older) => return Ok((at, [older, found.in_memory].concat())),
                 // A trim meanwhile lets the segments be reused under the reader.

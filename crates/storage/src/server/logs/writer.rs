@@ -102,11 +102,22 @@ impl Logs {
         limit < state.needed.max(state.extent.end + SEGMENTS_AHEAD * self.journal.segment_size)
     }
 
+    fn has_surplus(&self) -> bool {
+        let start = self.state.lock().extent.start;
+        self.journal.has_surplus(start, self.health.is_tight())
+    }
+
+    /// Waits until the journal keeps no more used segments than a tight disk allows.
+    pub async fn drop_spare_segments(&self) {
+        self.room_wanted.notify_one();
+        baton_host::until_true(&self.segment_added, || !self.has_surplus()).await;
+    }
+
     async fn prepare_segments(self: Arc<Self>) {
         loop {
             let limit = self.journal.limit();
             let lacks_room = self.lacks_room(&self.state.lock(), limit);
-            if !lacks_room && !self.journal.has_surplus(self.state.lock().extent.start) {
+            if !lacks_room && !self.has_surplus() {
                 self.room_wanted.notified().await;
                 continue;
             }
@@ -120,7 +131,10 @@ impl Logs {
                     }
                 })
             };
-            self.health.persist(step, || ()).await;
+            // Nodes checkpoint when they hear of a full disk, which frees segments for reuse. But they
+            // can't store a block before the appends that are waiting here are durable.
+            let is_stuck = || self.state.lock().needed > limit;
+            self.health.persist_with_ballast_if(is_stuck, step, || ()).await;
             self.segment_added.notify_waiters();
         }
     }
