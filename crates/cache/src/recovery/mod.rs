@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use baton_host::{Instant, planted, rare, until_true};
+use baton_host::{planted, rare, until_true};
 use baton_membership::Channel;
 use baton_model::{BucketId, Damage, HashMap, LifeId, View, ViewNumber};
 use baton_recovery::Message;
@@ -32,6 +32,8 @@ use crate::buckets::{Counted, Shard};
 /// About 0.2 ms of work, and the rest after it.
 const TIDIED_AT_ONCE: usize = 7000;
 const TIDYING_REST: Duration = Duration::from_millis(1);
+/// With more dead logs than this, the replay begins without its grace.
+const MAX_PUT_OFF: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Recovery {
@@ -42,8 +44,6 @@ pub(crate) struct Recovery {
     /// A bucket has been rebuilt, or has settled.
     progress: Notify,
     reports: Mutex<Reports>,
-    /// When each unretired log was first seen.
-    deaths: Mutex<HashMap<LifeId, Instant>>,
     /// For each bucket, the last view all of whose dead changes this node has seen stored. It keeps
     /// a run of views from undoing each other's progress.
     settled: Mutex<HashMap<BucketId, Arc<View>>>,
@@ -92,13 +92,6 @@ impl Recovery {
         } else if was.rebuilding && !now.rebuilding && self.rebuilding.fetch_sub(1, SeqCst) == 1 {
             self.progress.notify_waiters();
         }
-    }
-
-    /// When the oldest of a view's unretired logs was first seen.
-    fn first_death(&self, view: &View) -> Option<Instant> {
-        let mut deaths = self.deaths.lock();
-        deaths.retain(|&log, _| !view.has_retired(log));
-        view.unretired.iter().map(|&log| *deaths.entry(log).or_insert_with(baton_host::now)).min()
     }
 
     fn run_of(&self, view: ViewNumber) -> Option<Arc<Run>> {
@@ -176,20 +169,19 @@ impl Cache {
     /// Call this once the view is published to the buckets.
     pub(crate) fn recover(&self, mut inbox: Inbox) {
         let run = inbox.run.clone();
-        let first_death = self.0.recovery.first_death(&run.view);
         self.spawn_in(&run.clone(), async move |cache: Self| {
             let view = &*run.view;
             cache.visit_buckets().await;
             let ((), has_logs) =
                 join(cache.remaster(view), cache.scan_logs(view, &mut inbox)).await;
-            let grace = cache.0.config.grace;
-            // Views that come faster than the grace must not put the replay off for ever.
-            let is_overdue = first_death.is_some_and(|seen| seen.elapsed() > 2 * grace);
+            // Deaths that come faster than the grace must not put the replay off for ever. This is
+            // judged from the view alone, because the logs also wait for a member that has just come.
+            let is_overdue = view.unretired.len() > MAX_PUT_OFF;
             if has_logs && is_overdue {
                 rare!("recovery: an overdue replay begins at once");
                 cache.replay_logs(&run.view, &mut inbox).await;
             }
-            baton_host::sleep(grace).await;
+            baton_host::sleep(cache.0.config.grace).await;
             cache.tidy_directories(view).await;
             if has_logs && !is_overdue {
                 cache.replay_logs(&run.view, &mut inbox).await;
