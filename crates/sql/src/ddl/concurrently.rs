@@ -24,6 +24,8 @@ pub(super) async fn retire(env: &Env, table: Oid, index: Oid) -> Result<()> {
     let mut seen_by_all = None;
     while let Some((found, at)) = locate(env, table, index, TableLock::ShareUpdateExclusive).await?
     {
+        // A rebuild between two steps makes the index ready, and so lets a constraint take it up.
+        super::drop::require_unneeded(env, &found, at).await?;
         let mut draft = Draft::of(env, &found);
         let index = &mut draft.table.indexes[at];
         index.state = match index.state {

@@ -66,9 +66,14 @@ pub(super) async fn index_concurrently(env: &Env, name: &Name, if_exists: bool) 
         return skip_or_fail(env, if_exists, missing(env, Kind::Index, name));
     };
     let Named::Index(table, at) = named else { return Err(super::wrong_kind(name, Kind::Index)) };
-    let (index, dropping) =
-        (&table.indexes[at], Dropping::new(format!("index {}", name.name), false));
-    dropping.require_no_constraint(&table, index)?;
+    super::concurrently::retire(env, table.oid, table.indexes[at].oid).await
+}
+
+/// Fails if a constraint needs the index.
+pub(super) async fn require_unneeded(env: &Env, table: &Table, at: usize) -> Result<()> {
+    let index = &table.indexes[at];
+    let dropping = Dropping::new(format!("index {}", index.name), false);
+    dropping.require_no_constraint(table, index)?;
     for &child in &table.referenced_by {
         let child = env.access.table(child, TableLock::AccessShare).await?;
         if let Some(key) = child.foreign_keys.iter().find(|key| key.parent_index == index.oid) {
@@ -77,7 +82,7 @@ pub(super) async fn index_concurrently(env: &Env, name: &Name, if_exists: bool) 
             );
         }
     }
-    super::concurrently::retire(env, table.oid, index.oid).await
+    Ok(())
 }
 
 /// The inner error says that the object does not exist, which `IF EXISTS` passes over.
