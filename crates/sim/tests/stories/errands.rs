@@ -45,14 +45,14 @@ async fn pay_through_a_death(stage: &Stage, home_dies: bool) -> (AttemptId, bool
     let (mut session, home) = heat(stage).await;
     let (origin, third) = (session.node(), 3 - home - session.node());
     let answers = stage.machine(home).link_to(stage.machine(origin));
-    let blocks_sent = || stage.current(home).unwrap().1.statistics().blocks_sent;
-    // Now and then a payment fetches the leaf instead of going to it. The story is not about those.
+    let commits = || baton_simhost::times_reached("errand: it commits");
+    // Now and then a payment fetches the leaf, or its home needs the origin. The story is not about those.
     for _ in 0..10 {
-        let sent_before = blocks_sent();
+        let commits_before = commits();
         answers.hold();
         let strike = async {
             millis(20).await;
-            let is_errand = blocks_sent() == sent_before;
+            let is_errand = commits() > commits_before;
             if is_errand {
                 stage.machine(if home_dies { home } else { origin }).kill();
                 answers.reset_connections();

@@ -109,6 +109,9 @@ impl Errand {
 
     /// The transaction has committed, or has been confirmed if it only read.
     pub fn answer(self, reply: Bytes) {
+        if self.is_committing {
+            baton_host::rare!("errand: it commits");
+        }
         let delivery = if self.is_committing { Delivery::Committed } else { Delivery::Read };
         self.end(delivery(reply));
     }
