@@ -31,3 +31,25 @@ trimmed, so those batches are still in the logs. Such a block is recorded before
 The control record is saved when a segment is added, two segments ahead of need, so no commit waits for it. New segments are filled with
 sound sectors in place of zeros. A torn write then never leaves a page that starts blank, and one that does was zeroed by the disk. A tail
 that is rolled back to its earlier bytes is still the same as one that was never written.
+
+## What it costs
+
+Ferrowing ran on `55e6be5` and `57f17c6` in turn, for 10 s each: `baton up --threads 2 --cache 64MiB`, and `baton bench --accounts 500000
+--connections 96`. The 32-core machine was shared with other work, at a load of 50 to 105, which moved the old version's own rate by a
+factor of six or more. So these runs show no cost, and could not show a small one.
+
+| Transactions a second | Pairs | Before | After | After over before, in each pair |
+| --- | --- | --- | --- | --- |
+| One server | 4 | 1,300 to 11,500 | 1,800 to 12,100 | 1.04 to 1.71 |
+| Three mirrors | 10 | 1,100 to 6,700 | 1,300 to 5,400 | 0.65 to 2.83, with a median of 1.07 |
+
+A commit does nothing that it didn't do before. A batch of blocks writes 4 KiB more on a lone server. In the background, the control record
+is saved once for each 16 MiB of journal, and `versions` is synced once in 16,384 batches.
+
+The table alone, with the 268 million entries of 2 TB, took 2.25 GB on the same machine. Writing all of it took 4.8 s, reading and summing
+it at start-up 5.1 s, and a write to a random block 2.6 us.
+
+## What is left
+
+If both control files are rolled back together and nothing else is, the server notices only if a journal segment has been reused since. Batches
+and groups don't yet say which control record they followed.
