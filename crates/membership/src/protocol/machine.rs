@@ -4,17 +4,17 @@
 //! and its heartbeats then prove to everyone that the life is over.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::rare;
-use baton_model::{LifeId, Member, View};
-use baton_storage::{Contact, Joiner, Roster};
+use baton_model::{LifeId, Member};
+use baton_storage::{Joiner, Roster};
 use baton_wire::Path;
 
 use super::consent::{Handover, Poll};
-use super::detector::{Detector, LinkState, Pulse};
-use super::health::{self, Health, PathTests, Vitals};
+use super::detector::{Detector, Pulse};
+use super::events::{Effect, EndReason, Event};
+use super::health::{self, Health};
 use super::heartbeat::{Heartbeat, Opinion};
 use super::next_view::{Change, is_even};
 use super::sickness::Sickness;
@@ -28,87 +28,6 @@ const NEWS_PER_BEAT: usize = 16;
 const NEWS_IN_A_BURST: usize = 4;
 /// How many members the paths are tested to.
 const PATHS_TESTED: usize = 3;
-
-/// Why a life ended.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum EndReason {
-    #[error("the other nodes evicted it")]
-    Evicted,
-    #[error("it could not reach half of the nodes")]
-    Minority,
-    #[error("it could not reach storage while others could")]
-    NoStorage,
-    #[error("it could reach neither storage nor most of the nodes")]
-    CutOff,
-    #[error("it is sick: {0}")]
-    Sick(Sickness),
-    #[error("it left the cluster")]
-    Left,
-    #[error("{0}")]
-    GaveUp(String),
-}
-
-#[derive(Debug)]
-pub(crate) enum Event {
-    /// The time of [`Machine::wake_at`] has come.
-    Timer,
-    Heartbeat(Heartbeat),
-    Roster(Roster),
-    /// Storage has answered [`Effect::AskContacts`].
-    Contacts(Vec<Contact>),
-    SwapFinished,
-    Probed {
-        token: u64,
-        path: Path,
-    },
-    Vitals(Vitals),
-    /// An echo over the link to this member is overdue.
-    LinkIsLate(LifeId),
-    PathsTested(PathTests),
-    LogTested,
-    Link {
-        own: LifeId,
-        to: LifeId,
-        state: LinkState,
-    },
-    /// The node wants a life.
-    Join,
-    End(LifeId, EndReason),
-    Retire(Vec<LifeId>),
-    BucketLocks(usize),
-}
-
-#[derive(Debug)]
-pub(crate) enum Effect {
-    Send {
-        heartbeat: Heartbeat,
-        to: Vec<String>,
-    },
-    AskContacts,
-    AskToJoin(Option<Joiner>),
-    /// Try a connection to a member, and answer with [`Event::Probed`].
-    Probe {
-        token: u64,
-        peer: String,
-    },
-    /// Send large packets to these members, and answer with [`Event::PathsTested`].
-    TestPaths {
-        peers: Vec<String>,
-        storage_too: bool,
-    },
-    /// Append to this life's log, and answer with [`Event::LogTested`].
-    TestLog,
-    Swap {
-        next: View,
-        joiners: Vec<Joiner>,
-    },
-    Admitted(LifeId, Arc<View>),
-    Ended(EndReason),
-    /// A running member has this process's node ID.
-    IdTaken {
-        peer: String,
-    },
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Standing {

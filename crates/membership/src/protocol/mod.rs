@@ -7,6 +7,7 @@
 
 mod consent;
 mod detector;
+mod events;
 mod health;
 mod heartbeat;
 mod loss;
@@ -16,10 +17,11 @@ mod sickness;
 mod timing;
 
 pub(crate) use detector::LinkState;
+pub use events::EndReason;
+pub(crate) use events::{Effect, Event};
 pub(crate) use health::{PathTests, StuckWorker, Vitals};
 pub(crate) use heartbeat::Heartbeat;
-pub use machine::EndReason;
-pub(crate) use machine::{Effect, Event, Machine};
+pub(crate) use machine::Machine;
 pub(crate) use next_view::Change;
 pub use next_view::view_without;
 pub use sickness::Sickness;
