@@ -44,6 +44,9 @@ In the first run PostgreSQL could use parallel workers, and in the second it cou
 Laying a hash join's rows end to end was meant to save cache misses. It made no measurable difference to the time of a probe. It
 stayed because it saves an allocation for each row.
 
+Guessing between two indexes had no mild worst case: with one large tenant, a prefix of the primary key is the whole table. So two
+candidates now race. Intersecting their keys was passed over, since that reads both to the end.
+
 What remains is that a condition which matches most of a table still goes through its secondary index.
 
 ## Subqueries that run for each row

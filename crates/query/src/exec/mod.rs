@@ -21,6 +21,7 @@ mod memory;
 mod moving;
 mod pending;
 mod prefetch;
+mod race;
 mod relay;
 mod scan;
 mod simple;
@@ -161,6 +162,7 @@ impl<'a> Cx<'a> {
             Operator::Current(_) => self.emit().boxed_local(),
             Operator::Scan(scan) if scan.is_by_key() => self.look_up(scan).boxed_local(),
             Operator::Scan(scan) => self.scan(scan, wanted, || Ok(true)).boxed_local(),
+            Operator::Race(conditions) => self.race(conditions, inputs).boxed_local(),
             Operator::Virtual { relation, slots } => {
                 self.virtual_rows(relation, slots, &[]).boxed_local()
             }

@@ -152,6 +152,7 @@ impl Printer<'_> {
             Operator::Virtual { relation, .. } => {
                 format!("Catalog Scan on {}", quote_ident(&relation.name))
             }
+            Operator::Race(_) => "Index Race".to_owned(),
             Operator::AutoIndex(conditions) => {
                 details.push(("Hash Cond", names.list(conditions, " AND ")));
                 "Automatic Index".to_owned()

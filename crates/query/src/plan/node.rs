@@ -16,6 +16,8 @@ pub enum Operator {
     /// One row: whatever these slots hold now.
     Current(Vec<Slot>),
     Scan(Box<Scan>),
+    /// The rows that meet these conditions, from whichever of two scans of one table ends first.
+    Race(Vec<Expr>),
     /// The rows that the session computes for a catalog table or a sequence.
     Virtual {
         relation: Relation,
@@ -123,7 +125,7 @@ impl Node {
     pub fn main_input(&self) -> Option<usize> {
         match &self.operator {
             Operator::With { ctes, .. } => Some(ctes.len()),
-            Operator::Join(_) | Operator::Combine(_) => None,
+            Operator::Join(_) | Operator::Combine(_) | Operator::Race(_) => None,
             _ => (!self.inputs.is_empty()).then_some(0),
         }
     }
@@ -174,6 +176,7 @@ impl Node {
             Operator::Aggregate { .. } | Operator::Combine(_) | Operator::Insert(_) => &[],
             Operator::With { ctes, .. } => return self.inputs[ctes.len()].push_row_slots(slots),
             Operator::Join(Join { kind: JoinKind::Semi | JoinKind::Anti, .. })
+            | Operator::Race(_)
             | Operator::Lock(_)
             | Operator::Change(_) => &self.inputs[..1],
             Operator::Join(_) => &self.inputs[..2],
@@ -231,6 +234,7 @@ impl Operator {
             }
             Operator::Filter(_)
             | Operator::AutoIndex(_)
+            | Operator::Race(_)
             | Operator::Join(_)
             | Operator::Sort(_)
             | Operator::Distinct { .. }
@@ -251,6 +255,7 @@ impl Operator {
             }
             Operator::Filter(exprs)
             | Operator::AutoIndex(exprs)
+            | Operator::Race(exprs)
             | Operator::Distinct { keys: exprs, .. } => {
                 exprs.iter_mut().for_each(visit);
             }

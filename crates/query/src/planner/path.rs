@@ -44,19 +44,30 @@ impl Choice {
 /// The best way to read the rows that pass `conditions`.
 pub(super) fn choose(scan: &Scan, conditions: &[Expr], goal: &Goal) -> Choice {
     let whole = Estimate::new(TABLE_ROWS, TABLE_ROWS).filtered(conditions.len());
-    let mut best = Choice { path: None, served: Vec::new(), is_exact: false, estimate: whole };
-    for (at, index) in scan.row.table.indexes.iter().enumerate() {
+    let whole = Choice { path: None, served: Vec::new(), is_exact: false, estimate: whole };
+    let better = |best, choice: Choice| if choice.beats(&best, goal) { choice } else { best };
+    index_choices(scan, conditions, goal).fold(whole, better)
+}
+
+fn index_choices(scan: &Scan, conditions: &[Expr], goal: &Goal) -> impl Iterator<Item = Choice> {
+    scan.row.table.indexes.iter().enumerate().filter_map(move |(at, index)| {
         let computed = scan.computed_indexes.iter().find(|exprs| exprs.index == at);
         let predicate = computed.map_or(&[][..], |exprs| &exprs.predicate);
-        if index.state == IndexState::Ready
-            && predicate.iter().all(|term| implies(conditions, term))
-            && let Some(choice) = (Candidate { scan, at, index, computed }).fit(conditions, goal)
-            && choice.beats(&best, goal)
-        {
-            best = choice;
-        }
+        let is_usable = index.state == IndexState::Ready
+            && predicate.iter().all(|term| implies(conditions, term));
+        is_usable.then(|| Candidate { scan, at, index, computed }.fit(conditions, goal))?
+    })
+}
+
+/// The best index for some condition that `best` doesn't serve, if it may turn out to be better.
+fn rival(scan: &Scan, conditions: &[Expr], best: &Choice) -> Option<Choice> {
+    if best.served.is_empty() || best.is_exact || best.estimate.is_ordered {
+        return None;
     }
-    best
+    let goal = Goal::default();
+    let others = index_choices(scan, conditions, &goal);
+    let others = others.filter(|it| it.served.iter().any(|at| !best.served.contains(at)));
+    others.reduce(|best, other| if other.beats(&best, &goal) { other } else { best })
 }
 
 /// A condition `a OR b` whose alternatives each have an index, and what reading them all takes.
@@ -80,12 +91,13 @@ pub(super) fn alternatives(scan: &Scan, conditions: &[Expr]) -> Option<(usize, E
 impl Planner<'_> {
     pub(super) fn plan_scan(
         &mut self,
-        mut node: Node,
+        node: Node,
         mut conditions: Vec<Expr>,
         goal: &Goal,
     ) -> Planned {
         let Operator::Scan(scan) = &node.operator else { unreachable!("called on a scan") };
-        let Choice { mut path, served, estimate, .. } = choose(scan, &conditions, goal);
+        let best = choose(scan, &conditions, goal);
+        let estimate = best.estimate;
         let either = alternatives(scan, &conditions);
         let either = either.filter(|(_, either)| either.total(goal) < estimate.total(goal));
         let cost = either.map_or(estimate, |(_, either)| either).total(goal);
@@ -96,14 +108,26 @@ impl Planner<'_> {
             let node = self.plan_alternatives(&node, &conditions.remove(at));
             return Planned { node: filter(node, conditions), is_ordered: false };
         }
-        if let Some(path) = &mut path {
-            let mut positions = 0..;
-            let is_served = |_: &mut Expr| positions.next().is_some_and(|at| served.contains(&at));
-            path.conditions = conditions.extract_if(.., is_served).collect();
-        }
-        if let Operator::Scan(scan) = &mut node.operator {
-            scan.path = path;
-        }
+        let rival = rival(scan, &conditions, &best);
+        let choices: Vec<_> = [best].into_iter().chain(rival).collect();
+        let served: Vec<_> = choices.iter().flat_map(|choice| choice.served.clone()).collect();
+        let is_race = choices.len() > 1;
+        let read = |Choice { mut path, mut served, .. }| {
+            served.sort_unstable();
+            if let Some(path) = &mut path {
+                path.conditions = served.iter().map(|at| conditions[*at].clone()).collect();
+            }
+            let mut scan = Scan { path, ..Scan::clone(scan) };
+            // A race knows its rows by their keys.
+            scan.wanted[scan.row.table.columns.len()] |= is_race;
+            Node::new(Operator::Scan(Box::new(scan)), [])
+        };
+        let mut scans: Vec<_> = choices.into_iter().map(read).collect();
+        let mut positions = 0..;
+        let is_served = |_: &mut Expr| positions.next().is_some_and(|at| served.contains(&at));
+        let served = conditions.extract_if(.., is_served).collect();
+        let node =
+            if is_race { Node::new(Operator::Race(served), scans) } else { scans.swap_remove(0) };
         let node = match estimate.is_ordered {
             true => filter(node, conditions),
             false => self.filter_with_semi_joins(node, conditions, estimate.rows),

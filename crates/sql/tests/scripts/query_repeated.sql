@@ -52,3 +52,24 @@ SELECT md5(string_agg(w::text, '' ORDER BY id)) FROM (
          count(*) OVER (ORDER BY id * id % 401 RANGE BETWEEN 15 PRECEDING AND 2 PRECEDING)
   FROM a) w;
 -- => 10561041cf543426ef3452182179edf6
+
+-- Two indexes race, and either may end first, with rows of the other already emitted.
+CREATE TABLE r (tenant int, id int, ref int, PRIMARY KEY (tenant, id));
+INSERT INTO r SELECT g % 2 + g / 2990 * 2, g, CASE WHEN g % 3 = 0 THEN 0 ELSE g % 100 END FROM generate_series(1, 3000) g;
+-- => INSERT 0 3000
+CREATE INDEX ON r (ref);
+SELECT t, f, (SELECT (count(*), sum(id)) FROM r WHERE tenant = t AND ref = f)
+FROM generate_series(0, 2) t, generate_series(0, 2) f ORDER BY t, f;
+-- => 0|0|(518,775506)
+-- => 0|1|(0,)
+-- => 0|2|(20,29040)
+-- => 1|0|(498,744012)
+-- => 1|1|(20,28020)
+-- => 1|2|(0,)
+-- => 2|0|(2,5994)
+-- => 2|1|(0,)
+-- => 2|2|(0,)
+UPDATE r SET id = -id, ref = 1 WHERE tenant = 1 AND ref = 1;
+-- => UPDATE 20
+SELECT count(*) FROM (SELECT FROM r WHERE tenant = 1 AND ref = 1 AND id % 7 < 0 FOR UPDATE) s;
+-- => 17

@@ -128,6 +128,19 @@ fn an_index_that_serves_more_conditions_beats_a_prefix_of_the_primary_key() {
 }
 
 #[test]
+fn the_shorter_of_two_indexes_ends_their_race() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (tenant int, id int, ref int, PRIMARY KEY (tenant, id))").await;
+        session.run("INSERT INTO t SELECT 1, g, g % 1000 FROM generate_series(1, 5000) g").await;
+        session.run("CREATE INDEX ON t (ref)").await;
+        let query = "SELECT sum(id) FROM t WHERE tenant = 1 AND ref = 7";
+        assert_eq!(session.ask(query).await, "10035, SELECT 1");
+        let plan = session.ask(&format!("EXPLAIN (ANALYZE, TIMING OFF) {query}")).await;
+        assert!(plan.contains("using t_pkey on t (actual rows=88 loops=1)"), "{plan}");
+    });
+}
+
+#[test]
 fn an_equality_without_an_index_is_hashed() {
     check(&[
         (
