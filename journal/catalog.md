@@ -41,12 +41,6 @@ DDL and dumps first went quadratic in two places. With 1,500 tables, each with a
 | `DROP SCHEMA ... CASCADE` | 37 s | 3.5 s | Lock every relation, then read the list once. |
 | `pg_dump` | 94 s | 5.2 s | Compute a system table once for a statement, and hash it for correlated subqueries. Keeping the list for the whole transaction, alone, gave 82 s. |
 
-## Utility statements are parsed here
-
-sqlparser serves many dialects, so its `CREATE TABLE` has dozens of fields that Baton would have to prove unused, and it
-rejects forms that dumps and pgbench send. A reader of our own, over its tokens and with its expression parser, produces
-types that hold only what is carried out. A clause that no reader takes is an error by construction.
-
 # Adding a primary key rewrites the table
 
 `pg_dump` creates each table without its key, loads it, and then adds the key. If that only built an index, every restored table

@@ -257,7 +257,10 @@ impl Parser<'_> {
             return self.unsupported("an option of a view");
         }
         self.expect("AS")?;
-        let (query, text) = self.with_text(|this| this.plannable(Self::query))?;
+        let (mut query, text) = self.with_text(|this| this.plannable(Self::query))?;
+        if super::take_into(&mut query.tree).is_some() {
+            return self.unsupported("SELECT ... INTO in a view");
+        }
         if self.at("WITH") {
             return self.unsupported("WITH CHECK OPTION");
         }
@@ -365,12 +368,17 @@ impl Parser<'_> {
 
     fn column_name(&mut self) -> Result<(Name, String)> {
         let mut parts = self.dotted()?;
-        let column = parts.pop().filter(|_| !parts.is_empty()).ok_or_else(|| self.unexpected())?;
+        let Some(column) = parts.pop().filter(|_| !parts.is_empty()) else {
+            return self.malformed("column name must be qualified");
+        };
         Ok((Name::from_parts(&parts)?, column.into()))
     }
 
     fn alter(&mut self) -> Result<Ddl> {
         if let Some(database) = self.after("DATABASE", Self::identifier)? {
+            if self.at("SET TABLESPACE") && self.is_ident(2) {
+                return self.unsupported_action("DATABASE");
+            }
             return self.default_setting("ALTER DATABASE", None, Some(database));
         }
         let kind = self.kind("ALTER")?;
