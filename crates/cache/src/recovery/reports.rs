@@ -30,6 +30,11 @@ impl Reports {
     /// A view that only retires logs continues the last recovery.
     pub(super) fn begin(&mut self, view: &View) {
         if view.lives().eq(self.members.iter().copied()) {
+            // The logs may be retired on the strength of an earlier view's replay.
+            if view.unretired.is_empty() {
+                self.end(view, Phase::Scan);
+                self.end(view, Phase::Replay);
+            }
             return;
         }
         self.members = view.lives().collect();
