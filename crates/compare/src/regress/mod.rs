@@ -109,7 +109,7 @@ impl Pair {
 fn is_about_server(sql: &str) -> bool {
     let server =
         regex!(r"(?i)\bpg_(?:[a-su-z]|t[^y]|type\b)|\binformation_schema\b|::regclass::oid");
-    let luck = regex!(r"(?i)\b(random|gen_random_uuid|version|txid_\w+)\(");
+    let luck = regex!(r"(?i)\b(random|gen_random_uuid|version|current_database|txid_\w+)\(");
     server.is_match(&sql.replace("pg_catalog.", "")) || luck.is_match(sql)
 }
 
