@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_host::{Instant, Task, now, rare, sleep, timeout};
+use baton_model::LifeId;
 use baton_simhost::random::{below, millis, one_in, pick};
 use baton_simhost::{DiskImage, Machine};
 use baton_storage::MirrorState;
@@ -47,6 +48,8 @@ struct Load<'a> {
     cluster: &'a Rc<Cluster>,
     clients: Vec<Task<()>>,
     began: Instant,
+    /// The last life that is known to have served.
+    last_life: LifeId,
 }
 
 impl<'a> Load<'a> {
@@ -55,7 +58,8 @@ impl<'a> Load<'a> {
         sleep(A_WHILE).await;
         cluster.data_is_lost.set(true);
         cluster.pace.start_again();
-        Ok(Self { cluster, clients: cluster.start_clients(), began: now() })
+        let last_life = cluster.view().await.last_life;
+        Ok(Self { cluster, clients: cluster.start_clients(), began: now(), last_life })
     }
 
     async fn run(&self, time: Duration) {
@@ -68,11 +72,18 @@ impl<'a> Load<'a> {
     }
 
     /// Has a life begin, and hand out transaction IDs, which a lost history must not give out again.
-    async fn restart_a_node(&self) -> Verdict {
+    async fn restart_a_node(&mut self) -> Verdict {
         let node = below(self.cluster.scenario.nodes);
         self.cluster.machine(node).kill();
         self.cluster.start_node(node);
-        step("writing through a new life", self.cluster.write_through(node, 0..1)).await
+        step("writing through a new life", self.cluster.write_through(node, 0..1)).await?;
+        self.last_life = self.lives().fold(self.last_life, LifeId::max);
+        Ok(())
+    }
+
+    fn lives(&self) -> impl Iterator<Item = LifeId> {
+        let nodes = 0..self.cluster.scenario.nodes;
+        nodes.filter_map(|node| self.cluster.current(node)).map(|(life, _)| life.id())
     }
 
     async fn cut_power(&mut self) {
@@ -93,6 +104,10 @@ impl<'a> Load<'a> {
         cluster.heal();
         step("finding storage", cluster.connect_observer()).await?;
         step("recovering from the disaster", cluster.whole()).await?;
+        // A transaction ID is a life and a serial number. The history shows one issued twice only if
+        // clients happened to ask for it both times, so the lives are compared too.
+        let again = self.lives().find(|&life| life <= self.last_life);
+        require!(Checker::Outcome, again.is_none(), "the IDs of {again:?} are issued again");
         let during = self.began..now();
         if cluster.scenario.stack == Stack::Sql {
             let is_recent = |attempt: &Attempt| during.contains(&attempt.began);
