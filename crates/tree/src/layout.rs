@@ -101,6 +101,7 @@ pub fn link_bytes(link: Option<BlockId>) -> [u8; 8] {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     /// An inner node must hold two fences and two more keys, so that splitting it makes progress.
+    /// A leaf must hold two fences beside the largest cell and the slack.
     pub key: usize,
     /// A key and its value together. One such cell fits in a leaf beside the longest fences.
     pub cell: usize,
@@ -113,7 +114,7 @@ pub struct Limits {
 impl Limits {
     pub(crate) fn of(body_size: usize) -> Self {
         let room = body_size - EMPTY_NODE;
-        Self { key: room / 5, cell: room / 2 - CELL_OVERHEAD, slack: room / 16, room }
+        Self { key: room * 5 / 24, cell: room / 2 - CELL_OVERHEAD, slack: room / 16, room }
     }
 
     pub fn check(&self, key: &[u8], value_len: usize) -> Result<()> {

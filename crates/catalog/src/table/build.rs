@@ -98,8 +98,12 @@ impl<'a> TreeBuilder<'a> {
         let table = self.rows.table;
         let entry = &mut self.entry;
         match self.index {
-            None => (entry.key, entry.value) = (self.rows.new_key(row), layout::encode(table, row)),
-            Some(at) if layout::make_entry(table, at, key, row, self.expressions, entry)? => {}
+            None => {
+                (entry.key, entry.value) = (self.rows.new_key(row)?, layout::encode(table, row))
+            }
+            Some(at) if layout::make_entry(table, at, key, row, self.expressions, entry)? => {
+                entry.check()?
+            }
             Some(_) => return Ok(()),
         }
         let at = self.buffer.len();

@@ -45,7 +45,8 @@ impl Rows<'_> {
         let mut table = Entries::default();
         for (at, row) in rows.iter().enumerate() {
             assert_eq!(row.len(), self.table.columns.len(), "a row is as wide as its table");
-            table.push(at, &self.new_key(row), |value| encode_row(row, value));
+            let key = self.new_key(row).map_err(|error| Refused { row: at, error })?;
+            table.push(at, &key, |value| encode_row(row, value));
         }
         self.insert_entries(None, &table, rows, expressions).await?;
         for (index, _) in self.table.secondary_indexes() {

@@ -6,12 +6,15 @@
 //!
 //! An entry's value is the row key's length in two bytes, little-endian, whose top bit says that
 //! the row key comes next. In an index with `INCLUDE`, the covered columns follow as a row.
+//!
+//! If the key is [long](super::long), the value starts with what the stored key lacks of it, after
+//! the length of that in four bytes.
 
 use baton_values::{
     Result, SqlError, Value, decode_row, encode_key, encode_row, quote_ident, sql_error, to_text,
 };
 
-use super::{IndexExpressions, RowKey, Wanted};
+use super::{IndexExpressions, RowKey, Wanted, long};
 use crate::{Index, Key, Table};
 
 const ROW_KEY_FOLLOWS: u16 = 1 << 15;
@@ -22,7 +25,25 @@ pub(super) struct Entry {
     pub value: Vec<u8>,
 }
 
+impl Entry {
+    /// Fails if the key is too long for the entry to be added.
+    pub fn check(&self) -> Result<()> {
+        match long::is_long(&self.key) {
+            true => long::check_length(restore_entry(&self.key, &self.value)?.0.len()),
+            false => Ok(()),
+        }
+    }
+}
+
+/// The stored key for these leading values.
 pub fn key_prefix<'v>(index: &Index, values: impl IntoIterator<Item = &'v Value>) -> Vec<u8> {
+    long::shorten(whole_prefix(index, values))
+}
+
+pub(super) fn whole_prefix<'v>(
+    index: &Index,
+    values: impl IntoIterator<Item = &'v Value>,
+) -> Vec<u8> {
     let mut key = Vec::with_capacity(32);
     for (part, value) in index.parts.iter().zip(values) {
         encode_key(value, part.order, &mut key);
@@ -30,10 +51,14 @@ pub fn key_prefix<'v>(index: &Index, values: impl IntoIterator<Item = &'v Value>
     key
 }
 
-/// The row's key, unless the table has hidden row IDs.
+/// The row's stored key, unless the table has hidden row IDs.
 pub(super) fn row_key(table: &Table, row: &[Value]) -> Option<Vec<u8>> {
+    whole_row_key(table, row).map(long::shorten)
+}
+
+pub(super) fn whole_row_key(table: &Table, row: &[Value]) -> Option<Vec<u8>> {
     let index = table.clustered()?;
-    Some(key_prefix(index, index.parts.iter().filter_map(|part| Some(&row[part.column()?]))))
+    Some(whole_prefix(index, index.parts.iter().filter_map(|part| Some(&row[part.column()?]))))
 }
 
 pub(super) fn encode(table: &Table, row: &[Value]) -> Vec<u8> {
@@ -79,7 +104,10 @@ pub(super) fn entry(
 ) -> Result<Option<Entry>> {
     match table.indexes[at].state {
         crate::IndexState::Announced | crate::IndexState::Abandoned => Ok(None),
-        _ => possible_entry(table, at, row_key, row, expressions),
+        _ => {
+            let entry = possible_entry(table, at, row_key, row, expressions)?;
+            entry.as_ref().map_or(Ok(()), Entry::check).map(|()| entry)
+        }
     }
 }
 
@@ -95,7 +123,8 @@ pub(super) fn possible_entry(
     Ok(make_entry(table, at, row_key, row, expressions, &mut entry)?.then_some(entry))
 }
 
-/// [`possible_entry`] in the room of an earlier one. False if there is none.
+/// [`possible_entry`] in the room of an earlier one. False if there is none. The row must have the
+/// columns of the index and of the table's key.
 pub(super) fn make_entry(
     table: &Table,
     at: usize,
@@ -123,6 +152,9 @@ pub(super) fn make_entry(
         may_repeat |= value.is_null() && index.nulls_distinct;
         encode_key(value, part.order, key);
     }
+    // Entries with equal parts go in the order of their rows' whole keys.
+    let whole = (may_repeat && long::is_long(row_key)).then(|| whole_row_key(table, row)).flatten();
+    let row_key = whole.as_deref().unwrap_or(row_key);
     let length = u16::try_from(row_key.len()).ok().filter(|length| *length < ROW_KEY_FOLLOWS);
     let length = length.ok_or_else(|| sql_error!(PROGRAM_LIMIT_EXCEEDED, "key is too long"))?;
     if may_repeat {
@@ -135,6 +167,11 @@ pub(super) fn make_entry(
     if !index.include.is_empty() {
         encode_row(covered_columns(table, index).map(|column| &row[column]), value);
     }
+    if long::is_long(key) {
+        let tail = &key[long::HEAD..];
+        *value = [&(tail.len() as u32).to_le_bytes(), tail, value].concat();
+        *key = long::shorten(std::mem::take(key));
+    }
     Ok(true)
 }
 
@@ -144,19 +181,37 @@ pub(super) fn covered_columns(table: &Table, index: &Index) -> impl Iterator<Ite
     index.columns_used.iter().copied().chain(key.filter_map(|part| part.column()))
 }
 
-/// Splits an entry into its row's key and its covered columns.
-pub(super) fn read_entry<'e>(key: &'e [u8], value: &'e [u8]) -> Result<(RowKey, &'e [u8])> {
+/// Splits an entry into its row's stored key and its covered columns.
+pub(super) fn read_entry<'e>(key: &[u8], value: &'e [u8]) -> Result<(RowKey, &'e [u8])> {
+    let restored = long::is_long(key).then(|| restore_entry(key, value)).transpose()?;
+    let (key, value) = restored.as_ref().map_or((key, value), |(key, value)| (key, value));
     let split = || {
         let (length, rest) = value.split_first_chunk()?;
         let length = u16::from_le_bytes(*length);
         if length & ROW_KEY_FOLLOWS != 0 {
-            return rest.split_at_checked(usize::from(length & !ROW_KEY_FOLLOWS));
+            let (row_key, rest) = rest.split_at_checked(usize::from(length & !ROW_KEY_FOLLOWS))?;
+            return Some((RowKey::from_slice(row_key), rest));
         }
-        Some((&key[key.len().checked_sub(length.into())?..], rest))
+        let row_key = &key[key.len().checked_sub(length.into())?..];
+        match long::is_long(row_key) {
+            true => Some((long::shorten(row_key.to_vec()).into(), rest)),
+            false => Some((RowKey::from_slice(row_key), rest)),
+        }
     };
-    let (row_key, covered) =
-        split().ok_or_else(|| sql_error!(DATA_CORRUPTED, "an index entry is malformed"))?;
-    Ok((RowKey::from_slice(row_key), covered))
+    split().ok_or_else(malformed_entry)
+}
+
+/// The whole key of an entry with a long key, and the rest of its value.
+pub(super) fn restore_entry<'e>(key: &[u8], value: &'e [u8]) -> Result<(Vec<u8>, &'e [u8])> {
+    let (length, rest) = value.split_first_chunk().ok_or_else(malformed_entry)?;
+    let (tail, rest) =
+        rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or_else(malformed_entry)?;
+    Ok(([&key[..long::HEAD], tail].concat(), rest))
+}
+
+#[cold]
+fn malformed_entry() -> SqlError {
+    sql_error!(DATA_CORRUPTED, "an index entry is malformed")
 }
 
 /// Spells a row's key in `table.indexes[at]` as error details do: `Key (a, b)=(1, 2)`.

@@ -8,6 +8,7 @@
 mod build;
 mod bulk;
 mod layout;
+mod long;
 mod scan;
 mod verify;
 mod write;
@@ -24,7 +25,7 @@ pub use layout::key_prefix;
 pub use scan::{KeyRange, Scan};
 pub use write::{Conflict, Edit, Modified};
 
-use crate::{OrSqlError, Table};
+use crate::{Index, OrSqlError, Table};
 
 /// Where a row is in its table's tree.
 pub type RowKey = SmallVec<[u8; 24]>;
@@ -53,6 +54,11 @@ impl Wanted {
     #[inline]
     fn bit(column: usize) -> u128 {
         1 << column.min(127)
+    }
+
+    /// What an index's entries are made from.
+    pub fn for_entries(table: &Table, index: &Index) -> Self {
+        layout::covered_columns(table, index).collect()
     }
 
     pub fn add(&mut self, column: usize) {

@@ -1,12 +1,13 @@
 //! Reads a range of a table or of one of its indexes.
 
 use std::collections::VecDeque;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
-use baton_transactions::{self as transactions, Direction, Error, Sight, Statement};
+use baton_transactions::{Direction, Error, Sight, Statement};
 use baton_values::{Result, Value, decode_whole_row, encode_key, sql_error};
 
+use super::long::Entries;
 use super::{RowKey, Wanted, layout};
 use crate::{Index, OrSqlError, Table, to_sql_error};
 
@@ -32,11 +33,11 @@ impl<'a> KeyRange<'a> {
 
     /// The first key in the range, and the first beyond it. This leans on the first byte of an
     /// encoded value, which is 0x00 or 0xFE for NULL, and between them for the rest.
-    fn keys(&self, index: &Index) -> (Vec<u8>, Vec<u8>) {
-        let prefix = layout::key_prefix(index, self.prefix);
+    fn keys(&self, index: &Index) -> Range<Vec<u8>> {
+        let prefix = layout::whole_prefix(index, self.prefix);
         let with = |suffix: &[u8]| [&prefix, suffix].concat();
         if let (Bound::Unbounded, Bound::Unbounded) = (self.low, self.high) {
-            return (with(&[]), with(&[0xFF]));
+            return with(&[])..with(&[0xFF]);
         }
         let order = index.parts[self.prefix.len()].order;
         let at = |value: &Value, after: bool| {
@@ -57,14 +58,14 @@ impl<'a> KeyRange<'a> {
             Bound::Included(value) => at(value, true),
             Bound::Excluded(value) => at(value, false),
         };
-        if from > to { (to.clone(), to) } else { (from, to) }
+        if from > to { to.clone()..to } else { from..to }
     }
 }
 
 /// Owns its place and its statement, so it may be kept across writes and later statements.
 pub struct Scan {
     table: Arc<Table>,
-    entries: transactions::Scan,
+    entries: Entries,
     wanted: Wanted,
     key: RowKey,
     /// Set when the scan is of a secondary index.
@@ -92,12 +93,10 @@ impl Scan {
         sight: Sight,
         wanted: Wanted,
     ) -> Self {
-        let (mut tree, mut from, mut to) = (table.tree, Bound::Unbounded, Bound::Unbounded);
-        let mut lookups = None;
+        let (mut tree, mut keys, mut lookups) = (table.tree, None, None);
         if let Some(range) = range {
             let index = &table.indexes[range.index];
-            let keys = range.keys(index);
-            (tree, from, to) = (index.tree, Bound::Included(keys.0), Bound::Excluded(keys.1));
+            (tree, keys) = (index.tree, Some(range.keys(index)));
             lookups = (tree != table.tree).then(|| {
                 let covers = |at| layout::covered_columns(table, index).any(|held| held == at);
                 let mut needed = table.live_columns().filter(|(at, _)| wanted.has(*at));
@@ -113,7 +112,7 @@ impl Scan {
                 })
             });
         }
-        let entries = statement.scan(tree, from, to, direction, sight);
+        let entries = Entries::new(table, statement, tree, keys, direction, sight);
         Self { table: table.clone(), entries, wanted, key: RowKey::new(), lookups }
     }
 
@@ -141,19 +140,20 @@ impl Scan {
         if self.lookups.is_some() {
             return Ok(None);
         }
-        let Some(entry) = self.entries.next_at_hand() else { return Ok(None) };
-        layout::decode_into(&self.table, entry.value, self.wanted, row)?;
-        Ok(Some(entry.key))
+        let Some((key, value)) = self.entries.next_at_hand() else { return Ok(None) };
+        layout::decode_into(&self.table, value, self.wanted, row)?;
+        Ok(Some(key))
     }
 
     /// Sets the wanted columns in `row`, which is as wide as the table. False at the end.
     pub async fn next_into(&mut self, row: &mut [Value]) -> Result<bool> {
         let Some(lookups) = &mut self.lookups else {
-            let Some(entry) = self.entries.next().await.or_sql()? else { return Ok(false) };
-            self.key.clear();
-            self.key.extend_from_slice(entry.key);
-            layout::decode_into(&self.table, entry.value, self.wanted, row)?;
-            return Ok(true);
+            let take = |key: &[u8], value: &[u8]| {
+                self.key.clear();
+                self.key.extend_from_slice(key);
+                layout::decode_into(&self.table, value, self.wanted, row)
+            };
+            return Ok(self.entries.next(take).await?.is_some());
         };
         while lookups.fetched.is_empty() && !lookups.exhausted {
             Box::pin(lookups.fetch(&self.table, &mut self.entries)).await?;
@@ -173,7 +173,7 @@ impl Scan {
 }
 
 impl Lookups {
-    async fn fetch(&mut self, table: &Table, entries: &mut transactions::Scan) -> Result<()> {
+    async fn fetch(&mut self, table: &Table, entries: &mut Entries) -> Result<()> {
         let index = &table.indexes[self.index];
         if let Some(since) = index.complete_since
             && self.sight != Sight::Latest
@@ -183,13 +183,18 @@ impl Lookups {
         }
         let mut keys = Vec::new();
         for _ in 0..self.batch {
-            let Some(entry) = entries.next().await.or_sql()? else {
+            let take = |key: &[u8], value: &[u8]| {
+                match layout::read_entry(key, value)? {
+                    (key, covered) if self.covering => {
+                        self.fetched.push_back((key, covered.to_vec()))
+                    }
+                    (key, _) => keys.push(key),
+                }
+                Ok(())
+            };
+            if entries.next(take).await?.is_none() {
                 self.exhausted = true;
                 break;
-            };
-            match layout::read_entry(entry.key, entry.value)? {
-                (key, covered) if self.covering => self.fetched.push_back((key, covered.to_vec())),
-                (key, _) => keys.push(key),
             }
         }
         self.batch = (self.batch * 2).min(MAX_BATCH);

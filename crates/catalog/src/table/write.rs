@@ -7,7 +7,7 @@ use baton_transactions::{Approach, Change, Duplicate, Found, Inserted, Sight, Tr
 use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::layout::{self, Entry};
-use super::{IndexExpressions, RowKey, Rows, Wanted};
+use super::{IndexExpressions, RowKey, Rows, Wanted, long};
 use crate::OrSqlError;
 use crate::error::Failure;
 
@@ -56,7 +56,7 @@ impl Rows<'_> {
         row: &[Value],
         expressions: &dyn IndexExpressions,
     ) -> Result<Vec<u8>> {
-        let key = self.new_key(row);
+        let key = self.new_key(row)?;
         self.insert_row(&key, row, expressions).await?;
         for (at, _) in self.table.secondary_indexes() {
             if let Some(entry) = layout::entry(self.table, at, &key, row, expressions)? {
@@ -74,7 +74,7 @@ impl Rows<'_> {
         arbiters: &[usize],
         expressions: &dyn IndexExpressions,
     ) -> Result<Result<Vec<u8>, Conflict>> {
-        let (table, key) = (self.table, self.new_key(row));
+        let (table, key) = (self.table, self.new_key(row)?);
         let mut claimed = Vec::<(_, Entry)>::new();
         for &at in arbiters {
             let tree = table.indexes[at].tree;
@@ -134,7 +134,7 @@ impl Rows<'_> {
                     Edit::Lock => (Change::Lock, Modified::Kept),
                     Edit::Delete => (Change::Delete, Modified::Deleted { old }),
                     Edit::Update(new) => {
-                        new_key = self.changed_key(&old, &new);
+                        new_key = self.changed_key(&old, &new)?;
                         let put = || Change::Put(layout::encode(table, &new));
                         (
                             new_key.clone().map_or_else(put, Change::Move),
@@ -225,16 +225,18 @@ impl Rows<'_> {
         }
     }
 
-    pub(super) fn new_key(&self, row: &[Value]) -> Vec<u8> {
-        layout::row_key(self.table, row).unwrap_or_else(|| {
+    pub(super) fn new_key(&self, row: &[Value]) -> Result<Vec<u8>> {
+        let Some(key) = layout::whole_row_key(self.table, row) else {
             let database = self.statement.transaction().connection().database();
-            database.next_row_id().to_be_bytes().into()
-        })
+            return Ok(database.next_row_id().to_be_bytes().into());
+        };
+        long::check_length(key.len()).map(|()| long::shorten(key))
     }
 
-    fn changed_key(&self, old: &[Value], new: &[Value]) -> Option<Vec<u8>> {
-        let mut columns = self.table.clustered()?.parts.iter().filter_map(|part| part.column());
-        columns.any(|column| old[column] != new[column]).then(|| self.new_key(new))
+    fn changed_key(&self, old: &[Value], new: &[Value]) -> Result<Option<Vec<u8>>> {
+        let Some(key) = self.table.clustered() else { return Ok(None) };
+        let mut columns = key.parts.iter().filter_map(|part| part.column());
+        columns.any(|column| old[column] != new[column]).then(|| self.new_key(new)).transpose()
     }
 
     async fn insert_row(

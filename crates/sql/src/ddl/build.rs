@@ -106,10 +106,7 @@ impl Draft<'_> {
         let expressions = TableExpressions::bind(&**self.env, table).await?;
         let mut builder =
             TreeBuilder::new(Rows::new(table, &statement), Some(at), &expressions).await?;
-        let wanted = match index.include.is_empty() {
-            true => index.columns_used.iter().copied().collect(),
-            false => Wanted::ALL,
-        };
+        let wanted = Wanted::for_entries(table, index);
         let (mut rows, mut row) =
             (scan(table, &statement, None, wanted), vec![Value::Null; table.columns.len()]);
         while rows.next_into(&mut row).await? {

@@ -139,6 +139,7 @@ scripts!(
     enums_and_schemas,
     foreign_key_checks,
     indexes,
+    long_keys,
     privileges,
     query_evaluation,
     query_expressions,

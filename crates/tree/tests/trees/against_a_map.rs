@@ -183,7 +183,7 @@ proptest! {
 
 #[test]
 fn entries_past_the_limits_are_refused() {
-    for (block_size, max_key, max_cell) in [(512, 88, 216), (8192, 1624, 4056)] {
+    for (block_size, max_key, max_cell) in [(512, 92, 216), (8192, 1692, 4056)] {
         with_tree(block_size, async move |forest, tree| {
             let long_key = forest.put(tree, &vec![1; max_key + 1], b"").await;
             assert_eq!(long_key, Err(TreeError::KeyTooLong { len: max_key + 1, max: max_key }));
