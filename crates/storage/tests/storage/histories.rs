@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_host::timeout;
 use baton_model::{BlockId, Lsn};
-use baton_simhost::Machine;
+use baton_simhost::{DiskImage, Machine};
 use baton_storage::{AbandonError, ConnectError, MirrorState, Storage};
 
 use crate::load::passes;
@@ -180,4 +180,18 @@ fn a_mirror_that_lacks_both_a_block_and_its_log_cannot_go_on_alone() {
     };
     assert!(passes(1, None, story()));
     assert!(!passes(1, Some("survivors-ignore-holes"), story()));
+}
+
+#[test]
+fn a_mirror_that_is_replaced_at_any_moment_of_a_cold_start_is_not_waited_for() {
+    for step in 0..60 {
+        baton_simhost::run(step, async move {
+            let (set, _) = Set::start().await;
+            set.0.iter().for_each(Rig::restart);
+            baton_host::sleep(Duration::from_micros(250 * step)).await;
+            set.0[2].restart_on(DiskImage::default());
+            let whole = async { in_sync(&set.0[0].connect().await).await };
+            assert!(timeout(A_WHILE / 2, whole).await.is_ok(), "at step {step}");
+        });
+    }
 }

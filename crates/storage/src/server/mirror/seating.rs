@@ -184,7 +184,12 @@ impl Service {
             while baton_host::timeout(SHORT_PASS, self.copy_from(&helpers)).await.is_err() {}
         }
         let was_vacated: Vec<_> = others.iter().map(|&other| self.is_vacated(other)).collect();
-        self.claim(seat, &helpers).await?;
+        // A helper that stops now would never answer, and this mirror serves nobody until it has.
+        let watch = async { while self.survey_again(&others, &helpers).await.is_some() {} };
+        match select(pin!(self.claim(seat, &helpers)), pin!(watch)).await {
+            Either::Left((claimed, _)) => claimed?,
+            Either::Right(_) => return Err(Obstacle::NotNext),
+        }
         if others.iter().zip(was_vacated).any(|(&other, was)| was && !self.is_vacated(other)) {
             return Err(Obstacle::NotNext);
         }
@@ -255,14 +260,7 @@ impl Service {
         let (departed, is_needed) = (Cell::new(departed_in(first)), Cell::new(!has_all));
         let (helpers, began) = (helpers_among(others, first), now());
         let watch = async {
-            loop {
-                baton_host::sleep(PERIOD).await;
-                let mut survey = self.survey().await;
-                if self.adopt_database(&mut survey).is_err()
-                    || helpers_among(others, &survey) != helpers
-                {
-                    return;
-                }
+            while let Some(survey) = self.survey_again(others, &helpers).await {
                 departed.set(departed.get().max(departed_in(&survey)));
                 is_needed.set(survey.iter().filter(|(_, it)| it.votes).count() < others.len());
                 self.changed.notify_waiters();
@@ -285,6 +283,14 @@ impl Service {
             }
             Either::Right(_) => Err(Obstacle::NotNext),
         }
+    }
+
+    /// A survey a little later, if it finds the same `helpers` among the `others`.
+    async fn survey_again(self: &Arc<Self>, others: &[usize], helpers: &[usize]) -> Option<Survey> {
+        baton_host::sleep(PERIOD).await;
+        let mut survey = self.survey().await;
+        self.adopt_database(&mut survey).ok()?;
+        (helpers_among(others, &survey) == helpers).then_some(survey)
     }
 
     /// Announces a new incarnation to `helpers`, and takes on their votes and their clocks.
