@@ -4,11 +4,11 @@ use std::future::poll_fn;
 use std::task::Poll;
 
 use baton_host::rare;
-use baton_locks::{Bucket, Copy, Miss, Mode, Ticket, Want};
+use baton_locks::{Bucket, Copy, Miss, Mode, Seniority, Terms, Ticket, Want};
 use baton_model::waits::Cause;
 use baton_model::{BlockId, Evicted};
 
-use crate::{Block, BlockMut, Cache, CacheError, Writer};
+use crate::{Block, BlockMut, Cache, CacheError, Linger, Writer};
 
 /// Another thread's pin ends sooner than a sleeping task can be woken, so try again this often.
 const SPINS: usize = 12;
@@ -53,10 +53,24 @@ impl Cache {
 
     /// Pins the block under the exclusive lock.
     pub async fn write(&self, id: BlockId) -> Result<BlockMut, CacheError> {
-        self.pin(id, Room::Needed).await
+        self.pin(id, Room::Needed, None).await
     }
 
-    async fn pin(&self, id: BlockId, room: Room) -> Result<BlockMut, CacheError> {
+    /// The same, ahead of younger transactions on other nodes, even those that keep the block.
+    pub async fn write_as(
+        &self,
+        id: BlockId,
+        seniority: Seniority,
+    ) -> Result<BlockMut, CacheError> {
+        self.pin(id, Room::Needed, Some(seniority)).await
+    }
+
+    async fn pin(
+        &self,
+        id: BlockId,
+        room: Room,
+        seniority: Option<Seniority>,
+    ) -> Result<BlockMut, CacheError> {
         if let Some(lsn) = self.0.log.overdue() {
             self.refuse_on_full_disk()?;
             self.durable(lsn).await?;
@@ -64,7 +78,7 @@ impl Cache {
         if self.must_wait(Writer::Started) {
             Box::pin(self.wait_for_checkpoint(Writer::Started)).await?;
         }
-        let copy = self.get(id, Want::Write, room).await?;
+        let copy = self.get_as(id, Want::Write, room, seniority).await?;
         Ok(BlockMut::new(self, copy.expect("a writer waits until it has the block")))
     }
 
@@ -96,11 +110,12 @@ impl Cache {
         let (&last, earlier) = sorted.split_last().expect("no blocks need no wait");
         for patience in (1..MOST_PATIENCE).chain(std::iter::repeat(MOST_PATIENCE)) {
             self.make_room(last).await?;
-            let mut lingers = Vec::new();
+            let (mut lingers, terms) =
+                (Vec::new(), Terms { patience, stops_eviction: true, ..Linger::BRIEF });
             for &id in earlier {
-                lingers.push(self.pin(id, Room::Reserved).await?.linger_for(patience));
+                lingers.push(self.pin(id, Room::Reserved, None).await?.linger_on(terms));
             }
-            if let Some(all) = pin_all(Some(self.pin(last, Room::Reserved).await?)) {
+            if let Some(all) = pin_all(Some(self.pin(last, Room::Reserved, None).await?)) {
                 return Ok(all);
             }
             rare!("a block slips away while others are fetched");
@@ -119,23 +134,10 @@ impl Cache {
         self.latch_block(id, |shard| {
             let bucket = &mut shard.bucket;
             let here = bucket.mode(id) >= Some(mode) && bucket.has_frame(id);
-            if !here && !self.0.occupancy.is_full() {
-                bucket.wait(id, want, None);
+            if !here && (bucket.has_frame(id) || !self.0.occupancy.is_full()) {
+                bucket.wait(id, want, self.least_seniority(), None);
             }
         });
-    }
-
-    /// As [`Self::write`], but ahead of the other nodes that are waiting for the block, whether it
-    /// is here or not. So it never queues behind the caller's own [`crate::Linger`].
-    pub async fn write_first(&self, id: BlockId) -> Result<BlockMut, CacheError> {
-        if let Some(block) = self.resume(id).await {
-            return Ok(block);
-        }
-        self.latch_block(id, |shard| {
-            shard.bucket.wait(id, Want::Write, None);
-            shard.bucket.hurry(id);
-        });
-        self.write(id).await
     }
 
     async fn read_as(&self, id: BlockId, want: Want) -> Result<Block, CacheError> {
@@ -162,26 +164,43 @@ impl Cache {
         }
     }
 
-    pub(crate) async fn get(
+    pub(crate) fn get(
         &self,
         id: BlockId,
         want: Want,
         room: Room,
+    ) -> impl Future<Output = Result<Option<Copy>, CacheError>> {
+        self.get_as(id, want, room, None)
+    }
+
+    async fn get_as(
+        &self,
+        id: BlockId,
+        want: Want,
+        room: Room,
+        seniority: Option<Seniority>,
     ) -> Result<Option<Copy>, CacheError> {
         match self.attempt(id, want) {
             Some(copy) => Ok(Some(copy)),
             // Boxed so that the futures of every caller stay small.
-            None => Cause::Block.during(Box::pin(self.wait(id, want, room))).await,
+            None => Cause::Block.during(Box::pin(self.wait(id, want, room, seniority))).await,
         }
     }
 
-    async fn wait(&self, id: BlockId, want: Want, room: Room) -> Result<Option<Copy>, CacheError> {
+    async fn wait(
+        &self,
+        id: BlockId,
+        want: Want,
+        room: Room,
+        seniority: Option<Seniority>,
+    ) -> Result<Option<Copy>, CacheError> {
         if room == Room::Needed {
             self.make_room(id).await?;
         }
+        let seniority = seniority.unwrap_or_else(|| self.least_seniority());
         let ticket = self.latch_block(id, |shard| {
             shard.last_ticket.0 += 1;
-            shard.bucket.wait(id, want, Some(shard.last_ticket));
+            shard.bucket.wait(id, want, seniority, Some(shard.last_ticket));
             shard.last_ticket
         });
         let mut place = Place { cache: self, id, ticket: Some(ticket) };

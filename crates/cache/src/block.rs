@@ -4,7 +4,7 @@ use std::ops::{Deref, Range};
 use std::time::Duration;
 
 use baton_host::{observe, planted};
-use baton_locks::{Copy, Stay};
+use baton_locks::{Copy, Seniority, Stay, Terms};
 use baton_log::{Change, Edits};
 use baton_model::{BlockId, Lsn, Version};
 use smallvec::SmallVec;
@@ -95,13 +95,12 @@ impl BlockMut {
 
     /// Asks that the block stay on this node a little longer, even if another wants it.
     pub fn linger(&self) -> Linger {
-        self.linger_for(0)
+        self.linger_on(Linger::BRIEF)
     }
 
-    /// As [`Self::linger`], for 2^`patience` times as long.
-    pub fn linger_for(&self, patience: u8) -> Linger {
+    pub fn linger_on(&self, terms: Terms) -> Linger {
         let id = self.id();
-        let stay = self.cache.latch_block(id, |shard| shard.bucket.linger(id, patience));
+        let stay = self.cache.latch_block(id, |shard| shard.bucket.linger(id, terms));
         Linger { cache: self.cache.clone(), id, stay }
     }
 
@@ -161,8 +160,8 @@ impl Drop for BlockMut {
     }
 }
 
-/// Keeps a block on this node until it is dropped, but for at most about 2 ms after another node
-/// asks for it. It may be held across waits.
+/// Keeps a block on this node until it is dropped, or an older user on another node asks for it, or a
+/// younger one has waited for its [`Linger::limit`]. It may be held across waits.
 pub struct Linger {
     cache: Cache,
     id: BlockId,
@@ -170,6 +169,10 @@ pub struct Linger {
 }
 
 impl Linger {
+    /// About 2 ms, against everyone.
+    pub const BRIEF: Terms =
+        Terms { seniority: Seniority::FIRST, patience: 0, stops_eviction: false };
+
     /// How long one of this patience may keep another node waiting.
     pub const fn limit(patience: u8) -> Duration {
         Duration::from_millis(2 << patience)
@@ -177,6 +180,11 @@ impl Linger {
 
     pub fn id(&self) -> BlockId {
         self.id
+    }
+
+    /// Gives it new terms and a new time limit, unless the block has left.
+    pub fn renew(&self, terms: Terms) {
+        self.cache.latch_block(self.id, |shard| shard.bucket.renew_stay(self.id, self.stay, terms));
     }
 
     /// Whether another node is waiting for the block.

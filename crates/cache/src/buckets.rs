@@ -121,8 +121,23 @@ impl Cache {
             }),
             Effect::LimitStay { block, stay, patience } => self.spawn(async move |cache| {
                 baton_host::sleep(Linger::limit(patience)).await;
-                cache.latch_block(block, |shard| shard.bucket.end_stay(block, stay));
+                cache.latch_block(block, |shard| shard.bucket.end_stay(block, stay, patience));
             }),
+            Effect::SendHint { to, envelope, page: (block, version), lsn } => {
+                self.spawn(async move |cache| {
+                    if cache.durable(lsn).await.is_ok() {
+                        baton_host::observe!(
+                            "block-leaves",
+                            cache.0.life.id().0.into(),
+                            block.0,
+                            version.0
+                        );
+                        cache.0.counters.count_sent(block, to);
+                        cache.0.life.send(to, Channel::Locks, &envelope);
+                    }
+                });
+            }
+            Effect::Hinted(block, has_come) => self.0.renewals.end(block, has_come),
             Effect::Replay(replay) => self.start_replay(replay),
             Effect::Event(event) => self.0.recovery.note(event),
         }

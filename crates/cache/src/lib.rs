@@ -13,19 +13,21 @@ mod buckets;
 mod checkpoint;
 mod eviction;
 mod heat;
+mod hints;
 mod recovery;
 mod spare_locks;
 mod statistics;
 mod write_back;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-pub use baton_locks::Mode;
 use baton_locks::{Envelope, Roster};
+pub use baton_locks::{Mode, Seniority, Terms};
 use baton_log::Log;
 use baton_membership::{Channel, Life};
-use baton_model::{BLOCK_HEADER, Damage, Evicted, LifeId, Lsn, View};
+use baton_model::{BLOCK_HEADER, Damage, Evicted, LifeId, Lsn, MAX_MEMBERS, Timestamp, View};
 pub use block::{Block, BlockMut, Linger};
 use buckets::Buckets;
 use checkpoint::LogStart;
@@ -123,6 +125,9 @@ struct Shared {
     writes: WriteQueue,
     recovery: Recovery,
     counters: Counters,
+    renewals: hints::Renewals,
+    /// The latest timestamp that the layer above has told of.
+    clock: AtomicU64,
 }
 
 impl Cache {
@@ -137,6 +142,8 @@ impl Cache {
             writes: WriteQueue::default(),
             recovery: Recovery::default(),
             counters: Counters::default(),
+            renewals: Default::default(),
+            clock: AtomicU64::new(0),
             config,
         }));
         let [views, locks, recovery] = [(); 3].map(|()| cache.clone());
@@ -174,6 +181,23 @@ impl Cache {
     /// Runs a task on the current worker, until the life ends.
     fn spawn<F: Future<Output = ()> + 'static>(&self, task: impl FnOnce(Self) -> F) {
         self.0.life.spawn(task(self.clone()));
+    }
+
+    /// Seniority is reckoned by storage's clock, which all nodes share.
+    pub fn hear_of(&self, issued: Timestamp) {
+        self.0.clock.fetch_max(issued.0, Ordering::Relaxed);
+    }
+
+    /// That of a transaction which begins now. No other node's has the same.
+    pub fn seniority_now(&self) -> Seniority {
+        let Seniority(shared) = self.least_seniority();
+        Seniority(shared - u64::from(self.0.life.member().slot.0) - 1)
+    }
+
+    /// That of anyone else. While the clock stands still, such requests are served in their order.
+    fn least_seniority(&self) -> Seniority {
+        let places = MAX_MEMBERS as u64 + 1;
+        Seniority((self.0.clock.load(Ordering::Relaxed) + 2).saturating_mul(places))
     }
 
     /// The length of every block's body.

@@ -36,7 +36,9 @@ impl Cache {
     async fn lock_all(&self, ids: &[BlockId]) -> Result<(), CacheError> {
         self.make_room(ids[0]).await?;
         for &id in ids {
-            self.latch_block(id, |shard| shard.bucket.wait(id, Want::Lock, None));
+            self.latch_block(id, |shard| {
+                shard.bucket.wait(id, Want::Lock, self.least_seniority(), None)
+            });
         }
         // Locks that this node masters take no wait, and the worker has other work too.
         baton_host::yield_now().await;

@@ -274,6 +274,11 @@ impl Access {
         }
     }
 
+    /// A relation as this node last saw it, which may be out of date.
+    pub fn last_seen(&self, oid: Oid) -> Option<Relation> {
+        self.cached(|cache| Some(cache.relations.get(&oid)?.1.clone()))
+    }
+
     /// Locks a relation and returns it, unless it does not exist.
     pub async fn by_oid(&self, oid: Oid, mode: TableLock, wait: Wait) -> Result<Option<Relation>> {
         if oid < FIRST_USER_OID {

@@ -12,7 +12,10 @@ use crate::effect::Context;
 use crate::holder::Holder;
 use crate::master::Master;
 use crate::message::{Message, ToMaster};
-use crate::{CheckpointPolicy, Copy, Effect, Envelope, Miss, Mode, Roster, Stay, Ticket, Want};
+use crate::{
+    CheckpointPolicy, Copy, Effect, Envelope, Miss, Mode, Roster, Seniority, Stay, Terms, Ticket,
+    Want,
+};
 
 /// After any call that takes `&mut self`, drain [`Self::next_effect`] before the next one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -117,8 +120,14 @@ impl Bucket {
     }
 
     /// Starts a wait, or without a ticket a prefetch.
-    pub fn wait(&mut self, block: BlockId, want: Want, ticket: Option<Ticket>) {
-        self.holder.wait(&mut self.cx, block, want, ticket);
+    pub fn wait(
+        &mut self,
+        block: BlockId,
+        want: Want,
+        seniority: Seniority,
+        ticket: Option<Ticket>,
+    ) {
+        self.holder.wait(&mut self.cx, block, want, seniority, ticket);
     }
 
     /// Ends a wait if it can. A writer's copy is pinned. Only [`Want::Resume`] and [`Want::Lock`] can get none.
@@ -131,9 +140,9 @@ impl Bucket {
         self.holder.claim(&mut self.cx, block, ticket, log_end)
     }
 
-    /// Has the master serve this node's waiters for the block ahead of other nodes'.
-    pub fn hurry(&mut self, block: BlockId) {
-        self.holder.hurry(&mut self.cx, block);
+    /// Asks for a recent copy and no lock. The answer, which may be lost, is [`Effect::Hinted`].
+    pub fn ask_for_hint(&mut self, block: BlockId) {
+        self.cx.tell_master(block, ToMaster::Hint);
     }
 
     pub fn abandon(&mut self, block: BlockId, ticket: Ticket) {
@@ -141,9 +150,12 @@ impl Bucket {
     }
 
     /// Asks that a pinned block stay until [`Self::stop_lingering`] or [`Self::end_stay`].
-    /// `patience` comes back in [`Effect::LimitStay`].
-    pub fn linger(&mut self, block: BlockId, patience: u8) -> Stay {
-        self.holder.linger(block, patience)
+    pub fn linger(&mut self, block: BlockId, terms: Terms) -> Stay {
+        self.holder.linger(block, terms)
+    }
+
+    pub fn renew_stay(&mut self, block: BlockId, stay: Stay, terms: Terms) {
+        self.holder.change_keepers(&mut self.cx, block, |keepers| keepers.renew(stay, terms));
     }
 
     /// Whether another node is waiting for this node's copy of the block.
@@ -152,7 +164,7 @@ impl Bucket {
     }
 
     pub fn stop_lingering(&mut self, block: BlockId, stay: Stay) {
-        self.holder.stop_lingering(&mut self.cx, block, stay, 1);
+        self.holder.change_keepers(&mut self.cx, block, |keepers| keepers.remove(stay));
     }
 }
 
@@ -172,8 +184,8 @@ impl Bucket {
         self.holder.durable(&mut self.cx, block, durable);
     }
 
-    pub fn end_stay(&mut self, block: BlockId, stay: Stay) {
-        self.holder.stop_lingering(&mut self.cx, block, stay, u32::MAX);
+    pub fn end_stay(&mut self, block: BlockId, stay: Stay, patience: u8) {
+        self.holder.change_keepers(&mut self.cx, block, |keepers| keepers.expire(stay, patience));
     }
 
     /// Ends a replay that began in `view`.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use baton_model::{Assignment, BlockId, BucketId, LifeId, Lsn, Page, ViewNumber};
+use baton_model::{Assignment, BlockId, BucketId, LifeId, Lsn, Page, Version, ViewNumber};
 use baton_recovery::History;
 
 use crate::message::{Message, ToHolder, ToMaster};
@@ -27,6 +27,15 @@ pub enum Effect {
         stay: Stay,
         patience: u8,
     },
+    /// Send this once the log is durable this far (rule 8). Other sends need not wait for it.
+    SendHint {
+        to: LifeId,
+        envelope: Envelope,
+        page: (BlockId, Version),
+        lsn: Lsn,
+    },
+    /// The answer to [`crate::Bucket::ask_for_hint`] has come, with a copy or without.
+    Hinted(BlockId, bool),
     /// Read the stored block, replay, and call [`crate::Bucket::replayed`].
     Replay(Replay),
     Event(Event),
@@ -74,9 +83,12 @@ impl Context {
         if to == self.roster.me {
             self.local.push_back(message);
         } else {
-            let envelope = Envelope { bucket: self.bucket, epoch: self.assignment.epoch, message };
-            self.emit(Effect::Send(to, envelope));
+            self.emit(Effect::Send(to, self.envelope(message)));
         }
+    }
+
+    pub(crate) fn envelope(&self, message: Message) -> Envelope {
+        Envelope { bucket: self.bucket, epoch: self.assignment.epoch, message }
     }
 
     pub(crate) fn tell_master(&mut self, block: BlockId, message: ToMaster) {

@@ -4,6 +4,8 @@ use baton_model::{BlockId, BucketId, Damage, Page, Version, ViewNumber};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::Seniority;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Mode {
     Shared,
@@ -42,7 +44,8 @@ impl Envelope {
                 block,
                 ToHolder::Grant(Grant { cargo: Some(_), .. })
                 | ToHolder::Handoff(Grant { cargo: Some(_), .. })
-                | ToHolder::Lend(_),
+                | ToHolder::Lend(_)
+                | ToHolder::Hint(Some(_)),
             )
             | Message::Master(block, ToMaster::Image { page: Some(_), .. }) => Some(block),
             _ => None,
@@ -97,9 +100,11 @@ impl FromIterator<BlockId> for BlockList {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum ToMaster {
-    Request(Need),
-    /// Serve the sender's request next.
-    Hurry,
+    Request(Need, Seniority),
+    /// An older user has joined the sender's request.
+    Hurry(Seniority),
+    /// Asks for any recent copy, outside the block's queue of jobs.
+    Hint,
     /// The handoff arrived, with this lock or as a loan. `image` is the past image that it left.
     Done {
         mode: Option<Mode>,
@@ -133,9 +138,15 @@ pub(crate) enum ToHolder {
     Handoff(Grant),
     /// A copy without a lock, good only for readers that were waiting when the request was sent.
     Lend(Page),
+    /// Send this life a copy as a hint, if one is at hand.
+    ShowTo(baton_model::LifeId),
+    Hint(Option<Page>),
     /// The block can't be rebuilt, for this reason.
     Refuse(Damage),
-    Order(Order),
+    /// With the seniority of the oldest request for the block, which may be waiting behind this one.
+    Order(Order, Seniority),
+    /// An older request has come since the order.
+    Hurry(Seniority),
     /// See that storage holds this version or a later one, and answer `Stored`.
     Write(Version),
     Stored(Version),

@@ -39,7 +39,6 @@ pub(crate) fn render(report: &Report, waits: &Waits, mirrors: &[Mirror]) -> Stri
         ("questions_total", "Questions to other nodes about transactions", transactions.questions),
         ("lock_waits_total", "Waits for row, table and advisory locks", transactions.lock_waits),
         ("deadlocks_total", "Deadlocks broken by this node", transactions.deadlocks),
-        ("batons_total", "Pipelines that took the baton to gather leaves", transactions.batons),
         ("errands_total", "Transactions sent to the home of a hot leaf", transactions.errands),
         ("refetches_total", "Leaves that a pipeline had to fetch again", transactions.refetches),
     ];

@@ -30,6 +30,9 @@ pub trait Environment: Context {
         identity: Option<baton_catalog::Identity>,
     ) -> LocalBoxFuture<'_, Result<i64>>;
 
+    /// A guess at whether all nodes draw this sequence's values in one order.
+    fn seems_ordered(&self, sequence: Oid) -> bool;
+
     /// Every row of a virtual table, or the one row of a sequence.
     /// With a `key`, rows that don't have that value in one of the table's keys may be left out.
     fn rows<'a>(

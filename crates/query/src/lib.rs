@@ -17,7 +17,7 @@ mod prepared;
 pub use bind::resolve_type;
 pub use environment::{Environment, SessionFunction};
 pub use exec::{
-    DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, can_refer, hottest_leaf, prefetch,
+    DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, add_to_route, can_refer, prefetch,
     taking_turns, validate_foreign_key,
 };
 pub use expression::{Expression, Purpose, TableExpressions, define_query, query_types};

@@ -29,9 +29,7 @@ fn a_bug_in_a_function_ends_only_its_own_connection() {
                 .run("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)")
                 .await;
             let add = "UPDATE t SET v = v + 1 WHERE k = 1";
-            for turn in 0..20 {
-                others[turn % 2].exchange(pipeline(&[add])).await;
-            }
+            make_hot(&mut others, || pipeline(&[add])).await;
             let errands = || nodes.iter().map(Node::errands).sum::<u64>();
             let before = errands();
             // The second is computed while its row's block is pinned.
@@ -50,7 +48,7 @@ fn a_bug_in_a_function_ends_only_its_own_connection() {
             for session in &mut others {
                 session.run(add).await;
             }
-            assert_eq!(others[0].ask("SELECT v FROM t").await, "22, SELECT 1");
+            assert_eq!(others[0].ask("SELECT v FROM t").await, "202, SELECT 1");
         },
     );
 }

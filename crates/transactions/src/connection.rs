@@ -17,6 +17,7 @@ use crate::commit::writers::{Phase, Writer};
 use crate::database::NodeState;
 use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
+use crate::sequences::cached::ComingRange;
 use crate::session::{ConnectionHandle, Session, SessionId};
 use crate::{AdvisoryKey, AdvisoryMode, Database, Error, Isolation, Result, Transaction, Xid};
 
@@ -62,6 +63,7 @@ pub struct State {
     pub serial: Cell<u64>,
     /// How many values the present request has drawn from ordered sequences.
     pub draws: Cell<u32>,
+    pub coming_range: Cell<Option<ComingRange>>,
     deadline: Cell<Option<Instant>>,
     proof: Cell<Proof>,
     dependency: Cell<Dependency>,
@@ -91,6 +93,7 @@ impl Connection {
             buffer: RefCell::default(),
             serial: Cell::new(0),
             draws: Cell::new(0),
+            coming_range: Cell::new(None),
             deadline: Cell::new(None),
             proof: Cell::default(),
             dependency: Cell::default(),

@@ -63,17 +63,18 @@ pub struct Config {
     pub max_values_to_free: usize,
     /// The most values that a node draws from a sequence at once.
     pub max_sequence_range: u64,
+    /// A range of this many values is given leaves of its own before it is used.
+    pub range_for_own_leaves: u64,
     /// How many times in a row a node draws from an ordered sequence before it is lent the values.
     pub draws_before_loan: u32,
     /// How many rising keys a worker takes in a crowd before it takes portions of its own.
     pub keys_before_portions: u32,
     /// How long the vacuum lets the cluster settle before it starts.
     pub vacuum_delay: Duration,
-    /// How often a node fetches a leaf within `heat_period` before it sends errands to it instead.
-    pub misses_before_errands: u8,
-    pub heat_period: Duration,
-    /// About how many errands may be under way for one leaf, from all members together.
-    pub errands_under_way: u32,
+    /// The writes a second that make a leaf contended, if they come from several nodes.
+    pub contended_rate: f32,
+    /// How often the homes of contended leaves are reconsidered.
+    pub placement_period: Duration,
 }
 
 impl Default for Config {
@@ -86,12 +87,12 @@ impl Default for Config {
             max_spans: 1 << 14,
             max_values_to_free: 1 << 18,
             max_sequence_range: 1 << 16,
+            range_for_own_leaves: 256,
             draws_before_loan: 16,
             keys_before_portions: 64,
             vacuum_delay: Duration::from_secs(120),
-            misses_before_errands: 3,
-            errands_under_way: 256,
-            heat_period: Duration::from_secs(8),
+            contended_rate: 10.0,
+            placement_period: Duration::from_millis(250),
         }
     }
 }
@@ -105,12 +106,11 @@ impl Config {
             max_spans: 8,
             max_values_to_free: 32,
             max_sequence_range: 8,
+            range_for_own_leaves: 4,
             draws_before_loan: 2,
             keys_before_portions: 2,
             vacuum_delay: Duration::from_millis(500),
-            misses_before_errands: 1,
-            errands_under_way: 4,
-            heat_period: Duration::from_millis(500),
+            placement_period: Duration::from_millis(10),
             ..Self::default()
         }
     }
@@ -202,7 +202,7 @@ impl Database {
             cache: cache.clone(),
             asked: Asked::default(),
             counters: Statistics::default(),
-            errands: Errands::new(config.errands_under_way),
+            errands: Errands::default(),
             gates: Gates::default(),
             history: History::default(),
             horizon: Horizon::default(),
@@ -245,6 +245,7 @@ impl Database {
         node.keep_running(async |node| node.stock_scratch().await);
         node.keep_running(async |node| node.run_pipeline().await);
         node.keep_running(async |node| node.finish_commits().await);
+        node.keep_running(async |node| node.place_leaves().await);
         node.keep_running(async |node| node.sweep().await);
         node.keep_running(async |node| node.vacuum_when_asked().await);
         // A first tick gives the horizon somewhere to move to, even if no client comes.

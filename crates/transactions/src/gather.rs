@@ -5,19 +5,15 @@
 //! waits until the leaves that it has yet to write are all here, with its rows free. It then
 //! *dashes* to its commit, holding its locks for microseconds, and takes a free row without queueing.
 //!
-//! When much is contended, a gather can end only if it keeps one thing while it waits for another.
-//! If every node did that, each would wait through the others' waits. So it takes the *baton*, a
-//! block that holds nothing. All of one node's waiting pipelines share it, and they go first for
-//! leaves and for free rows.
+//! It keeps each leaf while the rest come, and loses one only to an older transaction. So however
+//! much is contended, the oldest pipeline gathers at its first try.
 
-use std::pin::pin;
 use std::time::Duration;
 
-use baton_cache::Linger;
-use baton_host::{Instant, rare};
+use baton_host::rare;
 use baton_model::BlockId;
 use baton_model::waits::Cause;
-use baton_tree::{FOREIGN_BLOCKS, LeafMut, Tree};
+use baton_tree::{LeafMut, Tree};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use smallvec::SmallVec;
@@ -26,21 +22,16 @@ use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
 use crate::row::cell;
 use crate::spans::Key;
-use crate::{Connection, Error, Result, Statement, Xid};
+use crate::{Connection, Result, Statement, Xid};
 
 /// A longer pipeline is prefetched but not gathered.
 const MAX_GATHERED: usize = 8;
-const BATON: BlockId = BlockId(FOREIGN_BLOCKS.start);
-/// The baton and its leaves may keep another node waiting 2^this times as long as a written leaf.
-const PATIENCE: u8 = 6;
-/// A pipeline that has had the baton this often, or met this many obstacles of any kind, queues like
-/// any other transaction.
-const MAX_BATONS: u8 = 3;
+/// A pipeline that has met this many obstacles queues like any other transaction. Its cache may be
+/// too small for its leaves, or its rows never free at one time.
 const MAX_OBSTACLES: u8 = 64;
 /// How long a pipeline waits for one holder of a row before it takes its other locks all the same.
 const GIVE_WAY: Duration = Duration::from_millis(50);
-/// The same for a holder that is dashing too, which at worst is waiting for a leaf. With the baton,
-/// a pipeline gives way only to those, and queues behind the others at once.
+/// The same for a holder that is dashing too, which at worst is waiting for a leaf.
 const GIVE_WAY_TO_DASH: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -49,14 +40,11 @@ pub struct Gathering {
     wanted: SmallVec<[Wanted; 3]>,
     /// It holds a lock on a row that others may want, and so has stopped gathering.
     has_locked: bool,
-    /// It has waited out one obstacle by itself, and takes the baton for the next.
-    has_waited: bool,
-    /// With the time at which it came.
-    baton: Option<(Linger, Instant)>,
-    batons: u8,
     obstacles: u8,
     /// The transactions that it would rather queue behind than give way to.
     slow: Vec<Xid>,
+    /// It has leaves to gather, and has met no holder that may be waiting for its client.
+    pub is_among_pipelines: bool,
 }
 
 #[derive(Clone)]
@@ -68,7 +56,7 @@ struct Wanted {
 }
 
 enum Obstacle {
-    Missing(Wanted),
+    MissingLeaf,
     /// Another transaction has written the row, and may not have let go.
     Rival(Xid),
 }
@@ -80,18 +68,8 @@ impl Wanted {
 }
 
 impl Gathering {
-    pub fn has_baton(&self) -> bool {
-        self.baton.as_ref().is_some_and(|(_, since)| since.elapsed() < Linger::limit(PATIENCE))
-    }
-
-    /// Whether others are waiting for it, or soon will be.
-    pub fn is_in_the_way(&self) -> bool {
-        self.has_locked || self.has_baton()
-    }
-
     fn goes_on(&self) -> bool {
-        let may_wait = self.batons < MAX_BATONS || self.has_baton();
-        !self.has_locked && may_wait && self.obstacles < MAX_OBSTACLES
+        !self.has_locked && self.obstacles < MAX_OBSTACLES
     }
 
     pub fn leaf_of(&self, tree: Tree, key: &[u8]) -> Option<BlockId> {
@@ -101,9 +79,6 @@ impl Gathering {
     pub fn note_write(&mut self, tree: Tree, key: &[u8], is_insert: bool) {
         self.has_locked |= !is_insert;
         self.wanted.retain(|wanted| !wanted.is(tree, key));
-        if self.wanted.is_empty() {
-            self.baton = None;
-        }
     }
 }
 
@@ -119,11 +94,7 @@ impl Connection {
     /// Runs the prefetches of a pipeline that will commit with no wait for the client, and has it
     /// gather their leaves at its first row lock.
     pub async fn gather(&self, prefetches: impl Future) {
-        {
-            let mut leaves = self.0.leaves.borrow_mut();
-            leaves.finish();
-            leaves.gathering = Some(Gathering::default());
-        }
+        self.0.leaves.borrow_mut().begin_gathering(self.node().cache.seniority_now());
         prefetches.await;
     }
 
@@ -131,22 +102,36 @@ impl Connection {
         change(self.0.leaves.borrow_mut().gathering.as_mut().expect("it is gathering"))
     }
 
-    async fn fetch_for_write(&self, tree: Tree, key: &[u8]) -> Result<()> {
+    /// Brings a leaf here and keeps it. `known` is where the key was last seen.
+    async fn fetch(&self, tree: Tree, key: &[u8], known: Option<BlockId>) -> Result<BlockId> {
         self.0.leaves.borrow_mut().fetching += 1;
         let _fetching = Fetching(self);
-        let mut pinning = pin!(self.node().forest().write(tree, key));
+        let mut pinning = std::pin::pin!(self.pin_leaf(tree, key, known, false));
         let (leaf, was_away) = match pinning.as_mut().now_or_never() {
             Some(leaf) => (leaf?, false),
             None => (self.interruptible(pinning).await??, true),
         };
         let mut leaves = self.0.leaves.borrow_mut();
-        leaves.gathering.take_if(|gathering| gathering.wanted.len() == MAX_GATHERED);
-        if let Some(gathering) = &mut leaves.gathering {
-            gathering.wanted.push(Wanted { leaf: leaf.block().id(), tree, key: key.into() });
-        }
-        // The last to come is probably the hottest, and would be a long time coming back.
-        if was_away && leaves.fetching == 1 {
+        if known.is_some() {
+            leaves.keep_anew(tree, &leaf);
+            self.node().counters.refetches.add(was_away.into());
+        } else if leaves.gathering.is_some() {
             leaves.keep(tree, &leaf);
+        }
+        // The last to come must not leave for an older transaction in the moment before its use.
+        if was_away && leaves.fetching == 1 {
+            leaves.keep_for_a_moment(tree, &leaf);
+        }
+        Ok(leaf.block().id())
+    }
+
+    async fn fetch_for_write(&self, tree: Tree, key: &[u8]) -> Result<()> {
+        let leaf = self.fetch(tree, key, None).await?;
+        let gathering = &mut self.0.leaves.borrow_mut().gathering;
+        gathering.take_if(|gathering| gathering.wanted.len() == MAX_GATHERED);
+        if let Some(gathering) = gathering {
+            gathering.wanted.push(Wanted { leaf, tree, key: key.into() });
+            gathering.is_among_pipelines = true;
         }
         Ok(())
     }
@@ -156,137 +141,81 @@ impl Connection {
         self.find_obstacle(Some(pinned)).is_some()
     }
 
-    /// If it is gathering and nothing is in the way, this keeps all the wanted leaves.
     fn find_obstacle(&self, pinned: Option<&LeafMut<'_>>) -> Option<Obstacle> {
-        let mut leaves = self.0.leaves.borrow_mut();
+        let leaves = self.0.leaves.borrow();
         let gathering = leaves.gathering.as_ref().filter(|gathering| gathering.goes_on())?;
-        let mut others = SmallVec::<[(Tree, LeafMut<'_>); 2]>::new();
-        for wanted in &gathering.wanted {
-            let is_its = |leaf: &&LeafMut<'_>| leaf.block().id() == wanted.leaf;
-            if !pinned.into_iter().chain(others.iter().map(|other| &other.1)).any(|it| is_its(&it))
-            {
-                match self.node().forest().try_write(wanted.tree, wanted.leaf, &wanted.key) {
-                    Some(leaf) => others.push((wanted.tree, leaf)),
-                    None => return Some(Obstacle::Missing(wanted.clone())),
-                }
-            }
-            let leaf = pinned.into_iter().chain(others.iter().map(|other| &other.1)).find(is_its);
-            let rival = self.rival(leaf.expect("it is pinned"), &wanted.key);
-            if let Some(xid) = rival.filter(|&xid| !gathering.slow.contains(&xid)) {
-                return Some(Obstacle::Rival(xid));
-            }
+        let mut rival = None;
+        for Wanted { leaf, tree, key } in &gathering.wanted {
+            let writer = |leaf: &LeafMut<'_>| leaf.get(key).and_then(cell::newest_writer);
+            let writer = match pinned.filter(|pinned| pinned.block().id() == *leaf) {
+                Some(pinned) => writer(pinned),
+                None => match self.node().forest().try_write(*tree, *leaf, key) {
+                    Some(leaf) => writer(&leaf),
+                    None => return Some(Obstacle::MissingLeaf),
+                },
+            };
+            rival =
+                rival.or(writer.filter(|xid| !gathering.slow.contains(xid) && self.is_rival(*xid)));
         }
-        others.iter().for_each(|(tree, leaf)| leaves.keep(*tree, leaf));
-        None
+        rival.map(Obstacle::Rival)
     }
 
-    fn rival(&self, leaf: &LeafMut<'_>, key: &[u8]) -> Option<Xid> {
-        let (node, xid) = (self.node(), cell::newest_writer(leaf.get(key)?)?);
+    fn is_rival(&self, xid: Xid) -> bool {
+        let node = self.node();
         let is_own = || node.writers.get(xid).is_some_and(|it| it.session == self.0.session.id);
-        (!node.standing(xid, LATEST).has_let_go() && !is_own()).then_some(xid)
+        !node.standing(xid, LATEST).has_let_go() && !is_own()
     }
 
     /// Returns once the pipeline should try for its first row lock again.
     pub(crate) async fn clear_obstacles(&self) -> Result<()> {
-        while let Some(obstacle) = self.find_obstacle(None) {
+        // The wait that led here may have let the leaves go.
+        let mut obstacle = Some(Obstacle::MissingLeaf);
+        while let Some(found) = obstacle {
             self.gathering(|gathering| gathering.obstacles += 1);
-            let has_baton = self.gathering(|gathering| gathering.has_baton());
-            match obstacle {
-                // It may only have been pinned by another thread.
-                Obstacle::Missing(wanted) if self.keep_if_here(&wanted).await? => {}
-                Obstacle::Missing(_) if has_baton => self.fetch_all().await?,
-                Obstacle::Missing(wanted) => self.wait_out(self.fetch_again(&wanted)).await?,
-                Obstacle::Rival(xid) => match self.ask_about(xid).await? {
-                    None => {}
-                    Some(GIVE_WAY) if has_baton => self.gathering(|it| it.slow.push(xid)),
-                    Some(limit) if has_baton => self.give_way_to(xid, limit).await?,
-                    Some(limit) => self.wait_out(self.give_way_to(xid, limit)).await?,
-                },
+            if let Obstacle::Rival(xid) = found {
+                self.give_way_to(xid).await?;
             }
+            self.fetch_again().await?;
+            obstacle = self.find_obstacle(None);
         }
         Ok(())
     }
 
-    /// Waits for one obstacle while keeping nothing, unless that has been tried.
-    async fn wait_out(&self, obstacle: impl Future<Output = Result<()>>) -> Result<()> {
-        self.0.leaves.borrow_mut().loosen();
-        match self.gathering(|gathering| std::mem::replace(&mut gathering.has_waited, true)) {
-            false => obstacle.await,
-            true => self.take_baton().await,
-        }
-    }
-
-    async fn take_baton(&self) -> Result<()> {
-        rare!("pipeline-takes-the-baton");
-        let node = self.node();
-        node.counters.batons.add_one();
-        self.gathering(|gathering| gathering.baton = None);
-        let baton = self
-            .interruptible(Cause::Lock.during(node.cache.write(BATON)))
-            .await??
-            .linger_for(PATIENCE);
-        self.gathering(|gathering| {
-            gathering.baton = Some((baton, baton_host::now()));
-            (gathering.batons, gathering.has_waited) = (gathering.batons + 1, false);
-        });
-        Ok(())
-    }
-
-    /// With the baton: keeps each leaf while the rest come.
-    async fn fetch_all(&self) -> Result<()> {
+    async fn fetch_again(&self) -> Result<()> {
         let wanted = self.gathering(|gathering| gathering.wanted.clone());
-        let fetch = async |Wanted { tree, key, .. }: &Wanted| {
-            let leaf = self.interruptible(self.node().forest().write_first(*tree, key)).await??;
-            self.keep_fetched(*tree, key, &leaf, PATIENCE);
-            Ok::<_, Error>(())
-        };
-        self.0.leaves.borrow_mut().loosen();
-        try_join_all(wanted.iter().map(fetch)).await.map(drop)
-    }
-
-    async fn keep_if_here(&self, Wanted { leaf, tree, key }: &Wanted) -> Result<bool> {
-        let leaf = self.interruptible(self.node().resume(*leaf, *tree, key)).await?;
-        Ok(leaf.map(|leaf| self.0.leaves.borrow_mut().keep(*tree, &leaf)).is_some())
-    }
-
-    async fn fetch_again(&self, Wanted { tree, key, .. }: &Wanted) -> Result<()> {
-        rare!("gathered-leaf-slips-away");
-        self.node().counters.refetches.add_one();
-        let leaf = self.interruptible(self.node().forest().write(*tree, key)).await??;
-        self.keep_fetched(*tree, key, &leaf, 0);
-        Ok(())
-    }
-
-    fn keep_fetched(&self, tree: Tree, key: &Key, leaf: &LeafMut<'_>, patience: u8) {
-        self.0.leaves.borrow_mut().keep_for(tree, leaf, patience);
+        let fetches = wanted.iter().map(|it| self.fetch(it.tree, &it.key, Some(it.leaf)));
+        let found = try_join_all(fetches).await?;
         self.gathering(|gathering| {
-            let moved = gathering.wanted.iter_mut().filter(|it| (it.tree, &it.key) == (tree, key));
-            moved.for_each(|wanted| wanted.leaf = leaf.block().id());
+            gathering.wanted.iter_mut().zip(found).for_each(|(wanted, leaf)| wanted.leaf = leaf);
         });
-    }
-
-    /// How long to give way to a rival, or `None` if it has let go.
-    async fn ask_about(&self, xid: Xid) -> Result<Option<Duration>> {
-        let node = self.node();
-        let report = match node.writers.get(xid) {
-            Some(rival) if rival.outspin() => return Ok(None),
-            Some(rival) => rival.progress.lock().as_open(),
-            None => self.interruptible(node.inquire(xid, Inquiry::AsOf(LATEST))).await??,
-        };
-        Ok(match report {
-            _ if node.standing(xid, LATEST).has_let_go() => None,
-            Report::Open { is_dashing: true, .. } => Some(GIVE_WAY_TO_DASH),
-            _ => Some(GIVE_WAY),
-        })
+        Ok(())
     }
 
     /// Waits a while for a row's holder, with no lock taken.
-    async fn give_way_to(&self, xid: Xid, limit: Duration) -> Result<()> {
-        self.0.leaves.borrow_mut().loosen();
+    async fn give_way_to(&self, xid: Xid) -> Result<()> {
+        let node = self.node();
+        let report = match node.writers.get(xid) {
+            Some(rival) if rival.outspin() => return Ok(()),
+            Some(rival) => rival.progress.lock().as_open(),
+            None => self.interruptible(node.inquire(xid, Inquiry::AsOf(LATEST))).await??,
+        };
+        if node.standing(xid, LATEST).has_let_go() {
+            return Ok(());
+        }
+        rare!("pipeline-gives-way");
+        let is_dashing = matches!(report, Report::Open { is_dashing: true, .. });
+        if !is_dashing || xid.life() != node.id {
+            self.0.leaves.borrow_mut().loosen();
+        }
+        let limit = if is_dashing { GIVE_WAY_TO_DASH } else { GIVE_WAY };
         let limit = self.0.timeouts.get().lock.map_or(limit, |lock| lock.min(limit));
-        let waiting = baton_host::timeout(limit, Cause::Lock.during(self.node().released(xid, 0)));
+        let waiting = baton_host::timeout(limit, Cause::Lock.during(node.released(xid, 0)));
         if self.interruptible(waiting).await?.is_err() {
-            self.gathering(|gathering| gathering.slow.push(xid));
+            self.gathering(|gathering| {
+                gathering.slow.push(xid);
+                gathering.is_among_pipelines &=
+                    !matches!(report, Report::Open { is_dashing: false, .. });
+            });
         }
         Ok(())
     }

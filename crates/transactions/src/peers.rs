@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::commit::status::{Inquiry, Report};
 use crate::database::NodeState;
+use crate::errands::placement::{Placed, Samples};
 use crate::errands::{Delivery, Dispatch};
 use crate::locks::deadlock::{Edge, Party};
 use crate::locks::mode::Mode;
@@ -60,8 +61,15 @@ pub enum Answer {
 pub enum Message {
     Question(u64, Question),
     Errand(u64, Dispatch),
+    /// Cancels the errand with this number.
+    Cancel(u64),
     Answer(u64, Result<Answer>),
-    Horizon { oldest: Timestamp, latest: Timestamp },
+    Samples(Samples),
+    Plan(Vec<Placed>),
+    Horizon {
+        oldest: Timestamp,
+        latest: Timestamp,
+    },
 }
 
 /// The questions that await their answers.
@@ -169,9 +177,12 @@ impl NodeState {
                     drop(asker.send(answer));
                 }
             }
+            Ok(Message::Cancel(number)) => self.sessions.cancel_errand(number),
+            Ok(Message::Samples(samples)) => self.errands.routing.receive(from, samples),
+            Ok(Message::Plan(plan)) => self.errands.routing.adopt(plan),
             Ok(Message::Horizon { oldest, latest }) => {
                 self.horizon.hear(from, oldest);
-                self.pipeline.hear_of(latest);
+                self.hear_of(latest);
             }
             Err(error) => self.life.end(format_args!("life {from} sent a bad message: {error}")),
         }

@@ -1,7 +1,7 @@
 //! What other threads and nodes can see of a connection.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use baton_model::HashMap;
 use parking_lot::Mutex;
@@ -21,6 +21,8 @@ pub struct SessionId(pub u64);
 pub struct Session {
     pub id: SessionId,
     pub user: AtomicU32,
+    /// The number of the last errand that it has run, or zero.
+    pub errand: AtomicU64,
     pub canceled: AtomicBool,
     /// Notified on a cancel, and when the life ends.
     pub interrupted: Notify,
@@ -36,9 +38,9 @@ pub struct Sessions(Mutex<HashMap<SessionId, Arc<Session>>>);
 
 impl Sessions {
     pub fn open(&self, id: SessionId) -> Arc<Session> {
-        let (user, canceled, interrupted, tables, waiting, wanted) = Default::default();
+        let (user, errand, canceled, interrupted, tables, waiting, wanted) = Default::default();
         let session =
-            Arc::new(Session { id, user, canceled, interrupted, tables, waiting, wanted });
+            Arc::new(Session { id, user, errand, canceled, interrupted, tables, waiting, wanted });
         self.0.lock().insert(id, session.clone());
         session
     }
@@ -49,6 +51,14 @@ impl Sessions {
 
     pub fn get(&self, id: SessionId) -> Option<Arc<Session>> {
         self.0.lock().get(&id).cloned()
+    }
+
+    pub fn cancel_errand(&self, number: u64) {
+        let runs_it = |session: &Arc<Session>| session.errand.load(Ordering::Relaxed) == number;
+        self.all()
+            .into_iter()
+            .filter(runs_it)
+            .for_each(|session| ConnectionHandle(session).cancel());
     }
 
     pub fn all(&self) -> Vec<Arc<Session>> {

@@ -16,8 +16,6 @@ pub struct Statistics<Count = u64> {
     pub deadlocks: Count,
     /// Leaves that a pipeline had to fetch again while it gathered them.
     pub refetches: Count,
-    /// Pipelines that took the baton to gather their leaves.
-    pub batons: Count,
     /// Transactions sent to the home of a hot leaf.
     pub errands: Count,
 }
@@ -27,17 +25,21 @@ pub struct Counter(AtomicU64);
 
 impl Counter {
     pub fn add_one(&self) {
-        self.0.fetch_add(1, Ordering::Relaxed);
+        self.add(1);
+    }
+
+    pub fn add(&self, count: u64) {
+        self.0.fetch_add(count, Ordering::Relaxed);
     }
 }
 
 impl crate::Database {
     pub fn statistics(&self) -> Statistics {
-        let Statistics { ticks, questions, lock_waits, deadlocks, refetches, batons, errands } =
+        let Statistics { ticks, questions, lock_waits, deadlocks, refetches, errands } =
             &self.0.counters;
-        let [ticks, questions, lock_waits, deadlocks, refetches, batons, errands] =
-            [ticks, questions, lock_waits, deadlocks, refetches, batons, errands]
+        let [ticks, questions, lock_waits, deadlocks, refetches, errands] =
+            [ticks, questions, lock_waits, deadlocks, refetches, errands]
                 .map(|counter| counter.0.load(Ordering::Relaxed));
-        Statistics { ticks, questions, lock_waits, deadlocks, refetches, batons, errands }
+        Statistics { ticks, questions, lock_waits, deadlocks, refetches, errands }
     }
 }

@@ -33,6 +33,8 @@ pub struct State {
     /// Above read committed, the one snapshot of all its statements.
     snapshot: RefCell<Option<Arc<Snapshot>>>,
     has_read: Cell<bool>,
+    /// It has locked a row that was there before, and that others may want.
+    pub has_locked: Cell<bool>,
     rank: Cell<Option<Timestamp>>,
     /// Whether it has added a version to any row, and not just locks.
     pub has_changed_rows: Cell<bool>,
@@ -114,6 +116,7 @@ impl Transaction {
             writer: OnceCell::new(),
             snapshot: RefCell::default(),
             has_read: Cell::new(false),
+            has_locked: Cell::new(false),
             rank: Cell::new(None),
             has_changed_rows: Cell::new(false),
             boundaries: RefCell::default(),
@@ -398,8 +401,10 @@ impl Transaction {
         {
             Box::pin(self.certify(writer, reads)).await?;
         }
-        let writes =
-            Writes { lingers: connection.0.leaves.borrow_mut().finish(), ..self.0.writes.take() };
+        let writes = Writes {
+            lingers: connection.0.leaves.borrow_mut().hand_to_commit(),
+            ..self.0.writes.take()
+        };
         node.commit(writer.clone(), writes).await?;
         connection.note_commit();
         for (_, id) in self.0.dropped_sequences.take() {

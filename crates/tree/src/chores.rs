@@ -15,15 +15,16 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::descent::Guess;
 use crate::layout::slots;
-use crate::node::Node;
+use crate::node::{Node, Target};
 use crate::space::DISK_FULL;
 use crate::split::Link;
 use crate::{Forest, Result, Tree, TreeError};
 
 const MAX_WAITING: usize = 16_384;
 /// Several repairs run at once, so that a parent held by a dead node delays few others.
-const REPAIRERS: usize = 4;
+const REPAIRERS: usize = 16;
 /// How long a missing link is left to the node that made it. Every node that passes would otherwise
 /// join the queue for the parent.
 const SPLITTERS_TURN: Duration = Duration::from_millis(500);
@@ -157,7 +158,10 @@ impl Forest {
     }
 
     async fn refresh(&self, link: Link) -> Result<()> {
-        if !self.is_posted(&link).await? {
+        let (level, target) = (link.level, Target::At(&link.low));
+        let is_known =
+            matches!(self.guess(link.tree, level, target), Guess::Try(id) if id == link.child);
+        if !is_known && self.guess_anew(link.tree, level, target).await? != Some(link.child) {
             self.0.chores.repairs.push(link.child, (link, baton_host::now() + SPLITTERS_TURN));
         }
         Ok(())
@@ -165,7 +169,8 @@ impl Forest {
 
     async fn repair(&self, link: &Link, due: Instant) -> Result<()> {
         baton_host::sleep_until(due).await;
-        if !self.is_posted(link).await? {
+        let guess = self.guess_anew(link.tree, link.level, Target::At(&link.low)).await?;
+        if guess != Some(link.child) && !self.is_posted(link).await? {
             baton_host::rare!("tree-link-posted-by-another");
             self.post(link).await?;
         }

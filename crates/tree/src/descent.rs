@@ -2,10 +2,11 @@
 //!
 //! The quick way reads whatever copies of inner blocks the cache has, with no lock and no wait,
 //! and checks only the block that it arrives at, from which it may step to the right. If that is
-//! not enough, the careful way reads the current path from the root, which refreshes the copies.
+//! not enough it has the parent's copy renewed, still with no lock. Only if that fails too does the
+//! careful way read the current path from the root.
 //!
 //! Every node that splits a child wants its parent, so a wait for a parent is a long one. Neither
-//! way changes a parent, and the quick way reads none: it leaves both to background chores.
+//! way changes a parent, and the quick way locks none: it leaves both to background chores.
 
 use std::ops::Deref;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -73,28 +74,87 @@ impl Forest {
         target: Target<'_>,
         get: impl AsyncFn(BlockId) -> Result<B, CacheError>,
     ) -> Result<Node<B>> {
+        let mut astray = None;
         if let Guess::Try(start) = self.guess(tree, level, target) {
-            let leads_there = |&end: &BlockId| {
-                let node = self.cache().try_read(end).map(Node);
-                node.is_some_and(|node| node.place(tree.id, level, target) != Place::Elsewhere)
-            };
-            let first = self.0.shortcuts.get(start).filter(leads_there).unwrap_or(start);
-            let node = Node(get(first).await?);
-            let right = match node.place(tree.id, level, target) {
-                Place::Here => return Ok(node),
-                Place::Right(_) => Some(Link::after(tree, &node)),
-                Place::Elsewhere => None,
-            };
-            drop(node);
-            if let Some(link) = right
-                && let Some(node) = Cause::Descent
-                    .during(Box::pin(self.go_right(start, link, target, &get)))
-                    .await?
+            match self.begin_at(start, tree, level, target, &get).await? {
+                Ok(node) => return Ok(node),
+                Err(link) => astray = link.map(|link| (start, link)),
+            }
+        }
+        Cause::Descent.during(Box::pin(self.find_anew(tree, level, target, astray, get))).await
+    }
+
+    /// Gets the block that a guess names. If that is the wrong one, gives the link to its right if
+    /// the target lies that way.
+    async fn begin_at<B: Deref<Target = [u8]>>(
+        &self,
+        start: BlockId,
+        tree: Tree,
+        level: u8,
+        target: Target<'_>,
+        get: &impl AsyncFn(BlockId) -> Result<B, CacheError>,
+    ) -> Result<Result<Node<B>, Option<Link>>> {
+        let leads_there = |&end: &BlockId| {
+            let node = self.cache().try_read(end).map(Node);
+            node.is_some_and(|node| node.place(tree.id, level, target) != Place::Elsewhere)
+        };
+        let first = self.0.shortcuts.get(start).filter(leads_there).unwrap_or(start);
+        let node = Node(get(first).await?);
+        Ok(match node.place(tree.id, level, target) {
+            Place::Here => Ok(node),
+            Place::Right(_) => Err(Some(Link::after(tree, &node))),
+            Place::Elsewhere => Err(None),
+        })
+    }
+
+    /// Goes on from a guess that has led astray, or from none. One step to the right is usually
+    /// enough, and otherwise a newer copy of the parent.
+    async fn find_anew<B: Deref<Target = [u8]>>(
+        &self,
+        tree: Tree,
+        level: u8,
+        target: Target<'_>,
+        mut astray: Option<(BlockId, Link)>,
+        get: impl AsyncFn(BlockId) -> Result<B, CacheError>,
+    ) -> Result<Node<B>> {
+        for fetches in [0, MOST_FETCHES] {
+            if let Some((start, link)) = astray.take()
+                && let Some(node) = self.go_right(start, link, target, fetches, &get).await?
             {
                 return Ok(node);
             }
+            if fetches == 0
+                && let Some(start) = self.guess_anew(tree, level, target).await?
+            {
+                match self.begin_at(start, tree, level, target, &get).await? {
+                    Ok(node) => return Ok(node),
+                    Err(link) => astray = link.map(|link| (start, link)),
+                }
+            }
         }
-        Cause::Descent.during(Box::pin(self.find_carefully(tree, level, target, get))).await
+        self.find_carefully(tree, level, target, get).await
+    }
+
+    /// Guesses again, from a renewed copy of the parent and of any inner block that is missing.
+    pub(crate) async fn guess_anew(
+        &self,
+        tree: Tree,
+        level: u8,
+        target: Target<'_>,
+    ) -> Result<Option<BlockId>> {
+        let mut renewed = None;
+        for _ in 0..MOST_FETCHES {
+            let stale = match (self.guess(tree, level, target), self.guess(tree, level + 1, target))
+            {
+                (Guess::Missing(id), _) => id,
+                (Guess::Try(id), _) if renewed.is_some() => return Ok(Some(id)),
+                (Guess::Try(_), Guess::Try(parent)) => parent,
+                _ => break,
+            };
+            self.cache().renew_hint(stale).await?;
+            renewed = Some(stale);
+        }
+        Ok(None)
     }
 
     /// Follows a link that the parent may lack, and those after it. Past the first block it only
@@ -104,6 +164,7 @@ impl Forest {
         start: BlockId,
         mut link: Link,
         target: Target<'_>,
+        most_fetches: usize,
         get: &impl AsyncFn(BlockId) -> Result<B, CacheError>,
     ) -> Result<Option<Node<B>>> {
         let (tree, level, mut fetches) = (link.tree, link.level, 0);
@@ -112,7 +173,7 @@ impl Forest {
             self.repair_later(link);
             if step > 0 {
                 fetches += usize::from(self.cache().try_read(id).is_none());
-                if fetches > MOST_FETCHES {
+                if fetches > most_fetches {
                     break;
                 }
                 let node = Node(self.cache().read(id).await?);

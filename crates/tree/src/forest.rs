@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use baton_cache::{BlockMut, Cache, Mode};
+use baton_cache::{BlockMut, Cache, Mode, Seniority};
 use baton_model::waits::Cause;
 use baton_model::{BLOCK_HEADER, BlockId, HashMap, LifeId, Slot};
 use parking_lot::Mutex;
@@ -99,9 +99,14 @@ impl Forest {
         Ok(LeafMut { forest: self, tree, node: self.pin(tree, 0, key).await? })
     }
 
-    /// The same, ahead of other nodes. See [`Cache::write_first`].
-    pub async fn write_first(&self, tree: Tree, key: &[u8]) -> Result<LeafMut<'_>> {
-        let pin = async |id| self.cache().write_first(id).await;
+    /// See [`Cache::write_as`].
+    pub async fn write_as(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        seniority: Seniority,
+    ) -> Result<LeafMut<'_>> {
+        let pin = async |id| self.cache().write_as(id, seniority).await;
         Ok(LeafMut { forest: self, tree, node: self.find(tree, 0, Target::At(key), pin).await? })
     }
 
@@ -133,6 +138,14 @@ impl Forest {
             Guess::Try(leaf) => Some(leaf),
             Guess::Missing(_) | Guess::Stale => None,
         }
+    }
+
+    /// Starts to fetch the parent of the key's leaf, unless the copy at hand is known to be current.
+    pub fn refresh_parent(&self, tree: Tree, key: &[u8]) {
+        let (Guess::Try(id) | Guess::Missing(id)) = self.guess(tree, 1, Target::At(key)) else {
+            return self.cache().prefetch(tree.root, Mode::Shared);
+        };
+        self.cache().prefetch(id, Mode::Shared);
     }
 
     /// Starts to fetch the leaf that covers `key`, or the first block missing on the way to it.

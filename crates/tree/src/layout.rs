@@ -1,7 +1,5 @@
 //! What all block formats share: fixed addresses, the kind byte, and the size limits.
 
-use std::ops::Range;
-
 use baton_cache::BlockMut;
 use baton_model::{BlockId, MAX_MEMBERS, Slot};
 
@@ -15,9 +13,7 @@ pub const FORMAT: u64 = 1;
 pub const POOL: BlockId = BlockId(0);
 /// How many trees [`Tree::system`] offers.
 pub const SYSTEM_TREES: u8 = 7;
-/// Blocks that this crate never touches, for fixed purposes of the layers above.
-pub const FOREIGN_BLOCKS: Range<u64> = 128..256;
-pub const FIRST_ALLOCATED: u64 = FOREIGN_BLOCKS.end;
+pub const FIRST_ALLOCATED: u64 = 256;
 
 pub fn reserve_of(slot: Slot) -> BlockId {
     assert!(usize::from(slot.0) < MAX_MEMBERS, "slot {slot}");

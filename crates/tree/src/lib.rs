@@ -37,7 +37,7 @@ use serde::{Deserialize, Serialize};
 pub use check::{Problem, Report};
 pub use edit::Full;
 pub use forest::Forest;
-pub use layout::{FOREIGN_BLOCKS, Limits, SYSTEM_TREES};
+pub use layout::{Limits, SYSTEM_TREES};
 pub use leaf::{Leaf, LeafMut};
 pub use node::Node;
 pub use overflow::OverflowId;

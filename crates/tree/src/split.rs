@@ -54,31 +54,80 @@ impl Forest {
             let id = node.0.id();
             drop(node);
 
-            let Some(([old], mut fresh)) =
-                self.0.space.pin_with_fresh::<1, 1>([id], tree.is_fixed()).await?
-            else {
+            let still_needed = |old: &Node<BlockMut>| !old.has_room(key, value_len);
+            let cut = |old: &Node<BlockMut>| {
+                let (first_moved, fence) =
+                    cut_for_run(old, key).unwrap_or_else(|| cut_in_half(old, key));
+                (first_moved, fence.to_vec())
+            };
+            let Some(link) = self.split(tree, level, id, key, still_needed, cut).await? else {
                 continue;
             };
-            let mut old = Node(old);
-            let covers = old.place(tree.id, level, Target::At(key)) == Place::Here;
-            if !covers || old.has_room(key, value_len) {
-                baton_host::rare!("tree-split-by-another");
-                continue;
-            }
-            let [new] = fresh.take();
-            if id == tree.root {
-                push_down(&mut old, new);
-                fresh.finish([old.0]);
-                continue;
-            }
-            divide(&mut old, new, key);
-            let link = Link::after(tree, &old);
-            fresh.finish([old.0]);
             // The writer doesn't wait for a parent that is on another node (rule 23).
             if !matches!(Box::pin(self.post(&link)).now_or_never(), Some(Ok(_))) {
                 self.post_later(link);
             }
         }
+    }
+
+    /// Makes `key` the low fence of a node on each of the lowest `levels`. Inserts on its two sides
+    /// then share none of those blocks, until some are so empty that they are merged.
+    pub async fn cut_at(&self, tree: Tree, key: &[u8], levels: u8) -> Result<()> {
+        self.limits().check(key, 0)?;
+        let mut level = 0;
+        while level < levels {
+            let read = async |id| self.cache().read(id).await;
+            let node = self.find(tree, level, Target::At(key), read).await?;
+            let id = node.0.id();
+            if node.low() == key {
+                level += 1;
+            } else if !can_be_cut_at(&node, key) {
+                break;
+            } else {
+                drop(node);
+                let cut = |old: &Node<BlockMut>| (old.position(key), key.to_vec());
+                let split = self.split(tree, level, id, key, |old| can_be_cut_at(old, key), cut);
+                if let Some(link) = split.await? {
+                    baton_host::rare!("tree-cut-ahead-of-inserts");
+                    self.post(&link).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Splits a block, if it is still the node of `key` and `is_wanted`. `cut` gives the first entry
+    /// that moves, and the new fence. A root is pushed down instead, and gives no link.
+    async fn split(
+        &self,
+        tree: Tree,
+        level: u8,
+        id: BlockId,
+        key: &[u8],
+        is_wanted: impl Fn(&Node<BlockMut>) -> bool,
+        cut: impl Fn(&Node<BlockMut>) -> (usize, Vec<u8>),
+    ) -> Result<Option<Link>> {
+        let Some(([old], mut fresh)) =
+            self.0.space.pin_with_fresh::<1, 1>([id], tree.is_fixed()).await?
+        else {
+            return Ok(None);
+        };
+        let mut old = Node(old);
+        if old.place(tree.id, level, Target::At(key)) != Place::Here || !is_wanted(&old) {
+            baton_host::rare!("tree-split-by-another");
+            return Ok(None);
+        }
+        let [new] = fresh.take();
+        let link = if id == tree.root {
+            push_down(&mut old, new);
+            None
+        } else {
+            let (first_moved, fence) = cut(&old);
+            divide(&mut old, new, first_moved, &fence);
+            Some(Link::after(tree, &old))
+        };
+        fresh.finish([old.0]);
+        Ok(link)
     }
 
     /// Pins a node that the caller may be keeping here, and so must not queue for.
@@ -141,21 +190,19 @@ fn push_down(root: &mut Node<BlockMut>, child: &mut BlockMut) {
     Frame::only(tree, level + 1).build_over(&mut root.0, child.id());
 }
 
-/// Moves the upper entries of `old` to `new`, to make room for `key` in one of them.
-fn divide(old: &mut Node<BlockMut>, new: &mut BlockMut, key: &[u8]) {
-    let (first_moved, fence) = cut_for_run(old, key).unwrap_or_else(|| cut_in_half(old, key));
-    let fence = fence.to_vec();
+/// Moves the upper entries of `old` to `new`.
+fn divide(old: &mut Node<BlockMut>, new: &mut BlockMut, first_moved: usize, fence: &[u8]) {
     let forget = baton_host::planted!("rule-21-split-forgets-pruned-mark");
     let frame = Frame {
         tree: old.tree(),
         level: old.level(),
-        low: &fence,
+        low: fence,
         right: old.right().zip(old.high()),
         pruned: if forget { Timestamp(0) } else { old.pruned() },
     };
     frame.build(new, (first_moved..old.len()).map(|index| old.entry(index)));
     old.cut(first_moved..old.len());
-    old.set_right(Some((new.id(), &fence)));
+    old.set_right(Some((new.id(), fence)));
 }
 
 /// If `key` continues a run of ascending inserts, cuts just where it goes, so that the run leaves
@@ -179,10 +226,19 @@ fn cut_for_run<'k>(node: &'k Node<BlockMut>, key: &'k [u8]) -> Option<(usize, &'
         (false, 0) => (at, shortest_fence(node.key(at - 1), key)),
         (false, _) => (at - 1, node.key(at - 1)),
     };
-    let room = node.limits().room;
+    (cut > 0 && both_sides_fit(node, cut, fence)).then_some((cut, fence))
+}
+
+fn both_sides_fit(node: &Node<impl Deref<Target = [u8]>>, cut: usize, fence: &[u8]) -> bool {
     let left = node.low().len() + node.size_of(0..cut) + fence.len();
-    let right = fence.len() + node.size_of(cut..len) + node.high().map_or(0, <[u8]>::len);
-    (cut > 0 && left.max(right) <= room).then_some((cut, fence))
+    let right = fence.len() + node.size_of(cut..node.len()) + node.high().map_or(0, <[u8]>::len);
+    left.max(right) <= node.limits().room
+}
+
+/// An inner node can be cut only where it has an entry.
+fn can_be_cut_at(node: &Node<impl Deref<Target = [u8]>>, key: &[u8]) -> bool {
+    let has_place = node.low() != key && (node.level() == 0 || node.search(key).is_ok());
+    has_place && both_sides_fit(node, node.position(key), key)
 }
 
 /// Both halves fit, because the new fence is no longer than a cell that each of them lacks.

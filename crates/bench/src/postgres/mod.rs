@@ -101,7 +101,8 @@ impl Connection {
 
     /// Queues the preparation of a statement whose parameters are all bigints.
     pub fn prepare(&mut self, name: &str, sql: &str) {
-        let types = sql.matches('$').map(|_| INT8);
+        let numbers = (1..).take_while(|number| sql.contains(&format!("${number}")));
+        let types = numbers.map(|_| INT8);
         frontend::parse(name, sql, types, &mut self.outgoing).expect("a plain statement");
     }
 

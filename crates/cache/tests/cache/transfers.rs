@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use baton_cache::{Cache, Config};
+use baton_cache::{Cache, Config, Linger, Seniority, Terms};
 use baton_model::{BlockId, Version};
-use baton_simhost::run;
+use baton_simhost::{run, run_with};
 use futures::{StreamExt, stream};
 
 use crate::{BLOCK_SIZE, add, counter, increment, lazy_cluster, on, read, start, stored_version};
@@ -119,6 +119,64 @@ fn a_linger_that_begins_after_the_request_is_limited_too() {
             drop((first, kept));
         });
     }
+}
+
+fn planting(bug: Option<&str>) -> baton_simhost::Config {
+    baton_simhost::Config { planted: bug.map(String::from), ..baton_simhost::Config::new(1) }
+}
+
+/// A keeper of middle age has the block. Returns how long a younger user waits, and then an older.
+fn waits_behind_a_keeper(bug: Option<&str>) -> (Duration, Duration) {
+    let story = async {
+        let (_cluster, nodes) = lazy_cluster(3).await;
+        let terms = Terms { seniority: Seniority(20), patience: 5, ..Linger::BRIEF };
+        let keep = async move |cache: Cache| cache.write(BLOCK).await.unwrap().linger_on(terms);
+        let _kept = on(&nodes[0], keep).await;
+        let wait = |seniority, delay| {
+            async move |cache: Cache| {
+                baton_host::sleep(Duration::from_millis(delay)).await;
+                let start = baton_host::now();
+                drop(cache.write_as(BLOCK, Seniority(seniority)).await.unwrap());
+                start.elapsed()
+            }
+        };
+        futures::join!(on(&nodes[1], wait(30, 0)), on(&nodes[2], wait(10, 20)))
+    };
+    run_with(planting(bug), story).output
+}
+
+#[test]
+fn a_keeper_holds_up_younger_users_only() {
+    let moment = Duration::from_millis(10);
+    let (younger, older) = waits_behind_a_keeper(None);
+    assert!(younger > 2 * moment && older < moment, "{younger:?}, {older:?}");
+    let (_, older) = waits_behind_a_keeper(Some("rule-10-holder-not-told-of-an-older-request"));
+    assert!(older > moment);
+}
+
+/// The hint that a node gets of a change while the holder's log can't be flushed.
+fn hint_of_an_unflushed_change(bug: Option<&str>) -> Option<u64> {
+    let story = async {
+        let (cluster, nodes) = lazy_cluster(2).await;
+        add(&nodes[0], BLOCK).await;
+        let renew = async |cache: Cache| {
+            let renewed = baton_host::timeout(Duration::from_millis(50), cache.renew_hint(BLOCK));
+            renewed.await.ok()?.unwrap();
+            assert_eq!(cache.mode(BLOCK), None, "a hint takes no lock");
+            Some(counter(&cache.try_read_hint(BLOCK).unwrap()))
+        };
+        assert_eq!(on(&nodes[1], renew).await, Some(1));
+        nodes[0].machine.link_to(cluster.storage).hold();
+        on(&nodes[0], async |cache| increment(&mut cache.write(BLOCK).await.unwrap())).await;
+        on(&nodes[1], renew).await
+    };
+    run_with(planting(bug), story).output
+}
+
+#[test]
+fn a_hint_takes_no_lock_and_shows_only_what_is_durable() {
+    assert_eq!(hint_of_an_unflushed_change(None), None);
+    assert_eq!(hint_of_an_unflushed_change(Some("rule-8-hint-before-flush")), Some(2));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Defaults, NOT NULL, CHECK and foreign keys are the caller's business. After an error, part of
 //! a row may have been written, so the statement must be rolled back.
 
-use baton_transactions::{Approach, Change, Duplicate, Found, Inserted, Sight, Tree};
+use baton_transactions::{Approach, Change, ComingRange, Duplicate, Found, Inserted, Sight, Tree};
 use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::layout::{self, Entry};
@@ -225,7 +225,25 @@ impl Rows<'_> {
         }
     }
 
+    /// Prepares the indexes whose keys begin with a serial value for this node's next range of them.
+    #[cold]
+    fn cut_indexes(&self, row: &[Value], range: ComingRange) {
+        let connection = self.statement.transaction().connection();
+        for index in &self.table.indexes {
+            if index.parts[0]
+                .column()
+                .is_some_and(|at| matches!(row[at], Value::Int(it) if it == range.drawn))
+            {
+                let keys = range.ends.map(|end| layout::key_prefix(index, [&Value::Int(end)]));
+                connection.cut_for(range, index.tree, keys);
+            }
+        }
+    }
+
     pub(super) fn new_key(&self, row: &[Value]) -> Result<Vec<u8>> {
+        if let Some(range) = self.statement.transaction().connection().take_coming_range() {
+            self.cut_indexes(row, range);
+        }
         let Some(key) = layout::whole_row_key(self.table, row) else {
             let database = self.statement.transaction().connection().database();
             return Ok(database.next_row_id().to_be_bytes().into());

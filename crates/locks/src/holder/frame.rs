@@ -6,6 +6,7 @@
 use baton_host::planted;
 use baton_model::{Lsn, Page, Version, ViewNumber};
 
+use super::lingering::{Keepers, Seniority};
 use super::transfer::Pending;
 use super::waiters::{Waiter, Want};
 use crate::message::Mode;
@@ -23,18 +24,6 @@ pub enum Miss {
     /// Another thread has it, for a few microseconds.
     Pinned,
     Absent,
-}
-
-/// Names one period in which local users ask that a block remain here.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Stay(pub(super) u32);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Lingering {
-    pub stay: Stay,
-    pub count: u32,
-    /// The most that any of them has asked for. Above zero, it also stops eviction.
-    pub patience: u8,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -57,9 +46,7 @@ pub(super) struct Frame {
     pub usage: Usage,
     /// Someone has read this as a hint, so an old copy is worth keeping.
     pub hint: bool,
-    /// The brief stay and the patient one. Each has its own timer, so that the stream of brief
-    /// lingerers on a busy block can't use up the time that one patient user was given.
-    pub stays: [Lingering; 2],
+    pub keepers: Keepers,
     pub traffic: Option<Box<Traffic>>,
 }
 
@@ -95,9 +82,8 @@ pub(super) struct Mark {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Traffic {
     pub waiters: Vec<Waiter>,
-    pub requested: bool,
-    /// The next request is to go ahead of other nodes'.
-    pub hurried: bool,
+    /// A request is out, and the master knows it to have this seniority.
+    pub requested: Option<Seniority>,
     pub loading: bool,
     /// A lock has arrived, and those who waited for it have not had their turn yet (rule 10).
     pub unused: bool,
@@ -121,8 +107,7 @@ impl Frame {
 
     /// Whether eviction must leave the frame alone for now.
     pub(super) fn is_in_use(&self) -> bool {
-        let gathered = self.stays.iter().any(|stay| stay.count > 0 && stay.patience > 0);
-        gathered || self.traffic.is_some() || self.content == Content::Pinned
+        self.keepers.stop_eviction() || self.traffic.is_some() || self.content == Content::Pinned
     }
 
     /// The version of the past image, if that is what this is.
@@ -189,6 +174,16 @@ impl Frame {
         self.version = page.version;
         self.content = Content::Present(page);
         self.note_stored(stored);
+    }
+
+    /// Takes a newer page in place of a copy that has no lock. The frame's version stays, so what
+    /// it owes storage is the same, and a past image that is newer than promised serves as well.
+    pub(super) fn take_hint(&mut self, page: &Page) {
+        self.hint = true;
+        let newest = self.page().map_or(self.version, |known| known.version);
+        if self.mode.is_none() && page.version > newest {
+            self.content = Content::Present(page.clone());
+        }
     }
 
     pub(super) fn note_stored(&mut self, version: Version) {

@@ -1,6 +1,7 @@
 //! What one node holds in a bucket: locks, copies of blocks, and the local users who wait for them.
 
 mod frame;
+mod lingering;
 mod transfer;
 mod upkeep;
 mod waiters;
@@ -8,7 +9,9 @@ mod waiters;
 use baton_model::{BlockId, BlockMap, Damage, Lsn, Page, Version};
 
 use self::frame::{Content, Frame, Usage};
-pub use self::frame::{Copy, Miss, Stay};
+pub use self::frame::{Copy, Miss};
+use self::lingering::Keepers;
+pub use self::lingering::{Seniority, Stay, Terms};
 pub use self::upkeep::CheckpointPolicy;
 pub use self::waiters::{Ticket, Want};
 use crate::effect::Context;
@@ -86,17 +89,12 @@ impl Holder {
         }
     }
 
-    /// Asks that a pinned block stay for a while. Pass the result to [`Self::stop_lingering`].
-    pub(crate) fn linger(&mut self, block: BlockId, patience: u8) -> Stay {
+    /// Asks that a pinned block stay for a while.
+    pub(crate) fn linger(&mut self, block: BlockId, terms: Terms) -> Stay {
         let frame = self.frames.get_mut(&block).expect("a pinned block has a frame");
-        let lingering = &mut frame.stays[usize::from(patience > 0)];
-        if lingering.count == 0 {
-            self.last_stay.0 = self.last_stay.0.wrapping_add(1);
-            (lingering.stay, lingering.patience) = (self.last_stay, 0);
-        }
-        lingering.count += 1;
-        lingering.patience = lingering.patience.max(patience);
-        lingering.stay
+        self.last_stay.0 = self.last_stay.0.wrapping_add(1);
+        frame.keepers.add(self.last_stay, terms);
+        self.last_stay
     }
 
     pub(crate) fn is_wanted(&self, block: BlockId) -> bool {
@@ -104,18 +102,14 @@ impl Holder {
         traffic.is_some_and(|traffic| traffic.order.is_some())
     }
 
-    /// Takes up to `count` lingerers off a stay.
-    pub(crate) fn stop_lingering(
+    pub(crate) fn change_keepers(
         &mut self,
         cx: &mut Context,
         block: BlockId,
-        stay: Stay,
-        count: u32,
+        change: impl FnOnce(&mut Keepers),
     ) {
-        if let Some(frame) = self.frames.get_mut(&block)
-            && let Some(lingering) = frame.stays.iter_mut().find(|it| it.stay == stay)
-        {
-            lingering.count = lingering.count.saturating_sub(count);
+        if let Some(frame) = self.frames.get_mut(&block) {
+            change(&mut frame.keepers);
             if frame.traffic.is_some() {
                 self.advance(cx, block);
             }
@@ -157,7 +151,7 @@ impl Holder {
                 None => images.extend(frame.image().map(|version| (block, version))),
             }
             if let Some(traffic) = &mut frame.traffic {
-                (traffic.order, traffic.requested) = (None, false);
+                (traffic.order, traffic.requested) = (None, None);
                 busy.push(block);
             }
         }

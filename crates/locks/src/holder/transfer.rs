@@ -4,10 +4,11 @@ use baton_host::{observe, planted, rare};
 use baton_model::{BlockId, Lsn, Page};
 
 use super::Holder;
-use super::frame::{Content, Frame, Lingering, Stay, Traffic};
+use super::frame::{Content, Frame, Traffic};
+use super::lingering::{Keepers, Seniority};
 use super::waiters::Want;
 use crate::effect::{Context, Effect};
-use crate::message::{Cargo, Grant, Mode, Need, Order, ToHolder, ToMaster};
+use crate::message::{Cargo, Grant, Message, Mode, Need, Order, ToHolder, ToMaster};
 
 /// An order from the master that has not been carried out yet.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -18,9 +19,9 @@ pub(super) struct Pending {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Stage {
-    /// Local users who were here first are finishing. A timer runs for each stay named here. A later
-    /// turn may begin another, which needs its own, or lingerers on two nodes could deadlock.
-    Waiting { limited: [Option<Stay>; 2] },
+    /// Local users are finishing, if they are at least as old as the oldest request for the block.
+    /// While some of them wait for other blocks, newcomers may as well use this one.
+    Waiting { oldest: Seniority, is_open: bool },
     /// No more changes. The block goes once the log is durable up to this point (rule 8).
     Leaving(Lsn),
     /// This copy goes once the log is durable up to this point. Writers carry on meanwhile.
@@ -30,7 +31,7 @@ enum Stage {
 impl Pending {
     pub(super) fn admits(&self, want: Want) -> bool {
         match self.stage {
-            Stage::Waiting { .. } => want == Want::Resume,
+            Stage::Waiting { is_open, .. } => is_open || want == Want::Resume,
             Stage::Leaving(_) => false,
             Stage::Lending(..) => true,
         }
@@ -54,12 +55,33 @@ impl Holder {
                 cx.tell_master(block, ToMaster::Done { mode: None, image: None });
                 frame.answered().lend(cx, &page);
             }
+            ToHolder::ShowTo(to) => match frame.page().cloned() {
+                Some(page) => {
+                    let lsn = if planted!("rule-8-hint-before-flush") { Lsn(0) } else { frame.lsn };
+                    let (shown, hint) = ((block, page.version), ToHolder::Hint(Some(page)));
+                    let envelope = cx.envelope(Message::Holder(block, hint));
+                    cx.emit(Effect::SendHint { to, envelope, page: shown, lsn });
+                }
+                None => cx.tell(to, block, ToHolder::Hint(None)),
+            },
+            ToHolder::Hint(page) => {
+                cx.emit(Effect::Hinted(block, page.is_some()));
+                page.inspect(|page| frame.take_hint(page));
+            }
             ToHolder::Refuse(cause) => frame.answered().fail(cx, &cause),
-            ToHolder::Order(order) => {
+            ToHolder::Order(order, seniority) => {
                 rare!("transfer: the holder receives the order");
-                let pending = Pending { order, stage: Stage::Waiting { limited: [None; 2] } };
+                let pending =
+                    Pending { order, stage: Stage::Waiting { oldest: seniority, is_open: false } };
                 let earlier = frame.traffic().order.replace(pending);
                 assert_eq!(earlier, None, "block {block} has two orders");
+            }
+            ToHolder::Hurry(older) => {
+                if let Some(Pending { stage: Stage::Waiting { oldest, .. }, .. }) =
+                    &mut frame.traffic().order
+                {
+                    *oldest = older;
+                }
             }
             ToHolder::Write(version) => {
                 let write = &mut frame.traffic().write;
@@ -87,14 +109,6 @@ impl Holder {
         self.advance(cx, block);
     }
 
-    pub(crate) fn hurry(&mut self, cx: &mut Context, block: BlockId) {
-        if let Some(traffic) = self.frames.get_mut(&block).and_then(|frame| frame.traffic.as_mut())
-        {
-            traffic.hurried = true;
-            self.advance(cx, block);
-        }
-    }
-
     /// The log is durable up to `durable`.
     pub(crate) fn durable(&mut self, cx: &mut Context, block: BlockId, durable: Lsn) {
         let Some(frame) = self.frames.get_mut(&block) else { return };
@@ -112,7 +126,7 @@ impl Holder {
 impl Frame {
     fn answered(&mut self) -> &mut Traffic {
         let traffic = self.traffic();
-        assert!(std::mem::take(&mut traffic.requested), "an answer to no request");
+        assert!(traffic.requested.take().is_some(), "an answer to no request");
         traffic
     }
 
@@ -173,20 +187,23 @@ impl Frame {
         let Some(traffic) = &mut self.traffic else { return };
         let owed = traffic.loading || traffic.has_turns();
         let Some(Pending { order, stage }) = &mut traffic.order else { return };
-        let Stage::Waiting { limited } = stage else { return };
-        for (&Lingering { stay, count, patience }, limited) in self.stays.iter().zip(limited) {
-            if count > 0 && limited.replace(stay) != Some(stay) {
-                cx.emit(Effect::LimitStay { block, stay, patience });
-            }
-        }
-        if owed || self.stays.iter().any(|stay| stay.count > 0) {
+        let Stage::Waiting { oldest, is_open } = stage else { return };
+        // A block that has not changed since its last loan is shared instead. A loan takes nothing
+        // from those who keep the block, so it does not wait for them.
+        let lend = lend.filter(|_| matches!(order, Order::Ship { need: Need::Look, .. }));
+        let limit = |stay, patience| cx.emit(Effect::LimitStay { block, stay, patience });
+        let youngest = lend.is_none().then(|| self.keepers.hold_up(*oldest, limit)).flatten();
+        *is_open = youngest > Some(Seniority::FIRST);
+        if youngest.is_some() || owed {
             return;
         }
         let lsn = if planted!("rule-8-ship-before-flush") { Lsn(0) } else { self.lsn };
-        *stage = match (order, lend) {
-            // A block that has not changed since its last loan is shared instead.
-            (Order::Ship { need: Need::Look, .. }, Some(page)) => Stage::Lending(page, lsn),
-            _ => Stage::Leaving(lsn),
+        *stage = match lend {
+            Some(page) => Stage::Lending(page, lsn),
+            None => {
+                self.keepers = Keepers::default();
+                Stage::Leaving(lsn)
+            }
         };
         cx.emit(Effect::AwaitDurable(block, lsn));
         self.serve(cx);
@@ -223,17 +240,18 @@ impl Frame {
     fn request(&mut self, cx: &mut Context, block: BlockId) {
         let (mode, hint) = (self.mode, self.hint);
         let traffic = self.traffic();
-        if !traffic.requested
-            && let Some(need) = traffic.needs(hint).max().filter(|need| Some(need.mode()) > mode)
-        {
-            traffic.requested = true;
-            traffic.cover_waiters();
-            cx.tell_master(block, ToMaster::Request(need));
+        let Some(seniority) = traffic.seniority() else { return };
+        match traffic.requested {
+            Some(known) if seniority < known => cx.tell_master(block, ToMaster::Hurry(seniority)),
+            Some(_) => return,
+            None => {
+                let need = traffic.needs(hint).max().filter(|need| Some(need.mode()) > mode);
+                let Some(need) = need else { return };
+                traffic.cover_waiters();
+                cx.tell_master(block, ToMaster::Request(need, seniority));
+            }
         }
-        traffic.hurried &= !traffic.waiters.is_empty();
-        if traffic.requested && std::mem::take(&mut traffic.hurried) {
-            cx.tell_master(block, ToMaster::Hurry);
-        }
+        traffic.requested = Some(seniority);
     }
 }
 
@@ -244,7 +262,6 @@ mod tests {
     use baton_model::{Assignment, BucketId, LifeId, Member, NodeId, Slot, View, ViewNumber};
 
     use super::*;
-    use crate::message::Message;
     use crate::{Bucket, Envelope, Roster};
 
     #[test]
@@ -260,7 +277,7 @@ mod tests {
         let mut bucket = Bucket::new(BucketId(0), Arc::new(Roster::new(me, view)));
         let envelope = |message| Envelope { bucket: BucketId(0), epoch, message };
 
-        bucket.wait(block, Want::Share, None);
+        bucket.wait(block, Want::Share, Seniority::default(), None);
         let handoff = ToHolder::Handoff(Grant { mode: Mode::Shared, cargo: None });
         bucket.receive(peer, envelope(Message::Holder(block, handoff)));
         bucket.receive(master, envelope(Message::Holder(block, ToHolder::FetchImage(epoch))));

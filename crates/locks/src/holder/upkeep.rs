@@ -100,7 +100,7 @@ impl Holder {
     }
 
     pub(crate) fn stop_sparing(&mut self) {
-        self.frames.iter_mut().for_each(|(_, frame)| frame.stays[1].patience = 0);
+        self.frames.iter_mut().for_each(|(_, frame)| frame.keepers.allow_eviction());
     }
 
     /// Repeats the requests for writes that eviction waits for, since a new view may have lost them.

@@ -10,6 +10,7 @@ use baton_model::{BlockId, Damage, Lsn, Page};
 
 use super::Holder;
 use super::frame::{Copy, Frame, Miss, Traffic};
+use super::lingering::Seniority;
 use crate::effect::{Context, Effect};
 use crate::message::{Mode, Need};
 
@@ -37,6 +38,7 @@ pub(super) struct Waiter {
     /// A prefetch has none, and is forgotten once it is served.
     ticket: Option<Ticket>,
     want: Want,
+    seniority: Seniority,
     state: State,
 }
 
@@ -78,6 +80,11 @@ impl Traffic {
             Want::Look | Want::Hint | Want::Share => Need::Lock(Mode::Shared),
             Want::Write | Want::Resume | Want::Lock => Need::Lock(Mode::Exclusive),
         })
+    }
+
+    /// That of the oldest who still waits.
+    pub(super) fn seniority(&self) -> Option<Seniority> {
+        self.waiters.iter().filter(|waiter| waiter.is_waiting()).map(|it| it.seniority).min()
     }
 
     pub(super) fn cover_waiters(&mut self) {
@@ -147,9 +154,10 @@ impl Holder {
         cx: &mut Context,
         block: BlockId,
         want: Want,
+        seniority: Seniority,
         ticket: Option<Ticket>,
     ) {
-        let waiter = Waiter { ticket, want, state: State::Waiting { covered: false } };
+        let waiter = Waiter { ticket, want, seniority, state: State::Waiting { covered: false } };
         let waiters = &mut self.frame(block).traffic().waiters;
         if ticket.is_some()
             || !waiters.iter().any(|other| other.want == want && other.ticket.is_none())

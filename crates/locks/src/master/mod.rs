@@ -13,9 +13,12 @@ use baton_model::{BlockId, BlockMap, LifeId, Version, ViewNumber};
 
 use self::directory::Directory;
 use self::orphans::DeadLogs;
+use crate::Seniority;
 use crate::effect::{Context, Effect, Event};
 use crate::message::{Grant, Mode, Need, Order, Report, ToHolder, ToMaster};
 use crate::roster::Members;
+
+const BLOCKERS_IN_A_ROW: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Master {
@@ -40,13 +43,30 @@ struct Work {
     /// The job in front is the one that `step` belongs to.
     jobs: VecDeque<Job>,
     step: Step,
+    /// How many requests of blockers have been served since any other.
+    blockers_served: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Job {
-    Serve(LifeId, Need),
+    Serve(LifeId, Need, Seniority),
     /// Get this version, or a later one, into storage.
     Store(Version),
+}
+
+impl Job {
+    fn seniority(&self) -> Option<Seniority> {
+        match *self {
+            Self::Serve(.., seniority) => Some(seniority),
+            Self::Store(_) => None,
+        }
+    }
+}
+
+impl Work {
+    fn oldest(&self) -> Option<Seniority> {
+        self.jobs.iter().filter_map(Job::seniority).min()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -163,8 +183,19 @@ impl Master {
     pub(crate) fn receive(&mut self, cx: &mut Context, from: LifeId, block: BlockId, m: ToMaster) {
         let step = self.work.get(&block).map(|work| &work.step);
         match m {
-            ToMaster::Request(need) => self.enqueue(block, Job::Serve(from, need)),
-            ToMaster::Hurry => self.hurry(block, from),
+            ToMaster::Request(need, seniority) => {
+                self.enqueue(block, Job::Serve(from, need, Seniority(u64::MAX)));
+                self.hurry(cx, block, from, seniority);
+            }
+            ToMaster::Hurry(seniority) => self.hurry(cx, block, from, seniority),
+            ToMaster::Hint => {
+                let holders = self.directory.holders(&cx.roster, block).unwrap_or(0);
+                let holder = cx.roster.lives(holders & !cx.roster.bit(from)).next();
+                return match holder {
+                    Some(holder) => cx.tell(holder, block, ToHolder::ShowTo(from)),
+                    None => cx.tell(from, block, ToHolder::Hint(None)),
+                };
+            }
             ToMaster::Store(version) => {
                 self.directory.note_image(block, from, Some(version));
                 self.enqueue(block, Job::Store(version));
@@ -230,13 +261,25 @@ impl Master {
         self.work.entry(block).or_default().jobs.push_back(job);
     }
 
-    /// The job in front stays there, and it is next in turn while a hurried one is served. So the
-    /// others get at least every second turn.
-    fn hurry(&mut self, block: BlockId, requester: LifeId) {
-        let Some(Work { jobs, .. }) = self.work.get_mut(&block) else { return };
-        let is_its = |job: &Job| matches!(*job, Job::Serve(life, _) if life == requester);
-        if let Some(at) = jobs.iter().rposition(is_its).filter(|&at| at > 1) {
-            jobs.make_contiguous()[1..=at].rotate_right(1);
+    /// Gives a request its seniority, and moves it ahead of younger ones, but for the job in front.
+    /// The holder is told, or it might keep the block from that job for a user who waits for this one.
+    fn hurry(&mut self, cx: &mut Context, block: BlockId, requester: LifeId, seniority: Seniority) {
+        let Some(work) = self.work.get_mut(&block) else { return };
+        let is_oldest = work.oldest().is_some_and(|oldest| seniority < oldest);
+        let is_its = |job: &Job| matches!(*job, Job::Serve(life, ..) if life == requester);
+        let Some(at) = work.jobs.iter().rposition(is_its) else { return };
+        let jobs = work.jobs.make_contiguous();
+        if let Job::Serve(.., known) = &mut jobs[at] {
+            *known = seniority;
+        }
+        if let Some(place) = (1..at).find(|&place| jobs[place].seniority() > Some(seniority)) {
+            jobs[place..=at].rotate_right(1);
+        }
+        if let Step::Shipping { from, .. } = work.step
+            && is_oldest
+            && !planted!("rule-10-holder-not-told-of-an-older-request")
+        {
+            cx.tell(from, block, ToHolder::Hurry(seniority));
         }
     }
 
@@ -247,19 +290,29 @@ impl Master {
     fn finish_job(&mut self, block: BlockId) -> Job {
         let work = self.work.get_mut(&block).expect("the block has a job");
         work.step = Step::Idle;
-        work.jobs.pop_front().expect("the block has a job")
+        let job = work.jobs.pop_front().expect("the block has a job");
+        // Blockers don't grow older, so a stream of them must leave some turns to the rest.
+        let is_blocker = |job: &Job| job.seniority() == Some(Seniority::BLOCKER);
+        work.blockers_served =
+            if is_blocker(&job) { work.blockers_served.saturating_add(1) } else { 0 };
+        if work.blockers_served >= BLOCKERS_IN_A_ROW
+            && let Some(other) = work.jobs.iter().position(|job| !is_blocker(job))
+        {
+            work.jobs.make_contiguous()[..=other].rotate_right(1);
+        }
+        job
     }
 
     /// Runs the block's jobs until one has to wait.
     fn advance(&mut self, cx: &mut Context, block: BlockId) {
         while !self.is_rebuilding()
-            && let Some(Work { jobs, step: Step::Idle }) = self.work.get(&block)
+            && let Some(Work { jobs, step: Step::Idle, .. }) = self.work.get(&block)
         {
             let Some(&job) = jobs.front() else {
                 self.work.remove(&block);
                 return;
             };
-            if matches!(job, Job::Serve(requester, _) if !cx.roster.has(requester)) {
+            if matches!(job, Job::Serve(requester, ..) if !cx.roster.has(requester)) {
                 self.finish_job(block);
                 continue;
             }
@@ -281,7 +334,7 @@ impl Master {
     fn serve_from_storage(&mut self, cx: &mut Context, block: BlockId) {
         match self.finish_job(block) {
             Job::Store(_) => self.stored_in_full(cx, block),
-            Job::Serve(to, need) => {
+            Job::Serve(to, need, _) => {
                 self.grant(cx, block, to, Grant { mode: need.mode(), cargo: None })
             }
         }
@@ -298,18 +351,19 @@ impl Master {
         let any = roster.lives(holders).next().expect("a living holder");
         let source = if holds(roster.me) { roster.me } else { any };
         let (to, need) = match job {
-            Job::Serve(to, need) => (to, need),
+            Job::Serve(to, need, _) => (to, need),
             Job::Store(version) => {
                 self.finish_job(block);
                 return cx.tell(source, block, ToHolder::Write(version));
             }
         };
         let source = if holds(to) { to } else { source };
+        let oldest = self.work[&block].oldest().expect("this job is a request");
         let others = holders & !roster.bit(source);
         if need.mode() == Mode::Exclusive && others != 0 {
             let sharers: Vec<_> = roster.lives(others).collect();
             for &sharer in &sharers {
-                cx.tell(sharer, block, ToHolder::Order(Order::Drop));
+                cx.tell(sharer, block, ToHolder::Order(Order::Drop, oldest));
             }
             *self.step(block) = Step::Dropping(sharers);
         } else if source == to {
@@ -317,7 +371,7 @@ impl Master {
             self.grant(cx, block, to, Grant { mode: need.mode(), cargo: None });
         } else {
             rare!("transfer: the master sends the order");
-            cx.tell(source, block, ToHolder::Order(Order::Ship { to, need }));
+            cx.tell(source, block, ToHolder::Order(Order::Ship { to, need }, oldest));
             *self.step(block) = Step::Shipping { from: source, to };
         }
     }

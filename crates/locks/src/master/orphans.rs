@@ -131,7 +131,7 @@ impl Master {
             Ok(Replayed { page, stored, .. }) => {
                 self.stored(cx, block, stored, None);
                 match self.finish_job(block) {
-                    Job::Serve(to, need) => {
+                    Job::Serve(to, need, _) => {
                         let cargo = Some(Cargo { page, stored });
                         self.grant(cx, block, to, Grant { mode: need.mode(), cargo });
                     }
@@ -145,7 +145,7 @@ impl Master {
     }
 
     fn refuse(&mut self, cx: &mut Context, block: BlockId, cause: Damage) {
-        if let Job::Serve(requester, _) = self.finish_job(block) {
+        if let Job::Serve(requester, ..) = self.finish_job(block) {
             cx.tell(requester, block, ToHolder::Refuse(cause));
         }
     }

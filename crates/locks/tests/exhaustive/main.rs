@@ -5,6 +5,7 @@
 //! arrive. It checks that
 //! - no node has a lock while another has the exclusive one,
 //! - a writer gets the newest version, and a reader one at least as new as was durable when it asked,
+//! - a hint shows no change that is not durable,
 //! - a log is retired only when storage holds its changes, and no replay finds a gap,
 //! - no assertion in the state machines fails, and
 //! - when nothing more can happen, nobody waits and no dead log remains.
@@ -88,6 +89,11 @@ fn a_join_and_two_crashes() {
 #[test]
 fn checkpoints_evictions_and_a_crash() {
     check(3, Budget { checkpoints: 1, evictions: 1, crashes: 1, ..writes(2) });
+}
+
+#[test]
+fn hints_and_a_crash() {
+    check(3, Budget { hints: 1, reads: 1, crashes: 1, ..writes(2) });
 }
 
 #[test]

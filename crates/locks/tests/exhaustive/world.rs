@@ -27,11 +27,13 @@ pub struct Budget {
     pub joins: u8,
     pub checkpoints: u8,
     pub evictions: u8,
+    pub hints: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Ask(LifeId, Want),
+    AskForHint(LifeId),
     Checkpoint(LifeId),
     Evict(LifeId),
     /// The second life takes the bucket, if the first had it.
@@ -137,7 +139,10 @@ impl World {
             actions.extend((log.durable < log.changes.len()).then_some(Action::Flush(life)));
             actions.extend((node.view != self.view).then_some(Action::Adopt(life)));
             for (at, effect) in node.pending.iter().enumerate() {
-                let (Effect::AwaitDurable(_, needs) | Effect::Write(_, needs)) = *effect else {
+                let (Effect::AwaitDurable(_, needs)
+                | Effect::Write(_, needs)
+                | Effect::SendHint { lsn: needs, .. }) = *effect
+                else {
                     actions.push(Action::Finish(life, at));
                     continue;
                 };
@@ -167,6 +172,7 @@ impl World {
                 offer(budget.writes, Action::Ask(life, Want::Write));
                 offer(budget.reads, Action::Ask(life, Want::Look));
             }
+            offer(budget.hints, Action::AskForHint(life));
             if node.bucket.has_frame(BLOCK) || life == master {
                 offer(budget.checkpoints, Action::Checkpoint(life));
             }
@@ -194,12 +200,17 @@ impl World {
                 } else {
                     &mut self.budget.reads
                 } -= 1;
-                let durable = self.logs.values().flat_map(|log| &log.changes[..log.durable]);
-                let floor = durable.copied().max().unwrap_or_default().max(self.stored);
+                let floor = self.durable_version();
+                // Later lives are the older users, so that some requests overtake others.
+                let seniority = baton_locks::Seniority((u32::MAX - life.0).into());
                 self.on(life, |node| {
                     node.user = Some((want, floor));
-                    node.bucket.wait(BLOCK, want, Some(TICKET));
+                    node.bucket.wait(BLOCK, want, seniority, Some(TICKET));
                 });
+            }
+            Action::AskForHint(life) => {
+                self.budget.hints -= 1;
+                self.on(life, |node| node.bucket.ask_for_hint(BLOCK));
             }
             Action::Checkpoint(life) => {
                 self.budget.checkpoints -= 1;
@@ -305,6 +316,10 @@ impl World {
             assert_eq!(*page, self.page(page.version), "a false page is stored");
             self.stored = self.stored.max(page.version);
         }
+        if let Effect::SendHint { to, envelope, page: (_, version), .. } = &effect {
+            assert!(*version <= self.durable_version(), "a hint shows what a crash could undo");
+            self.send(life, self.nodes[&life].view.number, *to, envelope.clone());
+        }
         let stored = self.page(self.stored);
         let replayed = match effect {
             Effect::Replay(job) => self.replay(job),
@@ -317,8 +332,20 @@ impl World {
             Effect::Replay(job) => {
                 replayed.into_iter().for_each(|it| node.bucket.replayed(BLOCK, job.view, Ok(it)));
             }
+            Effect::SendHint { .. } => {}
             other => unreachable!("{other:?}"),
         });
+    }
+
+    fn send(&mut self, from: LifeId, view: ViewNumber, to: LifeId, envelope: Envelope) {
+        if !self.view.fences(to) {
+            self.links.entry((from, to)).or_default().push_back((view, envelope));
+        }
+    }
+
+    fn durable_version(&self) -> Version {
+        let durable = self.logs.values().flat_map(|log| &log.changes[..log.durable]);
+        durable.copied().max().unwrap_or_default().max(self.stored)
     }
 
     /// `None` if a log that it wants has been retired: no answer comes then, but a new view does.
@@ -339,18 +366,12 @@ impl World {
         act(&mut node);
         while let Some(effect) = node.bucket.next_effect() {
             match effect {
-                Effect::Send(to, _) if self.view.fences(to) => {}
-                Effect::Send(to, envelope) => {
-                    self.links
-                        .entry((life, to))
-                        .or_default()
-                        .push_back((node.view.number, envelope));
-                }
+                Effect::Send(to, envelope) => self.send(life, node.view.number, to, envelope),
                 Effect::Wake(_) => self.use_block(life, &mut node),
                 Effect::AwaitDurable(_, lsn) if lsn.0 <= self.logs[&life].durable as u64 => {
                     node.bucket.durable(BLOCK, lsn);
                 }
-                Effect::Event(_) => {}
+                Effect::Event(_) | Effect::Hinted(..) => {}
                 effect => node.pending.push(effect),
             }
         }

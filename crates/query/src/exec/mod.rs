@@ -48,7 +48,7 @@ pub use insert::Loader;
 pub use link::can_refer;
 pub use memory::MemoryPool;
 pub use pending::{DeferredChecks, DeferredMark};
-pub use prefetch::{hottest_leaf, prefetch};
+pub use prefetch::{add_to_route, prefetch};
 pub use turn::taking_turns;
 
 use crate::Environment;

@@ -2,12 +2,12 @@
 //! not held while its later statements wait for blocks.
 
 use baton_catalog::{Index, Rows, Table, key_prefix};
-use baton_transactions::{Database, HotLeaf, Statement};
+use baton_transactions::{Route, Statement};
 use baton_values::Value;
 use smallvec::SmallVec;
 
 use super::eval::Inputs;
-use crate::plan::{Expr, KeyMatch, Node, Operator};
+use crate::plan::{Expr, KeyMatch, Kind, Node, Op, Operator};
 use crate::{Environment, Prepared};
 
 type Prefix = SmallVec<[Value; 2]>;
@@ -36,24 +36,39 @@ pub async fn prefetch(
     }
 }
 
-/// Counts a use of each leaf whose rows the statement finds by their key, or that it inserts
-/// into, and returns the most used of those that are contended.
-pub fn hottest_leaf(
+/// Adds to a route each leaf whose rows the statement finds by their key, or that it inserts into.
+pub fn add_to_route(
     env: &dyn Environment,
     prepared: &Prepared,
     parameters: &[Value],
-    database: &Database,
-) -> Option<HotLeaf> {
-    let weigh = |Place(table, index, prefix): &Place| {
-        let index = &table.indexes[*index];
-        let (tree, key) = (index.tree, key_prefix(index, prefix));
+    route: &mut Route<'_>,
+) {
+    for Place(table, index, prefix) in places(env, prepared, parameters) {
+        let index = &table.indexes[index];
+        let (tree, key) = (index.tree, || key_prefix(index, &prefix));
         match prepared.plan.root.operator {
-            Operator::Insert(_) => database.weigh_insert(tree, &key),
-            _ if tree == table.tree => database.weigh(tree, &key, prepared.writes()),
-            _ => None,
+            Operator::Insert(_) => route.add_insert(tree, &key()),
+            _ if tree == table.tree => route.add_row(tree, &key(), prepared.writes()),
+            _ => {}
         }
-    };
-    places(env, prepared, parameters).iter().filter_map(weigh).max()
+    }
+    if let Operator::Insert(insert) = &prepared.plan.root.operator {
+        let rises = |index: &&Index| {
+            let first = index.parts[0].column().map(|column| &insert.values[column]);
+            first.is_some_and(|value| draws_in_order(env, value))
+        };
+        let indexes = insert.rules.row.table.indexes.iter().filter(|it| !it.parts.is_empty());
+        indexes.filter(rises).for_each(|index| route.add_edge(index.tree));
+    }
+}
+
+/// Whether a value is the next of an ordered sequence, perhaps cast to the column's type.
+fn draws_in_order(env: &dyn Environment, value: &Expr) -> bool {
+    match &value.kind {
+        Kind::Apply(Op::NextValue(sequence, _), _) => env.seems_ordered(*sequence),
+        Kind::Apply(_, args) if args.len() == 1 => draws_in_order(env, &args[0]),
+        _ => false,
+    }
 }
 
 fn places<'p>(

@@ -24,6 +24,13 @@ async fn heat(stage: &Stage) -> (Session, usize) {
     for node in 0..3 {
         sessions.push(sql::connect_for_pipelines(stage, node).await);
     }
+    // It takes a few of the planner's periods for the register to get a home.
+    let start = baton_host::now();
+    while start.elapsed() < Duration::from_secs(1) {
+        for session in &mut sessions {
+            assert!(pay(session).await.1);
+        }
+    }
     let changes = Rc::new(RefCell::new(BTreeMap::<u64, usize>::new()));
     let counts = changes.clone();
     baton_simhost::on_observation(move |name, numbers| {
@@ -31,7 +38,7 @@ async fn heat(stage: &Stage) -> (Session, usize) {
             *counts.borrow_mut().entry(numbers[0]).or_default() += 1;
         }
     });
-    for turn in 0..120 {
+    for turn in 0..30 {
         assert!(pay(&mut sessions[turn % 3]).await.1);
     }
     let changes_on =

@@ -357,6 +357,10 @@ impl baton_query::Environment for Environment {
         self.draw_default(sequence, identity).boxed_local()
     }
 
+    fn seems_ordered(&self, sequence: Oid) -> bool {
+        matches!(self.access.last_seen(sequence), Some(Relation::Sequence(it)) if it.counter().ordered)
+    }
+
     fn rows<'a>(
         &'a self,
         relation: &'a Relation,

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use baton_query::Command;
 use baton_syntax::{Control, Statement};
-use baton_transactions::{Delivery, Error, HotLeaf};
+use baton_transactions::{Delivery, Error, Route};
 use baton_values::Type;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -103,6 +103,7 @@ impl Conversation<'_> {
             return Ok(());
         };
         let Some(pipeline) = self.whole_transaction() else { return Ok(()) };
+        let Some(mut route) = env.service.database.route() else { return Ok(()) };
         // All of a table's inserts may meet at an edge, so it counts only where nothing else can.
         let inserts = |bound: &&Bound| {
             bound.plan.as_ref().is_some_and(|plan| plan.prepared.command() == Command::Insert)
@@ -110,9 +111,9 @@ impl Conversation<'_> {
         let only_inserts = pipeline.iter().all(|bound| bound.plan.is_none() || inserts(&bound));
         self.state.transaction_time.set(self.state.statement_time.get());
         let weighed = pipeline.iter().filter(|bound| only_inserts || !inserts(bound));
-        let hottest = weighed.filter_map(|bound| self.weigh(&env, bound)).max();
-        match hottest.and_then(|leaf| Some((leaf, env.service.database.home_of(leaf)?))) {
-            Some((leaf, home)) => Box::pin(self.send_errand(&env, pipeline, leaf, home)).await,
+        weighed.for_each(|bound| self.add_to_route(&env, bound, &mut route));
+        match route.home() {
+            Some(home) => Box::pin(self.send_errand(&env, pipeline, home)).await,
             None => Ok(()),
         }
     }
@@ -185,13 +186,12 @@ impl Conversation<'_> {
         None
     }
 
-    /// The statement's hottest contended leaf.
-    fn weigh(&self, env: &Environment, bound: &Bound) -> Option<HotLeaf> {
-        let plan = bound.plan.as_ref()?;
-        let bind = self.bind_at(bound.at);
+    fn add_to_route(&self, env: &Environment, bound: &Bound, route: &mut Route<'_>) {
+        let (Some(plan), bind) = (&bound.plan, self.bind_at(bound.at)) else { return };
         let params = bind.params.iter().map(Option::as_deref);
-        let params = decode(env, &bound.prepared.types, &bind.param_formats, params).ok()?;
-        baton_query::hottest_leaf(env, &plan.prepared, &params, &env.service.database)
+        if let Ok(params) = decode(env, &bound.prepared.types, &bind.param_formats, params) {
+            baton_query::add_to_route(env, &plan.prepared, &params, route);
+        }
     }
 
     fn order(&self, pipeline: &Pipeline) -> Option<Bytes> {
@@ -223,7 +223,6 @@ impl Conversation<'_> {
         &mut self,
         env: &Environment,
         pipeline: Pipeline,
-        leaf: HotLeaf,
         home: baton_model::LifeId,
     ) -> Outcome {
         let Some(order) = self.order(&pipeline) else { return Ok(()) };
@@ -231,7 +230,7 @@ impl Conversation<'_> {
         let writes = plans().any(|(_, plan)| plan.prepared.writes());
         plans().next_back().inspect(|(last, _)| self.show_activity(&last.prepared.source.text));
         env.start_clock();
-        match env.connection.send_errand(leaf, home, order, writes).await {
+        match env.connection.send_errand(home, order, writes).await {
             Ok(Delivery::Committed(reply)) => {
                 self.last_commit = LastCommit::Unanswered;
                 self.answer_from(pipeline, &reply);

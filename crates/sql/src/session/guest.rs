@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use baton_catalog::OrSqlError;
 use baton_model::HashMap;
@@ -15,6 +16,7 @@ use baton_transactions::Errand;
 use baton_values::{SqlError, SqlState, Value};
 use bytes::Bytes;
 use smallvec::SmallVec;
+use tokio::sync::Semaphore;
 
 use super::errand::{Order, Output, Raw, Step};
 use super::output::Sink;
@@ -30,6 +32,12 @@ const MAX_SIGNED_BYTES: usize = 1 << 10;
 /// How many idle guests a worker keeps, and how many different settings.
 const MAX_KEPT: usize = 256;
 
+/// How many errands a worker has under way. The rest wait in order of arrival, where they hold up
+/// nobody. Let in together, they would keep leaves past their time and crowd round the same rows.
+const UNDER_WAY: usize = 128;
+/// An errand that takes this long is waiting for some client's lock, and no longer counts.
+const STALLED: Duration = Duration::from_millis(250);
+
 /// What one worker keeps between errands.
 #[derive(Default)]
 struct Lodge {
@@ -42,8 +50,10 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
     let lodge = Rc::new(RefCell::new(Lodge::default()));
     // Guests don't queue behind this node's own clients, or a busy home would hold up all nodes.
     let turnstile = Arc::new(Turnstile::default());
+    let seats = Arc::new(Semaphore::new(UNDER_WAY));
     loop {
         let errand = service.database.next_errand().await;
+        let seat = seats.clone().acquire_owned().await.expect("it is never closed");
         turnstile.pass().await;
         let guest = lodge.borrow_mut().guests.pop();
         let guest =
@@ -52,7 +62,16 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
         service.life.spawn(async move {
             let session = &guest.session;
             session.stopwatch.add(Cause::Admission, errand.arrived.elapsed());
-            let is_sound = session.run(pin!(run(&guest, &lodge, errand))).await;
+            let is_sound = {
+                let errand = pin!(run(&guest, &lodge, errand));
+                let mut running = pin!(session.run(errand));
+                let in_time = baton_host::timeout(STALLED, &mut running).await;
+                drop(seat);
+                match in_time {
+                    Ok(is_sound) => is_sound,
+                    Err(_) => running.await,
+                }
+            };
             session.engine.waits.enter(&session.stopwatch, true);
             let guests = &mut lodge.borrow_mut().guests;
             if is_sound && guests.len() < MAX_KEPT {
@@ -83,6 +102,7 @@ async fn run(guest: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand
     guest.session.settings.replace(settings);
     guest.session.statement_time.set(order.time);
     guest.session.drawn.take();
+    errand.run_on(&guest.connection);
 
     let written = RefCell::new(Vec::with_capacity(256));
     let mut clerk = Clerk { written: &written };

@@ -1,7 +1,8 @@
 //! A session's settings on their way to the guest that runs its errand.
 //!
-//! Nothing can cancel a guest, or see from outside what it waits for. So a guest gives up soon, and
-//! leaves a long wait to the session itself.
+//! An operator can't see what a guest waits for, so it leaves a very long wait to the session itself.
+//! It must outlast any crowding: errands that went back would fetch the home's leaves, and so make
+//! more errands go back.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Settings, Values};
 
-const TIMEOUT: Duration = Duration::from_millis(1500);
+const TIMEOUT: Duration = Duration::from_secs(10);
 /// A guest may use up this part of the session's own timeouts, which then start again.
 const SHARE_OF_TIMEOUTS: u32 = 8;
 /// A session with a shorter timeout would have most of its errands declined.

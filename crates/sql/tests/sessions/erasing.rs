@@ -49,6 +49,7 @@ fn nor_do_versions_that_an_old_snapshot_kept_or_replies_to_errands() {
         for session in &mut sessions {
             session.exchange([parse("update", update), Request::Sync]).await;
         }
+        make_hot(&mut sessions, || pipeline(&["UPDATE t SET pan = '' WHERE id = 1"])).await;
         for turn in 0..200 {
             let call = [bind("", "update", &[&format!("{turn}erased{turn}")]), execute("", 0)];
             sessions[turn % 2].exchange(call.into_iter().chain([Request::Sync])).await;

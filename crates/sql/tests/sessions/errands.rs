@@ -1,5 +1,7 @@
 //! A pipeline that runs on another node gives its client just what it would have got from its own.
 
+use std::time::Duration;
+
 use baton_sql::Request;
 
 use crate::harness::*;
@@ -35,8 +37,12 @@ impl Stage {
         for session in &mut sessions {
             session.exchange([parse("pay", PAY), Request::Sync]).await;
         }
-        for turn in 0..20 {
-            pay(&mut sessions[turn % 2], "0").await;
+        make_hot(&mut sessions, || {
+            call("pay", &["0"]).into_iter().chain([Request::Sync]).collect()
+        })
+        .await;
+        for session in &mut sessions {
+            pay(session, "0").await;
         }
         let origin = nodes.iter().position(|node| node.errands() > 0).expect("one sends errands");
         let origin_node = nodes[origin].clone();
@@ -140,5 +146,49 @@ fn a_long_wait_ends_on_its_own_node() {
         assert_eq!(stage.home.ask(waiting).await, "1, SELECT 1");
         stage.home.run("COMMIT").await;
         assert_eq!(stage.origin.answer().await, "1|49, UPDATE 1");
+    });
+}
+
+#[test]
+fn a_cancel_or_a_timeout_reaches_it_at_its_home() {
+    story(async |mut stage| {
+        stage.home.run("BEGIN; SELECT FROM account FOR UPDATE").await;
+        let (cancel, before) = (
+            format!("SELECT pg_cancel_backend({})", stage.origin.key.pid),
+            stage.origin_node.errands(),
+        );
+        let (soon, start) = (Duration::from_millis(200), baton_host::now());
+        let cancel = async {
+            baton_host::sleep(soon).await;
+            stage.home.run(&cancel).await;
+        };
+        let (replies, ()) = futures::join!(pay(&mut stage.origin, "1"), cancel);
+        assert!(replies.contains(&"ERROR:  57014".into()) && start.elapsed() < 2 * soon);
+
+        stage.origin.run("SET statement_timeout = 200").await;
+        let start = baton_host::now();
+        assert!(pay(&mut stage.origin, "1").await.contains(&"ERROR:  57014".into()));
+        assert!(start.elapsed() < 2 * soon);
+        assert_eq!(stage.origin_node.errands(), before + 2);
+        assert_eq!(stage.home.ask("SELECT balance FROM account").await, "100, SELECT 1");
+    });
+}
+
+#[test]
+fn inserts_with_an_ordered_key_go_to_one_node() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let mut sessions = [nodes[0].connect().await, nodes[1].connect().await];
+        for (table, cache, errands) in [("cached", 1000, 0), ("ordered", 1, 1)] {
+            let key = format!("id int PRIMARY KEY GENERATED ALWAYS AS IDENTITY (CACHE {cache})");
+            sessions[0].run(&format!("CREATE TABLE {table} ({key})")).await;
+            let insert = format!("INSERT INTO {table} DEFAULT VALUES");
+            make_hot(&mut sessions, || pipeline(&[&insert])).await;
+            for session in &mut sessions {
+                session.exchange(pipeline(&[&insert])).await;
+            }
+            assert_eq!(nodes[0].errands().max(nodes[1].errands()).min(1), errands, "{table}");
+        }
     });
 }

@@ -339,6 +339,14 @@ pub fn pipeline(statements: &[&str]) -> Vec<Request> {
 }
 
 /// Runs a test with one session of a one-node cluster.
+/// Has the sessions take turns at `requests` until the leaves that those write have a home.
+pub async fn make_hot(sessions: &mut [Connection], requests: impl Fn() -> Vec<Request>) {
+    for turn in 0..200 {
+        sessions[turn % sessions.len()].exchange(requests()).await;
+    }
+    baton_host::sleep(3 * baton_transactions::Config::default().placement_period).await;
+}
+
 pub fn with_session(test: impl AsyncFnOnce(&mut Connection) + 'static) {
     baton_simhost::run(1, async move {
         test(&mut Cluster::new().start_node(1).await.connect().await).await

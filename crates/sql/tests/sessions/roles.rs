@@ -108,9 +108,11 @@ fn a_pipeline_that_runs_on_another_node_keeps_its_role() {
     with_two(1, async |nodes, admin, _| {
         admin.run(ACCOUNTS).await;
         admin.run("GRANT SELECT, UPDATE ON accounts TO guest").await;
-        let (mut a, mut b) = (guest(&nodes[1]).await, guest(&nodes[2]).await);
+        let mut guests = [guest(&nodes[1]).await, guest(&nodes[2]).await];
         let update = "UPDATE accounts SET v = v + 1 WHERE bank = 'north' AND id = 1 \
             RETURNING current_user, session_user";
+        make_hot(&mut guests, || pipeline(&[update])).await;
+        let ([mut a, mut b], before) = (guests, nodes[1].errands() + nodes[2].errands());
         let work = async |session: &mut Connection, times, expected| {
             for _ in 0..times {
                 session.send(pipeline(&[update]));
@@ -119,9 +121,7 @@ fn a_pipeline_that_runs_on_another_node_keeps_its_role() {
         };
         let allowed = "guest|guest, UPDATE 1";
         join(work(&mut a, 300, allowed), work(&mut b, 300, allowed)).await;
-        // Had each node run its own, the row's block would have moved for most of them.
-        let few = "SELECT sum(blocks_sent) < 300 FROM baton_nodes";
-        assert_eq!(admin.ask(few).await, "t, SELECT 1");
+        assert!(nodes[1].errands() + nodes[2].errands() >= before + 300);
         admin.run("REVOKE UPDATE ON accounts FROM guest").await;
         join(work(&mut a, 5, "ERROR:  42501"), work(&mut b, 5, "ERROR:  42501")).await;
     });

@@ -1,7 +1,8 @@
 //! The commit pipeline, which also hands out snapshots.
 //!
 //! One task takes everything that is waiting, asks storage for that many timestamps in one round
-//! trip, and appends the commit records in queue order. A second task ends the transactions as the
+//! trip, and appends the commit records in queue order. Several ticks may be in flight, and their
+//! batches are served in order. A second task ends the transactions as the
 //! log becomes durable.
 //!
 //! The first task also stamps the leaves that other nodes are waiting for, so that those stamps ride
@@ -12,6 +13,7 @@
 //! local waiters as soon as it is queued (rule 18). A hot row thus changes many times per flush.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,7 +21,10 @@ use baton_cache::Linger;
 use baton_host::Instant;
 use baton_model::waits::Cause;
 use baton_model::{Lsn, Timestamp};
-use futures::FutureExt;
+use baton_storage::Ticks;
+use futures::future::{Either, select};
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -33,6 +38,11 @@ use crate::{CommitError, Error, Result};
 
 /// A batch of no more commits than this is stamped at once, since no later flush may be near.
 const FEW_COMMITS: usize = 2;
+
+/// A batch does not wait for the tick before its own, if that has been out for this long. On one
+/// machine that is seldom, and over a network it saves most of half a round trip.
+const TICK_SPACING: Duration = Duration::from_micros(700);
+const TICKS_IN_FLIGHT: usize = 4;
 
 /// A place in this life's order of commits, counted from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +79,13 @@ struct Batch {
     snapshots: Vec<oneshot::Sender<Arc<Snapshot>>>,
 }
 
+impl Batch {
+    fn timestamps_needed(&self) -> usize {
+        let untimed = self.commits.iter().filter(|commit| commit.at.is_none()).count();
+        untimed + self.certifications.len() + usize::from(!self.snapshots.is_empty())
+    }
+}
+
 /// A batch whose commit records are being appended or flushed.
 struct Unflushed {
     lowest: Timestamp,
@@ -88,8 +105,8 @@ struct Queue {
     snapshots: Vec<(Instant, Weak<Snapshot>)>,
     /// The highest timestamp known to have been issued.
     latest: Timestamp,
-    /// What `latest` was when the batch under way was taken.
-    floor: Option<Timestamp>,
+    /// What `latest` was when each of the batches under way was taken.
+    floors: VecDeque<Timestamp>,
 }
 
 struct Flush {
@@ -150,11 +167,6 @@ impl Pipeline {
         }
     }
 
-    pub fn hear_of(&self, issued: Timestamp) {
-        let mut queue = self.queue.lock();
-        queue.latest = queue.latest.max(issued);
-    }
-
     /// The lowest timestamp that this node may still read at, and the highest that it has heard
     /// of. The first stays below every commit that isn't durable, or a reader could miss a
     /// deleted row without learning that it depends on the delete.
@@ -164,7 +176,13 @@ impl Pipeline {
         queue.snapshots.retain(|(taken, snapshot)| *taken >= cutoff && snapshot.strong_count() > 0);
         let oldest = queue.snapshots.iter().find_map(|(_, snapshot)| Some(snapshot.upgrade()?.0));
         let unflushed = queue.unflushed.iter().map(|batch| Timestamp(batch.lowest.0 - 1));
-        (unflushed.chain(oldest).chain(queue.floor).fold(queue.latest, Ord::min), queue.latest)
+        (
+            unflushed
+                .chain(oldest)
+                .chain(queue.floors.front().copied())
+                .fold(queue.latest, Ord::min),
+            queue.latest,
+        )
     }
 
     /// Takes the next batch, or `None` if nothing waits.
@@ -172,12 +190,22 @@ impl Pipeline {
         let mut queue = self.queue.lock();
         let Batch { commits, certifications, snapshots } = &queue.batch;
         let idle = commits.is_empty() && certifications.is_empty() && snapshots.is_empty();
-        queue.floor = (!idle).then_some(queue.latest);
-        (!idle).then(|| (std::mem::take(&mut queue.batch), queue.issued))
+        if idle {
+            return None;
+        }
+        let floor = queue.latest;
+        queue.floors.push_back(floor);
+        Some((std::mem::take(&mut queue.batch), queue.issued))
     }
 }
 
 impl NodeState {
+    pub fn hear_of(&self, issued: Timestamp) {
+        self.cache.hear_of(issued);
+        let mut queue = self.pipeline.queue.lock();
+        queue.latest = queue.latest.max(issued);
+    }
+
     /// Commits a transaction, and returns once that is durable. Nothing can interrupt it.
     pub async fn commit(&self, writer: Arc<Writer>, writes: Writes) -> Result<(), CommitError> {
         let (xid, pipeline) = (writer.xid, &self.pipeline);
@@ -216,11 +244,39 @@ impl NodeState {
     /// Serves the queue until the life ends.
     pub async fn run_pipeline(&self) -> Result<()> {
         let mut recorder = Recorder::new(self);
+        let (mut ticking, mut last_sent, mut highest) =
+            (FuturesOrdered::new(), Instant::default(), None);
         loop {
-            match self.pipeline.take_batch() {
-                Some((batch, last)) => self.serve_batch(batch, last, &mut recorder).await?,
-                None => self.pipeline.work.notified().await,
+            let has_room = ticking.len() < TICKS_IN_FLIGHT;
+            if (ticking.is_empty() || has_room && last_sent.elapsed() >= TICK_SPACING)
+                && let Some((batch, last)) = self.pipeline.take_batch()
+            {
+                ticking.push_back(
+                    self.tick(batch.timestamps_needed()).map(move |it| (batch, last, it)),
+                );
+                last_sent = baton_host::now();
             }
+            let arrival = pin!(self.pipeline.work.notified());
+            if ticking.is_empty() {
+                arrival.await;
+                continue;
+            }
+            let Either::Left((Some((batch, last, fresh)), _)) =
+                select(ticking.next(), arrival).await
+            else {
+                continue;
+            };
+            let mut fresh = fresh?;
+            // Mirrors order only ticks that don't overlap, and timestamps must rise in queue order.
+            if fresh.clone().next().is_some_and(|lowest| Some(lowest) <= highest)
+                && !baton_host::planted!("mirrors-ticks-out-of-order")
+            {
+                baton_host::rare!("tick-overtaken-by-an-earlier-one");
+                fresh = self.tick(batch.timestamps_needed()).await?;
+            }
+            highest = highest.max(fresh.highest());
+            self.serve_batch(batch, last, fresh, &mut recorder).await?;
+            self.pipeline.queue.lock().floors.pop_front();
         }
     }
 
@@ -228,12 +284,10 @@ impl NodeState {
         &self,
         batch: Batch,
         last: Ticket,
+        mut fresh: Ticks,
         recorder: &mut Recorder<'_>,
     ) -> Result<()> {
         let Batch { mut commits, certifications, snapshots } = batch;
-        let untimed = commits.iter().filter(|commit| commit.at.is_none()).count();
-        let count = untimed + certifications.len() + usize::from(!snapshots.is_empty());
-        let mut fresh = self.tick(count).await?;
         let mut next = || fresh.next().expect("a timestamp for each");
 
         let mut timed =
@@ -284,14 +338,14 @@ impl NodeState {
         Ok(())
     }
 
-    async fn tick(&self, count: usize) -> Result<baton_storage::Ticks> {
+    async fn tick(&self, count: usize) -> Result<Ticks> {
         if count == 0 {
-            return Ok(baton_storage::Ticks::default());
+            return Ok(Ticks::default());
         }
         let count = u32::try_from(count).expect("a connection waits for one tick at a time");
         self.counters.ticks.add_one();
         let ticks = self.life.storage().tick(count).await.map_err(|_| Error::Evicted)?;
-        self.pipeline.hear_of(ticks.highest().expect("some were asked for"));
+        self.hear_of(ticks.highest().expect("some were asked for"));
         Ok(ticks)
     }
 

@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use baton_host::Instant;
 use baton_model::{HashMap, LifeId};
@@ -14,7 +16,10 @@ use super::{Delivery, Dispatch, Stub};
 use crate::database::NodeState;
 use crate::peers::{Answer, Message};
 use crate::watched::Watched;
-use crate::{Database, Error, Result, Transaction};
+use crate::{Connection, Database, Error, Result, Transaction};
+
+/// An operator can't see what an errand waits for, so its origin takes over such a wait this soon.
+const BEHIND_A_CLIENT: Duration = Duration::from_millis(1500);
 
 pub struct Home {
     /// One for each worker, from when the worker first asks for an errand. An origin has one
@@ -46,7 +51,6 @@ pub struct Errand {
 
 impl NodeState {
     pub(crate) fn receive_errand(&self, origin: LifeId, number: u64, dispatch: Dispatch) {
-        self.note_contended(dispatch.leaf);
         let workers = baton_host::workers_for_clients();
         let worker = workers.start + number as usize % workers.len();
         let inbox = &self.errands.home.inboxes[worker];
@@ -71,7 +75,7 @@ impl Database {
     /// The next errand for this worker.
     pub async fn next_errand(&self) -> Errand {
         let inbox = &self.0.errands.home.inboxes[baton_host::worker()];
-        let (origin, number, Dispatch { stub, request, .. }, arrived) =
+        let (origin, number, Dispatch { stub, request }, arrived) =
             inbox.until(|inbox| inbox.get_or_insert_default().pop_front()).await;
         Errand {
             node: self.0.clone(),
@@ -85,7 +89,23 @@ impl Database {
     }
 }
 
+impl Connection {
+    /// The lock timeout, which is short for an errand unless it waits only for other pipelines.
+    pub(crate) fn lock_timeout(&self) -> Option<Duration> {
+        let is_among_pipelines =
+            self.0.leaves.borrow().gathering.as_ref().is_some_and(|it| it.is_among_pipelines);
+        let is_errand = self.0.session.errand.load(Ordering::Relaxed) != 0;
+        let limit = (is_errand && !is_among_pipelines).then_some(BEHIND_A_CLIENT);
+        self.0.timeouts.get().lock.into_iter().chain(limit).min()
+    }
+}
+
 impl Errand {
+    /// Lets the origin cancel the connection's statements, until it runs another errand.
+    pub fn run_on(&self, connection: &Connection) {
+        connection.0.session.errand.store(self.number, Ordering::Relaxed);
+    }
+
     /// Call this just before the commit, with what [`Self::answer`] will be given after it.
     pub async fn sign(&mut self, transaction: &Transaction, reply: &Bytes) -> Result<()> {
         if transaction.xid_if_assigned().is_none() {

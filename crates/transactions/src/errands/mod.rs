@@ -6,19 +6,18 @@
 //! in its own log, and so rule 19 holds as it stands. This crate carries requests and replies
 //! without reading them.
 //!
-//! - `heat`: which leaves are contended, and where their homes are.
-//! - `lanes`: how many may be under way.
+//! - `placement`: which leaves are contended, and where their homes are.
+//! - `routing`: where each transaction runs.
 //! - `origin`: sending an errand, and learning what became of it.
 //! - `home`: receiving one, and answering.
 //! - `receipts`: the rows that tell of an errand's commit once either party is dead.
 
-pub mod heat;
 pub mod home;
-mod lanes;
 pub mod origin;
+pub mod placement;
 pub mod receipts;
+pub mod routing;
 
-use baton_model::BlockId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +25,6 @@ use crate::Xid;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Dispatch {
-    /// The leaf that it was sent for.
-    leaf: BlockId,
     /// `None` if it only reads.
     stub: Option<Stub>,
     request: Bytes,
@@ -53,17 +50,10 @@ pub enum Delivery {
     Declined(Bytes),
 }
 
+#[derive(Default)]
 pub struct Errands {
-    heat: heat::Table,
-    lanes: lanes::Lanes,
+    pub routing: routing::Routing,
     places: origin::Places,
     pub(crate) home: home::Home,
     receipts: receipts::Receipts,
-}
-
-impl Errands {
-    pub fn new(under_way: u32) -> Self {
-        let (heat, places, home, receipts) = Default::default();
-        Self { heat, lanes: lanes::Lanes::new(under_way), places, home, receipts }
-    }
 }

@@ -4,14 +4,15 @@
 //! and nothing can abort it. It then gets a commit record of its own, which the client need not
 //! wait for: until that is durable, the errand's receipt stands in for it.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_model::waits::Cause;
 use baton_model::{HashMap, LifeId};
 use bytes::Bytes;
 use futures::future::try_join;
 
-use super::heat::HotLeaf;
 use super::{Delivery, Dispatch, Stub};
 use crate::commit::writers::{Phase, Writer};
 use crate::database::NodeState;
@@ -19,6 +20,9 @@ use crate::peers::{Answer, Message};
 use crate::spans::Writes;
 use crate::watched::Watched;
 use crate::{Connection, Error, Result};
+
+/// A cancel is lost if it comes between two of an errand's statements, or before the first.
+const CANCEL_AGAIN: Duration = Duration::from_millis(50);
 
 /// The places for receipts that this life has at each home.
 #[derive(Default)]
@@ -69,8 +73,13 @@ impl NodeState {
         self.errands.places.0.until(forget).await;
     }
 
-    async fn deliver(self: &Arc<Self>, home: LifeId, dispatch: Dispatch) -> Result<Delivery> {
-        let (number, stub) = (self.unique_number(), dispatch.stub);
+    async fn deliver(
+        self: &Arc<Self>,
+        home: LifeId,
+        number: u64,
+        dispatch: Dispatch,
+    ) -> Result<Delivery> {
+        let stub = dispatch.stub;
         self.counters.errands.add_one();
         match self.call(home, number, &Message::Errand(number, dispatch)).await? {
             Some(Answer::Errand(delivery)) => return Ok(delivery),
@@ -101,30 +110,35 @@ impl Connection {
         self.0.advisory.borrow().is_empty()
     }
 
-    /// Has the leaf's home run a transaction for this connection, which has none open. Once it has
-    /// been sent nothing interrupts the wait, and the future must be run to its end.
+    /// Has another node run a transaction for this connection, which has none open. A cancel
+    /// or a timeout is passed on, but the wait lasts until the outcome is known, and the future must
+    /// be run to its end.
     pub async fn send_errand(
         &self,
-        leaf: HotLeaf,
         home: LifeId,
         request: Bytes,
         writes: bool,
     ) -> Result<Delivery, OutcomeUnknown> {
         let (node, declined) = (self.node(), Delivery::Declined(Bytes::new()));
-        let members = node.config.errands_under_way.min(node.life.view().members.len() as u32);
-        let entering = self.interruptible(
-            Cause::Admission.during(node.errands.lanes.enter(leaf.id, writes, members)),
-        );
-        let Ok(Some(turn)) = entering.await else { return Ok(declined) };
         let deliver = async |stub| {
-            let delivering = node.deliver(home, Dispatch { leaf: leaf.id, stub, request });
+            let number = node.unique_number();
+            let mut delivering = pin!(node.deliver(home, number, Dispatch { stub, request }));
+            let delivering = async {
+                if let Ok(delivery) = self.interruptible(&mut delivering).await {
+                    return delivery;
+                }
+                loop {
+                    baton_host::rare!("errand: it is cancelled");
+                    node.tell(home, &Message::Cancel(number));
+                    if let Ok(delivery) = baton_host::timeout(CANCEL_AGAIN, &mut delivering).await {
+                        return delivery;
+                    }
+                }
+            };
             // The home's round trip makes the reply true. This one keeps a node that can't reach
             // storage from serving through the others, and costs no time.
             let confirmed = Cause::Errand.during(try_join(delivering, node.pipeline.snapshot()));
             let (delivery, _) = node.life.until_ended(confirmed).await??;
-            if !matches!(delivery, Delivery::Declined(_)) {
-                turn.note_served();
-            }
             Ok::<_, Error>(delivery)
         };
         if !writes {

@@ -177,7 +177,7 @@ impl Connection {
                 Either::Right((error, _)) => Err(error),
             }
         };
-        match self.0.timeouts.get().lock {
+        match self.lock_timeout() {
             None => self.interruptible(watched).await?,
             Some(limit) => {
                 let limited = baton_host::timeout_at(since + limit, watched);

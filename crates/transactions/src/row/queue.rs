@@ -120,7 +120,7 @@ impl Attempt<'_> {
             None => {
                 let held_back =
                     self.node.gates.holds_back(self.request.tree, self.request.key, is_dashing);
-                if held_back && !self.leaves().has_baton() && !self.reach_gate() {
+                if held_back && !self.reach_gate() {
                     return Ok(Some(Next::Queue));
                 }
                 match self.claim_ahead(cell, is_dashing) {
@@ -152,7 +152,7 @@ impl Attempt<'_> {
 
     /// The last claim of another node that comes before this transaction's turn.
     fn claim_ahead(&self, cell: &Cell<'_>, is_dashing: bool) -> Option<Xid> {
-        if self.place.as_ref().is_some_and(|place| place.has_pass()) || self.leaves().has_baton() {
+        if self.place.as_ref().is_some_and(|place| place.has_pass()) {
             return None;
         }
         let claims = cell.lockers.iter().filter(|locker| locker.waiting);

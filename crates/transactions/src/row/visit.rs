@@ -210,7 +210,9 @@ impl Attempt<'_> {
         let ends_row = cell.versions.first().is_some_and(|new| !new.kind.is_live());
         let has_overflow = cell.versions.iter().skip(1).any(Version::is_big);
         self.transaction.note_write(tree, key, leaf, ends_row || has_overflow);
-        self.leaves().note_write(tree, key, leaf, self.request.expects == Expects::NoRow);
+        let is_insert = self.request.expects == Expects::NoRow;
+        self.transaction.0.has_locked.update(|has| has || !is_insert);
+        self.leaves().note_write(tree, key, leaf, is_insert);
         self.claimed = false;
         self.begin_turn();
         Ok(Next::Done(Found::Row(())))

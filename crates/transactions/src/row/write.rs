@@ -16,7 +16,6 @@ use crate::commit::knowledge::{Knowledge, LATEST};
 use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::Phase;
 use crate::database::NodeState;
-use crate::gather::Gathering;
 use crate::locks::deadlock::{Awaited, Party};
 use crate::locks::gate::Place;
 use crate::locks::mode::{Mode, Modes};
@@ -224,24 +223,11 @@ impl Transaction {
 }
 
 impl<'a> Attempt<'a> {
-    /// Pins the row's leaf. One that has been visited or kept is taken ahead of other nodes, or a
-    /// gate would let only one waiter through each time that the leaf came by.
     async fn pin(&mut self) -> Result<LeafMut<'a>> {
-        let (node, connection) = (self.node, self.transaction.connection());
-        let Request { tree, key, .. } = self.request;
+        let (connection, Request { tree, key, .. }) = (self.transaction.connection(), self.request);
         let known = self.leaf.or_else(|| self.leaves().likely_leaf(tree, key));
-        let hurries = self.leaves().gathering.as_ref().is_some_and(Gathering::is_in_the_way);
-        let pinning = async {
-            if let Some(id) = known
-                && let Some(leaf) = node.resume(id, tree, key).await
-            {
-                return Ok(leaf);
-            }
-            match hurries {
-                true => Box::pin(node.forest().write_first(tree, key)).await,
-                false => node.forest().write(tree, key).await,
-            }
-        };
+        let blocks_others = self.claimed || self.transaction.0.has_locked.get();
+        let pinning = connection.pin_leaf(tree, key, known, blocks_others);
         let leaf = connection.interruptible(pinning).await??;
         self.leaf = Some(leaf.block().id());
         Ok(leaf)

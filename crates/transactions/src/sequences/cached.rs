@@ -1,5 +1,9 @@
 //! Sequences with a `CACHE` above 1. Each node draws ranges from the stored state, and hands their
 //! values out alone. It draws the next in the background while the current one lasts (rule 23).
+//!
+//! The first key of a new range belongs in the leaf that the previous range's node is filling, and
+//! would have to catch that leaf as it splits. So an index on these values is cut at the range's ends
+//! beforehand, also in the background.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,7 +13,7 @@ use super::{ById, RangeLength, Sequence, SequenceState};
 use crate::database::NodeState;
 use crate::peers::Question;
 use crate::watched::Watched;
-use crate::{Connection, Error, Result};
+use crate::{Connection, Error, Result, Tree};
 use baton_model::waits::Cause;
 
 #[derive(Default)]
@@ -22,6 +26,10 @@ struct Stock {
     length: RangeLength,
     drawing: bool,
     failure: Option<Error>,
+    /// The value that follows the last range.
+    end: Option<i64>,
+    /// A range that no insert has yet cut its table's indexes for.
+    uncut: Option<Range>,
     /// It has been replaced, and its values are void.
     forgotten: bool,
 }
@@ -37,7 +45,7 @@ impl Stocks {
 impl Stock {
     fn new(portions: Portions) -> Self {
         let (ranges, length, drawing, failure, forgotten) = Default::default();
-        Self { ranges, portions, length, drawing, failure, forgotten }
+        Self { ranges, portions, length, drawing, failure, end: None, uncut: None, forgotten }
     }
 
     fn take(&mut self, increment: i64) -> Option<i64> {
@@ -73,7 +81,15 @@ impl NodeState {
         stock.update(|stock| {
             stock.drawing = false;
             match drawn {
-                Ok(range) => stock.ranges.extend(range),
+                Ok(None) => {}
+                Ok(Some(range)) => {
+                    // If it follows this node's last, no other node is drawing.
+                    let follows =
+                        stock.end.replace(range.end(sequence.increment)) == Some(range.next);
+                    let is_long = range.count >= self.config.range_for_own_leaves;
+                    stock.uncut = (is_long && !follows).then_some(range);
+                    stock.ranges.push_back(range);
+                }
                 Err(error) => stock.failure = Some(error),
             }
         });
@@ -86,7 +102,39 @@ impl NodeState {
     }
 }
 
+/// A range that this node will soon hand out, as told to whoever drew the value `drawn`.
+#[derive(Clone, Copy)]
+pub struct ComingRange {
+    pub drawn: i64,
+    /// Its first value, and the first beyond it.
+    pub ends: [i64; 2],
+    count: u64,
+}
+
 impl Connection {
+    /// Call this at each insert, and [`Self::cut_for`] each index whose key begins with the drawn value.
+    #[inline]
+    pub fn take_coming_range(&self) -> Option<ComingRange> {
+        self.0.coming_range.take()
+    }
+
+    /// Gives the range leaves of its own, and a parent too if it will fill many. `keys` are its ends.
+    pub fn cut_for(&self, range: ComingRange, tree: Tree, keys: [Vec<u8>; 2]) {
+        let (node, config) = (self.node().clone(), &self.node().config);
+        let fills_many =
+            range.count >= (32 * config.range_for_own_leaves).min(config.max_sequence_range);
+        self.node().life.spawn(async move {
+            let forest = node.forest();
+            // The far end comes first, so that the node with the next range finds it done.
+            for key in keys.iter().rev() {
+                if forest.cut_at(tree, key, 1 + u8::from(fills_many)).await.is_err() {
+                    return;
+                }
+            }
+            drop(forest.write(tree, &keys[0]).await);
+        });
+    }
+
     pub(super) async fn next_cached_value(&self, sequence: &Sequence) -> Result<i64> {
         let node = self.node();
         let new = || Watched::new(Stock::new(Portions::new(node.config.keys_before_portions)));
@@ -97,6 +145,12 @@ impl Connection {
                     return Some(None);
                 }
                 let value = stock.take(sequence.increment);
+                if let Some(drawn) = value
+                    && let Some(range) = stock.uncut.take()
+                {
+                    let ends = [range.next, range.end(sequence.increment)];
+                    self.0.coming_range.set(Some(ComingRange { drawn, ends, count: range.count }));
+                }
                 let result = value.map(Ok).or_else(|| stock.failure.take().map(Err));
                 if !matches!(result, Some(Err(_)))
                     && let Some(wanted) = stock.start_draw(node.config.max_sequence_range)

@@ -4,7 +4,7 @@
 //! - `cached`: each node has ranges of its own.
 //! - `portions`: how a node's workers share a range.
 
-mod cached;
+pub mod cached;
 pub mod ordered;
 pub mod portions;
 

@@ -30,6 +30,12 @@ impl Range {
         first
     }
 
+    /// The key that would follow its last.
+    pub fn end(mut self, step: i64) -> i64 {
+        self.split_off(self.count, step);
+        self.next
+    }
+
     pub fn values(mut self, step: i64) -> impl Iterator<Item = i64> {
         (0..self.count).map(move |_| self.split_off(1, step).next)
     }

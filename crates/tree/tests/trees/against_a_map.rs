@@ -23,6 +23,7 @@ enum Step {
     Run(Key, u8),
     RemoveFrom(Key, u8),
     Prune(Key),
+    Cut(Key, u8),
     Scan(Bound<Key>, Bound<Key>),
     Yield,
 }
@@ -46,6 +47,7 @@ fn step() -> impl Strategy<Value = Step> {
         1 => (key(), 0..100u8).prop_map(|(key, count)| Step::Run(key, count)),
         2 => (key(), 0..40u8).prop_map(|(key, count)| Step::RemoveFrom(key, count)),
         2 => key().prop_map(Step::Prune),
+        2 => (key(), 1..3u8).prop_map(|(key, levels)| Step::Cut(key, levels)),
         1 => (bound(), bound()).prop_map(|(start, end)| Step::Scan(start, end)),
         3 => Just(Step::Yield),
     ]
@@ -142,6 +144,9 @@ impl Pair {
                 self.forest.write(self.tree, &key).await.unwrap().raise_pruned(now);
                 self.pruned.insert(key, now);
             }
+            Step::Cut(key, levels) => {
+                self.forest.cut_at(self.tree, &self.key(key), levels).await.unwrap();
+            }
             Step::Scan(start, end) => self.compare(start, end).await,
             Step::Yield => baton_host::yield_now().await,
         }
@@ -222,5 +227,19 @@ fn a_remembered_leaf_serves_only_the_keys_that_it_still_covers() {
         assert!(forest.try_write(tree, first, &[0]).is_some());
         assert!(forest.try_write(tree, first, &[99]).is_none());
         assert!(forest.try_write(Tree::system(0), first, &[0]).is_none());
+    });
+}
+
+#[test]
+fn the_keys_on_the_two_sides_of_a_cut_share_no_leaf() {
+    with_tree(4096, async |forest, tree| {
+        let leaf_of = async |key: &[u8]| forest.write(tree, key).await.unwrap().block().id();
+        forest.put(tree, b"a", b"").await.unwrap();
+        assert_eq!(leaf_of(b"l").await, leaf_of(b"m").await);
+        forest.cut_at(tree, b"m", 1).await.unwrap();
+        assert_eq!(leaf_of(b"a").await, leaf_of(b"l").await);
+        assert_ne!(leaf_of(b"l").await, leaf_of(b"m").await);
+        assert_eq!(leaf_of(b"m").await, leaf_of(b"z").await);
+        sound(&forest).await;
     });
 }

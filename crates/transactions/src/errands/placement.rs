@@ -1,0 +1,269 @@
+//! Decides which leaves are contended and where each has its home, from samples of all members'
+//! transactions. It does no I/O, and no answer depends on it.
+//!
+//! A transaction runs at the home of its hottest leaf, so its other leaves have to go there and
+//! come back. Leaves that are often used together therefore share one home, the *hub*. All the rest
+//! are spread over the other members. A leaf keeps its home for as long as that is reasonable.
+
+use std::time::Duration;
+
+use baton_model::{BlockId, HashMap, LifeId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// Rates are averaged over about this many periods.
+const MEMORY: f32 = 16.0;
+const MAX_PLACED: usize = 1024;
+/// The hub takes leaves that are in company for this share of their writes. It is a share and not a
+/// rate, so that a cluster that slows down keeps the plan that will speed it up again.
+const SOCIABLE: f32 = 0.05;
+/// It is full once its leaves are in this share of all uses, since each of its errands costs its link
+/// a leaf each way (journal/placement.md).
+const HUB_SHARE: f32 = 0.15;
+/// Even then it takes a leaf that is in company this many times as often as makes a leaf contended.
+const INSEPARABLE: f32 = 20.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeafUse {
+    pub leaf: BlockId,
+    pub writes: bool,
+}
+
+/// The leaves that one transaction names.
+pub type LeafUses = SmallVec<[LeafUse; 4]>;
+
+/// Some of one member's transactions in one period, each of which stands for `weight`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Samples {
+    pub weight: u32,
+    pub transactions: Vec<LeafUses>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placed {
+    pub leaf: BlockId,
+    pub home: LifeId,
+    pub is_at_hub: bool,
+    /// It changes so often that a reader would have to fetch it nearly every time.
+    pub attracts_readers: bool,
+    /// Its uses a second, from which another planner can take over.
+    pub rate: f32,
+}
+
+impl Placed {
+    /// Where the leaf's work goes. Every node picks the same successor for a dead home, and one
+    /// successor for all of a hub's leaves.
+    pub fn living_home(&self, members: &[LifeId]) -> LifeId {
+        let pick = if self.is_at_hub { self.home.0.into() } else { self.leaf.0 };
+        match members.contains(&self.home) {
+            true => self.home,
+            false => members[(pick % members.len() as u64) as usize],
+        }
+    }
+}
+
+/// Each figure is a rate a second.
+#[derive(Clone, Copy, Default)]
+struct Heat {
+    writes: f32,
+    reads: f32,
+    /// Its writes by transactions that also wrote another contended leaf.
+    in_company: f32,
+    /// The member that uses it more than all others together, if any does, and by how much.
+    lead: (LifeId, f32),
+}
+
+impl Heat {
+    fn uses(&self) -> f32 {
+        self.writes + self.reads
+    }
+
+    fn leader_by(&self, share: f32) -> Option<LifeId> {
+        (self.lead.1 >= self.uses() * share).then_some(self.lead.0)
+    }
+}
+
+pub struct Planner {
+    /// The writes a second that make a leaf contended.
+    threshold: f32,
+    period: Duration,
+    heat: HashMap<BlockId, Heat>,
+    all_uses: f32,
+    placed: HashMap<BlockId, Placed>,
+}
+
+impl Planner {
+    /// `inherited` is the last plan of the planner before it.
+    pub fn new(threshold: f32, period: Duration, inherited: &[Placed]) -> Self {
+        let heat = |it: &Placed| {
+            let in_company = if it.is_at_hub { it.rate } else { 0.0 };
+            (it.leaf, Heat { writes: it.rate, in_company, ..Heat::default() })
+        };
+        Self {
+            threshold,
+            period,
+            heat: inherited.iter().map(heat).collect(),
+            all_uses: 0.0,
+            placed: inherited.iter().map(|it| (it.leaf, *it)).collect(),
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.heat.is_empty()
+    }
+
+    pub fn count(&mut self, member: LifeId, samples: &Samples) {
+        let rate = samples.weight as f32 / (MEMORY * self.period.as_secs_f32());
+        for uses in &samples.transactions {
+            let contended =
+                uses.iter().filter(|it| it.writes && self.placed.contains_key(&it.leaf));
+            let is_in_company = contended.count() > 1;
+            for &LeafUse { leaf, writes } in uses {
+                self.all_uses += rate;
+                let heat = self.heat.entry(leaf).or_default();
+                *(if writes { &mut heat.writes } else { &mut heat.reads }) += rate;
+                heat.in_company += if writes && is_in_company { rate } else { 0.0 };
+                // This is Boyer and Moore's majority vote.
+                heat.lead = match heat.lead {
+                    (leader, by) if leader == member => (leader, by + rate),
+                    (leader, by) if by >= rate => (leader, by - rate),
+                    (_, by) => (member, rate - by),
+                };
+            }
+        }
+    }
+
+    /// Ends a period, and returns the contended leaves from the hottest down.
+    pub fn plan(&mut self, members: &[LifeId]) -> Vec<Placed> {
+        let mut plan = self.choose_leaves(members);
+        self.choose_homes(&mut plan, members);
+        self.placed = plan.iter().map(|it| (it.leaf, *it)).collect();
+
+        let (fade, forgotten) = (1.0 - 1.0 / MEMORY, self.threshold / MEMORY);
+        self.all_uses *= fade;
+        self.heat.retain(|_, Heat { writes, reads, in_company, lead }| {
+            [&mut *writes, &mut *reads, in_company, &mut lead.1]
+                .into_iter()
+                .for_each(|it| *it *= fade);
+            *writes + *reads > forgotten
+        });
+        plan
+    }
+
+    /// A leaf that has passed a threshold must fall to half of it to change back.
+    fn choose_leaves(&self, members: &[LifeId]) -> Vec<Placed> {
+        let margin = |has_passed: bool| if has_passed { 0.5 } else { 1.0 };
+        let threshold = |has_passed| margin(has_passed) * self.threshold;
+        let is_contended = |&(leaf, heat): &(&BlockId, &Heat)| {
+            heat.writes >= self.threshold / 2.0
+                && heat.writes >= threshold(self.placed.contains_key(leaf))
+                && heat.leader_by(0.95).is_none()
+        };
+        let mut hot = Vec::from_iter(self.heat.iter().filter(is_contended));
+        hot.sort_unstable_by(|a, b| b.1.writes.total_cmp(&a.1.writes).then(a.0.cmp(b.0)));
+        hot.truncate(MAX_PLACED);
+
+        let mut hub_room = self.all_uses * HUB_SHARE;
+        let place = |(&leaf, heat): (&BlockId, &Heat)| {
+            let before = self.placed.get(&leaf);
+            let was_at_hub = before.is_some_and(|it| it.is_at_hub);
+            let has_room =
+                hub_room > if was_at_hub { 0.0 } else { self.all_uses * HUB_SHARE / 8.0 };
+            let needed = match has_room {
+                true => margin(was_at_hub) * SOCIABLE * heat.writes,
+                false => threshold(was_at_hub) * INSEPARABLE,
+            };
+            let is_at_hub = heat.in_company >= needed && heat.leader_by(0.5).is_none();
+            hub_room -= if is_at_hub { heat.uses() } else { 0.0 };
+            Placed {
+                leaf,
+                home: before.map_or(LifeId::default(), |it| it.living_home(members)),
+                is_at_hub,
+                attracts_readers: heat.reads <= heat.writes * members.len() as f32,
+                rate: heat.uses(),
+            }
+        };
+        hot.into_iter().map(place).collect()
+    }
+
+    fn choose_homes(&self, plan: &mut [Placed], members: &[LifeId]) {
+        let was_at_hub = self.placed.values().find(|it| it.is_at_hub);
+        let hub = was_at_hub.map(|it| it.living_home(members));
+        let hub = hub.or_else(|| plan.iter().find(|it| it.is_at_hub).map(|it| it.home));
+        let hub = hub.filter(|hub| members.contains(hub)).unwrap_or(members[0]);
+
+        let mut loads = Vec::from_iter(members.iter().map(|&member| (member, 0.0)));
+        let fair_load = plan.iter().map(|it| it.rate).sum::<f32>() / members.len() as f32;
+        plan.iter_mut().filter(|it| it.is_at_hub).for_each(|it| it.home = hub);
+        let (at_hub, others): (Vec<_>, Vec<_>) = plan.iter_mut().partition(|it| it.is_at_hub);
+        for placed in at_hub.into_iter().chain(others) {
+            let load_of = |member| loads.iter().find(|it| it.0 == member).map(|it| it.1);
+            let leader = self.heat[&placed.leaf].leader_by(0.5).filter(|it| members.contains(it));
+            let may_stay =
+                placed.is_at_hub || load_of(placed.home).is_some_and(|it| it <= fair_load);
+            let idlest = || loads.iter().min_by(|a, b| a.1.total_cmp(&b.1)).expect("a member").0;
+            placed.home = leader.or(may_stay.then_some(placed.home)).unwrap_or_else(idlest);
+            loads.iter_mut().filter(|it| it.0 == placed.home).for_each(|it| it.1 += placed.rate);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MEMBERS: [LifeId; 4] = [LifeId(1), LifeId(2), LifeId(3), LifeId(4)];
+    const PERIOD: Duration = Duration::from_millis(250);
+
+    /// Has each of `writers` send each transaction 80 times a second, until the rates have settled.
+    fn settle(planner: &mut Planner, writers: &[LifeId], transactions: &[&[u64]]) -> Vec<Placed> {
+        let write = |&leaf: &u64| LeafUse { leaf: BlockId(leaf), writes: true };
+        let transactions = transactions.iter().map(|it| it.iter().map(write).collect()).collect();
+        let samples = Samples { weight: 20, transactions };
+        let period = |_| {
+            writers.iter().for_each(|&writer| planner.count(writer, &samples));
+            planner.plan(&MEMBERS)
+        };
+        Vec::from_iter((0..100).map(period)).pop().unwrap()
+    }
+
+    fn homes(plan: &[Placed]) -> Vec<LifeId> {
+        let mut plan = plan.to_vec();
+        plan.sort_by_key(|it| it.leaf);
+        plan.iter().map(|it| it.home).collect()
+    }
+
+    #[test]
+    fn leaves_that_are_written_together_share_a_home_and_the_rest_are_spread() {
+        let planner = &mut Planner::new(10.0, PERIOD, &[]);
+        let homes = homes(&settle(planner, &MEMBERS, &[&[1, 2], &[1, 2], &[3], &[4], &[5]]));
+        assert_eq!(homes[0], homes[1]);
+        assert!(!homes[2..].contains(&homes[0]) && homes[2] != homes[3], "{homes:?}");
+    }
+
+    #[test]
+    fn a_leaf_that_one_member_writes_needs_no_home() {
+        assert_eq!(settle(&mut Planner::new(10.0, PERIOD, &[]), &MEMBERS[2..3], &[&[1]]), []);
+    }
+
+    #[test]
+    fn a_leaf_that_cools_is_forgotten() {
+        let planner = &mut Planner::new(10.0, PERIOD, &[]);
+        assert_eq!(settle(planner, &MEMBERS, &[&[1]]).len(), 1);
+        assert_eq!(settle(planner, &MEMBERS, &[]), []);
+        assert!(planner.is_idle());
+    }
+
+    #[test]
+    fn a_new_planner_keeps_the_homes_and_a_dead_hub_has_one_successor() {
+        let work: &[&[u64]] = &[&[1, 2], &[2, 3], &[4], &[5]];
+        let plan = settle(&mut Planner::new(10.0, PERIOD, &[]), &MEMBERS, work);
+        assert_eq!(homes(&Planner::new(10.0, PERIOD, &plan).plan(&MEMBERS)), homes(&plan));
+
+        let hub = Vec::from_iter(plan.iter().filter(|it| it.is_at_hub));
+        let survivors = Vec::from_iter(MEMBERS.into_iter().filter(|&it| it != hub[0].home));
+        let successor = hub[0].living_home(&survivors);
+        assert!(hub.len() == 3 && survivors.contains(&successor));
+        assert!(hub.iter().all(|it| it.living_home(&survivors) == successor));
+    }
+}
