@@ -49,7 +49,15 @@ is saved once for each 16 MiB of journal, and `versions` is synced once in 16,38
 The table alone, with the 268 million entries of 2 TB, took 2.25 GB on the same machine. Writing all of it took 4.8 s, reading and summing
 it at start-up 5.1 s, and a write to a random block 2.6 us.
 
-## What is left
+## The control record
 
-If both control files are rolled back together and nothing else is, the server notices only if a journal segment has been reused since. Batches
-and groups don't yet say which control record they followed.
+Two control files that were rolled back together still agreed, and the server noticed only if a journal segment had been reused since. Otherwise
+it passed over the logs of the lives that the older record had not heard of.
+
+| Option | Verdict |
+| --- | --- |
+| Each group of the journal names the last save (chosen) | A few bytes. It protects every commit, but not a save that no append followed, such as a life's admission, whose IDs could be issued again. |
+| An empty group after each save | A change of view would wait for the journal, which a full disk or a backup's pause can stop. |
+| A third file with the number of the last save (chosen too) | It is written beside the second copy, so a save waits for no further sync. |
+
+If all three files are rolled back and no append has followed, the folder is as good as rolled back whole, which no server can know by itself.

@@ -122,7 +122,7 @@ impl Cluster {
     }
 
     /// Connects afresh, as an operator's next command would.
-    pub(crate) async fn connect_observer(&self) {
+    pub async fn connect_observer(&self) {
         let address = self.storage_addresses().join(",");
         loop {
             sleep(POLL).await;
@@ -133,7 +133,7 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn disconnect_observer(&self) {
+    pub fn disconnect_observer(&self) {
         self.observer.take();
     }
 

@@ -159,12 +159,40 @@ impl Injector {
                 }
             };
             self.stop_for_harm(mirror, harm).await;
-            self.cluster.start_storage();
-            self.last().await;
-            replace_disk(mirror, DiskImage::default());
-            self.cluster.lacks_files.set(None);
+            self.replace_after_a_try(mirror).await;
         };
         self.harm_a_disk("lose_file", lose).await;
+    }
+
+    /// Both of a mirror's control files are rolled back, and it must refuse to start. Then the operator
+    /// gives it an empty folder.
+    pub async fn roll_back_control(&self) {
+        let roll_back = async |mirror: Machine| {
+            let (disk, past) = (mirror.disk(), mirror.disk().image());
+            // A new run saves the record, and so the past is certain to be older.
+            mirror.kill();
+            self.cluster.start_storage();
+            if timeout(PATIENCE, self.cluster.mirrors_whole()).await.is_err() {
+                return self.count("roll_back_control", -1);
+            }
+            let harm = || {
+                tracing::info!(machine = mirror.name(), "has its control files rolled back");
+                self.cluster.lacks_files.set(Some(mirror));
+                for file in ["/data/control.0", "/data/control.1"] {
+                    disk.roll_back(file.as_ref(), 0..u64::MAX, &past);
+                }
+            };
+            self.stop_for_harm(mirror, harm).await;
+            self.replace_after_a_try(mirror).await;
+        };
+        self.harm_a_disk("roll_back_control", roll_back).await;
+    }
+
+    async fn replace_after_a_try(&self, mirror: Machine) {
+        self.cluster.start_storage();
+        self.last().await;
+        replace_disk(mirror, DiskImage::default());
+        self.cluster.lacks_files.set(None);
     }
 
     /// A lone server becomes three mirrors. Later faults strike while the new ones copy.

@@ -55,6 +55,7 @@ const OF_EVERYTHING: &[Fault] = faults![
 const OF_MIRRORS: &[Fault] = faults![
     crash_mirror_and_node: 2, crash_several_mirrors: 2, cut_off_mirror: 3, slow_mirror: 1,
     wipe_mirror: 4, move_mirror: 2, flip_bits: 2, lose_blocks: 3, lose_versions: 1, lose_file: 1,
+    roll_back_control: 1,
 ];
 const OUTAGES: &[Fault] = faults![node_outage: 3, sick_node_outage: 3, slow_disks_outage: 1];
 const MIRROR_OUTAGES: &[Fault] =

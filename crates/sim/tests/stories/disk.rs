@@ -1,6 +1,6 @@
 //! A disk that fills up, rots or goes back in time, as a client sees it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use baton_host::timeout;
@@ -156,6 +156,50 @@ async fn lose_the_journal(stage: &Stage, is_zeroed: bool) {
 fn a_journal_that_is_missing_or_zeroed_at_a_cold_start_loses_no_commit() {
     for is_zeroed in [false, true] {
         tell(Stack::Sql, 2, async move |stage| lose_the_journal(stage, is_zeroed).await);
+    }
+}
+
+/// Rolls back `files` at a cold start, to before a life was admitted, until the operator puts them
+/// back. The life may have committed, or only have drawn the IDs that must not be issued again.
+async fn roll_back_control(stage: &Stage, files: &[&str], commits: bool) {
+    let disk = stage.storage.disk();
+    stage.write_through(0, 0..4).await;
+    let older = disk.image();
+    stage.machine(1).kill();
+    stage.start_node(1);
+    stage.whole().await;
+    if commits {
+        stage.write_through(1, 0..4).await;
+    }
+    stage.servers().into_iter().for_each(Machine::cut_power);
+    // It has seen how far the folder had got, and would tell it.
+    stage.disconnect_observer();
+    let whole = disk.image();
+    let segments = disk.files().into_iter().map(|(file, _)| file);
+    let unwritten = segments.filter(|file| !commits && file.starts_with("/data/journal"));
+    for file in files.iter().map(|name| Path::new("/data").join(name)).chain(unwritten) {
+        disk.roll_back(&file, 0..u64::MAX, &older);
+    }
+    stage.lacks_files.set(Some(stage.storage));
+    stage.heal();
+    millis(1000).await;
+    assert!(!stage.storage.is_running(), "storage runs on an older control record");
+    disk.restore(whole);
+    stage.lacks_files.set(None);
+    stage.heal();
+    stage.connect_observer().await;
+}
+
+#[test]
+fn control_files_that_are_rolled_back_together_at_a_cold_start_are_refused() {
+    let cases = [
+        (&["control.0", "control.1"][..], false, "control-ignores-the-count-of-saves"),
+        (&["control.0", "control.1", "saves"], true, "control-ignores-the-journal"),
+    ];
+    for (files, commits, bug) in cases {
+        let story = async move |stage: &Stage| roll_back_control(stage, files, commits).await;
+        tell(Stack::Blocks, 2, story);
+        expose(bug, Stack::Blocks, 2, story);
     }
 }
 

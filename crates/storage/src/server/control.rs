@@ -2,13 +2,18 @@
 //!
 //! It is kept in two files, written one after the other, and counts as saved only when both are
 //! synced. So a crash can tear at most one, and damage to one never brings back an older record.
+//!
+//! Two files that are rolled back together would still agree. So a third file holds the number of the
+//! last save, and so does each group of the journal. A record that is older than either is refused.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use baton_host::disk::{ALIGNMENT, AlignedBuffer};
+use baton_host::planted;
 use baton_model::{LifeId, Lsn};
+use futures::future::join;
 use serde::{Deserialize, Serialize};
 
 use super::ServerError;
@@ -79,14 +84,36 @@ impl Record {
         }
     }
 
+    /// Refuses a record from before the save with this number, which `witness` says was made.
+    pub fn require_save(
+        &self,
+        number: u64,
+        witness: &str,
+        folder: &Path,
+    ) -> Result<(), ServerError> {
+        let found = self.progress.control;
+        if found >= number {
+            return Ok(());
+        }
+        let cause = format!(
+            "both control files have been rolled back, to save {found}, and {witness} knows of save \
+             {number}"
+        );
+        Err(ServerError::damaged(folder, cause))
+    }
+
     pub fn seal(&self, run: u32) -> AlignedBuffer {
         let payload = postcard::to_stdvec(&(FORMAT, self)).expect("a record can be encoded");
         frame::seal(Stamp { run, place: self.progress.control }, &payload)
     }
 }
 
-/// The two copies, in the order in which to overwrite them.
-pub struct ControlFiles([File; 2]);
+pub struct ControlFiles {
+    /// In the order in which to overwrite them.
+    copies: [File; 2],
+    /// A frame that is stamped with the number of the last save. Its loss alone costs nothing.
+    saves: File,
+}
 
 impl ControlFiles {
     /// Returns the newest record, or none if no record was ever saved. Blocks.
@@ -101,6 +128,8 @@ impl ControlFiles {
             Ok::<_, ServerError>((file, copy))
         };
         let mut copies = [open("control.0")?, open("control.1")?];
+        let saves = File::open(folder.join("saves"), ALIGNMENT)?;
+        saves.fill_to(ALIGNMENT as u64)?;
         sync_folder(folder)?;
         // The best copy goes last, so that it stays whole until the other has been replaced.
         copies.sort_by_key(|(_, copy)| copy.as_ref().ok().map(|(stamp, _)| stamp.place));
@@ -110,25 +139,34 @@ impl ControlFiles {
             (Err(Flaw::Torn), Err(Flaw::Torn)) => None,
             _ => return Err(ServerError::damaged(folder, "neither control file can be read")),
         };
-        Ok((Self([spare, file]), record))
+        if let (Some(record), Ok((last, _))) = (&record, frame::unseal(&saves.read_all()?))
+            && !planted!("control-ignores-the-count-of-saves")
+        {
+            record.require_save(last.place, "`saves`", folder)?;
+        }
+        Ok((Self { copies: [spare, file], saves }, record))
     }
 
     /// Like [`Self::save`], for a folder that no server has run on. Blocks.
     pub fn overwrite(&self, frame: &[u8]) -> Result<(), ServerError> {
-        self.0.iter().try_for_each(|file| file.write(frame, 0).and_then(|()| file.sync()))
+        self.copies.iter().try_for_each(|file| file.write(frame, 0).and_then(|()| file.sync()))
     }
 
     /// Replaces one copy and then the other. Each is tried again until it is whole, because a
     /// failed write may have torn it.
-    pub async fn save(&self, frame: AlignedBuffer, health: &Health) {
-        let frame = Arc::new(frame);
-        for file in &self.0 {
+    pub async fn save(&self, record: &Record, health: &Health) {
+        let replace = async |file: &File, frame: &Arc<AlignedBuffer>| {
             let write = || {
                 let (file, frame) = (file.clone(), frame.clone());
                 baton_host::blocking(move || file.write(&frame, 0).and_then(|()| file.sync()))
             };
             health.persist(write, || ()).await;
-        }
+        };
+        let frame = Arc::new(record.seal(health.run));
+        let count = frame::seal(Stamp { run: health.run, place: record.progress.control }, &[0]);
+        replace(&self.copies[0], &frame).await;
+        // The count never runs ahead of both copies, and a change of view waits for no further sync.
+        join(replace(&self.copies[1], &frame), replace(&self.saves, &Arc::new(count))).await;
     }
 }
 

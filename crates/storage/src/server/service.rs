@@ -225,7 +225,7 @@ impl Service {
         record.progress = self.health.progress();
         record.versions = Some(self.blocks.root());
         record.progress.control += 1;
-        files.save(record.seal(self.health.run), &self.health).await;
+        files.save(&record, &self.health).await;
         self.health.control.store(record.progress.control, SeqCst);
         self.clock.lock().saved(record.ceiling);
         self.logs.saved(&record.log_starts);

@@ -32,7 +32,25 @@ const UNUSED: Stamp = Stamp { run: 0, place: 1 };
 /// How many unused pages are written at a time.
 const UNUSED_AT_ONCE: usize = 64;
 
-/// A group's payload is a list of these.
+/// The payload of one frame of the journal.
+#[derive(Serialize)]
+pub struct Group {
+    pub appends: Vec<Append>,
+    /// The number of a control record that had been saved before it. Format 2 had none.
+    pub follows: u64,
+}
+
+impl Group {
+    /// An upper bound on the size of a payload, besides its appends.
+    pub const OVERHEAD: usize = 16;
+
+    fn decode(payload: &[u8]) -> postcard::Result<Self> {
+        let (appends, rest) = postcard::take_from_bytes(payload)?;
+        let follows = if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? };
+        Ok(Self { appends, follows })
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Append {
     pub life: LifeId,
@@ -170,12 +188,12 @@ impl Journal {
         used.take(KEPT_FOR_REUSE + 1).collect()
     }
 
-    /// Calls `visit` with the position and appends of each group that starts in `range`. Returns
+    /// Calls `visit` with the position and contents of each group that starts in `range`. Returns
     /// where it stopped, which is early if it finds no whole group there. Damage is an error.
     pub fn scan(
         &self,
         range: Range<u64>,
-        mut visit: impl FnMut(u64, Vec<Append>) -> Result<(), ServerError>,
+        mut visit: impl FnMut(u64, Group) -> Result<(), ServerError>,
     ) -> Result<u64, ServerError> {
         let mut position = range.start;
         let mut wanted = ALIGNMENT;
@@ -199,8 +217,8 @@ impl Journal {
                     Err(Flaw::Torn) => return Ok(position),
                     Err(Flaw::Damaged) => return Err(self.damaged(position, "fails its checksum")),
                 };
-                let appends = postcard::from_bytes(&payload);
-                visit(position, appends.map_err(|_| self.damaged(position, "is malformed"))?)?;
+                let group = Group::decode(&payload);
+                visit(position, group.map_err(|_| self.damaged(position, "is malformed"))?)?;
                 position += frame::size(payload.len()) as u64;
                 rest = &rest[frame::size(payload.len())..];
             }

@@ -28,7 +28,7 @@ use crate::Error;
 use crate::agreement::Extents;
 use index::{Index, Log, OnDisk};
 use intake::Intake;
-use journal::{Append, Journal};
+use journal::{Append, Group, Journal};
 
 /// How many reads of the journal run at once. Each takes a thread, and a few copies of a whole group.
 const MAX_READS: usize = 4;
@@ -80,7 +80,11 @@ impl Logs {
         let mut index = Index::new(config.log_memory);
         index.keep(&record.log_starts.lives);
         let mut last_group = start;
-        let end = journal.scan(start..u64::MAX, |position, appends| {
+        let end = journal.scan(start..u64::MAX, |position, Group { appends, follows }| {
+            // An older record would pass over the logs of the lives that it has not heard of.
+            if !baton_host::planted!("control-ignores-the-journal") {
+                record.require_save(follows, "the journal", &config.dir)?;
+            }
             last_group = position;
             index.add(position, appends).map_err(|append| {
                 journal.damaged(position, &format!("leaves a gap in life {}'s log", append.life))
@@ -246,7 +250,7 @@ impl Logs {
 
     fn read_journal(&self, life: LifeId, wanted: &OnDisk) -> Result<Vec<Bytes>, ServerError> {
         let mut found = Vec::new();
-        let stopped = self.journal.scan(wanted.groups.clone(), |_, appends| {
+        let stopped = self.journal.scan(wanted.groups.clone(), |_, Group { appends, .. }| {
             let is_wanted = |one: &Append| {
                 one.life == life && wanted.starts.contains(&one.at) && !one.bytes.is_empty()
             };

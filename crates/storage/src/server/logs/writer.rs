@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use baton_host::observe;
 
-use super::journal::Append;
+use super::journal::{Append, Group};
 use super::{Logs, State};
 use crate::protocol::Answer;
 use crate::server::clients::Replier;
@@ -36,7 +36,8 @@ impl Logs {
                 continue;
             };
             payload.clear();
-            payload = postcard::to_extend(&appends, payload).expect("appends can be encoded");
+            let contents = Group { appends, follows: self.health.control.load(SeqCst) };
+            payload = postcard::to_extend(&contents, payload).expect("appends can be encoded");
             let group = frame::seal(Stamp { run: self.health.run, place: position }, &payload);
             let commit = async || {
                 self.journal.write(position, &group)?;
@@ -45,7 +46,7 @@ impl Logs {
                 self.journal.sync(position, group.len())
             };
             self.health.persist(commit, || ()).await;
-            for replier in self.publish(position, group.len(), appends).await {
+            for replier in self.publish(position, group.len(), contents.appends).await {
                 replier.reply(Ok(Answer::Done));
             }
             // The replies leave when this loop's turn ends.
@@ -58,7 +59,7 @@ impl Logs {
         let limit = self.journal.limit();
         let mut state = self.state.lock();
         let position = state.extent.end;
-        let (mut appends, mut payload_len) = (Vec::new(), 0);
+        let (mut appends, mut payload_len) = (Vec::new(), Group::OVERHEAD);
         while let Some(len) = state.queue.front().map(|append| append.bytes.len())
             && payload_len < FULL_GROUP
         {
