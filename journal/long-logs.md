@@ -24,3 +24,5 @@ Only the chosen ones were built.
   the logs wait for every member. It is now judged from the view.
 - Storage's aborts were not from its caches. With a 64 MiB cache it had 60 to 90 MiB allocated, and 400 MB resident. It ran a thread
   for every read of the journal, 140 of them, and the allocator gave each thread pages of 4 MiB.
+- With those mended it still aborted under a limit of 512 MiB, in three runs of four on a crowded machine, and had up to 180 threads. Each
+  event loop had its own pool for blocking work, so the 32 threads that read blocks were kept once for every worker. There is now one pool.

@@ -123,3 +123,22 @@ fn a_task_that_yields_after_a_long_turn_lets_timers_in() {
         assert!(turns.get() <= 3, "the timer waited for {} turns", turns.get());
     });
 }
+
+#[test]
+fn workers_share_the_threads_for_blocking_work() {
+    const WORKERS: usize = 32;
+    let mut threads = host::run(WORKERS, async {
+        let mut threads = Vec::new();
+        for worker in 0..WORKERS {
+            let (done, thread) = oneshot::channel();
+            host::spawn_on(worker, async move || {
+                done.send(host::blocking(|| std::thread::current().id()).await).unwrap();
+            });
+            threads.push(thread.await.unwrap());
+        }
+        threads
+    });
+    threads.sort_by_key(|thread| format!("{thread:?}"));
+    threads.dedup();
+    assert!(threads.len() < WORKERS, "no thread served two workers");
+}

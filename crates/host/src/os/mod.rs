@@ -84,7 +84,7 @@ impl Platform for Os {
     }
 
     fn blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        tokio::task::spawn_blocking(work);
+        threads::blocking(work);
     }
 
     fn yield_now(&self, cx: &mut Context<'_>) {

@@ -20,6 +20,8 @@ struct Process {
     progress: Vec<Arc<Progress>>,
     stopping: watch::Sender<bool>,
     threads: Mutex<Vec<JoinHandle<()>>>,
+    /// One pool for all loops. With one each, every loop would keep its own peak of idle threads.
+    blocking: tokio::runtime::Handle,
 }
 
 thread_local! {
@@ -43,7 +45,14 @@ pub fn run<T>(workers: usize, main: impl Future<Output = T>) -> T {
     assert!(workers > 0, "a process needs a worker");
     let (inboxes, mut receivers): (Vec<_>, Vec<_>) =
         (0..workers).map(|_| mpsc::unbounded_channel()).unzip();
+    let pool = tokio::runtime::Builder::new_current_thread()
+        .thread_name("blocking")
+        // Stacks count against `ulimit -d`, there may be many, and no blocking work goes deep.
+        .thread_stack_size(512 << 10)
+        .build()
+        .expect("a pool without a thread needs nothing from the operating system");
     let process = Arc::new(Process {
+        blocking: pool.handle().clone(),
         inboxes,
         progress: (0..workers).map(|_| Arc::default()).collect(),
         stopping: watch::Sender::new(false),
@@ -97,15 +106,11 @@ fn start_thread(process: &Arc<Process>, name: &str, worker: usize, job: Job) {
 }
 
 fn run_loop<T>(process: Arc<Process>, worker: usize, main: impl Future<Output = T>) -> T {
-    PROCESS.set(Some(process.clone()));
+    PROCESS.set(Some(process));
     WORKER.set(worker);
     LOOP_ENDING.set(false);
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .thread_name("blocking")
-        // Stacks count against `ulimit -d`, there may be many, and no blocking work goes deep.
-        .thread_stack_size(512 << 10)
-        .on_thread_start(move || PROCESS.set(Some(process.clone())))
         .build()
         .expect("the operating system starts an event loop");
     let _entered = runtime.enter();
@@ -144,6 +149,14 @@ pub fn progress(worker: usize) -> Arc<Progress> {
 pub fn spawn_on(worker: usize, job: Job) {
     // This fails only when the process is ending.
     let _ = process().inboxes[worker].send(job);
+}
+
+pub fn blocking(work: Box<dyn FnOnce() + Send>) {
+    let process = process();
+    process.blocking.clone().spawn_blocking(move || {
+        PROCESS.set(Some(process));
+        work();
+    });
 }
 
 pub fn spawn_thread(name: &str, job: Job) {
