@@ -104,7 +104,6 @@ fn race(seed: u64) -> Schedule {
             add(session, "SAVEPOINT point".into());
         }
     }
-    let mut has_moved = [false; 2];
     for _ in 0..random.usize(3..12) {
         let session = random.usize(..2);
         let form = match random.u32(..if is_serializable { 16 } else { 20 }) {
@@ -116,13 +115,9 @@ fn race(seed: u64) -> Schedule {
         };
         let has = |parts: &str| parts.split('|').any(|part| form.contains(part));
         // What the first two give depends on the other's locks, so no serial order explains it.
-        if is_serializable && has("NOWAIT|SKIP")
-            || has(avoided)
-            || has_moved[session] && has("SET id|DELETE FROM account|INTO account")
-        {
+        if is_serializable && has("NOWAIT|SKIP") || has(avoided) {
             continue;
         }
-        has_moved[session] |= key == "PRIMARY KEY" && has("SET id");
         let keyed = form.chars().map(|c| if c == '#' { random.char('1'..='4') } else { c });
         let sql = keyed.collect();
         add(session, sql);

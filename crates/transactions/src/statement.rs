@@ -125,7 +125,12 @@ impl Statement {
             })
         };
         transaction.write(request, decide).await?;
-        let Some(duplicate) = duplicate else { return Ok(Inserted::Done) };
+        let Some(duplicate) = duplicate else {
+            if !transaction.0.moves.borrow().is_empty() {
+                Box::pin(transaction.note_arrival(tree, key)).await?;
+            }
+            return Ok(Inserted::Done);
+        };
         // No serial order shows a transaction that a key is free and then that it is taken.
         if duplicate.after_snapshot && transaction.has_read(tree, key) {
             return Err(Error::ReadsChanged);
@@ -167,9 +172,16 @@ impl Statement {
             ..Request::new(tree, key, Expects::Row, lock)
         };
         self.transaction().note_read(sight, || Span::point(tree, key));
+        let mut left_for = None;
         let edit = |base: Option<Base<'_>>| {
             let Base { value, changed, .. } = base.expect("a row was expected");
-            Ok::<_, E>(match decide(Current { value, changed })? {
+            let change = decide(Current { value, changed })?;
+            left_for = match &change {
+                Change::Move(to) => Some(to.clone()),
+                Change::Delete if !self.transaction().0.moves.borrow().is_empty() => Some(vec![]),
+                _ => None,
+            };
+            Ok::<_, E>(match change {
                 Change::Leave => Edit::Leave,
                 Change::Lock => Edit::Lock,
                 Change::Put(value) if lock == RowLock::Update => {
@@ -180,7 +192,11 @@ impl Statement {
                 Change::Move(key) => Edit::Write(Kind::Move, key.into()),
             })
         };
-        Ok(match self.transaction().write(request, edit).await? {
+        let found = self.transaction().write(request, edit).await?;
+        if let (Found::Row(()), Some(to)) = (&found, left_for) {
+            Box::pin(self.transaction().note_departure(tree, key, &to)).await?;
+        }
+        Ok(match found {
             // The caller asked for the row by its key, and would not know to check that again.
             Found::Moved(..) if sight == Sight::ByKey => Found::Absent,
             // The transaction that moved the row here took it away too, and left no address.

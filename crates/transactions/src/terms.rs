@@ -74,6 +74,7 @@ pub enum Change {
     Put(Vec<u8>),
     Delete,
     /// Delete the row, and tell those who wait for it its new key. The caller inserts that.
+    /// In a tree whose rows move, no key may be empty or start with 0xFF.
     Move(Vec<u8>),
 }
 

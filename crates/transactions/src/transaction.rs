@@ -13,6 +13,7 @@ use crate::commit::writers::{Phase, Writer};
 use crate::database::{NodeState, system};
 use crate::locks::advisory::{AdvisoryKey, AdvisoryMode, Held};
 use crate::row::cell::{self, Step};
+use crate::row::moves::Moves;
 use crate::row::own::{Boundaries, Shelf};
 use crate::row::tidy::Litter;
 use crate::row::write::{Edit, Expects, Request};
@@ -40,6 +41,7 @@ pub struct State {
     pub has_changed_rows: Cell<bool>,
     pub boundaries: RefCell<Boundaries>,
     pub shelf: RefCell<Shelf>,
+    pub moves: RefCell<Moves>,
     writes: RefCell<Writes>,
     /// Kept at serializable only.
     reads: RefCell<Spans>,
@@ -121,6 +123,7 @@ impl Transaction {
             has_changed_rows: Cell::new(false),
             boundaries: RefCell::default(),
             shelf: RefCell::default(),
+            moves: RefCell::default(),
             writes: RefCell::default(),
             reads: RefCell::default(),
             trees: RefCell::default(),
@@ -320,6 +323,7 @@ impl Transaction {
             Box::pin(self.restore_from_shelf(step)).await?;
             self.node().life.until_ended(Box::pin(self.remove_intents(writer.xid, step))).await??;
         }
+        self.0.moves.borrow_mut().roll_back(step);
         self.0.dropped_sequences.borrow_mut().retain(|&(dropped, _)| dropped < step);
         self.unlock_tables_since(savepoint.serial);
         self.0.unlock_keys_since(savepoint.serial);

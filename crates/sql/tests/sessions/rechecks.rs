@@ -137,19 +137,48 @@ fn a_row_is_followed_through_several_moves() {
     );
 }
 
-/// PostgreSQL follows the row here too. Skipping it would lose an update.
 #[test]
-fn a_row_that_one_transaction_moves_twice_fails_the_statement() {
-    const UPDATE: &str = "UPDATE t SET v = v + 1";
-    check_later_row(
-        UPDATE,
-        &["DELETE FROM child; UPDATE t SET id = 3 WHERE id = 2; UPDATE t SET id = 4 WHERE id = 3"],
-        "ERROR:  40001",
+fn a_row_is_followed_wherever_one_transaction_takes_it() {
+    const UPDATE: &str = "UPDATE t SET v = v + 1 WHERE code <> 'b' RETURNING id, v";
+    macro_rules! after_a_move {
+        ($then:literal, $expected:literal) => {
+            let first = concat!("DELETE FROM child; UPDATE t SET id = 3 WHERE id = 1; ", $then);
+            check(first, UPDATE, $expected);
+        };
+    }
+    after_a_move!("UPDATE t SET id = 4 WHERE id = 3", "4|11, UPDATE 1");
+    after_a_move!("UPDATE t SET id = 1 WHERE id = 3", "1|11, UPDATE 1");
+    after_a_move!("DELETE FROM t WHERE id = 3", "UPDATE 0");
+    after_a_move!("DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (3, 'c', 30)", "UPDATE 0");
+    after_a_move!("INSERT INTO t VALUES (1, 'c', 30)", "3|11, UPDATE 1");
+    after_a_move!(
+        "INSERT INTO t VALUES (1, 'c', 30); UPDATE t SET id = 5 WHERE id = 1",
+        "3|11, UPDATE 1"
     );
+    after_a_move!(
+        "UPDATE t SET id = 1 WHERE id = 2; UPDATE t SET id = 2 WHERE id = 3",
+        "2|11, UPDATE 1"
+    );
+    after_a_move!(
+        "UPDATE t SET id = 4 WHERE id = 3; INSERT INTO t VALUES (3, 'c', 30)",
+        "4|11, UPDATE 1"
+    );
+    after_a_move!("SAVEPOINT s; UPDATE t SET id = 4 WHERE id = 3; ROLLBACK TO s", "3|11, UPDATE 1");
+    after_a_move!(
+        "SAVEPOINT s; DELETE FROM t WHERE id = 3; ROLLBACK TO s; UPDATE t SET id = 5 WHERE id = 3",
+        "5|11, UPDATE 1"
+    );
+}
+
+#[test]
+fn an_earlier_transactions_forwarding_is_not_followed() {
     check_later_row(
-        UPDATE,
-        &["DELETE FROM child; UPDATE t SET id = 3 WHERE id = 2; UPDATE t SET id = 2 WHERE id = 3"],
-        "ERROR:  40001",
+        "UPDATE t SET v = v + 1 RETURNING id, v",
+        &[
+            "DELETE FROM child; UPDATE t SET id = 3 WHERE id = 2; UPDATE t SET id = 2 WHERE id = 3",
+            "UPDATE t SET id = 7 WHERE id = 2",
+        ],
+        "1|12, 7|21, UPDATE 2",
     );
 }
 

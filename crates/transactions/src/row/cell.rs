@@ -52,7 +52,7 @@ pub enum Kind {
     Delete,
     /// A delete whose value is the row's new key.
     Move,
-    /// The row was moved, and another took its key, so the forwarding address is lost.
+    /// The row was moved, and another took its key, so only a forwarding cell has its address.
     MoveAndInsert,
     /// The same, and the other row has gone too.
     MoveAndDelete,

@@ -362,14 +362,21 @@ impl<'a> Attempt<'a> {
             self.node.walk_history(cell.spill, is_last).await?;
         }
         let Some(first_break) = first_break.filter(|_| existed) else { return Ok(Found::Absent) };
-        let sight = crate::Sight::MovedAt(first_break.at.expect("traced versions are stamped"));
-        match (self.transaction.isolation(), first_break.kind) {
-            (Isolation::ReadCommitted, Kind::Delete | Kind::Insert) => Ok(Found::Absent),
-            (Isolation::ReadCommitted, Kind::Move) => Ok(Found::Moved(
-                first_break.value(self.node, self.request.tree).await?.into_owned(),
-                sight,
-            )),
-            _ => Err(Error::ConcurrentUpdate),
+        let Request { tree, key, .. } = self.request;
+        let at = first_break.at.expect("traced versions are stamped");
+        if self.transaction.isolation() != Isolation::ReadCommitted {
+            return Err(Error::ConcurrentUpdate);
+        } else if matches!(first_break.kind, Kind::Delete | Kind::Insert) {
+            return Ok(Found::Absent);
         }
+        let last = match Box::pin(self.transaction.forwarded(tree, key, snapshot, at)).await? {
+            Some(last) if last.is_empty() => return Ok(Found::Absent),
+            Some(last) => last,
+            None if first_break.kind == Kind::Move => {
+                first_break.value(self.node, tree).await?.into_owned()
+            }
+            None => return Err(Error::ConcurrentUpdate),
+        };
+        Ok(Found::Moved(last, crate::Sight::MovedAt(at)))
     }
 }

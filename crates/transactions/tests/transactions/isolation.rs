@@ -109,9 +109,9 @@ fn a_waiter_follows_its_row_and_not_its_key() {
             WRITTEN
         );
         assert_eq!(a.insert(2, 98).await, Ok(Inserted::Done));
-        let lost = c.lock(2, RowLock::Update, Wait::Block).blocks().await;
+        let replaced = c.lock(2, RowLock::Update, Wait::Block).blocks().await;
         a.commit().await.unwrap();
-        assert_eq!(lost.await, Err(Error::ConcurrentUpdate));
+        assert!(matches!(replaced.await, Ok(Found::Moved(to, _)) if to == key(8)));
     });
 }
 
