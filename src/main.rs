@@ -43,6 +43,8 @@ enum Command {
     Evict(commands::evict::Options),
     /// Have two waiting mirrors go on without the third, and whatever only it holds
     Abandon(commands::abandon::Options),
+    /// Make BATON_PASSWORD the superuser's password, on a running cluster
+    ResetPassword(options::Target),
     /// Print the key that opens the cluster page
     PageKey(options::SecretSource),
     /// Run the Ferrowing payments workload against any PostgreSQL-protocol server
@@ -66,6 +68,7 @@ fn main() -> ExitCode {
         Command::Restore(options) => commands::restore::run(&options),
         Command::Evict(options) => commands::evict::run(&options),
         Command::Abandon(options) => commands::abandon::run(&options),
+        Command::ResetPassword(target) => commands::reset_password::run(&target),
         Command::PageKey(source) => {
             source.secret().and_then(|secret| commands::say(baton_node::page_key(&secret)))
         }

@@ -1,12 +1,11 @@
 //! `baton check`. Storage verifies its checksums, and one node checks what the blocks mean.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use baton_node::Findings;
 use baton_storage::Storage;
 use baton_wire::Secret;
 
-use super::say;
-use crate::machine::unless;
+use super::{ask_any_node, say};
 use crate::options::Target;
 
 pub fn run(target: &Target) -> Result<()> {
@@ -22,30 +21,13 @@ async fn check(storage: &Storage, secret: &Secret) -> Result<()> {
     }
     stored.problems.iter().try_for_each(say)?;
 
-    let Findings { tree_blocks, free_blocks, entries, problems } = ask(storage, secret).await?;
+    let check = async |peer: &str| baton_node::check(peer, secret).await;
+    let findings = ask_any_node(storage, "run the check", check).await?;
+    let Findings { tree_blocks, free_blocks, entries, problems } = findings;
     say(format_args!("trees: {entries} entries in {tree_blocks} blocks, {free_blocks} free"))?;
     problems.iter().try_for_each(say)?;
 
     let count = stored.problems.len() + problems.len();
     ensure!(count == 0, "the check found problems: {count}");
     say("sound")
-}
-
-/// Tries each member in turn, until one finishes.
-async fn ask(storage: &Storage, secret: &Secret) -> Result<Findings> {
-    let mut failures = vec!["no node could run the check".to_owned()];
-    for member in &storage.view().await.members {
-        let eviction = async {
-            let mut roster = storage.roster();
-            while roster.view.has(member.life) {
-                roster = storage.watch(&roster).await;
-            }
-        };
-        match unless(eviction, baton_node::check(&member.peer, secret)).await {
-            Some(Ok(findings)) => return Ok(findings),
-            Some(Err(error)) => failures.push(format!("node {}: {error}", member.node)),
-            None => failures.push(format!("node {} was evicted", member.node)),
-        }
-    }
-    bail!(failures.join("; "))
 }

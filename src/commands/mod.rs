@@ -5,6 +5,7 @@ pub mod backup;
 pub mod check;
 pub mod evict;
 pub mod node;
+pub mod reset_password;
 pub mod restore;
 pub mod status;
 pub mod storage;
@@ -12,10 +13,39 @@ pub mod up;
 
 use std::io::{ErrorKind, Write};
 
+use anyhow::{Result, bail};
+use baton_node::OperatorError;
+use baton_storage::Storage;
+
+use crate::machine::unless;
+
 /// Prints a line. Unlike `println!`, it does not mind if the reader has gone.
-pub fn say(line: impl std::fmt::Display) -> anyhow::Result<()> {
+pub fn say(line: impl std::fmt::Display) -> Result<()> {
     match writeln!(std::io::stdout(), "{line}") {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// Tries each member's peer port in turn, until one finishes.
+async fn ask_any_node<T>(
+    storage: &Storage,
+    task: &str,
+    ask: impl AsyncFn(&str) -> Result<T, OperatorError>,
+) -> Result<T> {
+    let mut failures = vec![format!("no node could {task}")];
+    for member in &storage.view().await.members {
+        let eviction = async {
+            let mut roster = storage.roster();
+            while roster.view.has(member.life) {
+                roster = storage.watch(&roster).await;
+            }
+        };
+        match unless(eviction, ask(&member.peer)).await {
+            Some(Ok(answer)) => return Ok(answer),
+            Some(Err(error)) => failures.push(format!("node {}: {error}", member.node)),
+            None => failures.push(format!("node {} was evicted", member.node)),
+        }
+    }
+    bail!(failures.join("; "))
 }

@@ -167,3 +167,19 @@ fn the_benchmark_binds_its_password_to_the_certificate() {
     output(bench.env("PGPASSWORD", PASSWORD));
     assert!(up.stop(Signal::TERM).success());
 }
+
+#[test]
+fn the_secret_resets_a_lost_password() {
+    let cluster = Cluster::start(2);
+    cluster.connect(0).batch_execute("ALTER ROLE baton NOLOGIN PASSWORD 'lost'").unwrap();
+    let log_in =
+        |password| postgres::Config::from(cluster.login(1)).password(password).connect(NoTls);
+    let reset = || baton(&format!("reset-password --storage {}", cluster.storage));
+    assert_advises(reset().env_remove("BATON_PASSWORD"), "set BATON_PASSWORD");
+    assert_advises(reset().env("BATON_PASSWORD", "new").env("BATON_SECRET", "a guess"), "secret");
+    assert!(log_in("new").is_err());
+
+    assert!(output(reset().env("BATON_PASSWORD", "new")).contains("superuser baton"));
+    log_in("new").unwrap();
+    assert_eq!(log_in("lost").err().unwrap().code(), Some(&SqlState::INVALID_PASSWORD));
+}

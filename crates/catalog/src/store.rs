@@ -11,7 +11,7 @@
 //!
 //! OIDs in keys are big-endian. A value is the format's version in one byte, then postcard.
 //! Format 1 lacks the bindings of [`crate::StoredSql`]. The directory's record keeps that format
-//! until they have been made.
+//! until they have been made. It also lacks the last three lists of a [`crate::Table`].
 
 use std::ops::Bound;
 
@@ -124,9 +124,14 @@ fn encode(record: &impl Serialize) -> Vec<u8> {
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let read = |record: &[u8]| {
+        postcard::from_bytes(record)
+            .map_err(|cause| sql_error!(DATA_CORRUPTED, "a catalog record is malformed: {cause}"))
+    };
     match bytes.split_first() {
-        Some((1..=FORMAT, record)) => postcard::from_bytes(record)
-            .map_err(|cause| sql_error!(DATA_CORRUPTED, "a catalog record is malformed: {cause}")),
+        // An empty list is a zero, and other records ignore what follows them.
+        Some((1, record)) => read(&[record, &[0; 3]].concat()),
+        Some((&FORMAT, record)) => read(record),
         Some((format, _)) => Err(sql_error!(
             FEATURE_NOT_SUPPORTED,
             "the catalog has format {format}, and this program reads only formats up to {FORMAT}"

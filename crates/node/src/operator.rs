@@ -18,6 +18,7 @@ const MOST_PROBLEMS: usize = 1000;
 enum Question {
     Check,
     Report,
+    ResetPassword(String),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +29,7 @@ pub enum OperatorError {
     Unfinished(#[from] Unfinished),
 }
 
-/// Why a node could not finish a check.
+/// Why a node could not finish what it was asked.
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub enum Unfinished {
     #[error("it is not serving")]
@@ -39,6 +40,8 @@ pub enum Unfinished {
     Trees(String),
     #[error("it could not read the indexes: {0}")]
     Indexes(String),
+    #[error("it could not change the role: {0}")]
+    Role(String),
 }
 
 /// The result of a check of the trees, the free space and the indexes.
@@ -54,6 +57,16 @@ pub struct Findings {
 /// Has the node whose peer port is `peer` check the whole database.
 pub async fn check(peer: &str, secret: &Secret) -> Result<Findings, OperatorError> {
     Ok(ask::<Result<_, Unfinished>>(peer, secret, Question::Check).await??)
+}
+
+/// Has the node at `peer` give the first superuser this password. Returns that role's name.
+pub async fn reset_password(
+    peer: &str,
+    secret: &Secret,
+    password: &str,
+) -> Result<String, OperatorError> {
+    Ok(ask::<Result<_, Unfinished>>(peer, secret, Question::ResetPassword(password.into()))
+        .await??)
 }
 
 pub(crate) async fn report(peer: &str, secret: &Secret) -> Result<Report, WireError> {
@@ -82,6 +95,13 @@ async fn answer(state: Arc<State>, sender: Sender, mut receiver: Receiver) {
     match baton_host::timeout(HANDSHAKE_TIME, receiver.recv()).await {
         Ok(Ok(Question::Check)) => sender.send(&check_here(&state).await),
         Ok(Ok(Question::Report)) => sender.send(&Report::of(&state)),
+        Ok(Ok(Question::ResetPassword(password))) => {
+            let reset = state.engine.reset_password(&password).await;
+            if let Ok(role) = &reset {
+                tracing::warn!(role, "an operator has reset the superuser's password");
+            }
+            sender.send(&reset.map_err(|error| Unfinished::Role(error.to_string())));
+        }
         Ok(Err(_)) | Err(_) => return,
     }
     sender.drained(0).await;

@@ -50,6 +50,7 @@ fn least_context(from: Type, to: Type) -> Option<CastContext> {
         (Unknown, _) | (_, Any) => Implicit,
         (Int2 | Int4 | Int8 | Oid, _) if is_oid(to) => Implicit,
         (_, Oid) if is_oid(from) => Implicit,
+        (RegProc, RegProcedure) | (RegProcedure, RegProc) => Implicit,
         (_, Int4 | Int8) if is_oid(from) => Assignment,
         (Text | Varchar | Bpchar, Text | Varchar | Bpchar | Name) => Implicit,
         (Text | Varchar, RegClass) | (Char | Name | NodeTree, Text) => Implicit,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Oid, Result, Text, TimeZone, Type, Value, sql_error};
+use crate::{IntervalStyle, Oid, Result, Text, TimeZone, Type, Value, sql_error};
 
 /// The session, as functions and codecs see it. Times are [`crate::Value::Timestamp`] numbers.
 pub trait Context {
@@ -15,6 +15,10 @@ pub trait Context {
     /// `clock_timestamp()`.
     fn clock_time(&self) -> i64;
     fn random_u64(&self) -> u64;
+
+    fn interval_style(&self) -> IntervalStyle {
+        IntervalStyle::default()
+    }
 
     fn enum_type(&self, _oid: Oid) -> Option<Arc<EnumType>> {
         None

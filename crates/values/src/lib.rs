@@ -44,7 +44,7 @@ pub use overload::{Overload, Signature, resolve_overload};
 pub use postgres::Postgres;
 pub use quote::{KeywordClass, keyword_class, quote_ident, quote_literal};
 pub use state::SqlState;
-pub use time::{Interval, TimeZone, timestamp_from_unix_micros};
+pub use time::{Interval, IntervalStyle, TimeZone, timestamp_from_unix_micros};
 pub use types::{Category, FIRST_USER_OID, Oid, Type};
 pub use typmod::{NO_TYPMOD, Typmod, always_fits, apply_typmod, format_type, parse_type};
 pub use value::{Array, Record, Text, Value};

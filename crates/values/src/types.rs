@@ -121,6 +121,7 @@ types! {
     Timestamptz: 1184, 1185, "timestamptz", "timestamp with time zone", 8, DateTime;
     Interval: 1186, 1187, "interval", "interval", 16, Timespan;
     Numeric: 1700, 1231, "numeric", "numeric", -1, Numeric;
+    RegProcedure: 2202, 2207, "regprocedure", "regprocedure", 4, Numeric;
     RegClass: 2205, 2210, "regclass", "regclass", 4, Numeric;
     RegType: 2206, 2211, "regtype", "regtype", 4, Numeric;
     Record: 2249, 2287, "record", "record", -1, Pseudo;
@@ -193,7 +194,7 @@ impl Type {
     /// Whether this is an OID that reads and prints as its object's name.
     pub const fn is_oid_alias(self) -> bool {
         use Type::*;
-        matches!(self, RegClass | RegType | RegProc | RegNamespace | RegRole)
+        matches!(self, RegClass | RegType | RegProc | RegProcedure | RegNamespace | RegRole)
     }
 
     /// Whether values may be sorted, grouped, made distinct and indexed. `json` may not.

@@ -17,7 +17,7 @@ const FULL_PRECISION: i32 = 0xFFFF;
 const MISSING: &str = "bit,bit varying,varbit,box,cid,cidr,circle,cstring,daterange,\
     datemultirange,inet,int4range,int4multirange,int8range,int8multirange,jsonpath,line,lseg,\
     macaddr,macaddr8,money,numrange,nummultirange,path,pg_lsn,pg_snapshot,point,polygon,refcursor,\
-    regcollation,regconfig,regdictionary,regoper,regoperator,regprocedure,tid,timetz,\
+    regcollation,regconfig,regdictionary,regoper,regoperator,tid,timetz,\
     time with time zone,tsquery,tsrange,tsmultirange,tstzrange,tstzmultirange,tsvector,\
     txid_snapshot,xml";
 

@@ -22,6 +22,12 @@ pub struct Table {
     pub foreign_keys: Vec<ForeignKey>,
     /// The tables with a foreign key to this one, itself included if it has one.
     pub referenced_by: Vec<Oid>,
+    /// By the constraint's OID. A constraint that has been dropped may still be listed.
+    pub constraint_comments: Vec<(Oid, String)>,
+    /// After `DISABLE TRIGGER ALL`: its own foreign keys that its new rows are not checked against.
+    pub disabled_as_child: Vec<Oid>,
+    /// Likewise, the foreign keys that take no notice when one of its rows loses its key.
+    pub disabled_as_parent: Vec<Oid>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -178,6 +184,28 @@ impl Table {
     /// The columns that are not dropped, with their positions.
     pub fn live_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
         self.columns.iter().enumerate().filter(|(_, column)| !column.dropped)
+    }
+
+    /// Each constraint's name and OID.
+    pub fn constraints(&self) -> impl Iterator<Item = (&str, Oid)> {
+        let keys = self.indexes.iter().filter(|index| index.is_constraint());
+        keys.map(|index| (&*index.name, index.oid + 1))
+            .chain(self.checks.iter().map(|check| (&*check.name, check.oid)))
+            .chain(self.foreign_keys.iter().map(|key| (&*key.name, key.oid)))
+    }
+
+    pub fn constraint_comment(&self, constraint: Oid) -> Option<&String> {
+        self.constraint_comments.iter().find(|(oid, _)| *oid == constraint).map(|(_, text)| text)
+    }
+
+    pub fn set_constraint_comment(&mut self, constraint: Oid, text: Option<String>) {
+        let others = self.constraints().map(|(_, oid)| oid).filter(|oid| *oid != constraint);
+        let kept = others.filter_map(|oid| Some((oid, self.constraint_comment(oid)?.clone())));
+        self.constraint_comments = kept.chain(text.map(|text| (constraint, text))).collect();
+    }
+
+    pub fn has_enums(&self) -> bool {
+        self.columns.iter().any(|column| column.enum_type().is_some())
     }
 
     pub fn primary_key(&self) -> Option<&Index> {

@@ -75,13 +75,18 @@ impl Binder<'_, '_> {
             .as_ref()
             .map(|on| self.on_conflict(on, &rules, alias.clone()))
             .transpose()?;
-        let mut columns = Vec::new();
+        let (mut columns, mut xmax) = (Vec::new(), None);
         if !returning.is_empty() {
-            self.add_item(table_item(&rules.row, alias.clone()))?;
+            let slot = self.new_slot(Source::Input);
+            self.add_item(Item { xmax: Some(slot), ..table_item(&rules.row, alias.clone()) })?;
             columns = self.returning(returning)?;
             self.require_select(&[&rules.row])?;
+            if self.slots[slot.0].named {
+                self.require(Privileges::SELECT, &Relation::Table(table.clone()))?;
+                xmax = Some(slot);
+            }
         }
-        let insert = Insert { rules, values, on_conflict, may_batch: false };
+        let insert = Insert { rules, values, on_conflict, xmax, may_batch: false };
         Ok(Bound { node: node.then(Operator::Insert(Box::new(insert))), columns })
     }
 

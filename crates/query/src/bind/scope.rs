@@ -90,6 +90,8 @@ pub(super) struct Item {
     pub is_join: bool,
     /// A slot that is NULL just when an outer join made up the row.
     pub presence: Option<Slot>,
+    /// Where the system column `xmax` is, if the row is one that an INSERT returns.
+    pub xmax: Option<Slot>,
     /// The slots that were made while it was bound.
     pub slots: Range<usize>,
 }
@@ -105,6 +107,7 @@ impl Item {
             is_scalar: false,
             is_join: false,
             presence: None,
+            xmax: None,
             slots: 0..0,
         }
     }
@@ -294,6 +297,7 @@ impl Binder<'_, '_> {
             ("tableoid", Some(item @ Item { relation: Some((oid, _)), .. })) => {
                 item.unless_absent(Expr::constant(*oid, Type::Oid))
             }
+            ("xmax", Some(&Item { xmax: Some(slot), .. })) => Expr::slot(slot, Type::Xid),
             ("ctid" | "xmin" | "xmax" | "cmin" | "cmax", Some(Item { relation: Some(_), .. })) => {
                 return Err(SqlError::unsupported(format!("the system column {name}")));
             }

@@ -87,7 +87,10 @@ impl Cx<'_> {
         if let Some(old) = old.filter(|_| changes_key) {
             for &child in &table.referenced_by {
                 let referring = env.access().table(child, TableLock::RowShare).await?;
-                for foreign in referring.foreign_keys.iter().filter(|key| key.parent == table.oid) {
+                let refers = |key: &&ForeignKey| {
+                    key.parent == table.oid && !table.disabled_as_parent.contains(&key.oid)
+                };
+                for foreign in referring.foreign_keys.iter().filter(refers) {
                     let columns = &foreign.parent_columns;
                     let mut keys = pick(old, columns);
                     if !is_kept(columns, identical) && !keys.iter().any(Value::is_null) {
@@ -111,6 +114,7 @@ impl Cx<'_> {
             };
             if is_kept(&foreign.columns, Value::eq) && !(changes_key && old.is_some_and(was_queued))
                 || foreign.columns.iter().all(|at| new[*at].is_null())
+                || table.disabled_as_child.contains(&foreign.oid)
             {
                 continue;
             }

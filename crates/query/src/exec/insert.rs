@@ -26,6 +26,7 @@ impl<'a> Cx<'a> {
             }
             row.clear();
             self.eval_all(&insert.values, &mut row).await?;
+            self.load(insert.xmax, [Value::Int(0)]);
             match &insert.on_conflict {
                 None => writer.insert(&mut row).await?,
                 Some(on_conflict) => {
@@ -63,6 +64,7 @@ impl<'a> Cx<'a> {
             let more = gather().await;
             for row in writer.insert_all(&mut batch).await.map_err(|refused| refused.error)? {
                 self.load(insert.rules.row.all(), row);
+                self.load(insert.xmax, [Value::Int(0)]);
                 self.emit().await?;
             }
             if !more? {
@@ -123,6 +125,11 @@ impl<'a> Cx<'a> {
                 Modified::AlreadyWritten => return Err(twice()),
                 Modified::Kept if still_conflicts => {
                     self.load(insert.rules.row.all(), row.drain(..));
+                    if let Some(slot) = insert.xmax {
+                        // An `xid` has only the ID's low bits, and zero would mean an insert.
+                        let xid = self.statement().transaction().xid().map_err(to_sql_error)?;
+                        self.set(slot, (xid.0 as u32).max(1).into());
+                    }
                     return self.update_existing(writer, update, &conflict.key, row).await;
                 }
                 Modified::Kept => {}

@@ -16,6 +16,7 @@ mod execution;
 mod foreign;
 mod insert;
 mod join;
+mod labels;
 mod link;
 mod memory;
 mod moving;

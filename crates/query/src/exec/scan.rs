@@ -42,6 +42,7 @@ impl<'a> Cx<'a> {
         else {
             return Ok(());
         };
+        self.learn_labels(&scan.row.table, &row).await?;
         self.take_row(scan, wanted_columns(scan), &mut row, &key);
         self.emit().await
     }
@@ -91,6 +92,9 @@ impl<'a> Cx<'a> {
         expected: Option<usize>,
         mut sieve: impl Sieve,
     ) -> Result<()> {
+        if wanted_columns(scan).any(|at| scan.row.table.columns[at].enum_type().is_some()) {
+            Box::pin(self.learn_snapshots_labels()).await?;
+        }
         let Some(path) = &scan.path else {
             return self.read(scan, None, expected, &mut sieve).await;
         };

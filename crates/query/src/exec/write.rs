@@ -54,6 +54,7 @@ impl<'a> Cx<'a> {
                 };
                 // Without a snapshot, nothing says whether the row has changed since it was read.
                 if locked.changed || self.run.sight == Sight::Latest {
+                    self.learn_labels(&row.table, &locked.row).await?;
                     displaced.get_or_insert_with(|| self.displace(&inputs[0]));
                     self.load_locked(row, locked);
                 }
@@ -111,10 +112,10 @@ impl<'a> Cx<'a> {
     ) -> Result<Option<Vec<Value>>> {
         self.statement().prefetch(change.old.table.tree, key, true).await;
         let is_fresh = self.statement().transaction().isolation() == Isolation::ReadCommitted;
-        writer
-            .rows
-            .get(key, if is_fresh { Sight::Latest } else { self.run.sight }, Wanted::ALL)
-            .await
+        let sight = if is_fresh { Sight::Latest } else { self.run.sight };
+        let row = writer.rows.get(key, sight, Wanted::ALL).await?;
+        self.learn_labels(&change.old.table, row.as_deref().unwrap_or_default()).await?;
+        Ok(row)
     }
 
     pub(super) async fn change(self, change: &'a Change, inputs: &'a [Node]) -> Result<()> {
@@ -168,6 +169,7 @@ impl<'a> Cx<'a> {
         else {
             return Ok(());
         };
+        self.learn_labels(&change.old.table, &locked.row).await?;
         let Displaced(slots, values) = self.displace(&inputs[0]);
         self.load_locked(&change.old, locked);
         if self.recheck(&inputs[1]).await? {

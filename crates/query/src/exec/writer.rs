@@ -164,10 +164,16 @@ impl<'a> Writer<'a> {
         mut lock: RowLock,
         mut decide: impl FnMut(&[Value], bool) -> Result<Edit>,
     ) -> Result<Modified> {
+        let mut has_learnt = false;
         loop {
-            let mut is_too_weak = false;
+            let (mut is_too_weak, mut has_new_label) = (false, false);
             let approach = Approach { sight, lock, wait: Wait::Block };
             let modify = self.rows.modify(key, approach, &self.expressions, |old, changed| {
+                // The lock keeps the row from getting yet another label meanwhile.
+                has_new_label = !has_learnt && !self.cx.knows_labels(self.table, old);
+                if has_new_label {
+                    return Ok(Edit::Lock);
+                }
                 let mut edit = decide(old, changed)?;
                 is_too_weak = false;
                 if let Edit::Update(new) = &mut edit {
@@ -180,6 +186,11 @@ impl<'a> Writer<'a> {
             });
             let modified = modify.await?;
             match &modified {
+                Modified::Kept if has_new_label => {
+                    Box::pin(self.cx.run.env.access().refresh()).await?;
+                    has_learnt = true;
+                    continue;
+                }
                 Modified::Kept if is_too_weak => {
                     lock = RowLock::Update;
                     continue;

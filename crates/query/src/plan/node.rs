@@ -228,7 +228,7 @@ impl Operator {
             }
             Operator::Window(window) => firsts(&window.calls, visit),
             Operator::With { generation, .. } => visit(*generation),
-            Operator::Insert(insert) => insert.rules.row.all().for_each(visit),
+            Operator::Insert(insert) => insert.rules.row.all().chain(insert.xmax).for_each(visit),
             Operator::Change(change) => {
                 change.rules.row.all().for_each(visit);
             }

@@ -28,6 +28,8 @@ pub struct Insert {
     /// One for each column of the table.
     pub values: Vec<Expr>,
     pub on_conflict: Option<OnConflict>,
+    /// Gets zero for a row that is inserted, and the transaction's ID for one that is updated.
+    pub xmax: Option<super::Slot>,
     /// It may compute rows ahead of emitting them, since the statement can't tell.
     pub may_batch: bool,
 }

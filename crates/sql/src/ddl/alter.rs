@@ -20,7 +20,8 @@ pub(super) fn lock_for(changes: &[TableChange]) -> TableLock {
         TableChange::ValidateConstraint(_)
         | TableChange::Tune
         | TableChange::Column(_, ColumnChange::Tune) => TableLock::ShareUpdateExclusive,
-        TableChange::AddConstraint(Constraint { kind: ConstraintKind::Foreign { .. }, .. }) => {
+        TableChange::SwitchTriggers { .. }
+        | TableChange::AddConstraint(Constraint { kind: ConstraintKind::Foreign { .. }, .. }) => {
             TableLock::ShareRowExclusive
         }
         _ => TableLock::AccessExclusive,
@@ -122,8 +123,34 @@ impl Draft<'_> {
                 key.map(|key| key.deferral = *deferral).ok_or(error)
             }
             TableChange::RenameConstraint { from, to } => self.rename_constraint(from, to),
-            TableChange::Tune => Ok(()),
+            TableChange::SwitchTriggers { enable, all: true } => {
+                Box::pin(self.switch_foreign_keys(*enable)).await
+            }
+            TableChange::SwitchTriggers { all: false, .. } | TableChange::Tune => Ok(()),
         }
+    }
+
+    /// PostgreSQL enforces foreign keys by triggers on both tables, which a superuser can disable.
+    async fn switch_foreign_keys(&mut self, enable: bool) -> Result<()> {
+        let table = &mut self.table;
+        if !table.foreign_keys.is_empty() || !table.referenced_by.is_empty() {
+            self.env.require_superuser("enable or disable the triggers of foreign keys")?;
+        }
+        table.disabled_as_child.clear();
+        table.disabled_as_parent.clear();
+        if enable {
+            return Ok(());
+        }
+        let mut keys = table.foreign_keys.clone();
+        table.disabled_as_child.extend(keys.iter().map(|key| key.oid));
+        for &child in table.referenced_by.iter().filter(|child| **child != table.header.oid) {
+            if let Some(Relation::Table(child)) = self.env.access.peek_at(child).await? {
+                keys.extend_from_slice(&child.foreign_keys);
+            }
+        }
+        let referring = keys.iter().filter(|key| key.parent == table.header.oid);
+        table.disabled_as_parent.extend(referring.map(|key| key.oid));
+        Ok(())
     }
 
     fn column_exists(&self, name: &str) -> SqlError {

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use baton_catalog::{Acl, Directory, Enum, Relation, Schema};
 use baton_syntax::{Alteration, Name};
-use baton_transactions::TableLock;
 use baton_values::{EnumType, Oid, Result, SqlError, Type, sql_error};
 
 use super::drop::Found;
 use super::rename::new_owner;
-use super::{Env, change_relations, creation_schema, no_schema, require_owner, role, skip_or_fail};
+use super::{Env, creation_schema, no_schema, require_owner, role, skip_or_fail};
 
 pub(super) async fn create_schema(
     env: &Env,
@@ -167,14 +166,6 @@ pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Resu
                 return skip_or_fail(env, skip, error);
             }
             env.new_labels.borrow_mut().push((oid, definition.labels[at].0));
-            // A statement that has the old labels must not meet a row with the new one.
-            change_relations(
-                env,
-                TableLock::AccessExclusive,
-                |it| has_column_of(it, oid),
-                |_| Ok(()),
-            )
-            .await?;
         }
         Alteration::RenameLabel { from, to } => {
             let at = place(definition, from)?;

@@ -100,6 +100,8 @@ impl Draft<'_> {
                 validated: true,
                 ..old.clone()
             });
+            let comment = model.comment(&model.table.constraint_comment(old.oid).cloned());
+            self.table.set_constraint_comment(oid, comment);
         }
         let mut indexes: Vec<_> =
             model.table.indexes.iter().filter(|_| model.gives("INDEXES")).collect();

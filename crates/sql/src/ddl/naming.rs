@@ -22,9 +22,7 @@ fn compose(table: &str, columns: &str, label: &str) -> String {
 }
 
 pub(super) fn has_constraint(table: &Table, name: &str) -> bool {
-    table.checks.iter().any(|check| check.name == name)
-        || table.foreign_keys.iter().any(|key| key.name == name)
-        || table.indexes.iter().any(|index| index.is_constraint() && index.name == name)
+    table.constraints().any(|(own, _)| own == name)
 }
 
 impl Draft<'_> {

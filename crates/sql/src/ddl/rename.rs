@@ -99,7 +99,9 @@ pub(super) async fn comment(
         CommentTarget::Object(Kind::Role, _) => {
             return Err(SqlError::unsupported("COMMENT ON ROLE"));
         }
-        CommentTarget::Object(_, name) | CommentTarget::Column(name, _) => name,
+        CommentTarget::Object(_, name)
+        | CommentTarget::Column(name, _)
+        | CommentTarget::Constraint(name, _) => name,
     };
     let named = find_owned(env, name, TableLock::ShareUpdateExclusive).await?;
     let named = named.ok_or_else(|| no_relation(name))?;
@@ -115,6 +117,19 @@ pub(super) async fn comment(
             &mut Arc::make_mut(table).indexes[at].comment
         }
         (CommentTarget::Object(..), relation, _) => &mut relation.header_mut().comment,
+        (CommentTarget::Constraint(_, constraint), relation, _) => {
+            let missing = || {
+                sql_error!(
+                    UNDEFINED_OBJECT,
+                    "constraint \"{constraint}\" for table \"{name}\" does not exist"
+                )
+            };
+            let (Relation::Table(table), None) = (relation, index) else { return Err(missing()) };
+            let (_, oid) =
+                table.constraints().find(|(own, _)| own == constraint).ok_or_else(missing)?;
+            Arc::make_mut(table).set_constraint_comment(oid, text.clone());
+            return env.access.save(Relation::Table(table.clone())).await;
+        }
         (CommentTarget::Column(_, column), relation, _) => {
             let columns = match (relation, index) {
                 (Relation::Table(table), None) => &mut Arc::make_mut(table).columns,

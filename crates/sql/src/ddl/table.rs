@@ -28,7 +28,19 @@ pub(super) async fn create(env: &Env, create: &CreateTable) -> Result<Option<u64
     }
     let tree = env.transaction().create_tree().await.or_sql()?;
     let (columns, indexes, checks, foreign_keys, referenced_by) = Default::default();
-    let table = Table { header, columns, tree, indexes, checks, foreign_keys, referenced_by };
+    let (constraint_comments, disabled_as_child, disabled_as_parent) = Default::default();
+    let table = Table {
+        header,
+        columns,
+        tree,
+        indexes,
+        checks,
+        foreign_keys,
+        referenced_by,
+        constraint_comments,
+        disabled_as_child,
+        disabled_as_parent,
+    };
     env.access.create(table.clone()).await?;
     let mut draft = Draft { env, table };
     if let (Some((names, _, with_data)), Some(plan)) = (&create.from_query, plan) {

@@ -149,6 +149,23 @@ impl Engine {
         Ok(directory.role_named(user).and_then(|role| role.password.clone()))
     }
 
+    /// Lets the first superuser log in with this password. Returns its name, which may have changed.
+    pub async fn reset_password(&self, password: &str) -> Result<String> {
+        let (verifier, access) =
+            (password::verifier(password).await, self.admit().await?.0.begin());
+        access.refresh().await?;
+        let mut name = String::new();
+        let reset = |directory: &mut Directory| {
+            let superuser = directory.roles.iter_mut().find(|role| role.oid == SUPERUSER);
+            let superuser = superuser.expect("the first superuser can't be dropped");
+            (superuser.password, superuser.login) = (Some(verifier), true);
+            name.clone_from(&superuser.name);
+            Ok(())
+        };
+        access.change_directory(reset).await?;
+        commit(&access).await.map(|()| name)
+    }
+
     /// Opens a session for a client that has proved to be `user`, given its other startup parameters.
     pub async fn connect(
         self: &Arc<Self>,

@@ -271,6 +271,11 @@ impl Context for Environment {
         self.session.settings.borrow().current.time_zone.clone()
     }
 
+    fn interval_style(&self) -> baton_values::IntervalStyle {
+        self.consult(Consulted::Session);
+        self.session.settings.borrow().current.interval_style
+    }
+
     fn transaction_time(&self) -> i64 {
         self.consult(Consulted::Session);
         self.session.transaction_time.get()

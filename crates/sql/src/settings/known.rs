@@ -100,7 +100,11 @@ pub(crate) static KNOWN: &[Known] = &[
     quiet("idle_session_timeout", "0", Form::Milliseconds),
     reported("in_hot_standby", "off", Form::ReadOnly),
     reported("integer_datetimes", "on", Form::ReadOnly),
-    reported("IntervalStyle", "postgres", Form::Fixed(&[])),
+    reported(
+        "IntervalStyle",
+        "postgres",
+        Form::Choice(&["postgres", "postgres_verbose", "sql_standard", "iso_8601"]),
+    ),
     reported("is_superuser", "off", Form::ReadOnly),
     quiet("jit", "off", Form::Bool),
     quiet("lc_collate", "C", Form::ReadOnly),

@@ -16,7 +16,7 @@ use baton_catalog::{Directory, Role, Viewpoint};
 use baton_host::Keepalive;
 use baton_syntax::{SettingScope, read_name_list};
 use baton_transactions::{Isolation, Timeouts};
-use baton_values::{Oid, Result, SqlError, TimeZone, sql_error};
+use baton_values::{IntervalStyle, Oid, Result, SqlError, TimeZone, sql_error};
 
 pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration, join_values};
 
@@ -30,6 +30,7 @@ pub(crate) struct Values {
     pub viewpoint: Arc<Viewpoint>,
     pub session_role: Oid,
     pub time_zone: TimeZone,
+    pub interval_style: IntervalStyle,
     pub timeouts: Timeouts,
     pub statement_timeout: Option<Duration>,
     pub idle_timeout: Option<Duration>,
@@ -100,6 +101,7 @@ impl Values {
             viewpoint: Arc::default(),
             session_role,
             time_zone: TimeZone::default(),
+            interval_style: IntervalStyle::default(),
             timeouts: Timeouts::default(),
             statement_timeout: None,
             idle_timeout: None,
@@ -131,6 +133,18 @@ impl Values {
         let role = || role_named(directory, value);
         match name {
             "TimeZone" => self.time_zone = TimeZone::parse(value)?,
+            "IntervalStyle" => {
+                self.interval_style = match value {
+                    "postgres" => IntervalStyle::Postgres,
+                    "postgres_verbose" => IntervalStyle::Verbose,
+                    "iso_8601" => IntervalStyle::Iso8601,
+                    _ => {
+                        return Err(baton_values::SqlError::unsupported(format_args!(
+                            "IntervalStyle {value}"
+                        )));
+                    }
+                }
+            }
             "statement_timeout" => self.statement_timeout = limit(),
             "lock_timeout" => self.timeouts.lock = limit(),
             "deadlock_timeout" => {

@@ -104,6 +104,11 @@ impl Source<'_> {
         for relation in relations {
             add("pg_class", relation.oid, 0, &relation.comment);
             relation.indexes().iter().for_each(|it| add("pg_class", it.oid, 0, &it.comment));
+            if let Relation::Table(table) = relation {
+                for (_, oid) in table.constraints() {
+                    add("pg_constraint", oid, 0, &table.constraint_comment(oid).cloned());
+                }
+            }
             for (number, column) in (1..).zip(columns_of(relation).iter()) {
                 if !column.dropped {
                     add("pg_class", relation.oid, number, &column.comment);

@@ -279,6 +279,7 @@ impl Names {
             }
             Type::RegRole => self.role(oid).map(quote_ident),
             Type::RegProc => types::procedure_name(oid).map(str::to_owned),
+            Type::RegProcedure => types::procedure_signature(oid),
             _ => {
                 let (found, visible) =
                     self.directory.enum_type(oid).zip(self.is_enum_visible(oid))?;
@@ -294,6 +295,14 @@ impl Names {
     }
 
     pub(super) fn look_up(&self, alias: Type, text: &str) -> Result<Option<Oid>> {
+        if alias == Type::RegProcedure {
+            let parts = text.trim_end().strip_suffix(')').and_then(|call| call.split_once('('));
+            let (name, arguments) = parts.ok_or_else(|| {
+                sql_error!(INVALID_TEXT_REPRESENTATION, "expected a name, and types in parentheses")
+            })?;
+            let found = self.look_up(Type::RegProc, name)?;
+            return Ok(found.filter(|&oid| types::procedure_takes(oid, arguments)));
+        }
         let element = text.trim_end().strip_suffix("[]").filter(|_| alias == Type::RegType);
         let Name { schema, name } = read_name(element.unwrap_or(text))?;
         let directory = &self.directory;
@@ -315,7 +324,9 @@ pub(super) fn missing(alias: Type, name: &str) -> SqlError {
     match alias {
         Type::RegNamespace => sql_error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"),
         Type::RegRole => sql_error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"),
-        Type::RegProc => SqlError::unsupported(format_args!("the OID of function \"{name}\"")),
+        Type::RegProc | Type::RegProcedure => {
+            SqlError::unsupported(format_args!("the OID of function \"{name}\""))
+        }
         _ => sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
     }
 }

@@ -61,21 +61,56 @@ fn codec_names(ty: Type) -> [String; 4] {
     ["in", "out", "recv", "send"].map(|verb| format!("{}{separator}{verb}", ty.name()))
 }
 
-static PROCEDURES: LazyLock<Vec<String>> = LazyLock::new(|| {
-    let families = [Type::TEXT_ARRAY, Type::Enum(0)];
-    Type::BUILT_IN.iter().copied().chain(families).flat_map(codec_names).collect()
+/// The types of those functions' arguments, as `regprocedure` lists them.
+fn codec_arguments(ty: Type) -> [String; 4] {
+    use Type::*;
+    let more = match ty {
+        Array(_) | Bpchar | Varchar | Numeric | Time | Timestamp | Timestamptz | Interval
+        | Record => ",oid,integer",
+        Enum(_) => ",oid",
+        _ => "",
+    };
+    let own = match ty {
+        Array(_) => AnyArray,
+        Enum(_) => AnyEnum,
+        _ => ty,
+    };
+    [format!("cstring{more}"), own.to_string(), format!("internal{more}"), own.to_string()]
+}
+
+/// Each function's name and arguments.
+static PROCEDURES: LazyLock<Vec<(String, String)>> = LazyLock::new(|| {
+    let types = Type::BUILT_IN.iter().copied().chain([Type::TEXT_ARRAY, Type::Enum(0)]);
+    types.flat_map(|ty| codec_names(ty).into_iter().zip(codec_arguments(ty))).collect()
 });
 
+fn procedure(oid: Oid) -> Option<&'static (String, String)> {
+    PROCEDURES.get(oid.checked_sub(FIRST_PROCEDURE)? as usize)
+}
+
+pub fn procedure_signature(oid: Oid) -> Option<String> {
+    procedure(oid).map(|(name, arguments)| format!("{name}({arguments})"))
+}
+
+/// Whether a list such as `cstring, oid, int4` gives the types of a function's arguments.
+pub fn procedure_takes(oid: Oid, arguments: &str) -> bool {
+    let spell = |name: &str| match baton_values::parse_type(name) {
+        Ok(Some((ty, _))) => ty.to_string(),
+        _ => name.trim().to_lowercase(),
+    };
+    procedure(oid).is_some_and(|(_, own)| arguments.split(',').map(spell).eq(own.split(',')))
+}
+
 pub fn procedure_name(oid: Oid) -> Option<&'static str> {
-    PROCEDURES.get(oid.checked_sub(FIRST_PROCEDURE)? as usize).map(String::as_str)
+    procedure(oid).map(|(name, _)| name.as_str())
 }
 
 pub fn procedure_named(name: &str) -> Option<Oid> {
-    (FIRST_PROCEDURE..).zip(&*PROCEDURES).find(|(_, known)| *known == name).map(|(oid, _)| oid)
+    (FIRST_PROCEDURE..).zip(&*PROCEDURES).find(|(_, (known, _))| known == name).map(|(oid, _)| oid)
 }
 
 pub fn procedures(out: &mut Output) {
-    for (oid, name) in (FIRST_PROCEDURE..).zip(&*PROCEDURES) {
+    for (oid, (name, _)) in (FIRST_PROCEDURE..).zip(&*PROCEDURES) {
         row!(out, oid = oid, proname = name, pronamespace = PG_CATALOG, proowner = SUPERUSER);
     }
 }

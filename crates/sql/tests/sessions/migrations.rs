@@ -105,3 +105,45 @@ fn a_change_of_type_rewrites_only_if_values_may_change() {
         });
     }
 }
+
+#[test]
+fn a_label_is_added_beside_open_transactions_which_then_meet_it() {
+    const NEW_LABEL: &str = "UPDATE pay SET state = 'held', past = '{new,held}'";
+    let meet = |before: &'static str, waits: bool, sql: &'static str, expected: &'static str| {
+        baton_simhost::run(1, async move {
+            let cluster = Cluster::new();
+            let (near, far) = (cluster.start_node(1).await, cluster.start_node(2).await);
+            let (mut admin, mut writer) = (near.connect().await, near.connect().await);
+            let mut open = far.connect().await;
+            admin.run("CREATE TYPE state AS ENUM ('new')").await;
+            admin
+                .run("CREATE TABLE pay (id int PRIMARY KEY, state state, past state[], note text)")
+                .await;
+            admin.run("INSERT INTO pay VALUES (1, 'new')").await;
+            open.run(before).await;
+            if waits {
+                writer.run("BEGIN; UPDATE pay SET note = ''").await;
+                open.start_waiting(sql).await;
+            }
+            admin.run("SET lock_timeout = '1s'; ALTER TYPE state ADD VALUE 'held'").await;
+            writer.run(&format!("{NEW_LABEL}; COMMIT")).await;
+            let answer = if waits { open.answer().await } else { open.ask(sql).await };
+            assert_eq!(answer, expected, "{sql}");
+        });
+    };
+    meet("BEGIN; TABLE pay", false, "TABLE pay", "1|held|{new,held}|NULL, SELECT 1");
+    let prepare = "BEGIN; PREPARE put(state) AS UPDATE pay SET state = $1; EXECUTE put('new'); COMMIT; BEGIN; TABLE pay";
+    meet(prepare, false, "EXECUTE put('held')", "UPDATE 1");
+    for (sql, expected) in [
+        ("SELECT past FROM pay FOR UPDATE", "{new,held}, SELECT 1"),
+        ("UPDATE pay SET note = state RETURNING note", "held, UPDATE 1"),
+        ("UPDATE pay SET note = state WHERE id = 1 RETURNING note", "held, UPDATE 1"),
+        ("DELETE FROM pay WHERE id = 1 RETURNING past", "{new,held}, DELETE 1"),
+        (
+            "INSERT INTO pay VALUES (1) ON CONFLICT (id) DO UPDATE SET note = pay.state RETURNING note",
+            "held, INSERT 0 1",
+        ),
+    ] {
+        meet("BEGIN", true, sql, expected);
+    }
+}

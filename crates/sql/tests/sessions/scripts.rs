@@ -138,6 +138,7 @@ scripts!(
     cursors,
     enums_and_schemas,
     foreign_key_checks,
+    frameworks,
     indexes,
     long_keys,
     privileges,

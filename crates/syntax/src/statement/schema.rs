@@ -157,6 +157,7 @@ pub enum SequenceOption {
 pub enum CommentTarget {
     Object(Kind, Name),
     Column(Name, String),
+    Constraint(Name, String),
 }
 
 impl Parser<'_> {
@@ -508,6 +509,14 @@ impl Parser<'_> {
     fn comment(&mut self) -> Result<Ddl> {
         let target = match self.after("COLUMN", Self::column_name)? {
             Some((table, column)) => CommentTarget::Column(table, column),
+            None if self.take("CONSTRAINT") => {
+                let name = self.identifier()?;
+                self.expect("ON")?;
+                if self.at("DOMAIN") && self.is_ident(1) {
+                    return self.unsupported("COMMENT ON a domain's constraint");
+                }
+                CommentTarget::Constraint(self.name()?, name)
+            }
             None => {
                 let kind = self.kind("COMMENT ON")?;
                 CommentTarget::Object(kind, self.object_name(kind)?)

@@ -98,6 +98,11 @@ pub enum TableChange {
         from: String,
         to: String,
     },
+    /// `ENABLE` or `DISABLE TRIGGER`, of `ALL` or else only of the user's own, which can't exist.
+    SwitchTriggers {
+        enable: bool,
+        all: bool,
+    },
     /// A change of tuning that Baton doesn't have, and that changes no result.
     Tune,
 }
@@ -399,6 +404,16 @@ impl Parser<'_> {
         }
         if self.take("SET LOGGED") || self.take("SET WITHOUT OIDS") {
             return Ok(TableChange::Tune);
+        }
+        for (enable, all, words) in [
+            (true, true, "ENABLE TRIGGER ALL"),
+            (true, false, "ENABLE TRIGGER USER"),
+            (false, true, "DISABLE TRIGGER ALL"),
+            (false, false, "DISABLE TRIGGER USER"),
+        ] {
+            if self.take(words) {
+                return Ok(TableChange::SwitchTriggers { enable, all });
+            }
         }
         if self.at("OWNER TO") {
             return self.unsupported("OWNER TO beside another action");

@@ -103,7 +103,9 @@ pub fn parse_text(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
         Oid => number::parse_oid(ty, text)?.into(),
         Xid => (number::parse_transaction_id(ty, text)? as u32).into(),
         Xid8 => Value::Xid8(number::parse_transaction_id(ty, text)?),
-        RegClass | RegType | RegProc | RegNamespace | RegRole => parse_alias(cx, ty, text)?.into(),
+        RegClass | RegType | RegProc | RegProcedure | RegNamespace | RegRole => {
+            parse_alias(cx, ty, text)?.into()
+        }
         Bytea => match text.strip_prefix("\\x") {
             Some(digits) => bytes::parse_hex(digits)?.into(),
             None => bytes::parse_escaped(text)?.into(),
@@ -169,7 +171,7 @@ pub fn write_text(cx: &dyn Context, ty: Type, value: &Value, out: &mut Vec<u8>) 
             let zone = (ty == Type::Timestamptz).then(|| cx.time_zone());
             output::write_timestamp(*micros, zone.as_ref(), Style::Sql, out);
         }
-        Value::Interval(interval) => output::write_interval(*interval, out),
+        Value::Interval(interval) => output::write_interval(*interval, cx.interval_style(), out),
         Value::Jsonb(json) => json.write(None, out),
         Value::Enum(position) => out.extend(enum_label(cx, ty, *position).as_bytes()),
         Value::Array(array) => composite::write_array(cx, ty, array, out),

@@ -13,6 +13,7 @@ mod zone;
 
 pub use interval::Interval;
 pub(crate) use interval::{FULL_RANGE, RANGES};
+pub use output::IntervalStyle;
 pub use timestamp::timestamp_from_unix_micros;
 pub(crate) use unit::Unit;
 pub use zone::TimeZone;

@@ -1,8 +1,8 @@
-//! Prints dates and times in ISO style, and intervals in PostgreSQL's own.
+//! Prints dates and times in ISO style, and intervals in the session's.
 
 use super::calendar::{self, Date};
 use super::zone::format_offset;
-use super::{Interval, SECOND, TimeZone, timestamp};
+use super::{HOUR, Interval, MINUTE, SECOND, TimeZone, timestamp};
 
 /// How a timestamp is laid out.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -10,6 +10,15 @@ pub enum Style {
     Sql,
     /// With a `T`, and always with the offset's minutes.
     Json,
+}
+
+/// The setting of that name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum IntervalStyle {
+    #[default]
+    Postgres,
+    Verbose,
+    Iso8601,
 }
 
 fn write_padded(value: u64, width: usize, out: &mut Vec<u8>) {
@@ -52,9 +61,14 @@ pub fn write_time(micros: i64, out: &mut Vec<u8>) {
         out.push(b':');
         write_padded(part.unsigned_abs(), 2, out);
     }
-    if rest % SECOND != 0 {
+    write_fraction(rest, out);
+}
+
+/// Writes what `micros` has beyond whole seconds, if anything.
+fn write_fraction(micros: i64, out: &mut Vec<u8>) {
+    if micros % SECOND != 0 {
         out.push(b'.');
-        write_padded((rest % SECOND).unsigned_abs(), 6, out);
+        write_padded((micros % SECOND).unsigned_abs(), 6, out);
         while out.pop_if(|digit| *digit == b'0').is_some() {}
     }
 }
@@ -75,7 +89,61 @@ pub fn write_timestamp(micros: i64, zone: Option<&TimeZone>, style: Style, out: 
     });
 }
 
-pub fn write_interval(interval: Interval, out: &mut Vec<u8>) {
+pub fn write_interval(interval: Interval, style: IntervalStyle, out: &mut Vec<u8>) {
+    match style {
+        IntervalStyle::Postgres => write_plain_interval(interval, out),
+        IntervalStyle::Verbose => write_verbose_interval(interval, out),
+        IntervalStyle::Iso8601 => write_iso_interval(interval, out),
+    }
+}
+
+/// Years, months, days, hours, minutes and seconds, each in millionths and with its own sign.
+fn millionths(Interval { months, days, micros }: Interval) -> [i64; 6] {
+    let [years, months, days] = [months / 12, months % 12, days].map(i64::from);
+    let [a, b, c, d, e] =
+        [years, months, days, micros / HOUR, micros % HOUR / MINUTE].map(|whole| whole * SECOND);
+    [a, b, c, d, e, micros % MINUTE]
+}
+
+fn write_amount(millionths: i64, out: &mut Vec<u8>) {
+    out.extend((millionths < 0).then_some(b'-'));
+    write_padded((millionths / SECOND).unsigned_abs(), 1, out);
+    write_fraction(millionths, out);
+}
+
+fn write_iso_interval(interval: Interval, out: &mut Vec<u8>) {
+    let fields = millionths(interval);
+    out.extend(if fields == [0; 6] { &b"PT0S"[..] } else { b"P" });
+    for (amount, unit) in fields.into_iter().zip(*b"YMDHMS") {
+        out.extend((unit == b'H' && interval.micros != 0).then_some(b'T'));
+        if amount != 0 {
+            write_amount(amount, out);
+            out.push(unit);
+        }
+    }
+}
+
+/// A negative first field turns every sign, and puts `ago` at the end.
+fn write_verbose_interval(interval: Interval, out: &mut Vec<u8>) {
+    let fields = millionths(interval);
+    let Some(sign) = fields.iter().map(|amount| amount.signum()).find(|sign| *sign != 0) else {
+        return out.extend(b"@ 0");
+    };
+    out.push(b'@');
+    let units = [" year", " mon", " day", " hour", " min", " sec"];
+    for (amount, unit) in fields.into_iter().zip(units).filter(|(amount, _)| *amount != 0) {
+        out.push(b' ');
+        write_amount(amount * sign, out);
+        out.extend(unit.as_bytes());
+        let is_one = amount * sign == SECOND || unit == " sec" && amount.abs() == SECOND;
+        out.extend((!is_one).then_some(b's'));
+    }
+    if sign < 0 {
+        out.extend(b" ago");
+    }
+}
+
+fn write_plain_interval(interval: Interval, out: &mut Vec<u8>) {
     let start = out.len();
     let mut after_negative = false;
     let mut begin_field = |negative: bool, out: &mut Vec<u8>| {
