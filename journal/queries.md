@@ -67,6 +67,7 @@ Moving window frames merge states in two stacks. PostgreSQL's inverse functions 
 - A turn was 1,024 rows. With a costly expression, a 300 ms timeout fired after 10.7 s. A turn now also ends by the clock, and the
   same statement stops after 0.5 s.
 - A waiter followed a changed primary key by one step only. Transfers beside key changes, on three nodes, lost updates. The trace
-  now goes on from the commit that moved the row.
+  now goes on from the commit that moved the row. A second move by one transaction, or a swap of keys, still lost the trail. A cell has no room
+  for both a new row and the old one's address, so such a transaction now writes the last key in a cell of its own.
 - `IN (SELECT ... FOR UPDATE SKIP LOCKED)` counted as volatile, so the usual job queue scanned its table. A subquery that is not
   correlated runs once, so it is a constant to the planner.

@@ -64,8 +64,6 @@ struct Recording {
     indexes_since: Option<Timestamp>,
     /// The transaction's snapshot, if some index was kept from the plan for being newer.
     only_for: Option<Timestamp>,
-    /// A table has a column of an enum, which can get labels whatever locks are held.
-    has_enums: bool,
 }
 
 /// Lasts as long as a session's connection to one life, and serves one transaction at a time.
@@ -301,7 +299,6 @@ impl Access {
         if let Some(Relation::Table(table)) = &relation
             && table.has_enums()
         {
-            self.recording.borrow_mut().iter_mut().for_each(|it| it.has_enums = true);
             Box::pin(self.refresh()).await?;
         }
         Ok(relation)
@@ -430,9 +427,6 @@ impl Access {
 
     /// Takes a plan's locks again, and says whether it may be run as it is.
     pub async fn still_hold(&self, plan: &Dependencies) -> Result<bool> {
-        if plan.recording.has_enums {
-            Box::pin(self.refresh()).await?;
-        }
         if plan.generation.is_some_and(|planned| self.generation.get() != Some(planned))
             || !Arc::ptr_eq(&plan.directory, &self.directory.borrow().1)
             || plan.viewpoint != *self.viewpoint.borrow()

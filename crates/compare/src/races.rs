@@ -3,8 +3,8 @@
 //! Each statement locks one row of a table at most, since the order in which it would lock several
 //! is the planner's choice. With two sessions no wait has a rival, so PostgreSQL's outcome is certain.
 //!
-//! Two differences that `docs/sql.md` states are kept out. A session that has changed a primary key
-//! changes no more keys, and a parent's key is not freed and taken again while children are written.
+//! One difference that `docs/sql.md` states is kept out: a parent's key is not freed and taken again
+//! while children are written.
 
 use std::cell::{Cell, RefCell};
 

@@ -210,6 +210,9 @@ impl Conversation<'_> {
         if prepared.last_plan().is_some_and(|plan| plan.names_relations) {
             env.listing().await?;
         }
+        if prepared.types.iter().copied().any(super::portal::needs_catalog) {
+            env.access.refresh().await?;
+        }
         let mut params = Vec::new();
         for (argument, &ty) in arguments.iter().zip(&prepared.types) {
             let bound =

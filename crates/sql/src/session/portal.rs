@@ -233,6 +233,8 @@ impl Conversation<'_> {
 
     async fn start_statement_with_names(&mut self, types: &[Type]) -> Outcome<Rc<Environment>> {
         let env = self.start_statement().await?;
+        // An enum may have got a label since the transaction began.
+        env.access.refresh().await?;
         if types.iter().any(|ty| ty.element().unwrap_or(*ty) == Type::RegClass) {
             env.listing().await?;
         }
