@@ -30,7 +30,7 @@ pub struct Options {
     /// Memory for recent blocks and log appends [default: an eighth of the memory, up to 6GiB]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<8>)]
     cache: Option<u64>,
-    /// Worker threads [default: a quarter of the cores, from 2 to 8]
+    /// Worker threads [default: a quarter of the cores, but one for each 256MiB of memory at most, from 2 to 8]
     #[arg(long, value_name = "N", value_parser = options::threads)]
     threads: Option<usize>,
 }
@@ -39,8 +39,14 @@ pub fn default_cache() -> u64 {
     (memory::available() / 8).min(6 << 30)
 }
 
+/// Each worker has a stack, and its own share of the allocator's free memory.
+fn default_threads() -> usize {
+    (baton_host::cores() / 4).min((memory::available() >> 28) as usize).clamp(2, 8)
+}
+
 pub fn run(options: Options) -> Result<()> {
     let bytes = options.cache.unwrap_or_else(default_cache) as usize;
+    let usual = ServerConfig::new(options.dir, options.listen, options::secret()?);
     let config = ServerConfig {
         mirrors: options.mirrors,
         create: options.create || options::is_on(options::CREATE),
@@ -48,11 +54,12 @@ pub fn run(options: Options) -> Result<()> {
         accept_older: options.accept_older,
         cache_bytes: bytes / 3 * 2,
         log_memory: bytes / 3,
-        ..ServerConfig::new(options.dir, options.listen, options::secret()?)
+        queued_append_bytes: usual.queued_append_bytes.min(bytes / 4),
+        ..usual
     };
     machine::become_server()?;
     memory::prepare(bytes);
-    baton_host::run(options.threads.unwrap_or((baton_host::cores() / 4).clamp(2, 8)), async {
+    baton_host::run(options.threads.unwrap_or_else(default_threads), async {
         let stop = machine::stop_signal();
         machine::on_hangup(|| tracing::info!("got SIGHUP, and has nothing to reload"));
         let server = Server::start(config).await?;
