@@ -4,15 +4,18 @@
 //! delays a failover by 120 ms for each gigabyte, and on huge pages by 8 ms. But the first touch of
 //! a huge page can take 10 ms in a virtual machine, and would stall every session of a worker.
 
+mod thread_cache;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::path::Path;
 use std::time::Duration;
 
 use baton_model::heap;
-use mimalloc::MiMalloc;
 use rustix::mm::{Advice, madvise};
 use rustix::process::{Resource, getrlimit};
+
+use thread_cache::ThreadCache;
 
 /// mimalloc, which asks the kernel for transparent huge pages, with a count of what is in use.
 struct Counted;
@@ -41,22 +44,22 @@ fn count(bytes: isize) {
 unsafe impl GlobalAlloc for Counted {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         count(layout.size().cast_signed());
-        unsafe { MiMalloc.alloc(layout) }
+        unsafe { ThreadCache.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         count(layout.size().cast_signed());
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        unsafe { ThreadCache.alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         count(size.cast_signed() - layout.size().cast_signed());
-        unsafe { MiMalloc.realloc(block, layout, size) }
+        unsafe { ThreadCache.realloc(block, layout, size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         count(-layout.size().cast_signed());
-        unsafe { MiMalloc.dealloc(block, layout) }
+        unsafe { ThreadCache.dealloc(block, layout) }
     }
 }
 
