@@ -273,7 +273,7 @@ impl Conversation<'_> {
             let step = *steps.peek().expect("each request belongs to a statement");
             match request {
                 Request::Parse { .. } => {
-                    self.statements.insert([].into(), step.prepared.clone());
+                    self.statements.insert(&[], step.prepared.clone());
                     self.client.reply(Reply::ParseComplete);
                 }
                 Request::Bind(bind) => {

@@ -5,6 +5,7 @@ mod cursor;
 mod errand;
 mod execute;
 mod guest;
+mod names;
 mod output;
 mod plan;
 mod portal;
@@ -28,6 +29,7 @@ use futures::FutureExt;
 
 use cursor::Cursor;
 pub(crate) use guest::receive_errands;
+use names::ByName;
 use output::FLUSH_BYTES;
 pub(crate) use output::write_value;
 pub(crate) use plan::{Plan, PlanCache};
@@ -70,9 +72,6 @@ impl From<Disconnected> for Stop {
     }
 }
 
-/// Named things of a session. Names are few and short, and the unnamed one has the empty name.
-type ByName<T> = HashMap<Box<[u8]>, T>;
-
 pub(crate) struct Conversation<'c> {
     client: &'c mut dyn Client,
     requests: VecDeque<Request>,
@@ -82,7 +81,7 @@ pub(crate) struct Conversation<'c> {
     skipping: bool,
     statements: ByName<Rc<Prepared>>,
     portals: ByName<Portal>,
-    cursors: ByName<Cursor>,
+    cursors: HashMap<Box<[u8]>, Cursor>,
     block: Block,
     unconfirmed: Option<Unconfirmed>,
     /// Replies were taken back, and the client can no longer know which advisory locks it has.
@@ -143,7 +142,7 @@ impl<'c> Conversation<'c> {
             skipping: false,
             statements: ByName::default(),
             portals: ByName::default(),
-            cursors: ByName::default(),
+            cursors: HashMap::default(),
             block: Block::default(),
             unconfirmed: None,
             lost_locks: false,

@@ -130,7 +130,7 @@ impl Conversation<'_> {
             return Err(sql_error!(DUPLICATE_PREPARED_STATEMENT, "{message}"));
         }
         check_count(self.statements.len(), "prepared statements")?;
-        self.statements.insert(name.into(), Rc::new(prepared));
+        self.statements.insert(name, Rc::new(prepared));
         self.note_undo(name, Undo::Statement(None));
         Ok(())
     }
@@ -142,7 +142,7 @@ impl Conversation<'_> {
     }
 
     pub(super) fn close_named_statements(&mut self) {
-        let names: Vec<_> = self.statements.keys().filter(|it| !it.is_empty()).cloned().collect();
+        let names: Vec<_> = self.statements.names().map(<[u8]>::to_vec).collect();
         names.iter().for_each(|name| self.close_statement(name));
     }
 
@@ -206,7 +206,7 @@ impl Conversation<'_> {
         };
         let formats = bind.result_formats;
         let portal = Portal { statement, formats, progress, epoch: self.block.epoch };
-        self.portals.insert(bind.portal[..].into(), portal);
+        self.portals.insert(&bind.portal, portal);
         self.client.reply(Reply::BindComplete);
         Ok(())
     }

@@ -107,7 +107,7 @@ impl Conversation<'_> {
         }
         for (name, undo) in unconfirmed.undo.into_iter().rev() {
             match undo {
-                Undo::Statement(Some(prepared)) => drop(self.statements.insert(name, prepared)),
+                Undo::Statement(Some(prepared)) => self.statements.insert(&name, prepared),
                 Undo::Statement(None) => drop(self.statements.remove(&name)),
                 Undo::Cursor(cursor) => drop(self.cursors.insert(name, *cursor)),
                 Undo::CursorPosition(position) => {
