@@ -66,8 +66,14 @@ impl Span {
 
     /// Which of a leaf's entries it covers.
     pub fn entries<B: Deref<Target = [u8]>>(&self, leaf: &Node<B>) -> Range<usize> {
-        let position = |key: &[u8]| leaf.search(key).unwrap_or_else(|index| index);
-        position(&self.start)..self.end.as_deref().map_or(leaf.len(), position)
+        let found = leaf.search(&self.start);
+        let (Ok(first) | Err(first)) = found;
+        match self.end.as_deref() {
+            // No key lies between one key and its successor.
+            Some([key @ .., 0]) if *key == *self.start => first..first + usize::from(found.is_ok()),
+            Some(end) => first..leaf.search(end).unwrap_or_else(|index| index),
+            None => first..leaf.len(),
+        }
     }
 
     pub fn ends_within<B: Deref<Target = [u8]>>(&self, leaf: &Node<B>) -> bool {

@@ -91,23 +91,21 @@ impl NodeState {
         encoded: &[u8],
         litter: &Litter,
     ) -> bool {
-        let stored = match leaf.search(key) {
-            Ok(index) if encoded.is_empty() => {
-                leaf.remove(index);
-                Ok(())
-            }
-            Err(_) if encoded.is_empty() => Ok(()),
-            Ok(index) if leaf.value(index) == encoded => Ok(()),
-            Ok(index) => leaf.replace(index, encoded),
-            Err(index) => leaf.insert(index, key, encoded),
+        let is_stored = match leaf.search(key) {
+            Ok(index) => overwrite(leaf, index, encoded),
+            Err(index) => encoded.is_empty() || leaf.insert(index, key, encoded).is_ok(),
         };
-        if stored.is_ok() {
-            if !baton_host::planted!("rule-21-prune-without-mark") {
-                leaf.raise_pruned(litter.pruned);
-            }
-            self.sweeper.free_later(tree, &litter.overflows);
+        if is_stored {
+            self.clear_litter(tree, leaf, litter);
         }
-        stored.is_ok()
+        is_stored
+    }
+
+    fn clear_litter(&self, tree: Tree, leaf: &mut LeafMut<'_>, litter: &Litter) {
+        if !baton_host::planted!("rule-21-prune-without-mark") {
+            leaf.raise_pruned(litter.pruned);
+        }
+        self.sweeper.free_later(tree, &litter.overflows);
     }
 
     /// Lets `edit` change each cell of a pinned leaf that lies in `span`. An edit that the leaf
@@ -120,13 +118,23 @@ impl NodeState {
     ) -> Result<()> {
         let mut encoded = Vec::new();
         for index in span.entries(leaf).rev() {
-            if let Some(litter) = revision(leaf.value(index), &mut edit, &mut encoded)? {
-                let key = crate::spans::Key::from_slice(leaf.key(index));
-                self.store(span.tree, leaf, &key, &encoded, &litter);
+            if let Some(litter) = revision(leaf.value(index), &mut edit, &mut encoded)?
+                && overwrite(leaf, index, &encoded)
+            {
+                self.clear_litter(span.tree, leaf, &litter);
             }
         }
         Ok(())
     }
+}
+
+/// Gives an entry a new cell, or removes it if that is empty. False if there is no room.
+fn overwrite(leaf: &mut LeafMut<'_>, index: usize, encoded: &[u8]) -> bool {
+    if encoded.is_empty() {
+        leaf.remove(index);
+        return true;
+    }
+    leaf.value(index) == encoded || leaf.replace(index, encoded).is_ok()
 }
 
 /// Edits a stored cell into `encoded`. `None` if that changes nothing.
@@ -141,6 +149,8 @@ pub fn revision(
     }
     let mut cell = Cell::parse(stored)?;
     let litter = edit(&mut cell);
+    encoded.clear();
+    encoded.reserve(stored.len());
     cell.encode(encoded);
     Ok((encoded != stored).then_some(litter))
 }
