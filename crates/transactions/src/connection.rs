@@ -18,6 +18,7 @@ use crate::database::NodeState;
 use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
 use crate::sequences::cached::ComingRange;
+use crate::locks::table_cells::TableCells;
 use crate::session::{ConnectionHandle, Session, SessionId};
 use crate::{AdvisoryKey, AdvisoryMode, Database, Error, Isolation, Result, Transaction, Xid};
 
@@ -57,6 +58,7 @@ pub struct State {
     /// The ID that `next_xid` has promised.
     pub reserved: RefCell<Option<Arc<Writer>>>,
     pub leaves: RefCell<Leaves>,
+    pub table_cells: RefCell<TableCells>,
     /// For encoding cells.
     pub buffer: RefCell<Vec<u8>>,
     /// Numbers its waits and its uses of tables.
@@ -90,6 +92,7 @@ impl Connection {
             advisory: RefCell::default(),
             reserved: RefCell::default(),
             leaves: RefCell::default(),
+            table_cells: RefCell::default(),
             buffer: RefCell::default(),
             serial: Cell::new(0),
             draws: Cell::new(0),

@@ -7,4 +7,5 @@ pub mod advisory;
 pub mod deadlock;
 pub mod gate;
 pub mod mode;
+pub mod table_cells;
 pub mod tables;

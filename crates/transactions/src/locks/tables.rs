@@ -14,10 +14,12 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::knowledge::Standing;
+use crate::commit::pipeline::Dependency;
 use crate::database::NodeState;
 use crate::database::system::TABLE_LOCKS;
 use crate::locks::deadlock::{Awaited, Party};
 use crate::locks::mode::{Mode, Modes};
+use crate::locks::table_cells::SettledCell;
 use crate::peers::{Answer, Question};
 use crate::row::cell::{Cell, Settled};
 use crate::row::read::{Reader, Viewpoint};
@@ -127,7 +129,11 @@ impl Transaction {
                 connection.0.session.tables.lock().push(used);
             }
             let rivals = |held| mode.conflicts_with(held) && !overrides.has(held);
-            let rival = match self.read_table_cell(table, rivals).await? {
+            let read = match self.recall_table_cell(table)? {
+                Some(version) => Ok(version),
+                None => Box::pin(self.read_table_cell(table, rivals)).await?,
+            };
+            let rival = match read {
                 Err(rival) => rival,
                 Ok(version) => {
                     let mut uses = connection.0.session.tables.lock();
@@ -148,6 +154,18 @@ impl Transaction {
         }
     }
 
+    /// The table's version, if its cell is still as the connection last found it, with no lockers.
+    fn recall_table_cell(&self, table: u64) -> Result<Option<SchemaVersion>> {
+        let connection = self.connection();
+        let Some(cell) = connection.0.table_cells.borrow().get(table, &self.node().cache) else {
+            return Ok(None);
+        };
+        self.check_running()?;
+        connection.note_data();
+        connection.depend_on(Dependency { at: cell.committed, ..Dependency::default() });
+        Ok(Some(cell.version))
+    }
+
     /// The table's version, or else another transaction that holds it in a mode that `is_rival`.
     async fn read_table_cell(
         &self,
@@ -163,9 +181,14 @@ impl Transaction {
                 // A read may be lent a copy without the lock, and the next would wait again.
                 self.node().cache.prefetch(leaf.block().id(), BlockMode::Shared);
             }
-            let Some(stored) = leaf.get(&key) else { return Ok(Ok(SchemaVersion::default())) };
-            if let Some(Settled { value, .. }) = reader.pick_settled(stored) {
-                return SchemaVersion::decode(&stored[value]).map(Ok);
+            let remember = |cell: SettledCell| {
+                self.connection().0.table_cells.borrow_mut().insert(table, leaf.block(), cell);
+                Ok(Ok(cell.version))
+            };
+            let Some(stored) = leaf.get(&key) else { return remember(SettledCell::default()) };
+            if let Some(Settled { value, at, .. }) = reader.pick_settled(stored) {
+                let version = SchemaVersion::decode(&stored[value])?;
+                return remember(SettledCell { version, committed: at });
             }
             let known = finished.len();
             for locker in Cell::parse(stored)?.lockers {
