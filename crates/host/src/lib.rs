@@ -12,6 +12,7 @@ mod marks;
 mod net;
 mod os;
 pub mod platform;
+mod prefetch;
 mod random;
 mod task;
 mod time;
@@ -23,6 +24,7 @@ pub use net::{
     listen_any, resolve,
 };
 pub use os::{cores, run};
+pub use prefetch::prefetch;
 pub use random::{fill_random, random_u64};
 pub use task::{
     Task, blocking, is_worker_runnable, resident_bytes, spawn, spawn_on, spawn_task, spawn_thread,

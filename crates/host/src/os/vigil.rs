@@ -26,11 +26,15 @@ const LONGEST_CROWDED: Duration = Duration::from_secs(1);
 /// A task that yields after the loop has worked for this long lets it look at its sockets.
 const LONG_PASS: Duration = Duration::from_micros(500);
 
+/// Hundreds of sessions take turns, so a task's state has left the processor's cache by its next.
+const PREFETCHED_STATE: usize = 6 << 10;
+
 thread_local!(static WORK_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) });
 
 /// Makes each turn of a task count as work.
 pub async fn noticed(mut task: LocalBoxFuture<'static, ()>) {
     poll_fn(|cx| {
+        crate::prefetch(&*task, PREFETCHED_STATE);
         WORK_BEGAN.set(WORK_BEGAN.get().or_else(|| Some(Instant::now())));
         super::progress::count_turn();
         task.as_mut().poll(cx)
