@@ -17,8 +17,8 @@ use crate::commit::writers::{Phase, Writer};
 use crate::database::NodeState;
 use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
-use crate::sequences::cached::ComingRange;
 use crate::locks::table_cells::TableCells;
+use crate::sequences::cached::ComingRange;
 use crate::session::{ConnectionHandle, Session, SessionId};
 use crate::{AdvisoryKey, AdvisoryMode, Database, Error, Isolation, Result, Transaction, Xid};
 

@@ -32,6 +32,9 @@ pub const CELL_HEADER: usize = 4;
 pub const CELL_OVERHEAD: usize = CELL_HEADER + 2;
 pub const EMPTY_NODE: usize = SLOTS + FENCES * CELL_OVERHEAD;
 
+/// How many steps of a binary search have their keys prefetched together.
+const PREFETCHED_STEPS: u32 = 3;
+
 /// The point in the key space that a descent looks for.
 #[derive(Clone, Copy, Debug)]
 pub enum Target<'k> {
@@ -97,7 +100,13 @@ impl<B: Deref<Target = [u8]>> Node<B> {
     pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
         let body = &*self.0;
         let (mut low, mut high) = (0, self.len());
+        baton_host::prefetch(body, slot_at(FENCES + high));
+        let mut steps = 0;
         while low < high {
+            if steps % PREFETCHED_STEPS == 0 && high - low > 1 {
+                prefetch_keys(body, low..high);
+            }
+            steps += 1;
             let middle = (low + high) / 2;
             match compare(key_in(body, FENCES + middle), key) {
                 Ordering::Less => low = middle + 1,
@@ -247,6 +256,17 @@ impl<B: Deref<Target = [u8]>> Node<B> {
 
 pub const fn slot_at(slot: usize) -> usize {
     SLOTS + 2 * slot
+}
+
+/// Each step of a search misses the processor's cache, and depends on the step before. So this asks
+/// at once for the keys near to which the next steps can land, and their misses overlap.
+#[inline]
+fn prefetch_keys(body: &[u8], entries: Range<usize>) {
+    let parts = 1 << PREFETCHED_STEPS;
+    for part in 1..parts {
+        let index = entries.start + entries.len() * part / parts;
+        baton_host::prefetch(&body[get_u16(body, slot_at(FENCES + index))], 1);
+    }
 }
 
 #[inline]
