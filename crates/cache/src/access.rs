@@ -150,7 +150,7 @@ impl Cache {
         for spin in 0..SPINS {
             match self.latch_block(id, |shard| self.take(&mut shard.bucket, id, want)) {
                 Err(Miss::Pinned) => (0..8 << (spin / 2)).for_each(|_| std::hint::spin_loop()),
-                result => return result.ok(),
+                result => return result.ok().inspect(|copy| prefetch_ends(copy.page.body())),
             }
         }
         None
@@ -221,6 +221,12 @@ impl Cache {
         })
         .await
     }
+}
+
+/// A block's user looks first at its header and its slots, and at the fences, which lie at its end.
+fn prefetch_ends(body: &[u8]) {
+    baton_host::prefetch(body, 256);
+    body.last().inspect(|&last| baton_host::prefetch(last, 1));
 }
 
 /// A waiter's place in a block's queue, given up if its future is dropped.
