@@ -17,7 +17,7 @@ pub use directory::{
     Schema, ScramVerifier,
 };
 pub use privileges::{Acl, DefaultPrivileges, PUBLIC_ROLE, Privileges};
-pub use stored::{Binding, Mark, Meaning, Source, SourceColumn, StoredSql};
+pub use stored::{Binding, Implied, Mark, Meaning, Source, SourceColumn, StoredSql};
 pub use table::{
     Check, Column, ColumnDefault, Deferral, ForeignKey, Identity, Index, IndexKind, IndexPart,
     IndexState, Key, ReferentialAction, Table,

@@ -5,6 +5,7 @@
 //! each literal's type and value. Later statements are given these and look nothing up by name, so
 //! no rename, new column, search path or time zone can change what the text means.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -49,7 +50,7 @@ pub enum Meaning {
     /// The schema and its dot, where a column's name starts with those of this relation.
     SchemaOf(Oid),
     /// A `*`, and the list of columns that can take its place. There is none if two of them have
-    /// one name, or if the text means them without a `*`, as a natural join does.
+    /// one name, or if one has no name.
     Star(Option<String>),
     /// [`Binding::own_table`], as a whole row or before a system column.
     OwnTable,
@@ -59,6 +60,21 @@ pub enum Meaning {
     Enum(Oid),
     /// A quoted literal. It has several readings in `'2030-01-01' BETWEEN day AND moment`.
     Constant { readings: Vec<(Type, Value)>, is_cast: bool },
+    /// It follows the text, and says what a new column would do to the text's meaning.
+    Implied(Implied),
+}
+
+/// What a query takes from its relations without naming columns. Each relation is given by the
+/// start of its mark.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Implied {
+    pub has_natural_join: bool,
+    /// Those of which it takes all columns, with no list that could stand in their place. To spell
+    /// the query, a subquery must hide their new columns.
+    pub expanded: BTreeSet<usize>,
+    /// Those for which no subquery can stand, because it reads their `tableoid` or their whole row,
+    /// or groups by their primary key.
+    pub needed_whole: BTreeSet<usize>,
 }
 
 /// A relation as the text knows it.
@@ -88,6 +104,23 @@ impl StoredSql {
         self.marks().iter().filter_map(|mark| match &mark.meaning {
             Meaning::Relation(source) => Some(source),
             _ => None,
+        })
+    }
+
+    pub fn implied(&self) -> Option<&Implied> {
+        match &self.marks().last()?.meaning {
+            Meaning::Implied(implied) => Some(implied),
+            _ => None,
+        }
+    }
+
+    /// Whether no SQL could say what this query means once the relation has another column.
+    pub fn forbids_new_columns(&self, relation: Oid) -> bool {
+        let Some(Implied { expanded, needed_whole, .. }) = self.implied() else { return false };
+        self.marks().iter().any(|Mark { bytes, meaning }| {
+            matches!(meaning, Meaning::Relation(source) if source.oid == relation)
+                && expanded.contains(&bytes.start)
+                && needed_whole.contains(&bytes.start)
         })
     }
 
@@ -123,7 +156,7 @@ impl StoredSql {
     /// An expression as SQL that would make it again today.
     pub fn spell(&self, context: &dyn Context, table: &Table) -> String {
         let own = self.binding.as_ref().and_then(|binding| binding.own_table.as_ref());
-        self.spell_with(context, |meaning| match meaning {
+        self.spell_with(context, |mark| match &mark.meaning {
             Meaning::OwnTable => Some(quote_ident(&table.name)),
             Meaning::OwnColumn(at) => {
                 Some(quote_ident(&table.columns[own?.columns[*at].position].name))
@@ -137,17 +170,17 @@ impl StoredSql {
     pub fn spell_with(
         &self,
         context: &dyn Context,
-        other: impl Fn(&Meaning) -> Option<String>,
+        other: impl Fn(&Mark) -> Option<String>,
     ) -> String {
         let (mut spelled, mut copied) = (String::new(), 0);
-        for Mark { bytes, meaning } in self.marks() {
+        for mark @ Mark { bytes, meaning } in self.marks() {
             let replacement = match meaning {
                 Meaning::Enum(oid) => Some(format_type(context, Type::Enum(*oid), NO_TYPMOD)),
                 Meaning::Constant { readings, is_cast } => match &readings[..] {
                     [(ty, value)] => Some(spell_constant(context, *ty, value, *is_cast)),
                     _ => None,
                 },
-                _ => other(meaning),
+                _ => other(mark),
             };
             if let Some(replacement) = replacement {
                 // SQL needs no space between a word and a quote or a star, but a name does.

@@ -185,6 +185,9 @@ impl Binder<'_, '_> {
             }
             false
         });
+        for table in &determined {
+            self.note_needed_whole(table.first.0..table.key().0 + 1);
+        }
         Grouping { keys, determined }
     }
 

@@ -52,6 +52,10 @@ impl Binder<'_, '_> {
             rename(&mut columns, Some(alias))?;
             self.level().items.truncate(first_item);
             let slots = first_slot..self.slots.len();
+            // These names go by position, which a new column would shift.
+            if !alias.columns.is_empty() {
+                self.note_expanded(slots.clone());
+            }
             self.add_item(Item {
                 slots,
                 is_join: true,
@@ -120,7 +124,7 @@ impl Binder<'_, '_> {
                 return self.seeing_from(first, |binder| binder.conditions(Some(on), place));
             }
             JoinCondition::Natural => {
-                self.note_unwritten_columns();
+                self.note_natural_join();
                 (None, None)
             }
             JoinCondition::Using { columns, alias } => (Some(columns), alias.clone()),

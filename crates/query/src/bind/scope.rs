@@ -295,7 +295,9 @@ impl Binder<'_, '_> {
         };
         let expr = match (name.as_str(), owner) {
             ("tableoid", Some(item @ Item { relation: Some((oid, _)), .. })) => {
-                item.unless_absent(Expr::constant(*oid, Type::Oid))
+                let expr = item.unless_absent(Expr::constant(*oid, Type::Oid));
+                self.note_needed_whole(item.slots.clone());
+                expr
             }
             ("xmax", Some(&Item { xmax: Some(slot), .. })) => Expr::slot(slot, Type::Xid),
             ("ctid" | "xmin" | "xmax" | "cmin" | "cmax", Some(Item { relation: Some(_), .. })) => {

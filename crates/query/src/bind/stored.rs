@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_catalog::{Binding, Mark, Meaning, Relation, Source, SourceColumn, StoredSql};
+use baton_catalog::{Binding, Implied, Mark, Meaning, Relation, Source, SourceColumn, StoredSql};
 use baton_syntax::ast::{self, BaseType, Span};
 use baton_values::{
     Cast, CastContext, Oid, Result, Text, Type, Typmod, Value, quote_ident, sql_error,
@@ -41,6 +41,9 @@ struct Recording {
     marks: BTreeMap<usize, Mark>,
     bare_names: BTreeSet<String>,
     columns_read: BTreeSet<(Oid, usize)>,
+    /// The start of each relation's mark, by the relation's last slot.
+    relations: BTreeMap<usize, usize>,
+    implied: Implied,
 }
 
 impl Recording {
@@ -56,6 +59,10 @@ impl Recording {
                     column.is_read = self.columns_read.contains(&(*oid, column.position));
                 }
             }
+        }
+        if self.implied != Implied::default() {
+            let end = self.text.len();
+            marks.push(Mark { bytes: end..end, meaning: Meaning::Implied(self.implied) });
         }
         let bare_names = self.bare_names.into_iter().collect();
         let binding = Binding { own_table: self.own_table, marks, bare_names, results };
@@ -167,7 +174,10 @@ impl Binder<'_, '_> {
         let known_as = alias.map_or(relation.name.as_str().into(), |alias| alias.name.clone());
         let source = self.known_as(&item, &known_as, &item.columns);
         let bytes = name.through(alias.map_or(name, |alias| alias.span)).bytes();
-        self.recorder().expect("it is recording").mark(bytes, Meaning::Relation(source));
+        let last_slot = self.slots.len().saturating_sub(1);
+        let recording = self.recorder().expect("it is recording");
+        recording.relations.insert(last_slot, bytes.start);
+        recording.mark(bytes, Meaning::Relation(source));
         Ok(item)
     }
 
@@ -258,10 +268,14 @@ impl Binder<'_, '_> {
     /// The fields of an item's whole row. As in PostgreSQL, a table's are those that it has now.
     pub(super) fn whole_row_columns(&mut self, item: &mut Item) -> Vec<Output> {
         let then = std::mem::take(&mut item.columns);
+        match item.relation {
+            Some(_) if !self.takes_rows_apart => self.note_needed_whole(item.slots.clone()),
+            None if !item.is_join => {}
+            _ => self.note_expanded(item.slots.clone()),
+        }
         if !self.takes_rows_apart {
             return item.columns_now.take().unwrap_or(then);
         }
-        self.note_unwritten_columns();
         self.note_unnamed(&then);
         then
     }
@@ -282,19 +296,44 @@ impl Binder<'_, '_> {
         }
         let list: Option<Vec<_>> = columns.iter().map(|it| self.reference_to(it)).collect();
         self.note_unnamed(columns);
-        let recording = self.recorder().expect("it is recording");
         let list = list.filter(|list| !list.is_empty() && takes_list).map(|list| list.join(", "));
+        if list.is_none() {
+            // A table may have no column in the star yet, if it has none beyond those of a `USING`.
+            let is_in_star = |item: &&Item| {
+                item.qualified_only
+                    || item.columns.is_empty()
+                    || item.columns.iter().any(|own| columns.iter().any(|it| it.expr == own.expr))
+            };
+            let items = self.levels.iter().flat_map(|level| &level.items);
+            let tables = items.filter(|item| item.relation.is_some() || item.is_join);
+            for slots in tables.filter(is_in_star).map(|it| it.slots.clone()).collect::<Vec<_>>() {
+                self.note_expanded(slots);
+            }
+        }
+        let recording = self.recorder().expect("it is recording");
         let is_keyword = recording.text[star.bytes()].eq_ignore_ascii_case("TABLE");
         let spelled =
             list.map(|list| if is_keyword { format!("SELECT {list} FROM") } else { list });
         recording.mark(star.bytes(), Meaning::Star(spelled));
     }
 
-    /// Records that the text means columns which it does not name, as a natural join does.
-    pub(super) fn note_unwritten_columns(&mut self) {
+    pub(super) fn note_natural_join(&mut self) {
         if let Some(recording) = self.recorder() {
-            let end = recording.text.len();
-            recording.mark(end..end, Meaning::Star(None));
+            recording.implied.has_natural_join = true;
+        }
+    }
+
+    /// Adds the relations in these slots to [`Implied::expanded`].
+    pub(super) fn note_expanded(&mut self, slots: Range<usize>) {
+        if let Some(Recording { relations, implied, .. }) = self.recorder() {
+            implied.expanded.extend(relations.range(slots).map(|(_, start)| start));
+        }
+    }
+
+    /// Adds the relation in these slots to [`Implied::needed_whole`].
+    pub(super) fn note_needed_whole(&mut self, slots: Range<usize>) {
+        if let Some(Recording { relations, implied, .. }) = self.recorder() {
+            implied.needed_whole.extend(relations.range(slots).map(|(_, start)| start));
         }
     }
 

@@ -198,6 +198,7 @@ impl Draft<'_> {
             self.verify_rows(&[]).await?;
         }
         self.save().await?;
+        view::require_room_for_column(self.env, self.table.oid).await?;
         view::require_none_broken(self.env, self.table.oid).await
     }
 

@@ -124,6 +124,22 @@ pub(super) async fn require_none_broken(env: &Env, table: Oid) -> Result<()> {
     }
 }
 
+/// A view whose definition could not be shown any more would come out of a dump with another meaning.
+pub(super) async fn require_room_for_column(env: &Env, table: Oid) -> Result<()> {
+    let forbids =
+        |it: &Relation| matches!(it, Relation::View(it) if it.query.forbids_new_columns(table));
+    for oid in relations_where(env, forbids).await? {
+        if let Some(view) = env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await? {
+            let what = format!("adding a column under view \"{}\"", view.name);
+            return Err(SqlError::unsupported(what).with_hint(
+                "The view takes all of this table's columns without naming them, and also needs \
+                 its whole row, its tableoid or its primary key. Name the columns in the view.",
+            ));
+        }
+    }
+    Ok(())
+}
+
 pub(super) async fn views_using(env: &Env, table: Oid, column: usize) -> Result<Vec<Oid>> {
     relations_where(env, |it| matches!(it, Relation::View(it) if it.query.reads(table, column)))
         .await

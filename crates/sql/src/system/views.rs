@@ -3,7 +3,7 @@
 //! Its text goes on calling tables and columns by the names that they had. So a table that has
 //! changed gets an alias and a list of column names, which also keeps its new columns out of the way.
 
-use baton_catalog::{Binding, Meaning, Relation, View};
+use baton_catalog::{Meaning, Relation, StoredSql, View};
 use baton_values::quote_ident;
 
 use super::Source;
@@ -16,16 +16,20 @@ fn list<'n>(names: impl IntoIterator<Item = &'n String>) -> String {
 impl Source<'_> {
     pub(super) fn view_text(&self, view: &View) -> String {
         let Some(binding) = &view.query.binding else { return format!(" {};", view.query.text) };
-        let query = view.query.spell_with(self.env, |meaning| match meaning {
+        let query = view.query.spell_with(self.env, |mark| match &mark.meaning {
             Meaning::Relation(source) => {
-                let (relation, alias) = self.source_text(binding, source)?;
+                let (relation, alias) = self.source_text(&view.query, mark.bytes.start, source)?;
                 Some(relation + &alias)
             }
             Meaning::SchemaOf(oid) => {
-                let mut sources = view.query.sources().filter(|source| source.oid == *oid);
-                let is_bare = |it| self.source_text(binding, it).is_some_and(|it| it.1.is_empty());
+                let is_bare = binding.marks.iter().any(|mark| match &mark.meaning {
+                    Meaning::Relation(source) if source.oid == *oid => self
+                        .source_text(&view.query, mark.bytes.start, source)
+                        .is_some_and(|(_, alias)| alias.is_empty()),
+                    _ => false,
+                });
                 let schema = self.names.schema(self.listing.relation(*oid)?.schema);
-                Some(if sources.any(is_bare) { quote_ident(schema) + "." } else { String::new() })
+                Some(if is_bare { quote_ident(schema) + "." } else { String::new() })
             }
             Meaning::Star(columns) => columns.clone(),
             _ => None,
@@ -39,12 +43,14 @@ impl Source<'_> {
         format!(" SELECT {names} FROM ({query}) {}({names});", quote_ident(&view.name))
     }
 
-    /// A relation in `FROM`, and the alias that it needs, if any, after a space.
+    /// The relation whose mark begins at `start`, and the alias that it needs, if any, after a space.
     fn source_text(
         &self,
-        binding: &Binding,
+        query: &StoredSql,
+        start: usize,
         source: &baton_catalog::Source,
     ) -> Option<(String, String)> {
+        let (binding, implied) = (query.binding.as_ref()?, query.implied());
         let relation = self.listing.relation(source.oid)?;
         let (name, alias) =
             (self.names.qualify(relation.schema, &relation.name), quote_ident(&source.name));
@@ -56,16 +62,19 @@ impl Source<'_> {
         };
         let mut known_as = Vec::new();
         for (at, column) in &live {
-            let fresh = (1..).map(|number| format!("column_{at}_{number}"));
-            let mut free = [column.name.clone()].into_iter().chain(fresh);
+            // A natural join would match a new column to any other of the same name.
+            let own = Some(column.name.clone());
+            let own = own.filter(|_| !implied.is_some_and(|it| it.has_natural_join));
+            let fresh = (1..).map(|number| format!("column_{start}_{at}_{number}"));
+            let mut free = own.into_iter().chain(fresh);
             known_as.push(match then(*at) {
                 Some(then) => then.name.clone(),
                 None => free.find(|name| !is_taken(name) && !known_as.contains(name))?,
             });
         }
-        let has_star = binding.marks.iter().any(|mark| mark.meaning == Meaning::Star(None));
+        let is_expanded = implied.is_some_and(|it| it.expanded.contains(&start));
         let kept = live.iter().take_while(|(at, _)| then(*at).is_some()).count();
-        if has_star && kept < live.len() && !matches!(relation, Relation::Virtual(_)) {
+        if is_expanded && kept < live.len() && !matches!(relation, Relation::Virtual(_)) {
             let columns = list(live[..kept].iter().map(|(_, column)| &column.name));
             let alias = format!(" {alias}({})", list(&known_as[..kept]));
             return Some((format!("(SELECT {columns} FROM {name})"), alias));

@@ -82,6 +82,60 @@ fn check(script: &'static str) {
     });
 }
 
+const TABLES: &str = "BEGIN; CREATE TABLE t (a int PRIMARY KEY, b int); CREATE TABLE u (a int, c int); \
+    CREATE TABLE k (a int); INSERT INTO t VALUES (1, 2), (5, 6); INSERT INTO u VALUES (1, 3); \
+    INSERT INTO k VALUES (1)";
+const NEW_COLUMNS: &str = "ALTER TABLE t ADD n int DEFAULT 7; ALTER TABLE u ADD n int DEFAULT 8; \
+    ALTER TABLE k ADD n int DEFAULT 9";
+
+#[test]
+fn a_shown_definition_keeps_what_only_a_table_has() {
+    with_session(async |session| {
+        for sql in [
+            "SELECT t.tableoid FROM t NATURAL JOIN u",
+            "SELECT u.tableoid, t.a FROM t NATURAL LEFT JOIN u",
+            "SELECT t.tableoid FROM t WHERE EXISTS (SELECT * FROM t x, (SELECT 1) z)",
+            "SELECT row_to_json(t) FROM t NATURAL JOIN u",
+            "SELECT row_to_json(t) FROM t WHERE EXISTS (SELECT * FROM u, (SELECT 1) z)",
+            "SELECT t.b FROM t NATURAL JOIN u GROUP BY t.a",
+            "SELECT row_to_json(j) FROM (t JOIN u USING (a)) j",
+            "SELECT r FROM (t JOIN u ON t.a = u.a) j (p, q, r, s)",
+            "SELECT row_to_json(s) FROM (SELECT * FROM t JOIN k USING (a), (SELECT 1) z) s",
+            "SELECT (t).*, u.tableoid FROM t, u",
+        ] {
+            session.run(&format!("{TABLES}; CREATE VIEW v AS {sql}; {NEW_COLUMNS}")).await;
+            for changes in ["SELECT".to_owned(), rows(session, UPHEAVAL).await.unwrap().join(";")] {
+                session.run(&changes).await;
+                let shown = rows(session, "SELECT pg_get_viewdef('v')").await.unwrap().concat();
+                let expected = sorted(session, "TABLE v").await.unwrap();
+                assert!(!expected.is_empty(), "{sql}");
+                assert_eq!(sorted(session, &shown).await, Ok(expected), "{shown}");
+            }
+            session.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn a_column_is_refused_if_a_view_could_then_not_be_shown() {
+    with_session(async |session| {
+        for sql in [
+            "SELECT tableoid, (t).* FROM t",
+            "SELECT row_to_json(t), * FROM t, (SELECT 1) z",
+            "SELECT (t).* FROM t GROUP BY a",
+        ] {
+            session.run(&format!("{TABLES}; CREATE VIEW v AS {sql}")).await;
+            session.run("ALTER TABLE u ADD n int; ALTER TABLE t RENAME TO renamed").await;
+            assert_eq!(
+                session.ask("ALTER TABLE renamed ADD n int").await,
+                "ERROR:  0A000",
+                "{sql}"
+            );
+            session.run("ROLLBACK").await;
+        }
+    });
+}
+
 macro_rules! scripts {
     ($($name:ident),+) => {$(
         #[test]
