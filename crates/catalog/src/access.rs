@@ -54,6 +54,13 @@ pub struct Dependencies {
     generation: Option<u64>,
 }
 
+impl Dependencies {
+    /// Those beneath its views included.
+    pub fn relations(&self) -> impl Iterator<Item = Oid> {
+        self.recording.locks.iter().map(|(oid, ..)| *oid)
+    }
+}
+
 #[derive(Debug, Default)]
 struct Recording {
     locks: Vec<(Oid, TableLock, SchemaVersion)>,

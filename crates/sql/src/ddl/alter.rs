@@ -56,7 +56,7 @@ pub(super) async fn run(env: &Env, table: &Table, changes: &[TableChange]) -> Re
         )
     };
     if !changes.iter().all(is_rename) {
-        super::require_no_pending_checks(env, "ALTER TABLE", table)?;
+        super::require_not_in_use(env, "ALTER TABLE", table)?;
     }
     let mut draft = Draft::of(env, table);
     draft.require_independent_retypes(changes).await?;

@@ -57,7 +57,7 @@ impl Draft<'_> {
         old: &Arc<Table>,
         fill: Option<(usize, Fill)>,
     ) -> Result<()> {
-        super::require_no_pending_checks(self.env, "rewrite", old)?;
+        super::require_not_in_use(self.env, "rewrite", old)?;
         // The new tree would show this transaction the latest rows, and not those of its snapshot.
         if !self.has_current_snapshot(old).await? {
             return Err(to_sql_error(Error::ConcurrentUpdate));

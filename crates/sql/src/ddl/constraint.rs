@@ -305,7 +305,7 @@ impl Draft<'_> {
         self.table.checks.retain(|check| check.name != name);
         if let Some(key) = self.table.foreign_keys.iter().find(|key| key.name == name) {
             let parent = self.env.access.table(key.parent, TableLock::AccessExclusive).await?;
-            super::require_no_pending_checks(self.env, "ALTER TABLE", &parent)?;
+            super::require_not_in_use(self.env, "ALTER TABLE", &parent)?;
         }
         self.drop_foreign_keys(|key| key.name == name).await?;
         let index = self.table.indexes.iter().find(|it| it.is_constraint() && it.name == name);

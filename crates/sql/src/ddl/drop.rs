@@ -168,7 +168,7 @@ impl Dropping {
         }
         match &relation {
             Relation::Table(table) => {
-                super::require_no_pending_checks(env, "DROP TABLE", table)?;
+                super::require_not_in_use(env, "DROP TABLE", table)?;
                 let mut draft = Draft::of(env, table);
                 draft.drop_foreign_keys(|_| true).await?;
                 draft.table.columns.iter_mut().for_each(|column| column.default = None);

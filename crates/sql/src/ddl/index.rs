@@ -28,7 +28,7 @@ pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
         false => TableLock::ShareRowExclusive,
     };
     let mut draft = Draft::of(env, &*owned_table(env, &create.table, lock).await?);
-    super::require_no_pending_checks(env, "CREATE INDEX", &draft.table)?;
+    super::require_not_in_use(env, "CREATE INDEX", &draft.table)?;
     let index = draft.define_index(create).await?;
     if let Some(name) = &create.name
         && env.access.name_is_taken(draft.table.schema, name).await?

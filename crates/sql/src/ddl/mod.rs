@@ -227,8 +227,16 @@ fn require_owner(env: &Env, owner: Oid, kind: &str, name: &str) -> Result<()> {
     Err(sql_error!(INSUFFICIENT_PRIVILEGE, "must be owner of {kind} {name}"))
 }
 
-/// A pending check names a row by its key, and would miss it once the table has changed.
-fn require_no_pending_checks(env: &Env, action: &str, table: &Table) -> Result<()> {
+/// The session's own locks don't keep it from changing a table. But an open cursor would go on
+/// locking and returning rows that are gone, and a pending check names its row by a key.
+fn require_not_in_use(env: &Env, action: &str, table: &Table) -> Result<()> {
+    if env.read_by_cursors.borrow().contains(&table.oid) {
+        return Err(sql_error!(
+            OBJECT_IN_USE,
+            "cannot {action} \"{}\" because it is being used by active queries in this session",
+            table.name
+        ));
+    }
     if env.deferred.concern(table.oid) {
         let message =
             format!("cannot {action} \"{}\" because it has pending trigger events", table.name);

@@ -160,7 +160,7 @@ pub(super) async fn truncate(
         tables.push(child);
     }
     for table in tables {
-        super::require_no_pending_checks(env, "TRUNCATE", &table)?;
+        super::require_not_in_use(env, "TRUNCATE", &table)?;
         let mut draft = Draft::of(env, &table);
         draft.replace_trees(table.clustered().is_some()).await?;
         draft.save().await?;

@@ -72,6 +72,8 @@ pub(crate) struct Environment {
     pub last_read: RefCell<Option<Statement>>,
     /// The enum and the position of each label that the transaction has added.
     pub new_labels: RefCell<Vec<(Oid, i64)>>,
+    /// While DDL runs, the relations that the session's cursors and portals are reading.
+    pub read_by_cursors: RefCell<Vec<Oid>>,
     applied: RefCell<Option<Rc<Values>>>,
     listing: RefCell<Option<Arc<Listing>>>,
     /// It was read at the transaction's one snapshot. `pg_dump` sends thousands of queries so.
@@ -134,6 +136,7 @@ impl Environment {
             listing,
             listing_lasts: Cell::new(false),
             new_labels: RefCell::default(),
+            read_by_cursors: RefCell::default(),
         })
     }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use baton_catalog::OrSqlError;
 use baton_query::{Column, Execution};
 use baton_syntax::{Declare, Movement};
-use baton_values::{Result, SqlError, SqlState, Value, sql_error};
+use baton_values::{Context, Oid, Result, SqlError, SqlState, Type, Value, sql_error};
 
 use super::execute::Ran;
 use super::output::{MAX_KEPT_BYTES, Sink, too_much_kept};
@@ -189,6 +189,16 @@ impl Conversation<'_> {
         Ok(())
     }
 
+    /// A held cursor has all its rows already, and so reads nothing.
+    pub(super) fn read_by_cursors(&self) -> Vec<Oid> {
+        let of_portals = self.portals.values().filter_map(|portal| match &portal.progress {
+            Progress::Suspended(_, plan) => Some(plan),
+            _ => None,
+        });
+        let of_cursors = self.cursors.values().filter(|it| !it.held).map(|it| &it.plan);
+        of_portals.chain(of_cursors).flat_map(|plan| plan.dependencies.relations()).collect()
+    }
+
     /// Says whether there was one.
     pub(super) fn close_cursor(&mut self, name: &[u8]) -> bool {
         let Some(cursor) = self.cursors.remove(name) else { return false };
@@ -261,6 +271,7 @@ impl Conversation<'_> {
     ) -> Outcome<u64> {
         let plan = cursor.plan.clone();
         let columns = plan.prepared.columns().unwrap_or_default();
+        require_types(env, columns)?;
         if plan.names_relations {
             env.listing().await?;
         }
@@ -279,6 +290,18 @@ impl Conversation<'_> {
         }
         Ok(visited)
     }
+}
+
+/// No lock keeps an enum from being dropped under a cursor, whose values then have no labels.
+pub(super) fn require_types(env: &Environment, columns: &[Column]) -> Result<()> {
+    for Column { name, ty, .. } in columns {
+        if let Type::Enum(oid) = ty.element().unwrap_or(*ty)
+            && env.enum_type(oid).is_none()
+        {
+            return Err(sql_error!(UNDEFINED_OBJECT, "the type of column \"{name}\" was dropped"));
+        }
+    }
+    Ok(())
 }
 
 fn size_of_row(row: &[Value]) -> usize {

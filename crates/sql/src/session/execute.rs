@@ -124,7 +124,10 @@ impl Conversation<'_> {
                     Box::pin(self.stand_alone(what, sink)).await?;
                 }
                 let env = self.start_statement().await?;
-                Ok(Box::pin(ddl::run(&env, statement)).await?.as_str().into())
+                env.read_by_cursors.replace(self.read_by_cursors());
+                let tag = Box::pin(ddl::run(&env, statement)).await;
+                env.read_by_cursors.take();
+                Ok(tag?.as_str().into())
             }
         }
     }

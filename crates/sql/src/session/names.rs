@@ -25,6 +25,10 @@ impl<T> ByName<T> {
         self.named.keys().map(|name| &**name)
     }
 
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.unnamed.iter().chain(self.named.values())
+    }
+
     pub fn contains_key(&self, name: &[u8]) -> bool {
         self.get(name).is_some()
     }

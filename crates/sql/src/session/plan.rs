@@ -23,7 +23,7 @@ const GROUNDED_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct Plan {
     pub prepared: Arc<baton_query::Prepared>,
-    dependencies: Dependencies,
+    pub dependencies: Dependencies,
     consulted: Consulted,
     /// It reads or spells `regclass` values while it runs.
     pub names_relations: bool,

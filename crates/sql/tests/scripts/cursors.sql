@@ -79,3 +79,28 @@ FETCH held;
 CLOSE ALL;
 FETCH held;
 -- => ERROR:  34000
+-- A table can't be changed while a cursor of the same session reads it, even through a view.
+CREATE TABLE busy AS SELECT generate_series(1, 3) AS k;
+-- => SELECT 3
+CREATE VIEW over_busy AS TABLE busy;
+BEGIN;
+DECLARE c CURSOR FOR SELECT k FROM over_busy;
+SAVEPOINT s;
+TRUNCATE busy;
+-- => ERROR:  55006
+ROLLBACK TO s;
+ALTER TABLE busy ADD v int;
+-- => ERROR:  55006
+ROLLBACK TO s;
+CREATE INDEX ON busy (k);
+-- => ERROR:  55006
+ROLLBACK TO s;
+DROP TABLE busy CASCADE;
+-- => ERROR:  55006
+ROLLBACK TO s;
+ALTER TABLE busy RENAME k TO id;
+FETCH c;
+-- => 1
+CLOSE c;
+TRUNCATE busy;
+ROLLBACK;

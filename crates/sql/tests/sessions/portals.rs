@@ -26,6 +26,34 @@ fn a_select_takes_its_snapshot_at_bind_and_a_write_at_execute() {
 }
 
 #[test]
+fn a_table_cannot_change_under_a_portal_of_the_same_session() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t AS SELECT generate_series(1, 3) AS k").await;
+        session.run("BEGIN").await;
+        let query = parse("", "SELECT k FROM t FOR UPDATE");
+        session.exchange([query, bind("p", "", &[]), execute("p", 1), Sync]).await;
+        assert_eq!(session.ask("TRUNCATE t").await, "ERROR:  55006");
+        session.run("ROLLBACK").await;
+        session.run("VACUUM FULL t").await;
+    });
+}
+
+#[test]
+fn a_cursor_or_a_portal_shows_no_values_of_a_dropped_enum() {
+    with_session(async |session| {
+        session.run("CREATE TYPE mood AS ENUM ('calm')").await;
+        session.run("DECLARE c CURSOR WITH HOLD FOR SELECT 'calm'::mood").await;
+        session.run("BEGIN").await;
+        session.exchange([parse("", "SELECT 'calm'::mood"), bind("p", "", &[]), Sync]).await;
+        session.run("DROP TYPE mood").await;
+        session.send([execute("p", 0), Sync]);
+        assert_eq!(session.answer().await, "ERROR:  42704");
+        session.run("ROLLBACK; DROP TYPE mood").await;
+        assert_eq!(session.ask("FETCH c").await, "ERROR:  42704");
+    });
+}
+
+#[test]
 fn a_portal_can_be_fetched_from_and_a_cursor_executed() {
     with_session(async |session| {
         session.run("BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 4)").await;
