@@ -65,7 +65,75 @@ queue long for the whole load. A load of 9 GB had hidden this, because the log w
 Then a load by eight sessions stood still for 75 s. A session that wanted the last leaf stepped right behind another node's load, which made leaves faster than they could
 be fetched, and so it walked all 2 GB of them. A descent now starts again from the root after eight steps.
 
+## Against a floor
+
+The floor is a server that is hard-wired to Ferrowing's statements, driven by the same pgbench scripts. On 16 machines one node is the
+[home](hot-rows.md) of the hottest rows, and its time for each errand caps the cluster. So the goal became twice the floor on one node, and three times on three.
+
+These are µs of the nodes' processor time for a transaction, with late checkpoints included. Each node has one thread and 10 million accounts, with 252 clients
+that send pipelines, or 60 that send statement by statement. The three builds ran at the same time on one 32-core machine, three times. The old one is `867841f`.
+
+| | Floor | Before | With the changes below | With fat LTO too | Times the floor |
+| --- | --- | --- | --- | --- | --- |
+| Pipelines, one node | 19 to 21 | 134, 125, 126 | 132, 120, 111 | 110, 96, 103 | 6.4, now 5.4 |
+| Pipelines, three nodes | | 243, 214, 197 | 215, 191, 184 | 174, 176, 154 | 10.7, now 8.7 |
+| Statements, one node | 68 to 76 | 208, 189, 214 | 196, 188, 180 | 167, 167, 158 | 2.9, now 2.2 |
+| Statements, three nodes | | 414, 421, 375 | 393, 405, 366 | 357, 364, 344 | 5.8, now 5.0 |
+
+So the goal is far off. Without LTO, the changes gained in every pair of runs, but mostly by less than the old build's own range.
+
+### The profile
+
+It is flat, and it is mostly cache misses: hundreds of sessions take turns, so each finds its state and its blocks cold. These are shares of one node's samples, on a crowded
+machine and without LTO. The second profile is of a trial build, which also compared eight bytes at a time.
+
+| | Before | After |
+| --- | --- | --- |
+| The kernel | 21% | 27% |
+| Allocating and freeing | 5.7 | 2.5 |
+| `memmove` | 5.0 | 2.0 |
+| `memcmp` | 1.6 | 1.0 |
+| Searching nodes | 4.1 | 4.2 |
+| Latching buckets and finding frames | 5 | 6.4 |
+| The session's loop | 2.8 | 2.3 |
+
+Most of the copies were of futures. A call to an `async fn` that is not inlined builds the whole future on the stack, and copies it twice on its way into the caller's: 2.5 KB for each
+message of the protocol. That led us to try LTO.
+
+### Each change
+
+Builds that took turns for 2 s each told us nothing, since one build's time varied by a quarter. So one build had a switch for each change, and drew a setting every 60 ms
+for 45 s under load, with 2 million accounts. Each figure compares the medians of about 60 slices with and without the change. Its standard error is 2 to 3 points, so few rows stand by themselves.
+
+| Change | One node | Three | Kept |
+| --- | --- | --- | --- |
+| Each thread reuses the blocks of memory that it freed last | -5% | -2% | Yes |
+| The unnamed portal and statement stay out of the hash maps | 0 | +1 | Yes. Its 1% left the profile, and an earlier trial gained 4 and 2. |
+| A stamp searches its leaf once, and not three times | 0 | -3 | Yes |
+| A connection remembers the tables' cells, which halves a payment's descents | -1 | 0 | Yes. It also takes half of the table locks' latches off the blocks that all workers share. |
+| Rows are compared eight bytes at a time | +1 | 0 | No |
+| Those five together | -8 | -6 | |
+| A task's state is prefetched before its poll | -5 | 0 | Yes |
+| A search prefetches the keys of its next three steps | -1 | -3 | Yes. In leaves alone it gave -3 and -2. |
+| A block's two ends are prefetched as it is handed out | -2 | -2 | Yes |
+| Four times as many transactions start in each turn of a loop | -6 | -3 | No. Turns would be longer, other nodes wait for those, and we did not measure that. |
+
+We had refused the allocator's cache and LTO before. The home's limit changed that, and the cache is one short file with one invariant.
+
+| Release profile | User time, one node and three (medians of six short runs) | Build on 32 cores, without debug information |
+| --- | --- | --- |
+| 16 codegen units | 80 and 121 µs | 143 s, beside two other builds |
+| With thin LTO | 77 and 117 | About the same |
+| With thin LTO and one unit | 64 and 101 | A quarter longer, beside seven other builds |
+| With fat LTO and one unit, chosen | 58 and 88 | 375 s, mostly on one core |
+
+CI and the simulator build without LTO.
+
 ## What remains
 
-A block transfer costs about 30 µs of processor time and three hops, and Ferrowing needs one for each transaction. That is why three nodes are slower than one on one
-machine. Plans specialised for point statements were not built: the executor's own functions are under a tenth of the profile.
+No single function is worth a twentieth, so twice the floor needs fewer steps, and not faster ones. None of these has been built:
+
+- A path for prepared statements by key, which finds each row once. Today a payment's leaf is visited to prefetch it, to gather, to write and to stamp, and its parameters are decoded up to three times.
+- Each worker's own references to inner blocks. With five threads, latching buckets and reading frames took 6.9% of the samples, against 4.6% with one.
+- One write for the replies to exchanges that arrive together. pgbench sends none such, and an earlier trial gained a tenth.
+- Fewer copies of a block that moves. A transfer costs about 30 µs and three hops, which is why three nodes are slower than one on one machine.
