@@ -77,14 +77,14 @@ that send pipelines, or 60 that send statement by statement. The three builds ra
 | --- | --- | --- | --- | --- | --- |
 | Pipelines, one node | 19 to 21 | 134, 125, 126 | 132, 120, 111 | 110, 96, 103 | 6.4, now 5.4 |
 | Pipelines, three nodes | | 243, 214, 197 | 215, 191, 184 | 174, 176, 154 | 10.7, now 8.7 |
-| Statements, one node | 68 to 76 | 208, 189, 214 | 196, 188, 180 | 167, 167, 158 | 2.9, now 2.2 |
+| Statements, one node | 68 to 76 | 208, 189, 214 | 196, 188, 180 | 167, 167, 158 | 2.9, now 2.3 |
 | Statements, three nodes | | 414, 421, 375 | 393, 405, 366 | 357, 364, 344 | 5.8, now 5.0 |
 
 So the goal is far off. Without LTO, the changes gained in every pair of runs, but mostly by less than the old build's own range.
 
 ### The profile
 
-It is flat, and it is mostly cache misses: hundreds of sessions take turns, so each finds its state and its blocks cold. These are shares of one node's samples, on a crowded
+It is flat, and looks like cache misses, though the machine had no counters to prove that: hundreds of sessions take turns, so each finds its state and its blocks cold. These are shares of one node's samples, on a crowded
 machine and without LTO. The second profile is of a trial build, which also compared eight bytes at a time.
 
 | | Before | After |
@@ -108,7 +108,7 @@ for 45 s under load, with 2 million accounts. Each figure compares the medians o
 | Change | One node | Three | Kept |
 | --- | --- | --- | --- |
 | Each thread reuses the blocks of memory that it freed last | -5% | -2% | Yes |
-| The unnamed portal and statement stay out of the hash maps | 0 | +1 | Yes. Its 1% left the profile, and an earlier trial gained 4 and 2. |
+| The unnamed portal and statement stay out of the hash maps | 0 | +1 | Yes. `memcmp` fell in the profile, and an earlier trial gained 4 and 2. |
 | A stamp searches its leaf once, and not three times | 0 | -3 | Yes |
 | A connection remembers the tables' cells, which halves a payment's descents | -1 | 0 | Yes. It also takes half of the table locks' latches off the blocks that all workers share. |
 | Rows are compared eight bytes at a time | +1 | 0 | No |
