@@ -14,6 +14,9 @@ READ_COMMITTED = "READ COMMITTED"
 REPEATABLE_READ = "REPEATABLE READ"
 SERIALIZABLE = "SERIALIZABLE"
 
+FIRST_CACHED = 10**12
+"""Serials below this come from an ordered sequence, and the others from one with `CACHE 1000`."""
+
 Fate = Literal["committed", "aborted", "unknown"]
 Errand = Literal["", "open", "close", "adopt", "sit", "fail", "publish"]
 """What a transfer also does, and so commits or aborts with it. See `schema.ERRANDS`."""
@@ -68,7 +71,11 @@ class Attempt:
     reads: list[Read] = field(default_factory=list)
     wrote: list[Row] = field(default_factory=list)
     serials: list[int] = field(default_factory=list)
-    ticket: int | None = None
+    tickets: list[int] = field(default_factory=list)
+    txid: int | None = None
+    """What `txid_current()` said."""
+    cancelled: bool = False
+    """Its client sent a cancel request while it ran."""
     held: list[Row] = field(default_factory=list)
     """The accounts that it read `FOR SHARE` or `FOR UPDATE`."""
     locks: list[Lock] = field(default_factory=list)

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 
 import order
 from families import Families
-from history import Attempt, Fault, History, Row, Violations, repeated
+from history import FIRST_CACHED, Attempt, Fault, History, Row, Violations, repeated
 from wire import LOST
 
 LONGEST_WAIT = 5.0
@@ -14,6 +14,8 @@ TIME_TO_FENCE = 1.5
 """A minority ends its lives after about 0.9 s."""
 RETRYABLE = {"", "40001", "40P01", "57P01", LOST}
 KINDS_OF_WORK = ["claim", "held", "lock", "open", "close", "adopt", "sit", "publish", "migration"]
+KINDS_OF_WORK += ["ordered", "cached", "ticket", "txid", "cancel"]
+CANCELLED = "57014"
 
 
 class Audit:
@@ -58,6 +60,7 @@ class Audit:
         yield from self.outcomes_are_true()
         yield from self.unique_indexes_hold()
         yield from self.sequences_never_repeat()
+        yield from self.ordered_values_rise()
         yield from self.errors_are_of_the_stated_forms()
         yield from self.minorities_confirm_nothing()
         yield from self.survivors_keep_committing()
@@ -70,6 +73,10 @@ class Audit:
         done["held"] = sum(bool(each.held) for each in self.writers)
         done["lock"] = sum(len(periods) for periods in self.locked_periods().values())
         done["migration"] = sum(not each.error for each in self.history.migrations)
+        done.update("ordered" if n < FIRST_CACHED else "cached" for n, *_ in self.ending.entries)
+        done["ticket"] = sum(len(each.tickets) for each in self.history.attempts)
+        done["txid"] = sum(bool(each.txid) for each in self.writers)
+        done["cancel"] = sum(each.error == CANCELLED for each in self.history.attempts)
         del done[""]
         return done
 
@@ -228,20 +235,25 @@ class Audit:
         holders |= {(serial, token) for serial, token, *_ in self.ending.entries}
         for serial in repeated(serial for serial, _ in holders):
             yield "sequence", f"serial {serial} was drawn twice"
-        began = 0.0
-        tickets = sorted((each.ticket, each.began, each.ended) for each in attempts if each.ticket)
-        for ticket in repeated(ticket for ticket, *_ in tickets):
+        for ticket in repeated(ticket for each in attempts for ticket in each.tickets):
             yield "sequence", f"ticket {ticket} was drawn twice"
-        for ticket, start, end in tickets:
-            if end < began:
-                yield "sequence-order", f"ticket {ticket} was drawn before a lower one"
-            began = max(began, start)
+        for txid in repeated(each.txid for each in attempts if each.txid):
+            yield "id", f"txid {txid} was given twice"
+
+    def ordered_values_rise(self) -> Violations:
+        attempts = self.history.attempts
+        serials = [(each, [n for n in each.serials if n < FIRST_CACHED]) for each in attempts]
+        yield from out_of_order("sequence-order", serials)
+        yield from out_of_order("sequence-order", [(each, each.tickets) for each in attempts])
+        yield from out_of_order("txid-order", [(a, [a.txid]) for a in attempts if a.txid])
 
     def errors_are_of_the_stated_forms(self) -> Violations:
         for attempt in self.history.attempts:
             earned = {"adopt": "23503", "fail": "22012"}.get(attempt.errand)
             if attempt.claim is not None:
                 earned = "23505"
+            if attempt.cancelled and attempt.error == CANCELLED:
+                continue
             if attempt.error not in RETRYABLE and attempt.error != earned:
                 yield "error", f"{attempt}"
         for calls in (self.history.questions, self.history.migrations):
@@ -275,6 +287,20 @@ class Audit:
             for start, end in zip(moments, moments[1:], strict=False):
                 if longest_outside(start, end, excuses) > LONGEST_WAIT:
                     yield "stall", f"{node} committed nothing from {start} to {end}"
+
+
+def out_of_order(kind: str, draws: list[tuple[Attempt, list[int]]]) -> Violations:
+    """Values must rise within an attempt, and from one that is over to one that then begins."""
+    for attempt, values in draws:
+        if values != sorted(values):
+            yield kind, f"{values} fall within {attempt}"
+    drawn = [(value, attempt) for attempt, values in draws for value in values]
+    latest: tuple[int, Attempt] | None = None
+    for value, attempt in sorted(drawn, key=lambda each: each[0]):
+        if latest and attempt.ended < latest[1].began:
+            yield kind, f"{value} of {attempt} was drawn before {latest[0]} of {latest[1]}"
+        if not latest or attempt.began > latest[1].began:
+            latest = value, attempt
 
 
 def longest_outside(start: float, end: float, faults: list[Fault]) -> float:

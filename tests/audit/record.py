@@ -42,7 +42,9 @@ def note(attempt: Attempt, step: workload.Step, rows: list[list[int]], sent: flo
         case "id":
             attempt.current_id = rows[0][0]
         case "ticket":
-            attempt.ticket = rows[0][0]
+            attempt.tickets += (row[0] for row in rows)
+        case "txid":
+            attempt.txid = rows[0][0]
         case "pay":
             attempt.wrote += rows
         case "hold":
@@ -98,6 +100,18 @@ class Client:
         attempt.error, attempt.message = reply.error, reply.message
         return reply
 
+    async def send_and_cancel(self, attempt: Attempt, statements: list[Statement]) -> Reply:
+        connection = self.connection
+        assert connection
+        sending = asyncio.create_task(self.send(attempt, statements))
+        await asyncio.sleep(random.random() * 0.004)
+        is_over = await connection.cancel(random.choice([self.node, *self.nodes]), 1)
+        reply = await sending
+        if not is_over:
+            # The request may yet arrive, and would then rightly hit a later statement.
+            connection.close()
+        return reply
+
     async def transact(self, attempt: Attempt, habit: workload.Habit) -> None:
         program = habit(attempt)
         nameless = program.nameless and not self.may_be_promised
@@ -108,11 +122,12 @@ class Client:
                 return
             attempt.promised_id = int(reply.rows[0][0][0])
         batches = [[step] for step in program.steps] if program.stepwise else [program.steps]
+        send = self.send_and_cancel if attempt.cancelled else self.send
         for batch in batches:
             sent = now()
             if batch is batches[-1] and program.ending != "ROLLBACK":
                 attempt.commit_sent = sent
-            reply = await self.send(attempt, [workload.spell(step, attempt) for step in batch])
+            reply = await send(attempt, [workload.spell(step, attempt) for step in batch])
             for step, rows in zip(batch, reply.rows, strict=False):
                 note(attempt, step, numbers(rows), sent)
             if reply.error:
@@ -203,16 +218,17 @@ class Load:
         while self.ask_again:
             await client.settle(self.ask_again.pop())
 
-    async def run(self, nodes: list[str], count: int, out: TextIO) -> None:
+    async def run(self, nodes: list[str], count: int, mix: str, out: TextIO) -> None:
         def hire(count: int) -> list[Client]:
             """Each process starts at another node, so that every node gets every habit."""
             homes = itertools.islice(itertools.cycle(nodes), self.number, self.number + count)
             return [Client(nodes, home, out, self.end + SETTLING) for home in homes]
 
         workers = hire(count)
-        jobs = [*map(self.work, workers, itertools.cycle(workload.HABITS))]
+        jobs = [*map(self.work, workers, itertools.cycle(workload.MIXES[mix]))]
         jobs += map(self.meddle, hire(len(nodes)))
         jobs.append(self.work(hire(1)[0], workload.publish, rest=1))
+        jobs.append(self.work(hire(1)[0], workload.draw, rest=0.01))
         if self.number == 0:
             jobs += (self.migrate(hire(len(nodes)), each) for each in schema.MIGRATIONS)
         await asyncio.gather(*jobs)
@@ -223,7 +239,7 @@ def run_load(number: int, options: argparse.Namespace, end: float, epoch: float)
     global EPOCH
     EPOCH = epoch
     with (options.history / f"load-{number}.jsonl").open("w") as out:
-        asyncio.run(Load(number, end).run(options.nodes, options.clients, out))
+        asyncio.run(Load(number, end).run(options.nodes, options.clients, options.mix, out))
 
 
 async def query(node: str, texts: list[str], out: TextIO) -> list[Rows]:
@@ -239,7 +255,10 @@ def record_ending(node: str, index: str, path: Path) -> None:
     texts = [
         f"SELECT {schema.COLUMNS} FROM audit_accounts",
         "SELECT name, token FROM audit_claims",
-        f"SELECT serial, token, account, amount FROM audit_entries WHERE {index} >= 0",
+        " UNION ALL ".join(
+            f"SELECT serial, token, account, amount FROM {ledger} WHERE {index} >= 0"
+            for ledger in schema.LEDGERS
+        ),
         "SELECT slot, opener FROM audit_parents",
         "SELECT token, opener FROM audit_children",
         "SELECT room, token FROM audit_seats",
@@ -256,6 +275,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--clients", type=int, default=25, help="for each process")
+    parser.add_argument("--mix", choices=workload.MIXES, default="mixed")
     options = parser.parse_args()
     options.history.mkdir(parents=True)
     with (options.history / "start.jsonl").open("w") as out:

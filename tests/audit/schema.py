@@ -4,7 +4,7 @@ Each write of an account raises its version and signs it, so a row that a client
 transaction that made it, and the one before.
 """
 
-from history import Errand
+from history import FIRST_CACHED, Errand
 
 ACCOUNTS = 40_000
 PUBLISHED = ACCOUNTS
@@ -16,14 +16,22 @@ PUBLISH = (
     " SELECT {}::int, {}::int, {}::int, {}::bigint, {}::bigint"
 )
 
+LEDGERS = ["audit_entries", "audit_slips"]
+"""A transfer's entries go into either. Keys of the first are in time order, so all nodes insert
+into one leaf. Those of the second are cached, so each node has leaves of its own."""
+
 TABLES = [
     "CREATE TABLE audit_accounts (id int PRIMARY KEY, version bigint, balance bigint,"
     " writer bigint, previous bigint, padding text)",
     "INSERT INTO audit_accounts SELECT i, 0, 0, 0, 0, repeat('x', 200)"
     f" FROM generate_series(0, {PUBLISHED}) i",
-    "CREATE TABLE audit_entries (serial bigserial PRIMARY KEY, token bigint, account int,"
-    " amount bigint, UNIQUE (token, account))",
-    "CREATE INDEX audit_even ON audit_entries (account)",
+    *(
+        f"CREATE TABLE {ledger} (serial bigserial PRIMARY KEY, token bigint, account int,"
+        " amount bigint, UNIQUE (token, account))"
+        for ledger in LEDGERS
+    ),
+    *(f"CREATE INDEX {ledger}_even ON {ledger} (account)" for ledger in LEDGERS),
+    f"ALTER SEQUENCE audit_slips_serial_seq CACHE 1000 RESTART WITH {FIRST_CACHED}",
     "CREATE TABLE audit_claims (token bigint PRIMARY KEY, name bigint UNIQUE)",
     "CREATE SEQUENCE audit_tickets CACHE 1",
     "CREATE TABLE audit_parents (slot int PRIMARY KEY, opener bigint UNIQUE)",
@@ -37,10 +45,11 @@ TABLES = [
 ]
 
 
-def rebuild(index: str) -> list[str]:
+def rebuild(ledger: str, suffix: str) -> list[str]:
+    index = f"{ledger}_{suffix}"
     return [
         f"DROP INDEX CONCURRENTLY IF EXISTS {index}",
-        f"CREATE INDEX CONCURRENTLY IF NOT EXISTS {index} ON audit_entries (account)",
+        f"CREATE INDEX CONCURRENTLY IF NOT EXISTS {index} ON {ledger} (account)",
     ]
 
 
@@ -52,24 +61,31 @@ def rewrite(table: str) -> list[str]:
 
 
 MIGRATIONS = [
-    [rebuild("audit_odd"), rebuild("audit_even")],
+    [rebuild(ledger, suffix) for suffix in ("odd", "even") for ledger in LEDGERS],
+    [
+        ["REINDEX TABLE CONCURRENTLY audit_slips"],
+        ["ALTER SEQUENCE audit_tickets NO CYCLE"],
+        ["REINDEX INDEX CONCURRENTLY audit_entries_pkey"],
+        ["ALTER SEQUENCE audit_slips_serial_seq CACHE 1000"],
+    ],
     [rewrite("audit_accounts"), rewrite("audit_parents"), rewrite("audit_claims")],
 ]
-"""Two rounds that run side by side. Each migration is tried from its start until it succeeds. They
-change no answer, and while one of the two indexes is built, `COUNT_ENTRIES` reads the other."""
+"""Rounds that run side by side. Each migration is tried from its start until it succeeds. They
+change no answer, and while one of a ledger's indexes is built, `COUNT_ENTRIES` reads the other."""
 
 PAY = (
     "UPDATE audit_accounts SET version = version + 1, balance = balance + $3, previous = writer,"
     f" writer = $1 WHERE id = $2 RETURNING {COLUMNS}"
 )
-ENTER = "INSERT INTO audit_entries (token, account, amount) VALUES ($1, $2, $3) RETURNING serial"
+ENTER = "INSERT INTO {} (token, account, amount) VALUES ($1, $2, $3) RETURNING serial"
+DRAW = "SELECT nextval('audit_tickets') FROM generate_series(1, $1)"
 CLAIM = "INSERT INTO audit_claims VALUES ($1, $2)"
 READ_ONE = f"SELECT {COLUMNS} FROM audit_accounts WHERE id = $1"
 READ_FOUR = f"SELECT {COLUMNS} FROM audit_accounts WHERE id IN ($1, $2, $3, $4)"
 READ_PUBLISHED = f"SELECT {COLUMNS} FROM audit_published"
 COUNT_ENTRIES = (
     f"SELECT {COLUMNS}, (SELECT count(*) FROM audit_entries WHERE account = $1)"
-    " FROM audit_accounts WHERE id = $1"
+    " + (SELECT count(*) FROM audit_slips WHERE account = $1) FROM audit_accounts WHERE id = $1"
 )
 TOTAL = "SELECT sum(balance) FROM audit_accounts"
 

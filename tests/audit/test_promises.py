@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 
 from history import (
+    FIRST_CACHED,
     READ_COMMITTED,
     REPEATABLE_READ,
     SERIALIZABLE,
@@ -64,21 +65,23 @@ def read(at: float, *rows: Row) -> Read:
 def sound() -> History:
     """Two transfers run at once, with readers before, between and after them, and two claims."""
     attempts = [
-        replace(transfer(1, NEW[:2]), ticket=1),
+        replace(transfer(1, NEW[:2]), tickets=[1], txid=1),
         replace(transfer(2, NEW[2:]), fate="unknown", error="lost"),
         attempt(3, 1, 1.1, reads=[read(1, *OLD)]),
         attempt(4, 2.4, 2.8, reads=[read(2.4, OLD[0]), read(2.6, NEW[1])]),
-        attempt(5, 4, 4.1, reads=[replace(read(4, NEW[0]), entries=1)], ticket=2),
+        attempt(5, 4, 4.1, reads=[replace(read(4, NEW[0]), entries=1)], tickets=[2], txid=2),
         attempt(6, 4, 4.2, claim=9, promised_id=106),
         attempt(7, 4, 4.3, claim=9, promised_id=107, fate="aborted", error="23505", node="b"),
     ]
     attempts += [errand(token, fields) for token, fields in enumerate(ERRANDS, 8)]
+    attempts.append(attempt(15, 1, 1.1, fate="aborted", error="57014", cancelled=True))
     questions = [
         Question(102, False, "b", 2.1, 2.2, "in progress"),
         Question(102, True, "b", 3.1, 3.2, "committed"),
         Question(107, True, "b", 5.0, 5.1, "aborted"),
     ]
     entries = [[row[0], row[3], row[0], row[2]] for row in NEW + OTHERS]
+    entries[-1][0] += FIRST_CACHED
     tables = NEW + OTHERS, [[9, 6]], entries, [[0, 11]], [[12, 11]], [[5, 13]]
     endings = [Ending(node, *map(list, tables)) for node in "ab"]
     migrations = [Migration("DROP INDEX i", "a", 1, 2)]
@@ -185,8 +188,14 @@ DOCTORED: list[tuple[str, list[Doctor]]] = [
     ("unique", [everywhere(claims=[[9, 6], [9, 7]])]),
     ("unique", [change(7, claim=8)]),
     ("sequence", [change(7, serials=[0])]),
-    ("sequence", [change(5, ticket=1)]),
-    ("sequence-order", [change(1, ticket=3)]),
+    ("sequence", [change(5, tickets=[1])]),
+    ("sequence-order", [change(1, tickets=[3])]),
+    ("sequence-order", [change(5, tickets=[3, 2])]),
+    ("sequence-order", [change(7, serials=[-1])]),
+    ("txid-order", [change(1, txid=3)]),
+    ("id", [change(5, txid=1)]),
+    ("error", [change(15, cancelled=False)]),
+    ("aborted-kept", [change(1, fate="aborted", error="57014", cancelled=True)]),
     ("error", [change(7, error="XX000")]),
     ("error", [answer(2, answer="", error="22023")]),
     ("error", [lambda history: history.refusals.append(Refusal("a", 1, "53300", ""))]),
@@ -207,6 +216,7 @@ def test_a_violation_is_noticed(kind: str, doctors: list[Doctor]) -> None:
     [
         [],
         skew(REPEATABLE_READ),
+        [change(3, serials=[FIRST_CACHED + 1]), change(7, serials=[FIRST_CACHED])],
         [SLOW, fault("outage", 2, 5)],
         [fault("minority", 0, 9, ["b"])],
         [change(9, locks=[Lock("x", False, 0.02)])],

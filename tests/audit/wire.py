@@ -6,6 +6,7 @@ arrived before its connection was lost. The certificate is not verified.
 
 import asyncio
 import base64
+import contextlib
 import functools
 import hashlib
 import hmac
@@ -72,6 +73,7 @@ class Connection:
         self.session = secrets.randbits(48)
         self.prepared: dict[str, bytes] = {}
         self.parsed = 0
+        self.cancel_key = b""
         self.open = True
 
     @classmethod
@@ -106,7 +108,22 @@ class Connection:
         signature = hmac.digest(hashlib.sha256(key).digest(), signed, "sha256")
         proof = base64.b64encode(bytes(a ^ b for a, b in zip(key, signature, strict=True)))
         self.writer.write(frame(b"p", last.encode() + b",p=" + proof))
+        self.cancel_key = await self.expect(b"K")
         await self.expect(b"Z")
+
+    async def cancel(self, node: str, deadline: float) -> bool:
+        """Sends a cancel request to any node. True if that node hung up in time, as it does once
+        the request has had its effect."""
+        host, port = node.rsplit(":", 1)
+        try:
+            async with asyncio.timeout(deadline):
+                reader, writer = await asyncio.open_connection(host, int(port))
+                with contextlib.closing(writer):
+                    writer.write(frame(b"", struct.pack("!i", 80877102) + self.cancel_key))
+                    await reader.read()
+        except BROKEN:
+            return False
+        return True
 
     async def receive(self) -> tuple[bytes, bytes]:
         head = await self.reader.readexactly(5)

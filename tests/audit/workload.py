@@ -17,7 +17,18 @@ HOTTEST = HOT[2:6]
 SLOTS = 8
 
 Role = Literal[
-    "other", "id", "read", "count", "total", "pay", "enter", "ticket", "hold", "errand", "publish"
+    "other",
+    "id",
+    "txid",
+    "read",
+    "count",
+    "total",
+    "pay",
+    "enter",
+    "ticket",
+    "hold",
+    "errand",
+    "publish",
 ]
 Step = tuple[Role, Statement]
 
@@ -92,7 +103,8 @@ def transfer(attempt: Attempt, chosen: list[int], locking: float) -> list[Step]:
         if random.random() < locking / 4:
             steps.append(("hold", (schema.FOR_UPDATE, (account,))))
         steps.append(("pay", (PAY, (attempt.token, account, legs[account]))))
-    return steps + [("enter", (schema.ENTER, (attempt.token, *leg))) for leg in attempt.legs]
+    enter = schema.ENTER.format(random.choice(schema.LEDGERS))
+    return steps + [("enter", (enter, (attempt.token, *leg))) for leg in attempt.legs]
 
 
 def errand(attempt: Attempt) -> Step:
@@ -118,6 +130,8 @@ def anything(heat: float, attempt: Attempt) -> Program:
     steps: list[Step] = []
     if random.random() < 0.03:
         steps.append(plain("SELECT nextval('audit_tickets')", "ticket"))
+    if random.random() < 0.2:
+        steps.append(plain("SELECT txid_current()", "txid"))
     if stepwise and not implicit and not heat and random.random() < 0.1:
         steps.append(plain(random.choice([*schema.WIDE_LOCKS])))
     if random.random() < 0.4:
@@ -143,7 +157,13 @@ def rush(attempt: Attempt) -> Program:
     if random.random() < 0.03:
         steps.append(errand(attempt))
     program = Program(steps) if random.random() < 0.5 else block(attempt, steps, stepwise=False)
+    attempt.cancelled = random.random() < 0.03
     return replace(program, nameless=random.random() < 0.5)
+
+
+def draw(_: Attempt) -> Program:
+    """A statement that draws many values has the sequence lent to its node."""
+    return Program([("ticket", (schema.DRAW, (random.choice([1, 1, 1, 20]),)))])
 
 
 def publish(attempt: Attempt) -> Program:
@@ -152,6 +172,9 @@ def publish(attempt: Attempt) -> Program:
     return block(attempt, [*steps, plain(schema.PUBLISH, "publish")], stepwise=True)
 
 
-HABITS: list[Habit] = [partial(anything, 0.5), rush, rush, *[partial(anything, 0.0)] * 4]
-"""Clients take these in turn. Few hold hot rows across round trips, since the queues behind those
-would take seconds with no fault at all."""
+MIXES: dict[str, list[Habit]] = {
+    "mixed": [partial(anything, 0.5), rush, rush, *[partial(anything, 0.0)] * 4],
+    "pipelines": [*[rush] * 6, partial(anything, 0.0)],
+}
+"""Clients take a mix's habits in turn. Few hold hot rows across round trips, since the queues
+behind those would take seconds with no fault at all."""
