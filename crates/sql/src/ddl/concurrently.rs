@@ -50,7 +50,7 @@ pub(super) async fn retire(env: &Env, table: Oid, index: Oid) -> Result<()> {
 }
 
 /// Locks the table, and finds the index's position in it, unless either has been dropped.
-async fn locate(
+pub(super) async fn locate(
     env: &Env,
     table: Oid,
     index: Oid,
@@ -158,7 +158,7 @@ impl Backfill<'_> {
     }
 
     /// Commits, begins again, and finds the table and the index's position in it.
-    pub async fn next_transaction(&self, lock: TableLock) -> Result<(Arc<Table>, usize)> {
+    async fn next_transaction(&self, lock: TableLock) -> Result<(Arc<Table>, usize)> {
         super::commit_and_begin(self.env).await?;
         locate(self.env, self.table, self.index, lock).await?.ok_or_else(dropped_meanwhile)
     }

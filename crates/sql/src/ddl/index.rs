@@ -12,7 +12,7 @@ use baton_syntax::{CreateIndex, Kind, Name};
 use baton_transactions::TableLock;
 use baton_values::{Oid, Result, Type, sql_error};
 
-use super::concurrently::{Backfill, retire};
+use super::concurrently::{Backfill, locate, retire};
 use super::constraint::positions;
 use super::drop::Dropping;
 use super::{
@@ -216,9 +216,18 @@ pub(super) async fn reindex(env: &Env, kind: Kind, name: &Name) -> Result<()> {
 pub(super) async fn reindex_concurrently(env: &Env, kind: Kind, name: &Name) -> Result<()> {
     let (table, chosen) = to_reindex(env, kind, name, TableLock::ShareUpdateExclusive).await?;
     for index in chosen.into_iter().map(|at| table.indexes[at].oid) {
-        let old = Backfill { env, table: table.oid, index };
-        let (table, at) = old.next_transaction(TableLock::ShareUpdateExclusive).await?;
+        super::commit_and_begin(env).await?;
+        // One that has been dropped since the statement began needs no rebuild.
+        let found = locate(env, table.oid, index, TableLock::ShareUpdateExclusive).await?;
+        let Some((table, at)) = found else { continue };
         let (draft, model) = (Draft::of(env, &table), &table.indexes[at]);
+        // It may be the twin of a rebuild that failed, and every writer would then have to keep two.
+        if kind == Kind::Table && model.state != IndexState::Ready {
+            let warning =
+                sql_error!(WARNING, "skipping reindex of invalid index \"{}\"", model.name);
+            env.session.notice(warning);
+            continue;
+        }
         let twin = Index {
             oid: env.access.new_oid().await?,
             name: draft.unused_name(&[], "ccnew").await?,

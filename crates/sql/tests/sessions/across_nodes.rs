@@ -148,6 +148,40 @@ fn nor_does_one_that_is_rebuilt_concurrently() {
     build_beside_writers(&indexes, "REINDEX TABLE CONCURRENTLY t", "REINDEX");
 }
 
+#[test]
+fn a_tables_rebuild_passes_over_an_index_that_is_dropped_meanwhile() {
+    with_two(1, async |nodes, a, b| {
+        a.run("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)").await;
+        a.run("CREATE INDEX first ON t (v); CREATE INDEX second ON t (v)").await;
+        let mut blocker = nodes[2].connect().await;
+        blocker.run("BEGIN; SELECT FROM t FOR UPDATE").await;
+        a.start_waiting("REINDEX TABLE CONCURRENTLY t").await;
+        b.start_waiting("DROP INDEX second").await;
+        blocker.run("COMMIT").await;
+        assert_eq!(b.answer().await, "DROP INDEX");
+        assert_eq!(a.answer().await, "REINDEX");
+        let names = "SELECT indexname FROM pg_indexes WHERE tablename = 't' ORDER BY 1";
+        assert_eq!(a.ask(names).await, "first, t_pkey, SELECT 2");
+        assert_eq!(nodes[0].check_indexes().await, [""; 0]);
+    });
+}
+
+#[test]
+fn and_over_the_twin_that_a_failed_rebuild_has_left() {
+    with_two(1, async |_, a, b| {
+        a.run("CREATE TABLE t (k int PRIMARY KEY, v int UNIQUE); INSERT INTO t VALUES (1, 1)")
+            .await;
+        b.run("BEGIN; UPDATE t SET v = 2").await;
+        a.run("SET statement_timeout = 500").await;
+        assert_eq!(a.ask("REINDEX TABLE CONCURRENTLY t").await, "ERROR:  57014");
+        b.run("COMMIT").await;
+        a.run("RESET statement_timeout").await;
+        assert_eq!(a.ask("REINDEX TABLE CONCURRENTLY t").await, "WARNING:  01000, REINDEX");
+        let invalid = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
+        assert_eq!(a.ask(invalid).await, "1, SELECT 1");
+    });
+}
+
 fn build_beside_writers(setup: &[&'static str], build: &'static str, tag: &'static str) {
     for seed in 0..4 {
         let setup = setup.join(";");
