@@ -50,7 +50,7 @@ pub struct Cluster {
     pub(crate) rolled_back: Cell<Option<Machine>>,
     /// The machines that run a copy of the database.
     pub(crate) copies: RefCell<Vec<Machine>>,
-    /// A disaster has begun, which takes logs and blocks back against the rules.
+    /// A disaster has taken logs and blocks back against the rules.
     pub(crate) data_is_lost: Cell<bool>,
     /// The options of storage's next start.
     pub(crate) sole_survivor: Cell<bool>,

@@ -56,7 +56,6 @@ impl<'a> Load<'a> {
     async fn begin(cluster: &'a Rc<Cluster>) -> Verdict<Self> {
         step("making the mirrors whole", cluster.mirrors_whole()).await?;
         sleep(A_WHILE).await;
-        cluster.data_is_lost.set(true);
         cluster.pace.start_again();
         let last_life = cluster.view().await.last_life;
         Ok(Self { cluster, clients: cluster.start_clients(), began: now(), last_life })
@@ -142,6 +141,7 @@ pub async fn sole_survivor(cluster: &Rc<Cluster>) -> Verdict {
     }
     load.cut_power().await;
 
+    cluster.data_is_lost.set(true);
     let set = cluster.mirrors.replace(vec![survivor]);
     cluster.sole_survivor.set(true);
     cluster.start_storage();
@@ -172,6 +172,7 @@ pub async fn cold_start_of_two(cluster: &Rc<Cluster>, rolls_back: bool, way_on: 
     load.run(millis(0..200)).await;
     load.cut_power().await;
     if rolls_back {
+        cluster.data_is_lost.set(true);
         older.disk().restore(snapshot);
     }
     [stale, older].into_iter().for_each(|mirror| cluster.start_mirror(mirror));
@@ -220,6 +221,7 @@ pub async fn older_lone_folder(cluster: &Rc<Cluster>) -> Verdict {
     load.run(millis(100..200)).await;
     cluster.disconnect_observer();
     server.kill();
+    cluster.data_is_lost.set(true);
     server.disk().restore(snapshot);
     cluster.folder_is_older.set(true);
     cluster.start_storage();

@@ -50,11 +50,12 @@ fn nor_do_versions_that_an_old_snapshot_kept_or_replies_to_errands() {
             session.exchange([parse("update", update), Request::Sync]).await;
         }
         make_hot(&mut sessions, || pipeline(&["UPDATE t SET pan = '' WHERE id = 1"])).await;
+        let before = errands_committed();
         for turn in 0..200 {
             let call = [bind("", "update", &[&format!("{turn}erased{turn}")]), execute("", 0)];
             sessions[turn % 2].exchange(call.into_iter().chain([Request::Sync])).await;
         }
-        assert!(nodes[0].errands() + nodes[1].errands() > 0);
+        assert!(errands_committed() > before, "no receipt holds an erased value");
         sessions[0].run("BEGIN").await;
         sessions[0].run("UPDATE t SET pan = NULL; COMMIT").await;
         sessions[1].run("VACUUM FULL t").await;

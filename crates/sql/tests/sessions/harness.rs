@@ -338,7 +338,11 @@ pub fn pipeline(statements: &[&str]) -> Vec<Request> {
     each.chain([Request::Sync]).collect()
 }
 
-/// Runs a test with one session of a one-node cluster.
+/// Unlike `Node::errands`, this leaves out those that their origin had to run itself after all.
+pub fn errands_committed() -> u64 {
+    baton_simhost::times_reached("errand: it commits")
+}
+
 /// Has the sessions take turns at `requests` until the leaves that those write have a home.
 pub async fn make_hot(sessions: &mut [Connection], requests: impl Fn() -> Vec<Request>) {
     for turn in 0..200 {
@@ -347,6 +351,7 @@ pub async fn make_hot(sessions: &mut [Connection], requests: impl Fn() -> Vec<Re
     baton_host::sleep(3 * baton_transactions::Config::default().placement_period).await;
 }
 
+/// Runs a test with one session of a one-node cluster.
 pub fn with_session(test: impl AsyncFnOnce(&mut Connection) + 'static) {
     baton_simhost::run(1, async move {
         test(&mut Cluster::new().start_node(1).await.connect().await).await

@@ -112,7 +112,7 @@ fn a_pipeline_that_runs_on_another_node_keeps_its_role() {
         let update = "UPDATE accounts SET v = v + 1 WHERE bank = 'north' AND id = 1 \
             RETURNING current_user, session_user";
         make_hot(&mut guests, || pipeline(&[update])).await;
-        let ([mut a, mut b], before) = (guests, nodes[1].errands() + nodes[2].errands());
+        let ([mut a, mut b], before) = (guests, errands_committed());
         let work = async |session: &mut Connection, times, expected| {
             for _ in 0..times {
                 session.send(pipeline(&[update]));
@@ -121,7 +121,7 @@ fn a_pipeline_that_runs_on_another_node_keeps_its_role() {
         };
         let allowed = "guest|guest, UPDATE 1";
         join(work(&mut a, 300, allowed), work(&mut b, 300, allowed)).await;
-        assert!(nodes[1].errands() + nodes[2].errands() >= before + 300);
+        assert!(errands_committed() >= before + 300);
         admin.run("REVOKE UPDATE ON accounts FROM guest").await;
         join(work(&mut a, 5, "ERROR:  42501"), work(&mut b, 5, "ERROR:  42501")).await;
     });
