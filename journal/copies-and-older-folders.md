@@ -29,10 +29,6 @@ proves that. A story showed the rolled-back mirror proving it to itself, from th
 A mirror that returns after the others went on without it can't know whether its last appends were acknowledged. Counting only those that it knows
 to be would merge the histories after a single lost commit. So any longer log is a fork, and the price is a needless rebuild after some power losses.
 
-An epoch does not cut the two remaining mirrors' logs as a sole survivor's are cut, since after a plain power loss there is nothing to cut. One
-case stays open: a disk that was rolled back to within about half a second of the stale mirror's stop, and then an override. The two can then hold
-an append without one that it depends on, or a trim without its blocks. Closing it would take an epoch's decree that brings trimmed logs back.
-
 ## A consistent cut from one mirror
 
 | Option | Verdict |
@@ -44,6 +40,23 @@ an append without one that it depends on, or a trim without its blocks. Closing 
 
 The vector lists only members. The view's number stands for the dead, since a mirror that has completed a pass since that view has their whole logs.
 Storage reads need no vector, because the lock on a block always comes by a chain of messages from its last writer.
+
+## A consistent cut from two mirrors
+
+At first an epoch cut nothing, since after a plain power loss there is nothing to cut. But if one disk was rolled back to about the time of the stale
+mirror's stop, the two could hold an append without one that it depends on, or a retired log's absence without its blocks.
+
+| Option | Verdict |
+| --- | --- |
+| Make one a sole survivor, and rebuild the other | After a plain power loss, each may have the only copy of some commits. |
+| Put the cut in the epoch's record | The operator's command would choose it from reports that may be out of date, if the third mirror is only cut off. |
+| Let the two copy from each other, and cut in the epoch's first decree | **Chosen.** The logs stand still by then, and Paxos settles any decree that was half made. |
+
+A survivor drops every append whose view is later than its last complete pass. Two mirrors can't, because that would lose commits after a plain power
+loss. They do so only once they have found something missing. For the same reason, a pass between mirrors that don't vote no longer counts as complete.
+
+A change can be missing from both blocks and logs, if a mirror skipped a trimmed part or a full disk ended its hold. Two sound folders can look the same,
+so the operator must say which it is.
 
 ## Costs
 

@@ -50,7 +50,8 @@ pub fn run(options: Options) -> Result<()> {
     let config = ServerConfig {
         mirrors: options.mirrors,
         create: options.create || options::is_on(options::CREATE),
-        sole_survivor: options.sole_survivor.then_some(baton_log::Append::dependencies),
+        dependencies: baton_log::Append::dependencies,
+        sole_survivor: options.sole_survivor,
         accept_older: options.accept_older,
         cache_bytes: bytes / 3 * 2,
         log_memory: bytes / 3,

@@ -31,6 +31,25 @@ pub enum WayOn {
     ReplaceIt,
 }
 
+/// What a mirror misses, while it gets the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lag {
+    Blocks,
+    /// Meanwhile a node restarts, and its log is replayed and retired.
+    BlocksOfARetiredLog,
+    /// The first node's appends, which those of the others build on.
+    OneLog,
+    /// All that some of the nodes and mirrors send.
+    SomeLinks,
+}
+
+impl Lag {
+    fn any() -> Self {
+        use Lag::*;
+        pick(&[Blocks, Blocks, BlocksOfARetiredLog, OneLog, SomeLinks, SomeLinks, SomeLinks])
+    }
+}
+
 /// One of the disasters that the cluster's storage can suffer.
 pub async fn any(cluster: &Rc<Cluster>) -> Verdict {
     match below(2) {
@@ -38,7 +57,7 @@ pub async fn any(cluster: &Rc<Cluster>) -> Verdict {
         0 => sole_survivor(cluster).await,
         _ => {
             let way_on = pick(&[WayOn::StartIt, WayOn::AbandonIt, WayOn::ReplaceIt]);
-            cold_start_of_two(cluster, !one_in(3), way_on).await
+            cold_start_of_two(cluster, !one_in(3), (!one_in(3)).then(Lag::any), way_on).await
         }
     }
 }
@@ -77,6 +96,42 @@ impl<'a> Load<'a> {
         self.cluster.start_node(node);
         step("writing through a new life", self.cluster.write_through(node, 0..1)).await?;
         self.last_life = self.lives().fold(self.last_life, LifeId::max);
+        Ok(())
+    }
+
+    /// Has a mirror fall behind, and perhaps begin to catch up.
+    async fn let_lag(&mut self, mirror: Machine, lag: Lag) -> Verdict {
+        let cluster = self.cluster;
+        let (first, mirrors) = (cluster.machine(0), cluster.mirrors());
+        for machine in cluster.servers().into_iter().filter(|&other| other != mirror) {
+            let link = machine.link_to(mirror);
+            match lag {
+                Lag::Blocks | Lag::BlocksOfARetiredLog => {
+                    link.hold_large_writes(cluster.scenario.block_size * 2);
+                }
+                Lag::OneLog if machine == first || mirrors.contains(&machine) => link.hold(),
+                Lag::SomeLinks if one_in(2) => link.hold(),
+                Lag::OneLog | Lag::SomeLinks => {}
+            }
+        }
+        match lag {
+            Lag::OneLog => self.run(millis(20..200)).await,
+            Lag::BlocksOfARetiredLog => {
+                self.restart_a_node().await?;
+                step("retiring a log", cluster.whole()).await?;
+                self.run(millis(0..20)).await;
+            }
+            Lag::Blocks | Lag::SomeLinks => {
+                if one_in(3) {
+                    self.restart_a_node().await?;
+                }
+                self.run(pick(&[millis(0..20), millis(0..600)])).await;
+                if one_in(4) {
+                    baton_simhost::heal_network();
+                    self.run(millis(0..300)).await;
+                }
+            }
+        }
         Ok(())
     }
 
@@ -122,23 +177,7 @@ impl<'a> Load<'a> {
 pub async fn sole_survivor(cluster: &Rc<Cluster>) -> Verdict {
     let (mut load, survivor) = (Load::begin(cluster).await?, pick(&cluster.mirrors()));
     load.run(millis(0..200)).await;
-    let lags_blocks_only = one_in(3);
-    for machine in cluster.servers().into_iter().filter(|&other| other != survivor) {
-        let link = machine.link_to(survivor);
-        if lags_blocks_only {
-            link.hold_large_writes(cluster.scenario.block_size * 2);
-        } else if one_in(2) {
-            link.hold();
-        }
-    }
-    if one_in(3) {
-        load.restart_a_node().await?;
-    }
-    load.run(pick(&[millis(0..20), millis(0..600)])).await;
-    if one_in(4) {
-        baton_simhost::heal_network();
-        load.run(millis(0..300)).await;
-    }
+    load.let_lag(survivor, Lag::any()).await?;
     load.cut_power().await;
 
     cluster.data_is_lost.set(true);
@@ -159,15 +198,26 @@ pub async fn sole_survivor(cluster: &Rc<Cluster>) -> Verdict {
 }
 
 /// One mirror is down, and then the power fails. It comes back first, beside one whose disk may have
-/// been rolled back.
-pub async fn cold_start_of_two(cluster: &Rc<Cluster>, rolls_back: bool, way_on: WayOn) -> Verdict {
+/// been rolled back: to after the first one's stop, or else to before a `lag` that ended in that stop.
+pub async fn cold_start_of_two(
+    cluster: &Rc<Cluster>,
+    rolls_back: bool,
+    lag: Option<Lag>,
+    way_on: WayOn,
+) -> Verdict {
     let (mut load, mut mirrors) = (Load::begin(cluster).await?, cluster.mirrors());
     mirrors.rotate_left(below(3));
     let [stale, older, third] = mirrors[..] else { panic!("the cluster has no mirrors") };
     load.run(millis(0..200)).await;
-    stale.kill();
-    load.run(millis(600..700)).await;
+    if lag.is_none() {
+        stale.kill();
+        load.run(pick(&[millis(0..20), millis(0..700)])).await;
+    }
     let (snapshot, taken) = (older.disk().image(), now());
+    if let Some(lag) = lag {
+        load.let_lag(stale, lag).await?;
+        stale.kill();
+    }
     load.restart_a_node().await?;
     load.run(millis(0..200)).await;
     load.cut_power().await;
@@ -178,18 +228,33 @@ pub async fn cold_start_of_two(cluster: &Rc<Cluster>, rolls_back: bool, way_on: 
     [stale, older].into_iter().for_each(|mirror| cluster.start_mirror(mirror));
     (0..cluster.scenario.nodes).for_each(|node| cluster.start_node(node));
     sleep(A_WHILE).await;
-    let serves = (0..cluster.scenario.nodes).any(|node| cluster.current(node).is_some());
-    require!(Checker::Durability, !serves, "two restarted mirrors serve without the third");
+    let serves = || load.lives().next().is_some();
+    require!(Checker::Durability, !serves(), "two restarted mirrors serve without the third");
 
     step("finding storage", cluster.connect_observer()).await?;
     let disk = third.disk().image();
-    match way_on {
+    let abandon = async || step("giving up a mirror", cluster.abandon(third)).await;
+    let goes_on = match way_on {
         WayOn::StartIt => return load.survey_damage(now()).await,
-        WayOn::AbandonIt => step("giving up a mirror", cluster.abandon(third)).await?,
+        WayOn::AbandonIt => abandon().await?,
         WayOn::ReplaceIt => {
             third.disk().restore(DiskImage::default());
             cluster.start_mirror(third);
+            let goes_on = timeout(A_WHILE * 5, cluster.whole()).await.is_ok();
+            require!(
+                Checker::Progress,
+                goes_on || !abandon().await?,
+                "a replacement was no way on"
+            );
+            goes_on
         }
+    };
+    if !goes_on {
+        rare!("disaster: two mirrors are refused, and the third comes back");
+        require!(Checker::Progress, rolls_back, "two sound mirrors cannot go on");
+        third.kill();
+        third.disk().restore(disk);
+        return load.survey_damage(now()).await;
     }
     step("going on without the mirror", cluster.whole()).await?;
     third.kill();

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use baton_host::sleep;
 use baton_simhost::Machine;
-use baton_storage::MirrorState;
+use baton_storage::{AbandonError, MirrorState};
 
 use crate::cluster::{Cluster, POLL};
 use crate::process;
@@ -84,10 +84,21 @@ impl Cluster {
         mirrors.into_iter().find(|it| it.address == address).map(|it| it.state)
     }
 
-    /// Like `baton abandon`, repeated until the other two are waiting for `mirror`.
-    pub async fn abandon(&self, mirror: Machine) {
-        while self.observer().abandon(&address_of(mirror)).await.is_err() {
-            sleep(POLL * 10).await;
+    /// Like `baton abandon`, repeated until the other two are waiting for `mirror`. False if they
+    /// refuse, because they cannot prove a consistent state, or one has found the other to be older.
+    pub async fn abandon(&self, mirror: Machine) -> bool {
+        let is_found_out = async || {
+            let (mut mirrors, address) = (self.observer().mirrors().await, address_of(mirror));
+            mirrors.retain(|other| other.address != address);
+            mirrors.iter().any(|other| matches!(other.state, MirrorState::Rebuilding { .. }))
+        };
+        loop {
+            match self.observer().abandon(&address_of(mirror), false).await {
+                Ok(()) => return true,
+                Err(AbandonError::Hole) => return false,
+                Err(AbandonError::TooFew(_)) if is_found_out().await => return false,
+                Err(_) => sleep(POLL * 10).await,
+            }
         }
     }
 

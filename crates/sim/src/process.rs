@@ -38,6 +38,7 @@ pub fn storage_config(cluster: &Cluster, machine: Machine, set: Vec<String>) -> 
         config.queued_append_bytes = 1 << 10;
     }
     config.mirrors = set;
+    config.dependencies = baton_log::Append::dependencies;
     config.clock_reserve = cluster.scenario.clock_reserve;
     config
 }
@@ -53,7 +54,7 @@ pub async fn run_storage(config: ServerConfig) -> ServerError {
 
 pub async fn storage(cluster: Rc<Cluster>, machine: Machine) {
     let mut config = storage_config(&cluster, machine, cluster.storage_addresses());
-    config.sole_survivor = cluster.sole_survivor.get().then_some(baton_log::Append::dependencies);
+    config.sole_survivor = cluster.sole_survivor.get();
     config.accept_older = cluster.accept_older.take();
     let error = run_storage(config).await;
     if cluster.folder_is_older.get() && matches!(error, ServerError::Older)

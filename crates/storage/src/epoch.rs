@@ -7,12 +7,13 @@
 //!
 //! There is no I/O here.
 
-use baton_host::random_u64;
-use baton_model::{LifeId, Lsn};
+use baton_host::{planted, random_u64};
+use baton_model::{LifeId, View};
 use serde::{Deserialize, Serialize};
 
 use crate::history::Witness;
 use crate::hold::{Positions, Wanted};
+use crate::holdings::Holdings;
 use crate::protocol::Report;
 use crate::seats::{Incarnation, Seat};
 
@@ -20,6 +21,11 @@ use crate::seats::{Incarnation, Seat};
 pub const CLOCK_LEAD: u64 = 1 << 40;
 /// More than the times that a seat can have been claimed without another mirror hearing of it.
 const INCARNATION_LEAD: u64 = 1 << 48;
+
+/// What the operator is told when [`Epoch::has_hole`].
+pub const HOLE: &str = "the other two mirrors were still copying, or had full disks, and can't prove \
+    that they hold a consistent state: bring back the third or restore a backup, or, if neither of \
+    their disks was rolled back, run `baton abandon --trust-folders`";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
@@ -42,27 +48,30 @@ pub struct Epoch {
 impl Epoch {
     /// The epoch in which the mirrors that gave `reports` go on without a seat.
     pub fn new(without: usize, reports: &[&Report]) -> Self {
-        let newest = reports.iter().max_by_key(|report| report.decree.number);
-        let decree = &newest.expect("some mirror goes on").decree;
+        let (view, holdings) = combine(reports);
         let holder = reports.iter().find_map(|report| report.seats.get(without));
         let address = holder.expect("a mirror waits only for a seat that it knows").address.clone();
-        let end = |life| {
-            let ends = reports.iter().filter_map(|report| report.ends.get(&life));
-            (life, ends.max().copied().unwrap_or(Lsn(0)))
-        };
+        let (ends, mut from) = (holdings.ends(), holdings.short_logs(view));
+        from.extend(view.lives().map(|life| (life, ends.get(&life).copied().unwrap_or_default())));
         let holders = reports.iter().flat_map(|report| report.seats.iter());
         let highest = holders.map(|seat| seat.incarnation).max().unwrap_or_default();
         let incarnation = Incarnation(highest.0 + INCARNATION_LEAD).successor(random_u64() as u32);
-        let view = &decree.view;
         Self {
             id: random_u64(),
             without,
             vacancy: Seat { incarnation, address },
             founders: reports.iter().map(|report| report.witness).collect(),
             decree: reports.iter().map(|report| report.accepted).max().unwrap_or_default(),
-            missing: Wanted { from: view.lives().map(end).collect(), last_life: view.last_life },
+            missing: Wanted { from, last_life: view.last_life },
             last_life: view.last_life.skip_ahead(random_u64()).unwrap_or(view.last_life),
         }
+    }
+
+    /// Whether a change may be missing from both the blocks and the logs of the mirrors that gave
+    /// `reports`, had one of their disks been rolled back. No cut could mend that.
+    pub fn has_hole(reports: &[&Report]) -> bool {
+        let (view, holdings) = combine(reports);
+        holdings.has_hole(view) && !planted!("epochs-ignore-holes")
     }
 
     /// Whether a folder with this decree and these logs may hold acknowledged writes that the
@@ -76,4 +85,11 @@ impl Epoch {
     pub fn digest(epochs: &[Self]) -> u64 {
         epochs.iter().fold(0, |digest, epoch| digest ^ epoch.id)
     }
+}
+
+/// The newest view among the `reports`, and what their folders hold together.
+fn combine<'a>(reports: &[&'a Report]) -> (&'a View, Holdings) {
+    let newest = reports.iter().max_by_key(|report| report.decree.number);
+    let view = &newest.expect("some mirror goes on").decree.view;
+    (view, Holdings::together(reports.iter().map(|report| &report.holdings)))
 }

@@ -18,6 +18,7 @@ mod error;
 mod frontier;
 mod history;
 mod hold;
+mod holdings;
 mod protocol;
 mod roster;
 pub mod seats;

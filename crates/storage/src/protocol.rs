@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{BlockId, LifeId, Lsn, Page, Version, View};
+use baton_model::{BlockId, LifeId, Lsn, Page, Version, View, ViewNumber};
 use baton_wire::Protocol;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::agreement::{Acceptor, Ballot, Decree, Extents, Objection, Promise};
 use crate::epoch::Epoch;
 use crate::history::{Progress, Witness, WrongFolder};
-use crate::hold::{Account, Positions, Wanted};
+use crate::hold::{Account, Wanted};
+use crate::holdings::Holdings;
 use crate::seats::{MAX_MIRRORS, Seats};
 use crate::{Contact, DiskUse, Error, Frontier, Joiner, MirrorState};
 
@@ -115,7 +116,7 @@ pub struct Report {
     pub decree: Arc<Decree>,
     /// The number of the newest decree that it has accepted.
     pub accepted: u64,
-    pub ends: Positions,
+    pub holdings: Holdings,
     /// It has the blocks that were written by this many former members.
     pub departed: u32,
     pub witness: Witness,
@@ -299,6 +300,10 @@ pub struct Summary {
     pub logs: Extents,
     /// How far it has copied each of the others' blocks.
     pub cursors: [Option<Witness>; MAX_MIRRORS],
+    /// It has had every append from before this view was decided.
+    pub copied: ViewNumber,
+    /// Whether its folder is known not to be an older one.
+    pub is_proven: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -309,8 +314,8 @@ pub struct Changes {
     pub through: Witness,
     /// Whether that point is short of the present.
     pub has_more: bool,
-    /// Whether the mirror votes. Until it does, its folder may be an older copy.
-    pub votes: bool,
+    /// Whether its folder was known not to be an older one.
+    pub is_proven: bool,
 }
 
 /// Every message after the greeting is a pair of the folder's progress and one of these.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_sim::checks::Verdict;
-use baton_sim::disasters::{WayOn, cold_start_of_two, older_lone_folder, sole_survivor};
+use baton_sim::disasters::{Lag, WayOn, cold_start_of_two, older_lone_folder, sole_survivor};
 use baton_sim::{Scenario, Stack, simulate};
 
 use crate::stage::Stage;
@@ -57,24 +57,55 @@ fn a_lone_server_remembers_that_its_folder_is_older_until_the_operator_accepts_i
 
 #[test]
 fn two_restarted_mirrors_wait_for_the_third_and_lose_nothing() {
-    let disaster = async |stage: &Stage| cold_start_of_two(stage, true, WayOn::StartIt).await;
+    let disaster = async |stage: &Stage| cold_start_of_two(stage, true, None, WayOn::StartIt).await;
     suffer((Stack::Blocks, 3), 3, &["mirrors-trust-their-folders"], disaster);
 }
 
 #[test]
 fn abandoning_a_mirror_after_a_plain_power_loss_loses_nothing() {
-    let disaster = async |stage: &Stage| cold_start_of_two(stage, false, WayOn::AbandonIt).await;
+    let disaster =
+        async |stage: &Stage| cold_start_of_two(stage, false, None, WayOn::AbandonIt).await;
     suffer((Stack::Blocks, 3), 3, &[], disaster);
 }
 
 #[test]
 fn an_abandoned_mirror_that_had_more_stays_out_and_no_id_is_issued_again() {
-    let disaster = async |stage: &Stage| cold_start_of_two(stage, true, WayOn::AbandonIt).await;
+    let disaster =
+        async |stage: &Stage| cold_start_of_two(stage, true, None, WayOn::AbandonIt).await;
     suffer((Stack::Sql, 3), 3, &["mirrors-rejoin-from-a-fork", "epochs-skip-no-lives"], disaster);
 }
 
 #[test]
 fn a_replaced_mirror_that_had_more_stays_out() {
-    let disaster = async |stage: &Stage| cold_start_of_two(stage, true, WayOn::ReplaceIt).await;
+    let disaster =
+        async |stage: &Stage| cold_start_of_two(stage, true, None, WayOn::ReplaceIt).await;
     suffer((Stack::Blocks, 3), 3, &["mirrors-replace-without-an-epoch"], disaster);
+}
+
+#[test]
+fn two_mirrors_drop_the_appends_that_built_on_what_a_rollback_lost() {
+    for way_on in [WayOn::AbandonIt, WayOn::ReplaceIt] {
+        let lag = Some(Lag::OneLog);
+        let disaster = async move |stage: &Stage| cold_start_of_two(stage, true, lag, way_on).await;
+        suffer((Stack::Blocks, 3), 4, &["epochs-keep-whole-logs"], disaster);
+    }
+}
+
+#[test]
+fn two_mirrors_bring_back_a_retired_log_whose_blocks_a_rollback_lost() {
+    for way_on in [WayOn::AbandonIt, WayOn::ReplaceIt] {
+        let lag = Some(Lag::BlocksOfARetiredLog);
+        let disaster = async move |stage: &Stage| cold_start_of_two(stage, true, lag, way_on).await;
+        suffer((Stack::Blocks, 3), 6, &["epochs-revive-no-log"], disaster);
+    }
+}
+
+#[test]
+fn two_mirrors_drop_nothing_after_a_plain_power_loss_however_one_lagged() {
+    for lag in [Lag::Blocks, Lag::BlocksOfARetiredLog, Lag::OneLog, Lag::SomeLinks].map(Some) {
+        let way_on = WayOn::AbandonIt;
+        let disaster =
+            async move |stage: &Stage| cold_start_of_two(stage, false, lag, way_on).await;
+        suffer((Stack::Blocks, 3), 3, &[], disaster);
+    }
 }

@@ -5,7 +5,7 @@ use futures::future::{join_all, try_join_all};
 use super::Storage;
 use super::link::{ConnectError, Link};
 use crate::MirrorState;
-use crate::epoch::Epoch;
+use crate::epoch::{Epoch, HOLE};
 use crate::seats::MAX_MIRRORS;
 
 #[derive(Debug, thiserror::Error)]
@@ -19,13 +19,16 @@ pub enum AbandonError {
     TooFew(String),
     #[error("the other two mirrors are not waiting for {0}, so nothing was changed")]
     NotAwaited(String),
+    #[error("{HOLE}")]
+    Hole,
     #[error("a mirror did not confirm it, so run the command again: {0}")]
     Unconfirmed(#[from] ConnectError),
 }
 
 impl Storage {
-    /// Gives up whatever only the mirror at `address` holds.
-    pub async fn abandon(&self, address: &str) -> Result<(), AbandonError> {
+    /// Gives up whatever only the mirror at `address` holds. With `trusts_folders`, the operator says
+    /// that neither of the other two was rolled back.
+    pub async fn abandon(&self, address: &str, trusts_folders: bool) -> Result<(), AbandonError> {
         let (link, named) = (&self.link, || address.to_owned());
         let announced = self.whereabouts();
         let without = (0..announced.len())
@@ -51,7 +54,11 @@ impl Storage {
         if reports.iter().all(|report| report.state != MirrorState::Unproven) {
             return Err(AbandonError::NotAwaited(named()));
         }
-        Ok(link.begin(&Epoch::new(without, &Vec::from_iter(&reports)), &addresses).await?)
+        let reports = Vec::from_iter(&reports);
+        if Epoch::has_hole(&reports) && !trusts_folders {
+            return Err(AbandonError::Hole);
+        }
+        Ok(link.begin(&Epoch::new(without, &reports), &addresses).await?)
     }
 }
 

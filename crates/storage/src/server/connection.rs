@@ -197,6 +197,9 @@ impl Connection {
             Request::LogExtent(of) => {
                 self.answer(replier, self.service.logs.extent(of).map(Answer::Extent));
             }
+            Request::ReadLog(of, range) if self.service.lacks_revived(of, &range) => {
+                replier.reply(Err(Error::Behind));
+            }
             Request::ReadLog(of, range) => self.later(replier, async move |service| {
                 let (at, appends) = service.logs.read(of, range).await?;
                 Ok(Answer::Appends(at, appends))

@@ -83,7 +83,7 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
     // A node can hear of its admission before this mirror has made its log.
     // A member from before an epoch may have seen what was given up, so it waits to be fenced.
     let is_known = |life| {
-        let is_skipped = life <= service.record.lock().lineage.last_skipped_life();
+        let is_skipped = life <= service.last_skipped_life();
         service.logs.accepted(life).is_some() && !is_skipped || service.decree().view.fences(life)
     };
     if !purpose.life().is_none_or(is_known) {

@@ -54,8 +54,10 @@ pub struct ServerConfig {
     pub mirrors: Vec<String>,
     /// Makes a new database if the folders of the whole set are empty.
     pub create: bool,
+    /// How to cut the logs when mirrors are lost. The default suits appends that depend on nothing.
+    pub dependencies: Dependencies,
     /// Makes a mirror's folder a database of its own, because both other folders are lost.
-    pub sole_survivor: Option<Dependencies>,
+    pub sole_survivor: bool,
     /// Goes on from a lone server's folder that has been found to be an older copy.
     pub accept_older: bool,
     pub secret: Secret,
@@ -84,7 +86,8 @@ impl ServerConfig {
             listen: listen.to_string(),
             mirrors: Vec::new(),
             create: false,
-            sole_survivor: None,
+            dependencies: |_| crate::Frontier::default(),
+            sole_survivor: false,
             accept_older: false,
             secret,
             block_size: 8192,
@@ -171,9 +174,8 @@ impl Server {
         let service = baton_host::blocking(move || Service::open(&opening, own_address)).await?;
         let service = Arc::new(service);
         let is_mirror = service.record.lock().place.needs_others();
-        let dependencies = config.sole_survivor.filter(|_| is_mirror);
-        if dependencies.is_some() || config.accept_older {
-            service.secede(dependencies).await?;
+        if config.sole_survivor && is_mirror || config.accept_older {
+            service.secede().await?;
         }
         let begin = async {
             service.begin_run().await;

@@ -18,7 +18,7 @@ use super::file::lock_folder;
 use super::health::Health;
 use super::holds::Holds;
 use super::logs::Logs;
-use super::mirror::Mirroring;
+use super::mirror::{Dependencies, Mirroring};
 use super::seed::LOST_AND_FOUND;
 use super::views::Proposer;
 use super::{Seed, ServerConfig, ServerError};
@@ -50,6 +50,7 @@ pub struct Service {
     pub agreement: Fan,
     pub proposer: Proposer,
     pub mirroring: Mirroring,
+    pub dependencies: Dependencies,
     /// Wakes those who wait on the decree, the votes, a save or this mirror's standing.
     pub changed: Notify,
     pub started: baton_host::Instant,
@@ -115,6 +116,7 @@ impl Service {
             link,
             proposer: Proposer::default(),
             mirroring: Mirroring::new(address, config.create, is_displaced),
+            dependencies: config.dependencies,
             changed: Notify::new(),
             started: baton_host::now(),
             raising_ceiling: AtomicBool::new(false),
@@ -161,6 +163,7 @@ impl Service {
     /// Changes the votes, and stops serving whomever they now seal or fence (rule 1). A new decree is
     /// shown at once, because a majority has saved it already.
     pub fn vote<T>(self: &Arc<Self>, change: impl FnOnce(&mut Acceptor) -> T) -> T {
+        let skipped = self.last_skipped_life();
         let mut clients = self.clients.lock();
         let mut acceptor = self.fence.write();
         let before = acceptor.clone();
@@ -175,6 +178,10 @@ impl Service {
                 baton_host::rare!("storage-unseals-a-life");
                 // It then resends what was dropped.
                 clients.disconnect(|purpose| purpose.life() == Some(life));
+            }
+            // An epoch's decree may bring back what was trimmed.
+            for (&life, extent) in after.decree.ended.range(..=skipped) {
+                self.logs.keep_from(life, extent.start);
             }
             clients.show(after.decree.clone());
             self.mirroring.logs.hurry();
@@ -270,9 +277,9 @@ fn check_options(config: &ServerConfig, record: &Record) -> Result<(), ServerErr
         Err(ServerError::NoDatabase(folder))
     } else if is_older != config.accept_older {
         Err(if is_older { ServerError::Older } else { ServerError::NotOlder })
-    } else if is_mirror && !config.is_mirrored() && config.sole_survivor.is_none() {
+    } else if is_mirror && !config.is_mirrored() && !config.sole_survivor {
         Err(ServerError::NeedsMirrors(folder))
-    } else if is_mirror && config.sole_survivor.is_some() && !record.place.is_whole {
+    } else if is_mirror && config.sole_survivor && !record.place.is_whole {
         Err(ServerError::Incomplete)
     } else {
         Ok(())

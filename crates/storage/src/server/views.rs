@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use baton_host::{random_u64, rare, until_true};
 use baton_model::View;
-use futures::future::select;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use super::service::Service;
-use crate::agreement::{Ballot, Decree, Objection, Promise};
+use crate::agreement::{Ballot, Decree, Extents, Objection, Promise};
 use crate::client::Round;
 use crate::protocol::{Answer, Request};
 use crate::{Error, Joiner};
@@ -45,7 +45,7 @@ impl Service {
             if last.view == next {
                 return Ok(true);
             } else if next.number > number
-                || self.view_for_epoch(&last.view).is_some()
+                || self.last_skipped_life() > last.view.last_life
                 || is_unused && self.link.mirrors() < self.link.seeds.len()
             {
                 // A new database waits for its whole set, so that it never has just one copy.
@@ -54,19 +54,8 @@ impl Service {
                 return Ok(false);
             }
             check_succession(&last.view, &next).map_err(|rule| Error::Invalid(rule.to_owned()))?;
-            self.decide(&last, &next).await;
+            self.decide(&last, &next, &last.ended).await;
         }
-    }
-
-    /// The view that must follow `last` if an epoch has begun since. It evicts every member, because
-    /// their caches may hold what was given up, and skips the lives that may have been admitted.
-    fn view_for_epoch(&self, last: &View) -> Option<Arc<View>> {
-        let last_life = self.record.lock().lineage.last_skipped_life();
-        (last_life > last.last_life).then(|| {
-            let unretired = last.unretired.iter().copied().chain(last.lives()).collect();
-            let (number, buckets) = (last.number.next(), last.buckets.clone());
-            Arc::new(View { number, members: Vec::new(), buckets, unretired, last_life })
-        })
     }
 
     /// Waits until any decree that this mirror has accepted is settled one way or the other.
@@ -82,38 +71,49 @@ impl Service {
         loop {
             let is_due = || {
                 let is_open = self.fence.read().is_open();
-                is_open || self.view_for_epoch(&self.decree().view).is_some()
+                is_open || self.awaits_cut()
             };
             until_true(&self.changed, || self.mirroring.votes() && is_due()).await;
             let last = self.decree();
             if baton_host::timeout(patience, self.outdated(&last)).await.is_err() {
                 let _turn = self.proposer.turn.lock().await;
                 rare!("storage-finishes-an-abandoned-decree");
-                let wish = self.proposer.wish.lock().clone();
-                let wish = wish.filter(|wish| {
-                    wish.number == last.view.number.next()
-                        && check_succession(&last.view, wish).is_ok()
-                });
-                let wish = self.view_for_epoch(&last.view).or(wish);
-                self.decide(&last, wish.as_ref().unwrap_or(&last.view)).await;
+                self.finish_decree(&last).await;
             }
             patience = PATIENCE;
         }
+    }
+
+    async fn finish_decree(self: &Arc<Self>, last: &Arc<Decree>) {
+        if self.last_skipped_life() > last.view.last_life {
+            let (cut, outdated) = (pin!(self.cut_for_epoch(last)), pin!(self.outdated(last)));
+            if let Either::Left((Some((view, logs)), _)) = select(cut, outdated).await {
+                self.decide(last, &view, &logs).await;
+            }
+            return;
+        }
+        let wish = self.proposer.wish.lock().clone();
+        let wish = wish.filter(|wish| {
+            wish.number == last.view.number.next() && check_succession(&last.view, wish).is_ok()
+        });
+        self.decide(last, wish.as_ref().unwrap_or(&last.view), &last.ended).await;
     }
 
     async fn outdated(&self, last: &Decree) {
         until_true(&self.changed, || self.decree().number > last.number).await;
     }
 
-    /// Proposes `next` until some decree follows `last`.
-    async fn decide(self: &Arc<Self>, last: &Arc<Decree>, next: &Arc<View>) {
+    /// Proposes `next` until some decree follows `last`. The logs in `ended` have those extents, and
+    /// the voters say where any others end.
+    async fn decide(self: &Arc<Self>, last: &Arc<Decree>, next: &Arc<View>, ended: &Extents) {
+        let basis = Decree { ended: ended.clone(), ..Decree::clone(last) };
         let attempts = async {
             let mut highest = 0;
             for failures in 0.. {
                 highest = highest.max(self.fence.read().promised.round) + 1;
                 let ballot = Ballot { round: highest, nonce: random_u64() };
                 let factor = 1 << MAX_DOUBLINGS.min(failures);
-                match self.attempt(last, next, ballot, PATIENCE * factor).await {
+                match self.attempt(last, &basis, next, ballot, PATIENCE * factor).await {
                     Some(Objection::HasDecree(decree)) => self.vote(|votes| votes.learn(&decree)),
                     Some(Objection::Promised(rival)) => highest = highest.max(rival.round),
                     None => {}
@@ -129,6 +129,7 @@ impl Service {
     async fn attempt(
         self: &Arc<Self>,
         last: &Arc<Decree>,
+        basis: &Decree,
         next: &Arc<View>,
         ballot: Ballot,
         limit: Duration,
@@ -143,7 +144,7 @@ impl Service {
             Answer::Promised(promise) => promise,
             other => other.mismatched(),
         });
-        let proposal = last.follower(next, &promises.collect::<Vec<_>>());
+        let proposal = basis.follower(next, &promises.collect::<Vec<_>>());
         let mut round = self.agreement.ask_all(Request::Accept(ballot, proposal.clone()));
         let objection = baton_host::timeout(limit, poll(&mut round)).await.ok()?;
         if objection.is_none() {

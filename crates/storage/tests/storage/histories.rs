@@ -69,7 +69,7 @@ fn members_that_kept_running_vouch_for_two_restarted_mirrors() {
         [&a, &b].into_iter().for_each(Rig::restart);
         let read = timeout(Duration::from_secs(1), session.read_block(BlockId(1))).await;
         assert_eq!(read, Ok(Ok(page(1, 7))));
-        let refusal = storage.abandon(&c.address()).await;
+        let refusal = storage.abandon(&c.address(), false).await;
         assert!(matches!(refusal, Err(AbandonError::NotAwaited(_))));
     });
 }
@@ -120,7 +120,7 @@ fn after_a_mirror_is_abandoned_the_other_two_restart_without_it() {
             let storage = a.connect().await;
             assert_eq!(timeout(A_WHILE, storage.view()).await.is_err(), must_abandon);
             if must_abandon {
-                storage.abandon(&c.address()).await.unwrap();
+                storage.abandon(&c.address(), false).await.unwrap();
                 pause(1000).await;
             }
             assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 7)));
@@ -194,4 +194,58 @@ fn a_mirror_that_is_replaced_at_any_moment_of_a_cold_start_is_not_waited_for() {
             assert!(timeout(A_WHILE / 2, whole).await.is_ok(), "at step {step}");
         });
     }
+}
+
+/// Mirror a misses a change, comes back after its log is gone everywhere, and never gets its block.
+/// Then c is lost, and b is rolled back to before the change if `rolls_back`.
+async fn lose_the_third_while_one_catches_up(rolls_back: bool) -> Set {
+    let (set, storage) = Set::start().await;
+    let (session, [a, b, c]) = (admit(&storage).await, &set.0);
+    pause(1000).await;
+    a.machine.kill();
+    let older = b.machine.disk().image();
+    session.append(Lsn(0), "a change".into()).await.unwrap();
+    session.write_blocks(vec![page(1, 7)]).await.unwrap();
+    session.trim(Lsn(8)).await.unwrap();
+    pause(2000).await;
+    Machine::all().for_each(|it| it.link_to(a.machine).hold_large_writes(BLOCK_SIZE));
+    a.restart();
+    pause(1000).await;
+    drop((session, storage));
+    [a, b, c].into_iter().for_each(|rig| rig.machine.cut_power());
+    baton_simhost::heal_network();
+    a.restart();
+    if rolls_back {
+        b.restart_on(older)
+    } else {
+        b.restart()
+    }
+    pause(2000).await;
+    set
+}
+
+#[test]
+fn two_mirrors_that_lack_both_a_block_and_its_log_go_on_only_if_they_are_trusted() {
+    let story = async || {
+        let Set([a, _, c]) = lose_the_third_while_one_catches_up(true).await;
+        c.restart_on(DiskImage::default());
+        let storage = a.connect().await;
+        assert!(timeout(A_WHILE, storage.view()).await.is_err());
+        assert!(matches!(storage.abandon(&c.address(), false).await, Err(AbandonError::Hole)));
+        storage.abandon(&c.address(), true).await.unwrap();
+        in_sync(&storage).await;
+    };
+    assert!(passes(1, None, story()));
+    assert!(!passes(1, Some("epochs-ignore-holes"), story()));
+}
+
+#[test]
+fn a_mirror_that_was_catching_up_goes_on_beside_a_sound_one() {
+    baton_simhost::run(1, async {
+        let Set([a, _, c]) = lose_the_third_while_one_catches_up(false).await;
+        c.restart_on(DiskImage::default());
+        let storage = a.connect().await;
+        in_sync(&storage).await;
+        assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 7)));
+    });
 }

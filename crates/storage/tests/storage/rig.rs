@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_model::{BLOCK_HEADER, BlockId, LifeId, Member, NodeId, Page, Slot, Version, View};
 use baton_simhost::{DiskImage, Machine};
-use baton_storage::{Frontier, MirrorState, Server, ServerConfig, Session, Storage, Swap};
+use baton_storage::{MirrorState, Server, ServerConfig, Session, Storage, Swap};
 use baton_wire::Secret;
 
 /// Two sectors, so that a block can tear.
@@ -62,7 +62,7 @@ impl Rig {
         let config = ServerConfig {
             mirrors: self.mirrors.clone(),
             create: self.create,
-            sole_survivor: self.sole_survivor.then_some(|_| Frontier::default()),
+            sole_survivor: self.sole_survivor,
             ..ServerConfig::tiny(FOLDER, self.address(), secret(), BLOCK_SIZE)
         };
         let stopped_by = self.stopped_by.clone();

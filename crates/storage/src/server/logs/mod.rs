@@ -139,6 +139,13 @@ impl Logs {
         log.first_after(intake.trim_to).0 > start
     }
 
+    /// Takes back any trim past `start`, as far as a hold has kept the log.
+    pub fn keep_from(&self, life: LifeId, start: Lsn) {
+        if let Some(intake) = self.state.lock().intakes.get_mut(&life) {
+            intake.trim_to = intake.trim_to.min(start);
+        }
+    }
+
     /// Where the logs that `view` or a backup needs start, once the trims so far take effect.
     pub fn starts_to_save(&self, view: &View, holds: &Holds) -> LogStarts {
         let limit = self.journal.limit();
@@ -201,6 +208,13 @@ impl Logs {
     pub fn extents(&self) -> Extents {
         let state = self.state.lock();
         let extent = |&life| Some((life, state.start(life).0..state.index.log(life)?.extent().end));
+        state.intakes.keys().filter_map(extent).collect()
+    }
+
+    /// The durable part of each log, with what is trimmed and still kept.
+    pub fn kept(&self) -> Extents {
+        let state = self.state.lock();
+        let extent = |&life| Some((life, state.index.log(life)?.extent()));
         state.intakes.keys().filter_map(extent).collect()
     }
 

@@ -25,13 +25,13 @@ impl Service {
     pub(super) async fn follow_blocks(self: Arc<Self>, fan: Fan, seat: usize) {
         loop {
             self.until_another_holds(seat).await;
-            let (pass, due) = (self.mirroring.blocks.begin(), self.due_to_be_copied());
             // One other mirror has all that this one missed, but only if neither folder is older.
-            let is_proven = self.mirroring.votes();
+            let was_proven = self.is_proven();
+            let (pass, due) = (self.mirroring.blocks.begin(), self.due_to_be_copied());
             match self.copy_changes(&fan, seat).await {
                 Ok(Changes { has_more: true, .. }) => {}
-                Ok(Changes { votes, .. }) => {
-                    if votes && is_proven {
+                Ok(Changes { is_proven, .. }) => {
+                    if was_proven && is_proven {
                         self.blocks_copied(due).await;
                     }
                     self.mirroring.blocks.end(seat, pass);
@@ -43,7 +43,7 @@ impl Service {
 
     /// Answers another mirror that has followed this one up to `cursor`.
     pub async fn changes(&self, cursor: Option<Witness>) -> Changes {
-        let votes = self.mirroring.votes();
+        let is_proven = self.is_proven();
         let newest = self.blocks.all_placed().await;
         let mut through = self.witness();
         let cursor = cursor.filter(|cursor| self.history.contains(cursor, through.progress));
@@ -53,7 +53,7 @@ impl Service {
         };
         through.progress.blocks = listed.as_ref().map_or(newest, |(last, _)| *last);
         let has_more = through.progress.blocks < newest;
-        Changes { written: listed.map(|(_, written)| written), through, has_more, votes }
+        Changes { written: listed.map(|(_, written)| written), through, has_more, is_proven }
     }
 
     async fn copy_changes(self: &Arc<Self>, fan: &Fan, seat: usize) -> Result<Changes, Error> {

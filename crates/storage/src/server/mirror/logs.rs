@@ -20,9 +20,12 @@ impl Service {
         loop {
             self.until_another_holds(seat).await;
             let (pass, view) = (self.mirroring.logs.begin(), self.decree().view.number);
+            // One other mirror has all that this one missed, but only if neither folder is older.
+            let was_proven = self.is_proven();
             match self.copy_logs(&fan, seat).await {
-                Ok(()) => {
-                    self.logs_copied(view).await;
+                Ok(Summary { is_proven, copied, .. }) => {
+                    let is_complete = was_proven && is_proven;
+                    self.logs_copied(if is_complete { view.max(copied) } else { copied }).await;
                     self.mirroring.logs.end(seat, pass);
                 }
                 Err(_) => baton_host::sleep(PERIOD / 5).await,
@@ -37,7 +40,7 @@ impl Service {
         }
     }
 
-    async fn copy_logs(self: &Arc<Self>, fan: &Fan, seat: usize) -> Result<(), Error> {
+    async fn copy_logs(self: &Arc<Self>, fan: &Fan, seat: usize) -> Result<Summary, Error> {
         let summary = self.summary(fan, seat).await?;
         self.hear_of(&summary.seats).await;
         if let Some(decree) = &summary.decree {
@@ -51,7 +54,7 @@ impl Service {
         if trimmed.contains(&true) {
             self.save_apart().await;
         }
-        Ok(())
+        Ok(*summary)
     }
 
     /// Says whether it has trimmed the log.
@@ -77,6 +80,7 @@ impl Service {
         if self.logs.accepted(life).is_some() {
             self.logs.until_held(life, extent.end).await;
         }
-        Ok(self.logs.trim(life, extent.start))
+        // An epoch may bring back what the other mirror has trimmed.
+        Ok(life > self.last_skipped_life() && self.logs.trim(life, extent.start))
     }
 }

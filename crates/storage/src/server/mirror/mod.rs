@@ -7,6 +7,7 @@ mod cut;
 mod lineage;
 mod logs;
 mod repair;
+mod salvage;
 mod seating;
 mod survey;
 mod survivor;
@@ -29,7 +30,7 @@ use crate::{DiskUse, MirrorState};
 
 pub use cut::Copied;
 pub use lineage::Lineage;
-pub use survivor::Dependencies;
+pub use salvage::Dependencies;
 
 /// How often a mirror compares itself with each of the others. It copies only what they had a period
 /// ago, since anything newer is probably on its way from a node.
@@ -199,7 +200,7 @@ impl Service {
             seats,
             decree: self.decree(),
             accepted,
-            ends: self.log_ends(),
+            holdings: self.holdings(),
             departed,
             witness: self.witness(),
             witnesses,
@@ -215,10 +216,20 @@ impl Service {
     }
 
     pub fn summarize(&self, known_decree: u64) -> Answer {
+        let is_proven = self.is_proven();
         let seats = self.clients.lock().seats().clone();
         let decree = Some(self.decree()).filter(|decree| decree.number > known_decree);
-        let cursors = self.record.lock().cursors;
-        Answer::Summary(Box::new(Summary { seats, decree, logs: self.logs.extents(), cursors }))
+        let (cursors, copied) = {
+            let record = self.record.lock();
+            (record.cursors, record.copied.view)
+        };
+        let logs = self.logs.extents();
+        Answer::Summary(Box::new(Summary { seats, decree, logs, cursors, copied, is_proven }))
+    }
+
+    /// Whether its folder is known not to be an older one, or has been cut to a consistent state.
+    fn is_proven(&self) -> bool {
+        self.mirroring.votes() && !self.awaits_cut()
     }
 
     fn state(&self) -> MirrorState {

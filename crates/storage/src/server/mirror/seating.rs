@@ -19,7 +19,7 @@ use futures::future::{Either, join, select, try_join_all};
 
 use super::PERIOD;
 use super::survey::Survey;
-use crate::epoch::Epoch;
+use crate::epoch::{Epoch, HOLE};
 use crate::protocol::{Answer, Inheritance, Report, Request};
 use crate::seats::{MAX_MIRRORS, Seat, Seats, quorum};
 use crate::server::ServerError;
@@ -53,6 +53,8 @@ pub enum Obstacle {
          this mirror on an empty folder, and keep this one if you want to salvage them"
     )]
     Forked,
+    #[error("{HOLE}")]
+    Hole,
     #[error("another mirror did not answer")]
     Silence,
     #[error(transparent)]
@@ -199,9 +201,12 @@ impl Service {
                 if !has_all {
                     std::future::pending::<()>().await;
                 }
-                let due = self.due_to_be_copied();
+                // Until an epoch's cut, the logs that a mirror holds back may be all there is.
+                let due = (!self.awaits_cut()).then(|| self.due_to_be_copied());
                 self.copy_from(&helpers).await;
-                self.blocks_copied(due).await;
+                if let Some(due) = due {
+                    self.blocks_copied(due).await;
+                }
             };
             let vouching = self.await_vouchers(&others, &survey, has_all);
             if let Either::Right((vouched, _)) = select(pin!(copying), pin!(vouching)).await {
@@ -227,10 +232,14 @@ impl Service {
         let helpers = survey.iter().filter(|(_, it)| it.is_whole && it.seat != Some(seat));
         let (addresses, reports): (Vec<_>, Vec<_>) =
             helpers.map(|(address, report)| (address.clone(), report)).unzip();
-        if reports.iter().all(|report| report.votes) || planted!("mirrors-replace-without-an-epoch")
-        {
+        let skipped = self.last_skipped_life();
+        let is_proven = |report: &&Report| report.votes && report.decree.view.last_life >= skipped;
+        if reports.iter().all(is_proven) || planted!("mirrors-replace-without-an-epoch") {
             return Ok(());
         } else if reports.iter().any(|report| report.state == MirrorState::Unproven) {
+            if Epoch::has_hole(&reports) {
+                return Err(Obstacle::Hole);
+            }
             let mut epoch = Epoch::new(seat, &reports);
             if !self.record.lock().place.is_whole {
                 epoch.founders.push(self.witness());
