@@ -201,6 +201,37 @@ fn a_block_that_outlives_its_batch_is_recorded_before_it_is_served() {
     });
 }
 
+/// A power cut keeps a long batch's place in the list and all of its slot but the first page, where
+/// an earlier and shorter batch stays whole.
+#[test]
+fn a_torn_batch_is_not_taken_for_stored_when_its_slot_still_starts_with_a_whole_one() {
+    baton_simhost::run(5, async {
+        let (rig, disk) = (Rig::start(), |rig: &Rig| rig.machine.disk());
+        let (writer, server) = (Machine::new("writer"), rig.clone());
+        let batch = || Vec::from_iter((10..74).map(|id| page(id, 1)));
+        writer.start(1, std::future::pending());
+        let write = async move {
+            let session = admit(&server.connect().await).await;
+            flush_staging(&session, 2).await;
+            let older = (disk(&server).image(), disk(&server).read(&file("staging")));
+            session.write_blocks(batch()).await.unwrap();
+            (session.life(), older)
+        };
+        let (life, (older, slots)) = writer.call(write).await.unwrap();
+        writer.kill();
+        rig.machine.kill();
+        let now = disk(&rig).read(&file("staging"));
+        let slot = slots.iter().zip(now).position(|(&old, new)| old != new).unwrap() as u64 / 4096;
+        disk(&rig).roll_back(&file("staging"), slot * 4096..(slot + 1) * 4096, &older);
+        disk(&rig).roll_back(&first_blocks(), WHOLE, &older);
+        rig.restart();
+
+        let session = rig.connect().await.session(life);
+        session.write_blocks(batch()).await.unwrap();
+        assert_eq!(session.read_block(BlockId(10)).await, Ok(page(10, 1)));
+    });
+}
+
 #[test]
 fn a_missing_or_zeroed_journal_is_refused() {
     assert!(passes(3, None, lose_the_journal()));

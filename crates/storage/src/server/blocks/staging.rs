@@ -80,7 +80,8 @@ impl Staging {
                     let batch = decode(stamp.place, &payload);
                     let batch = batch.map_err(|error| ServerError::damaged(file.path(), error))?;
                     found.batches.insert(stamp.place, batch);
-                    begun
+                    // A later and longer batch may have been torn so that it left this one whole.
+                    stamp.place.max(begun.saturating_sub(1))
                 }
                 Err(Flaw::Damaged) => begun,
                 Err(Flaw::Torn) => begun.saturating_sub(1),
