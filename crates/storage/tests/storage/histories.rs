@@ -196,6 +196,28 @@ fn a_mirror_that_is_replaced_at_any_moment_of_a_cold_start_is_not_waited_for() {
     }
 }
 
+#[test]
+fn a_copy_from_any_moment_of_a_sets_growth_leaves_the_original_alone() {
+    for step in 0..100 {
+        baton_simhost::run(step, async move {
+            let (first, storage, session) = Rig::with_session().await;
+            let set = Set::of([first, Rig::new("b"), Rig::new("c")]);
+            set.0.iter().for_each(Rig::restart);
+            baton_host::sleep(Duration::from_micros(400 * step)).await;
+            let copy = Set::of(["x", "y", "z"].map(Rig::new));
+            for (copy, original) in copy.0.iter().zip(&set.0) {
+                copy.restart_on(original.machine.disk().image());
+            }
+            pause(2000).await;
+            assert_eq!(set.0.each_ref().map(Rig::stopped_by), [None, None, None], "step {step}");
+            in_sync(&storage).await;
+            let addresses = storage.whereabouts();
+            assert!(set.0.iter().all(|rig| addresses.contains(&rig.address())), "step {step}");
+            session.tick(1).await.unwrap();
+        });
+    }
+}
+
 /// Mirror a misses a change, comes back after its log is gone everywhere, and never gets its block.
 /// Then c is lost, and b is rolled back to before the change if `rolls_back`.
 async fn lose_the_third_while_one_catches_up(rolls_back: bool) -> Set {

@@ -36,11 +36,12 @@ pub struct Lineage {
 impl Lineage {
     /// Whether a mirror at `address` may be a copy, whose saved seats would lead to the original.
     pub fn is_displaced(&self, place: &Place, address: &String, listed: &[String]) -> bool {
-        let Some(own) = place.seat.and_then(|seat| place.seats.get(seat)) else { return false };
+        // A folder that was still joining has the others' addresses, and not yet its own.
+        let own = place.own_seat();
         let mut others = place.seats.iter().filter(|seat| seat.address != *address);
-        let is_at_home =
-            own.address == *address && others.any(|seat| listed.contains(&seat.address));
-        place.seats.len() > 1
+        let is_at_home = own.is_none_or(|own| own.address == *address)
+            && others.any(|seat| listed.contains(&seat.address));
+        place.seats.len() > usize::from(own.is_some())
             && self.listed != listed
             && !is_at_home
             && !planted!("copies-follow-their-saved-seats")
@@ -100,7 +101,14 @@ impl Service {
             let folders = survey.iter().map(|(_, report)| report.witness);
             self.rename(Some(random_u64()), folders.collect());
         }
-        self.record.lock().lineage.listed.clone_from(&self.link.seeds);
+        {
+            let record = &mut *self.record.lock();
+            record.lineage.listed.clone_from(&self.link.seeds);
+            if record.place.own_seat().is_none() {
+                // The mirror that it was joining may never have heard of it, and so not been renamed.
+                record.place.seats = Default::default();
+            }
+        }
         self.mirroring.is_displaced.store(false, SeqCst);
         self.save_apart().await;
         Ok(())

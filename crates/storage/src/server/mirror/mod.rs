@@ -25,7 +25,7 @@ use tokio::sync::Notify;
 use super::service::Service;
 use crate::client::Fan;
 use crate::protocol::{Answer, Purpose, Report, Summary};
-use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
+use crate::seats::{Incarnation, MAX_MIRRORS, Seat, Seats};
 use crate::{DiskUse, MirrorState};
 
 pub use cut::Copied;
@@ -54,6 +54,11 @@ pub struct Place {
 }
 
 impl Place {
+    /// None until its first claim has been answered.
+    fn own_seat(&self) -> Option<&Seat> {
+        self.seat.and_then(|seat| self.seats.get(seat))
+    }
+
     pub fn needs_others(&self) -> bool {
         self.database.is_some() && (self.seats.len() > 1 || self.seat != Some(0))
     }

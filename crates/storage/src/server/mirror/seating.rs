@@ -103,7 +103,7 @@ impl Service {
             place.seats.merge(seats);
             place.clone()
         };
-        match place.seat.and_then(|seat| place.seats.get(seat)) {
+        match place.own_seat() {
             Some(holder) if holder.incarnation <= place.claimed => {}
             Some(holder) if holder.address == self.mirroring.address => self.doubt(),
             Some(holder) => {

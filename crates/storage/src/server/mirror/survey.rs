@@ -26,8 +26,9 @@ impl Service {
         let place = self.record.lock().place.clone();
         let held = place.seats.iter().enumerate().filter(|(seat, _)| Some(*seat) != place.seat);
         let mut addresses = self.link.seeds.clone();
-        addresses
-            .extend(held.filter(|_| place.seat.is_some()).map(|(_, seat)| seat.address.clone()));
+        addresses.extend(
+            held.filter(|_| place.own_seat().is_some()).map(|(_, seat)| seat.address.clone()),
+        );
         let is_apart = |report: &Report| report.is_displaced || report.state == MirrorState::Forked;
         let is_ours = |report: &Report| {
             place.database.is_some() && report.database == place.database && !is_apart(report)
