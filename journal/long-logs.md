@@ -12,7 +12,7 @@ Only the chosen ones were built.
 | Option | Verdict |
 | --- | --- |
 | Shorter checkpoints for everyone | Already measured at 5 to 34% of throughput ([pass-one.md](pass-one.md)), and still no bound. |
-| Writers wait at four times the allowance, and bulk jobs at three | **Chosen.** At 20 MB of log a second, the allowance and two sweeps come to 124 MB, below the 160 MiB at which sweeps speed up. |
+| Writers wait at four times the allowance, and bulk jobs at three | **Chosen.** At 20 MB of log a second, the allowance and two sweeps come to 124 MB, below the 160 MiB at which sweeps speed up. On 16 machines it did not: see [placement](placement.md#the-log-of-the-hub). All writers now wait only at what memory allows. |
 | The reader keeps each change's position, and reads it on demand | Replay goes by bucket, so it would read a whole append for nearly every change. |
 | The reader reads the log again for each slice of the buckets | **Chosen**, for logs that don't fit. Many logs can die together, so the first bound is not enough. |
 

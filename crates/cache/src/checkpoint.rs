@@ -11,7 +11,10 @@
 //! | 1 | Blocks that need the older part are stored. |
 //! | 2.5 | Sweeps follow each other quickly. |
 //! | 3 | Bulk jobs wait, which leaves the rest to small transactions. |
-//! | 4 | Every writer waits. |
+//! | 4, or [`Config::affordable_log_bytes`] if that is more | Every writer waits. |
+//!
+//! The last is as late as memory allows. A home of hot leaves logs 10 MB a second, and two sweeps
+//! over all that it has dirtied can take half a minute (journal/placement.md).
 //!
 //! Storage reports a full disk when its journal can't grow. Then every block is stored at once, which
 //! lets the journal be reused, and meanwhile bulk jobs and new writers wait.
@@ -63,7 +66,7 @@ pub enum Writer {
 
 impl Config {
     pub(crate) fn longest_log(&self) -> u64 {
-        4 * self.log_bytes
+        (4 * self.log_bytes).max(self.affordable_log_bytes)
     }
 }
 
@@ -76,8 +79,9 @@ impl Cache {
     #[inline]
     pub fn must_wait(&self, writer: Writer) -> bool {
         let config = &self.0.config;
-        let margin = if writer == Writer::Bulk { config.log_bytes } else { 0 };
-        self.log_length() > config.longest_log() - margin
+        let limit =
+            if writer == Writer::Bulk { 3 * config.log_bytes } else { config.longest_log() };
+        self.log_length() > limit
             || writer != Writer::Started && self.0.life.storage().is_disk_full()
     }
 

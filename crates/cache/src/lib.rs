@@ -60,8 +60,10 @@ pub struct Config {
     pub uncached_locks: usize,
     /// How long a block may stay dirty. A longer time absorbs more changes per write.
     pub horizon: Duration,
-    /// How long the log may grow before blocks are stored early. At four times that, writers wait.
+    /// How long the log may grow before blocks are stored early. At three times that, bulk jobs wait.
     pub log_bytes: u64,
+    /// A log of this length is known to fit in its reader's memory, so small writers need not wait.
+    pub affordable_log_bytes: u64,
     /// The memory for copies of other lives' logs.
     pub replay_bytes: usize,
     /// How long the chores of a recovery that nobody waits for are put off, so that the backlog
@@ -79,6 +81,7 @@ impl Default for Config {
             uncached_locks: 4 << 20,
             horizon: Duration::from_secs(12),
             log_bytes: 64 << 20,
+            affordable_log_bytes: 0,
             replay_bytes: 1 << 30,
             grace: Duration::from_millis(500),
             read_bytes: 256 << 10,
@@ -92,6 +95,7 @@ impl Config {
     pub fn fit_logs_to(&mut self, spare_bytes: usize) {
         self.replay_bytes = (spare_bytes / 4).clamp(8 << 20, 2 << 30);
         self.log_bytes = self.log_bytes.min(self.replay_bytes as u64 / 8);
+        self.affordable_log_bytes = self.replay_bytes as u64 / 2;
     }
 
     /// With limits so small that a short simulated run meets them all.
@@ -102,6 +106,7 @@ impl Config {
             uncached_locks: blocks,
             horizon: Duration::from_millis(400),
             log_bytes: 32 << 10,
+            affordable_log_bytes: 0,
             replay_bytes: 48 << 10,
             grace: Duration::from_millis(5),
             read_bytes: 1 << 10,
