@@ -279,6 +279,10 @@ impl Forest {
                 }
             }
             baton_host::rare!("tree-descent-overtaken");
+            // The caller may be content with a hint, and that may be from the block's earlier use.
+            if at == level && level > 0 {
+                self.cache().read_shared(id).await?;
+            }
             // A merge that overtakes a descent changes the parent. To fail in the same way again
             // and again is to follow a pointer that is really wrong.
             let repeats = match last_failure {
