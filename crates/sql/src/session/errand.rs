@@ -78,6 +78,13 @@ struct Bound {
 
 type Pipeline = SmallVec<[Bound; 5]>;
 
+/// A pipeline that is better run elsewhere.
+pub(super) struct Trip {
+    env: Rc<Environment>,
+    pipeline: Pipeline,
+    home: baton_model::LifeId,
+}
+
 impl Bound {
     fn control(&self) -> Option<&Control> {
         match self.prepared.source.statement.as_deref()? {
@@ -98,12 +105,24 @@ impl Bound {
 
 impl Conversation<'_> {
     /// Runs the requests up to the next `Sync` on another node, if that is better and works.
-    pub(super) async fn try_errand(&mut self) -> Outcome {
-        let Some(env) = self.env.clone().filter(|env| self.may_send_errand(env)) else {
-            return Ok(());
+    /// Otherwise it fetches their blocks.
+    pub(super) async fn send_or_fetch(&mut self) -> Outcome {
+        let may_leave = self.may_send_errand();
+        let trip = match may_leave.then(|| self.find_trip()).flatten() {
+            None => self.prefetch(may_leave).await,
+            trip => trip,
         };
-        let Some(pipeline) = self.whole_transaction() else { return Ok(()) };
-        let Some(mut route) = env.service.database.route() else { return Ok(()) };
+        if let Some(Trip { env, pipeline, home }) = trip {
+            self.prefetched = 0;
+            Box::pin(self.send_errand(&env, pipeline, home)).await?;
+            self.prefetch(false).await;
+        }
+        Ok(())
+    }
+
+    pub(super) fn find_trip(&self) -> Option<Trip> {
+        let (env, pipeline) = (self.env.clone()?, self.whole_transaction()?);
+        let mut route = env.service.database.route()?;
         // All of a table's inserts may meet at an edge, so it counts only where nothing else can.
         let inserts = |bound: &&Bound| {
             bound.plan.as_ref().is_some_and(|plan| plan.prepared.command() == Command::Insert)
@@ -112,17 +131,17 @@ impl Conversation<'_> {
         self.state.transaction_time.set(self.state.statement_time.get());
         let weighed = pipeline.iter().filter(|bound| only_inserts || !inserts(bound));
         weighed.for_each(|bound| self.add_to_route(&env, bound, &mut route));
-        match route.home() {
-            Some(home) => Box::pin(self.send_errand(&env, pipeline, home)).await,
-            None => Ok(()),
-        }
+        let home = route.home()?;
+        Some(Trip { env, pipeline, home })
     }
 
-    fn may_send_errand(&self, env: &Environment) -> bool {
+    fn may_send_errand(&self) -> bool {
+        let may_send = |env: &Rc<Environment>| {
+            env.connection.may_send_errands() && env.service.life.view().members.len() > 1
+        };
         self.block.is_idle()
             && self.unconfirmed.is_none()
-            && env.connection.may_send_errands()
-            && env.service.life.view().members.len() > 1
+            && self.env.as_ref().is_some_and(may_send)
     }
 
     fn bind_at(&self, at: usize) -> &Bind {

@@ -167,13 +167,10 @@ impl<'c> Conversation<'c> {
             }
             self.state.statement_time.set(wall_clock());
             if self.prefetched == 0 && !self.skipping {
-                match self.try_errand().await {
+                match self.send_or_fetch().await {
                     Err(Stop::Error(error)) => Box::pin(self.fail(error)).await?,
                     other => other?,
                 }
-            }
-            if self.prefetched == 0 && !self.skipping {
-                self.prefetch().await;
             }
             self.prefetched = self.prefetched.saturating_sub(1);
             let request = self.requests.pop_front().expect("a request has arrived");

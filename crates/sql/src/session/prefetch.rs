@@ -2,7 +2,9 @@
 //! of them is waited for while an earlier statement's row is locked. It is only a guess: whatever
 //! is wrong with a request is reported in its turn.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_syntax::{Control, Statement};
 use baton_values::Value;
@@ -10,6 +12,7 @@ use futures::future::join_all;
 use smallvec::SmallVec;
 
 use super::Conversation;
+use super::errand::Trip;
 use super::plan::{Plan, Source};
 use super::portal::decode;
 use crate::Request;
@@ -18,8 +21,13 @@ use crate::environment::Environment;
 /// The most statements of a pipeline whose blocks are fetched together.
 const MAX_PREFETCHED: usize = 64;
 
+/// When rows turn hot, thousands of pipelines queue for their leaves before those have homes. If they
+/// stayed, they would keep the leaves from their homes for many seconds (journal/placement.md).
+const ROUTE_AGAIN: Duration = Duration::from_millis(100);
+
 impl Conversation<'_> {
-    pub(super) async fn prefetch(&mut self) {
+    /// If the pipeline `may_leave`, gives up when one of its leaves gets a home on another node.
+    pub(super) async fn prefetch(&mut self, may_leave: bool) -> Option<Trip> {
         let mut guesses = SmallVec::<[(Arc<Plan>, usize); 8]>::new();
         let mut parsed: Option<(&[u8], Arc<Source>)> = None;
         let (mut in_block, mut commits) = (!self.block.is_idle(), false);
@@ -57,9 +65,9 @@ impl Conversation<'_> {
         }
         let dashes = commits && guesses.iter().any(|(plan, _)| plan.prepared.writes());
         if guesses.len() < 2 && !dashes || self.env.is_none() {
-            return;
+            return None;
         }
-        let Ok(env) = self.enter().await else { return };
+        let env = self.enter().await.ok()?;
         let is_alone = guesses.len() < 2;
         let with_params = |(plan, at): (Arc<Plan>, usize)| {
             let (Request::Bind(bind), types) = (&self.requests[at], plan.prepared.parameters())
@@ -74,7 +82,22 @@ impl Conversation<'_> {
             Some((plan, params))
         };
         let guesses: SmallVec<[_; 4]> = guesses.into_iter().filter_map(with_params).collect();
-        env.fetch_together(&guesses, commits).await;
+        let trip = {
+            let mut fetching = pin!(env.fetch_together(&guesses, commits));
+            if !(may_leave && dashes) {
+                fetching.await;
+                return None;
+            }
+            loop {
+                baton_host::timeout(ROUTE_AGAIN, &mut fetching).await.err()?;
+                if let Some(trip) = self.find_trip() {
+                    break trip;
+                }
+            }
+        };
+        baton_host::rare!("errand: it leaves after waiting for its leaves");
+        self.forget_transaction();
+        Some(trip)
     }
 }
 

@@ -290,6 +290,14 @@ impl Conversation<'_> {
 
     /// Rolls back the open transaction, if any, and leaves the status as it is.
     pub(super) fn roll_back(&mut self) {
+        if self.block.open.is_some() {
+            self.state.engine.worker().statistics.lock().rollbacks += 1;
+        }
+        self.forget_transaction();
+    }
+
+    /// The same, uncounted, for one that has only fetched blocks.
+    pub(super) fn forget_transaction(&mut self) {
         self.portals.clear();
         self.cursors.retain(|_, cursor| cursor.is_held());
         let (Some(open), Some(env)) = (self.block.open.take(), &self.env) else { return };
@@ -297,7 +305,6 @@ impl Conversation<'_> {
         env.end();
         self.state.settings.replace(open.settings);
         self.state.settings.borrow_mut().end_transaction();
-        self.state.engine.worker().statistics.lock().rollbacks += 1;
     }
 
     pub(super) async fn commit_implicit(&mut self) -> Outcome {

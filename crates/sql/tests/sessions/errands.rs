@@ -192,3 +192,36 @@ fn inserts_with_an_ordered_key_go_to_one_node() {
         }
     });
 }
+
+#[test]
+fn a_pipeline_that_waits_for_its_leaves_goes_to_a_home_that_one_gets_meanwhile() {
+    baton_simhost::run(1, async {
+        let (cluster, mut nodes) = (Cluster::new(), Vec::new());
+        for id in 1..=3 {
+            nodes.push(cluster.start_node(id).await);
+        }
+        let mut heaters = [nodes[0].connect().await, nodes[1].connect().await];
+        let mut late = nodes[2].connect().await;
+        let both =
+            ["UPDATE hot SET v = v + 1 WHERE k = 1", "UPDATE cold SET v = v + 1 WHERE k = 1"];
+        for table in ["hot", "cold"] {
+            let make = format!("CREATE TABLE {table} (k int PRIMARY KEY, v int)");
+            heaters[0].run(&format!("{make}; INSERT INTO {table} VALUES (1, 0)")).await;
+        }
+        late.exchange(pipeline(&both)).await;
+        heaters[1].run(both[1]).await;
+        for turn in 0..100 {
+            heaters[turn % 2].exchange(pipeline(&both[..1])).await;
+        }
+        let cold_leafs_way = nodes[1].machine.link_to(nodes[2].machine);
+        cold_leafs_way.hold();
+        late.send(pipeline(&both));
+        baton_host::sleep(Duration::from_millis(10)).await;
+        assert_eq!(nodes[2].errands(), 0, "no leaf has a home yet");
+        baton_host::sleep(Duration::from_millis(600)).await;
+        assert_eq!(nodes[2].errands(), 1);
+        cold_leafs_way.heal();
+        assert_eq!(late.answer().await, "UPDATE 1, UPDATE 1");
+        assert_eq!(late.ask("SELECT hot.v, cold.v FROM hot, cold").await, "102|3, SELECT 1");
+    });
+}
