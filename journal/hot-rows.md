@@ -1,5 +1,7 @@
 # Hot rows: send the work, and gather the rest
 
+The baton and the counting of misses have since been replaced: see [placement](placement.md).
+
 Three designs were built, and the last two work together. [The manual](../docs/hot-rows.md) describes the result.
 
 ## First: gather the leaves in order of address (`1acd967`)

@@ -193,9 +193,10 @@ fn inserts_with_an_ordered_key_go_to_one_node() {
     });
 }
 
-#[test]
-fn a_pipeline_that_waits_for_its_leaves_goes_to_a_home_that_one_gets_meanwhile() {
-    baton_simhost::run(1, async {
+/// A pipeline needs a leaf that is slow to come, `delay` after its other leaf has turned hot. Says
+/// whether it began to wait on its own node, and then left.
+fn leaves_while_waiting(delay: Duration) -> bool {
+    baton_simhost::run(1, async move {
         let (cluster, mut nodes) = (Cluster::new(), Vec::new());
         for id in 1..=3 {
             nodes.push(cluster.start_node(id).await);
@@ -213,15 +214,23 @@ fn a_pipeline_that_waits_for_its_leaves_goes_to_a_home_that_one_gets_meanwhile()
         for turn in 0..100 {
             heaters[turn % 2].exchange(pipeline(&both[..1])).await;
         }
+        baton_host::sleep(delay).await;
         let cold_leafs_way = nodes[1].machine.link_to(nodes[2].machine);
         cold_leafs_way.hold();
         late.send(pipeline(&both));
         baton_host::sleep(Duration::from_millis(10)).await;
-        assert_eq!(nodes[2].errands(), 0, "no leaf has a home yet");
-        baton_host::sleep(Duration::from_millis(600)).await;
-        assert_eq!(nodes[2].errands(), 1);
+        let at_first = nodes[2].errands();
+        baton_host::sleep(Duration::from_millis(100)).await;
+        let has_left = nodes[2].errands() > at_first;
         cold_leafs_way.heal();
         assert_eq!(late.answer().await, "UPDATE 1, UPDATE 1");
         assert_eq!(late.ask("SELECT hot.v, cold.v FROM hot, cold").await, "102|3, SELECT 1");
-    });
+        has_left
+    })
+}
+
+#[test]
+fn a_pipeline_that_waits_for_its_leaves_goes_to_a_home_that_one_gets_meanwhile() {
+    // The plan comes within two of its periods, and so during one of these waits.
+    assert!((0..12).any(|step| leaves_while_waiting(step * Duration::from_millis(50))));
 }

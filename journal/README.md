@@ -1,0 +1,44 @@
+# Journal
+
+Each file is one design decision: the problem, what was tried, and why the design is as it is. Figures are those of the time.
+
+- [Backup](backup.md)
+- [The baseline](baseline.md)
+- [Updating a row beside a big value](big-values.md)
+- [Telling a lost write from one that was never made](block-versions.md)
+- [The catalog and its cache](catalog.md)
+- [Copies, older folders and the sole survivor](copies-and-older-folders.md)
+- [Where the pause goes](failover-pause.md)
+- [A way out of a full disk](full-disk.md)
+- [Sick nodes](gray-failure.md)
+- [Statements that want too much](greedy-statements.md)
+- [Hot rows: send the work, and gather the rest](hot-rows.md)
+- [Showing the hottest rows and blocks](hot-spots.md)
+- [Huge pages, faulted in ahead](huge-pages.md)
+- [The lock protocol, and how it is rebuilt](lock-protocol.md)
+- [Long keys](long-keys.md)
+- [Bounding a log, and its recovery](long-logs.md)
+- [Membership by gossiped consent](membership-by-gossiped-consent.md)
+- [Mirrors without a leader](mirrors.md)
+- [How threads share a block](pages-and-latches.md)
+- [What a panic costs](panics.md)
+- [One parser of our own](parser.md)
+- [Who reads a dead node's log](pass-one.md)
+- [Homes for hot leaves, on 16 machines](placement.md)
+- [Where a transaction's time goes](processor-time.md)
+- [Our own codec for the PostgreSQL protocol](protocol.md)
+- [The planner and the executor](queries.md)
+- [Holding replies back](replies.md)
+- [Scaling out over a slow network](scale-out.md)
+- [Sequences in time order](sequences.md)
+- [How the cluster is simulated](simulator.md)
+- [How storage lays out logs and blocks](storage-layout.md)
+- [How views and expressions are stored](stored-sql.md)
+- [Connections that have not proved themselves](strangers.md)
+- [Throughput with many connections](throughput.md)
+- [A cache smaller than its working set](tiny-caches.md)
+- [Decisions in the transaction layer](transactions.md)
+- [Trees that trust no parent](trees.md)
+- [What a dead node leaves behind](vacuum.md)
+- [Values that describe themselves](values.md)
+- [Encrypting the cluster's own traffic](wire-encryption.md)

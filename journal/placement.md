@@ -1,0 +1,60 @@
+# Homes for hot leaves, on 16 machines
+
+[The manual](../docs/hot-rows.md) describes the result, and [hot-rows.md](hot-rows.md) what came before it.
+
+## The problem
+
+On 16 machines of 8 cores, Ferrowing offered at 60,000 a second fell to 8,400, with a p99 of 26 s (`923860e`, which has the contention design of `0156828`).
+`baton_waits` showed the slow transactions waiting for row locks and errands. Each node guessed homes from its own misses, and took each hot leaf away every 8 s to check its guess.
+Errands that waited went back to their origins, which fetched the hot leaves, and so made more errands wait.
+
+## The roofline
+
+A skeleton that only sends Ferrowing's messages and keeps its lock queues ran on the same machines, with its best design, additions that wait at a leaf's holder. On three
+clusters it made 143,000, 165,000 and 152,000 a second. At 60,000 its p99 was 95, 83 and 90 ms. On faster links it has made 305,000.
+
+The machines were virtual, and shared their hosts. A round trip took 2 to 3 ms when idle and about 10 under load, and a machine could lose from none to 3.5 of its cores to its neighbours for minutes.
+**Every figure here is one run** of 6 to 20 s, and one build's ceiling ranged from 50,000 to 82,000 within a quarter of an hour. So only collapses, and their absence, are proof of anything.
+
+## What was tried
+
+In order, each on top of the last. The changes landed together in `867841f`, because none held the rate without the rest. So their own gains are known only as far as this shows.
+
+| Change | Result |
+| --- | --- |
+| Homes planned from samples, indexes cut ahead of inserts, and four ticks in flight | Uniform keys held 60,000, with a p99 of 240 ms. Zipf 0.9 fell to 4,000: leaves left after 2 ms, before their partners came, and everyone queued for the baton. |
+| Leaves linger for 20 ms | Offered 40,000, the p99 was 9 s. |
+| Wound-wait in place of the baton, with a hub of 11 leaves | About 40,000, with a p99 of 10 s. |
+| A hub of 85 leaves | 70,000 with 4,000 connections, and a p99 of 145 ms. |
+| One home for all 237 contended leaves | 10,000. The home's link was full at 105 MB a second, and descents queued for shared locks on inner blocks. |
+| The hub of about 75 leaves, and inner blocks renewed as hints | 60,000 held, with a p99 of 146 to 164 ms. Flat out it reached 121,000 for a second, and then fell to 9,500. |
+| At most 64 or 128 errands under way for each worker | No change by itself: 8,900 and 9,600, against 11,400 with 2,000. |
+| Errands among pipelines no longer go back after 1.5 s, and the hub is chosen by shares instead of rates | Flat out it stays at its ceiling, 58,000 to 64,000 on that cluster. The excess waits at the hub's door. |
+| A hub with 8% or 4% of the uses, in place of 15% | 6,000 and 3,500. With a linger of 16 ms in place of 64, 8,200. |
+| A pipeline that waits for its leaves looks at the plan again | From a standing start, the longest wait flat out fell from 9.0 s to 5.8, and the slow phase from about 14 s to 4. |
+
+Wound-wait was first tried in the simulator, with a thousand pipelines on twelve hot rows across 16 nodes, and 16 slow clients among them:
+
+| Design | Commits | Longest wait |
+| --- | --- | --- |
+| The baton | 6,768 | 2.5 s |
+| Wound-wait | 4,828 | 12.7 s |
+| Wound-wait, and holders of row locks go first | 10,538 | 1.5 s |
+
+## Wrong guesses
+
+- That planned homes would be enough. Pairs of hot leaves with different homes are the trouble. Such a pair is served about once in 30 ms, so any leaf with over about 130 uses a second must share the hub.
+- That one home for everything is best, as it is in the skeleton. Each errand brings the home a cold leaf and later sends it on, so the home's link fills first.
+- That bounding the errands under way would stop the collapse. It came from errands going back, and from a hub that shrank as the rates fell.
+
+## The log of the hub
+
+Runs of over 30 s then stopped dead for 20 s. The hub logs 8 to 10 MB a second, and leaves past images of most of the table. By our arithmetic a sweep over those takes 12 s at the rate that storage writes, and a trim needs two,
+so its log reached the bound of 256 MiB. Small writers now wait only at what the log's reader can hold, up to 1 GiB. When the hub was killed, 312 MB of log were scanned within 109 ms.
+
+## What limits it now
+
+The hub. It runs about a quarter of all transactions, at 300 µs of processor time each with a flat profile, and its link carries a leaf each way for each. With uniform keys, and so no hub, the same machines make 109,000 to 125,000.
+
+Additions that wait at a leaf's holder would remove the hub, and are the only known way to serve statement-by-statement clients on hot rows. They are not built.
+A debit that is conditional on the balance collapses too: it reads its row once more before it locks it, while the pipeline holds its first lock. That cause is from reading the code.
