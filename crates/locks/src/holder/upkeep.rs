@@ -67,7 +67,11 @@ impl Holder {
             let mark = frame.mark.get_or_insert(fresh);
             let old = frame.log_from.is_some_and(|from| from < policy.log_before);
             mark.age = mark.age.saturating_add(1);
-            if mark.age > policy.age || old {
+            // A busy block has a newer version at every sweep. To send each after the last would
+            // lengthen storage's queue, and so make more blocks overdue, without end.
+            let is_on_its_way = frame.writing >= mark.version
+                || frame.asked.0 == cx.view() && frame.asked.1 >= mark.version;
+            if (mark.age > policy.age || old) && !is_on_its_way {
                 // A write takes the newest version, so the mark moves up with it. It does so just
                 // once, or a slow disk would never catch up with the mark of a hot block.
                 if frame.writing < mark.version && frame.asked.1 < mark.version {
