@@ -106,9 +106,9 @@ impl<'a> Load<'a> {
         for machine in cluster.servers().into_iter().filter(|&other| other != mirror) {
             let link = machine.link_to(mirror);
             match lag {
-                Lag::Blocks | Lag::BlocksOfARetiredLog => {
-                    link.hold_large_writes(cluster.scenario.block_size * 2);
-                }
+                Lag::Blocks => link.hold_large_writes(cluster.scenario.block_size * 2),
+                // A replay's few blocks must be held, and the view that retires its log must not.
+                Lag::BlocksOfARetiredLog => link.hold_large_writes(cluster.scenario.block_size / 2),
                 Lag::OneLog if machine == first || mirrors.contains(&machine) => link.hold(),
                 Lag::SomeLinks if one_in(2) => link.hold(),
                 Lag::OneLog | Lag::SomeLinks => {}
