@@ -35,6 +35,6 @@ A fixed wait would slow every hand-over on a quiet network. So a link waits a qu
 
 ## What remains
 
-The goal is missed ([the figures](../docs/performance.md#scale-out)). With 2 nodes half of all blocks are at hand, and with 16 one in sixteen, so each transaction needs
+The goal is missed: Ferrowing with uniform keys made 9,200, 10,500, 16,600 and 18,600 a second on 2, 4, 8 and 13 nodes of 2 cores, at `ccfa537`. With 2 nodes half of all blocks are at hand, and with 16 one in sixteen, so each transaction needs
 nearly twice the transfers, and more of those have three parties. Six times the throughput needs a transfer to cost no more than the rest of a transaction, and on this network it costs
 several times that. Storage was not the limit, since traffic routed by key goes twice as fast through it, so blocks and logs are not striped over servers. Sending only what the requester's past image lacks would save bytes, and not packets.
