@@ -49,8 +49,15 @@ Wound-wait was first tried in the simulator, with a thousand pipelines on twelve
 
 ## The log of the hub
 
-Runs of over 30 s then stopped dead for 20 s. The hub logs 8 to 10 MB a second, and leaves past images of most of the table. By our arithmetic a sweep over those takes 12 s at the rate that storage writes, and a trim needs two,
-so its log reached the bound of 256 MiB. Small writers now wait only at what the log's reader can hold, up to 1 GiB. When the hub was killed, 312 MB of log were scanned within 109 ms.
+Runs of over 30 s then stopped dead for 20 s. The hub logs about 10 MB a second, and its log had reached the bound of 256 MiB, at which all writers waited.
+
+| Change | Result at 60,000 a second |
+| --- | --- |
+| Small writers wait only at what the log's reader can hold, up to 1 GiB | The stop comes after 96 s in place of 27. When the hub was killed, 312 MB of log were scanned within 109 ms. |
+| A busy block is stored once for each checkpoint, and not again at every sweep | No gain: the stop came after 92 s. It is kept, since those writes were needless. |
+
+Storage wrote about 6,500 blocks a second on these machines, and the hub has past images of some 200,000. A trim needs two rounds of those writes, and none came in 90 s.
+So the fault is open. It needs faster block writes, a trim that needs one round, and writers that slow down before they stop.
 
 ## What limits it now
 

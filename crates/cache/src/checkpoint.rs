@@ -14,7 +14,7 @@
 //! | 4, or [`Config::affordable_log_bytes`] if that is more | Every writer waits. |
 //!
 //! The last is as late as memory allows. A home of hot leaves logs 10 MB a second, and two sweeps
-//! over all that it has dirtied can take half a minute (journal/placement.md).
+//! over all that it has dirtied can take over a minute (journal/placement.md).
 //!
 //! Storage reports a full disk when its journal can't grow. Then every block is stored at once, which
 //! lets the journal be reused, and meanwhile bulk jobs and new writers wait.
