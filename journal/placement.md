@@ -55,9 +55,10 @@ Runs of over 30 s then stopped dead for 20 s. The hub logs about 10 MB a second,
 | --- | --- |
 | Small writers wait only at what the log's reader can hold, up to 1 GiB | The stop comes after 96 s in place of 27. When the hub was killed, 312 MB of log were scanned within 109 ms. |
 | A busy block is stored once for each checkpoint, and not again at every sweep | No gain: the stop came after 92 s. It is kept, since those writes were needless. |
+| A bound of 2 GiB, and storage moved off a loop device | No stop in 200 s. The first trim came after about 95 s, and all logs then stayed at 1.2 GB. Which of the two did it is not known. |
 
 Storage wrote about 6,500 blocks a second on these machines, and the hub has past images of some 200,000. A trim needs two rounds of those writes, and none came in 90 s.
-So the fault is open. It needs faster block writes, a trim that needs one round, and writers that slow down before they stop.
+So the margin is thin. A cure needs faster block writes, a trim that needs one round, and writers that slow down before they stop.
 
 ## What limits it now
 

@@ -91,11 +91,11 @@ impl Default for Config {
 
 impl Config {
     /// Fits the logs to the memory that the process has beside its cache. Nodes are usually alike,
-    /// so this one's longest log is what it could itself keep two copies of.
+    /// so this one's longest log is what it could itself keep a copy of.
     pub fn fit_logs_to(&mut self, spare_bytes: usize) {
         self.replay_bytes = (spare_bytes / 4).clamp(8 << 20, 2 << 30);
         self.log_bytes = self.log_bytes.min(self.replay_bytes as u64 / 8);
-        self.affordable_log_bytes = self.replay_bytes as u64 / 2;
+        self.affordable_log_bytes = self.replay_bytes as u64;
     }
 
     /// With limits so small that a short simulated run meets them all.
