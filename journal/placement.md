@@ -66,3 +66,6 @@ The hub. It runs about a quarter of all transactions, at 300 µs of processor ti
 
 Additions that wait at a leaf's holder would remove the hub, and are the only known way to serve statement-by-statement clients on hot rows. They are not built.
 A debit that is conditional on the balance collapses too: it reads its row once more before it locks it, while the pipeline holds its first lock. That cause is from reading the code.
+
+Pipelines can also starve on rows that statement-by-statement clients hold. The audit had 88 waits of over 5 s in 196,000 transactions. Ending a pipeline's gathering after four such holders, in place of 64,
+left 51 in 239,000. That is no cure, and one run on 16 machines fell behind with it, so it was not kept.
