@@ -27,6 +27,8 @@ struct State {
     transaction: Transaction,
     step: Step,
     snapshot: OnceCell<Arc<Snapshot>>,
+    /// Its snapshot is its own, and above read committed may be newer than the transaction's.
+    is_fresh: bool,
 }
 
 impl Drop for State {
@@ -39,8 +41,21 @@ impl Transaction {
     /// Starts a statement, which sees the writes made so far and no later ones. Free of I/O.
     pub fn statement(&self) -> Statement {
         self.connection().require_new_proof();
+        self.open_statement(OnceCell::new(), false)
+    }
+
+    /// Starts a statement with a snapshot that is taken now, at any isolation level. It is for
+    /// checking a constraint beside writers, since [`Sight::Latest`] shows each leaf as of another
+    /// moment, and so misses a row that moves during a scan.
+    pub async fn fresh_statement(&self) -> Result<Statement> {
+        self.check_running()?;
+        let snapshot = self.connection().take_snapshot().await?;
+        Ok(self.open_statement(snapshot.into(), true))
+    }
+
+    fn open_statement(&self, snapshot: OnceCell<Arc<Snapshot>>, is_fresh: bool) -> Statement {
         let step = self.0.boundaries.borrow_mut().open();
-        Statement(Rc::new(State { transaction: self.clone(), step, snapshot: OnceCell::new() }))
+        Statement(Rc::new(State { transaction: self.clone(), step, snapshot, is_fresh }))
     }
 
     pub(crate) async fn put(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<()> {
@@ -73,6 +88,12 @@ impl Statement {
         Ok(self.0.snapshot.get_or_init(|| snapshot).0)
     }
 
+    pub(crate) fn note_read(&self, sight: Sight, span: impl FnOnce() -> Span) {
+        if !self.0.is_fresh {
+            self.transaction().note_read(sight, span);
+        }
+    }
+
     /// The snapshot that a write is checked against, if it needs one.
     async fn snapshot_for_write(&self, sight: Sight) -> Result<Option<Timestamp>> {
         match (sight, self.transaction().isolation()) {
@@ -97,7 +118,7 @@ impl Statement {
     pub async fn get(&self, tree: Tree, key: &[u8], sight: Sight) -> Result<Option<Row>> {
         self.transaction().connection().pace().await?;
         let mut reader = self.reader(sight).await?;
-        self.transaction().note_read(sight, || Span::point(tree, key));
+        self.note_read(sight, || Span::point(tree, key));
         let leaf = reader.leaf_for(tree, key).await?;
         reader.row_in(tree, &leaf, key).await
     }
@@ -135,7 +156,7 @@ impl Statement {
         if duplicate.after_snapshot && transaction.has_read(tree, key) {
             return Err(Error::ReadsChanged);
         }
-        transaction.note_read(Sight::Snapshot, || Span::point(tree, key));
+        self.note_read(Sight::Snapshot, || Span::point(tree, key));
         Ok(Inserted::Duplicate(duplicate))
     }
 
@@ -171,7 +192,7 @@ impl Statement {
             fresh_from: (sight != Sight::Latest).then_some(self.0.step),
             ..Request::new(tree, key, Expects::Row, lock)
         };
-        self.transaction().note_read(sight, || Span::point(tree, key));
+        self.note_read(sight, || Span::point(tree, key));
         let mut left_for = None;
         let edit = |base: Option<Base<'_>>| {
             let Base { value, changed, .. } = base.expect("a row was expected");

@@ -161,7 +161,7 @@ impl Scan {
                 Direction::Forward => self.rest.start = covered.end.clone().unwrap_or_default(),
                 Direction::Backward => self.rest.end = Some(covered.start.clone()),
             }
-            transaction.note_read(self.sight, || covered.clone());
+            self.statement.note_read(self.sight, || covered.clone());
             (self.leaf, self.entries, self.covered) = (Some(leaf), entries, Some(covered));
             return Ok(true);
         }
