@@ -204,9 +204,7 @@ impl Draft<'_> {
 
     pub(super) async fn drop_column(&mut self, at: usize, dropping: &Dropping) -> Result<()> {
         let (env, oid) = (self.env, self.table.oid);
-        for view in view::views_using(env, oid, at).await? {
-            dropping.relation(env, view).await?;
-        }
+        dropping.views(env, oid, |view| view.query.reads(oid, at)).await?;
         for (generated, read) in self.generated_columns().await? {
             if read.contains(&at) {
                 dropping.allow(env, format!("column {}", self.table.columns[generated].name))?;
@@ -292,11 +290,11 @@ impl Draft<'_> {
             }
             (
                 ColumnChange::DropIdentity { .. },
-                Some(ColumnDefault::Sequence { identity: Some(_), .. }),
+                &Some(ColumnDefault::Sequence { sequence, identity: Some(_) }),
             ) => {
+                // The column may own another sequence too, from when it was a serial.
                 self.table.columns[at].default = None;
-                let (dropping, oid) = (Dropping::new(it, false), self.table.oid);
-                self.saved_around(dropping.owned_sequences(env, oid, Some(at))).await?;
+                self.saved_around(Dropping::new(it, false).remove(env, sequence)).await?;
             }
             (ColumnChange::SetIdentity(..), _) => {
                 return Err(not_ready("is not an identity column"));

@@ -5,9 +5,9 @@ use baton_query::{Expression, Purpose, resolve_type};
 use baton_syntax::ast::{BaseType, TypeName};
 use baton_syntax::{ColumnDefinition, Generation, SequenceOption};
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Category, NO_TYPMOD, Result, Type, sql_error};
+use baton_values::{Category, NO_TYPMOD, Result, Type, Typmod, sql_error};
 
-use super::{Draft, Env, sequence};
+use super::{Draft, Env, resolve, sequence};
 
 const MAX_COLUMNS: usize = 1600;
 const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
@@ -46,6 +46,15 @@ pub(super) async fn admit_type(env: &Env, column: &Column) -> Result<()> {
     }
 }
 
+/// The type of this name. If it is an enum, it keeps the name until the transaction ends.
+pub(super) async fn column_type(env: &Env, name: &TypeName) -> Result<(Type, Typmod)> {
+    let pin = async |&(ty, _): &(Type, Typmod)| match ty.element().unwrap_or(ty) {
+        Type::Enum(oid) => resolve::pin(env, [oid]).await,
+        _ => Ok(()),
+    };
+    resolve::locked(env, || resolve_type(&**env, name), pin).await
+}
+
 fn serial_type(ty: &TypeName) -> Option<Type> {
     let BaseType::Named(name, _) = &ty.base else { return None };
     match name.name.as_str() {
@@ -62,7 +71,7 @@ impl Draft<'_> {
     pub(super) async fn append_column(&mut self, definition: &ColumnDefinition) -> Result<usize> {
         let (ty, typmod) = match serial_type(&definition.ty) {
             Some(ty) => (ty, NO_TYPMOD),
-            None => resolve_type(&**self.env, &definition.ty)?,
+            None => column_type(self.env, &definition.ty).await?,
         };
         let column =
             Column { typmod, not_null: definition.not_null, ..Column::new(&definition.name, ty) };

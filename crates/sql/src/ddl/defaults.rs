@@ -4,7 +4,7 @@ use baton_catalog::{DefaultScope, Directory};
 use baton_syntax::{DefaultSetting, SettingScope};
 use baton_values::{Result, SqlError, sql_error};
 
-use super::{Env, role};
+use super::{Env, resolve, role};
 use crate::DATABASE;
 use crate::settings::join_values;
 
@@ -15,11 +15,14 @@ pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
     if let Some(other) = change.database.as_ref().filter(|name| *name != DATABASE) {
         return Err(sql_error!(INVALID_CATALOG_NAME, "database \"{other}\" does not exist"));
     }
-    env.access.lock_directory().await?;
-    let role = change.role.as_ref().map(|name| role::resolve(env, name)).transpose()?;
-    if role != Some(env.access.role()) {
-        env.require_superuser("set the defaults of other roles")?;
-    }
+    let find = || {
+        let role = change.role.as_ref().map(|name| role::resolve(env, name)).transpose()?;
+        if role != Some(env.access.role()) {
+            env.require_superuser("set the defaults of other roles")?;
+        }
+        Ok(role)
+    };
+    let role = resolve::in_locked_directory(env, find).await?;
     let scope = DefaultScope { role, in_database: change.database.is_some() };
     let setting = change.name.as_ref().map(|name| check(env, name, &change.values)).transpose()?;
     let edit = |directory: &mut Directory| {

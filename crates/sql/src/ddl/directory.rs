@@ -6,9 +6,11 @@ use baton_catalog::{Acl, Directory, Enum, Relation, Schema};
 use baton_syntax::{Alteration, Name};
 use baton_values::{EnumType, Oid, Result, SqlError, Type, sql_error};
 
-use super::drop::Found;
 use super::rename::new_owner;
-use super::{Env, creation_schema, no_schema, require_owner, role, skip_or_fail};
+use super::{
+    Env, creation_schema, find_creation_schema, no_schema, require_owner, resolve, role,
+    skip_or_fail,
+};
 
 pub(super) async fn create_schema(
     env: &Env,
@@ -16,13 +18,17 @@ pub(super) async fn create_schema(
     if_not_exists: bool,
     owner: Option<&str>,
 ) -> Result<()> {
-    env.require_superuser("create a schema")?;
-    let owner = owner.map_or(Ok(env.access.role()), |name| role::resolve(env, name))?;
-    env.access.pin(owner).await?;
-    // Applications say IF NOT EXISTS at every start, and that should wait for nobody.
-    if env.access.directory().schema_named(name).is_none() {
-        env.access.lock_directory().await?;
-    }
+    let find = || {
+        env.require_superuser("create a schema")?;
+        let owner = owner.map_or(Ok(env.access.role()), |name| role::resolve(env, name))?;
+        Ok((owner, env.access.directory().schema_named(name).is_some()))
+    };
+    let lock = async |&(owner, exists): &(Oid, bool)| {
+        resolve::pin(env, [owner]).await?;
+        // Applications say IF NOT EXISTS at every start, and that should wait for nobody.
+        if exists { Ok(()) } else { env.access.lock_directory().await }
+    };
+    let (owner, _) = resolve::locked(env, find, lock).await?;
     if let Err(error) = require_free_schema_name(&env.access.directory(), name) {
         return skip_or_fail(env, if_not_exists && !name.starts_with("pg_"), error);
     }
@@ -52,9 +58,7 @@ pub(super) async fn change_schema(
     name: &str,
     change: impl FnOnce(&mut Schema),
 ) -> Result<()> {
-    owned_schema(env, name)?;
-    env.access.lock_directory().await?;
-    let oid = owned_schema(env, name)?.oid;
+    let oid = resolve::in_locked_directory(env, || owned_schema(env, name)).await?.oid;
     env.access
         .change_directory(|directory| {
             directory
@@ -67,26 +71,36 @@ pub(super) async fn change_schema(
         .await
 }
 
-fn owned_schema(env: &Env, name: &str) -> Result<Schema> {
+pub(super) fn owned_schema(env: &Env, name: &str) -> Result<Schema> {
     let schema =
         env.access.directory().schema_named(name).cloned().ok_or_else(|| no_schema(name))?;
     require_owner(env, schema.owner, "schema", name).map(|()| schema)
 }
 
 pub(super) async fn alter_schema(env: &Env, name: &str, how: &Alteration) -> Result<()> {
-    let schema = owned_schema(env, name)?;
-    match how {
-        _ if Schema::is_system(schema.oid) => {
+    let find = || match owned_schema(env, name)? {
+        schema if Schema::is_system(schema.oid) => {
             Err(SqlError::unsupported("altering a system schema"))
         }
+        schema => Ok(schema),
+    };
+    match how {
         Alteration::SetOwner(role) => {
-            let owner = new_owner(env, role, schema.owner, None).await?;
+            let lock = async |owner: &Oid| {
+                resolve::pin(env, [*owner]).await?;
+                env.access.lock_directory().await
+            };
+            let owner =
+                resolve::locked(env, || new_owner(env, role, find()?.owner, None), lock).await?;
             change_schema(env, name, |schema| schema.acl.change_owner(&mut schema.owner, owner))
                 .await
         }
         Alteration::Rename(to) => {
-            env.access.seize(schema.oid).await?;
-            env.access.lock_directory().await?;
+            let lock = async |schema: &Oid| {
+                env.access.seize(*schema).await?;
+                env.access.lock_directory().await
+            };
+            resolve::locked(env, || Ok(find()?.oid), lock).await?;
             require_free_schema_name(&env.access.directory(), to)?;
             change_schema(env, name, |schema| schema.name.clone_from(to)).await
         }
@@ -119,12 +133,24 @@ async fn require_free_type_name(env: &Env, schema: Oid, name: &str) -> Result<()
     Ok(())
 }
 
-pub(super) fn owned_enum(env: &Env, name: &Name) -> Found<Oid> {
+/// Fails if the enum exists and the session's role doesn't own it.
+pub(super) fn find_enum(env: &Env, name: &Name) -> Result<Option<Oid>> {
     let Some(Type::Enum(oid)) = env.access.enum_named(name.qualifier(), &name.name)? else {
-        return Ok(Err(sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")));
+        return Ok(None);
     };
-    let owner = env.access.directory().enum_type(oid).expect("it was just found").owner;
-    require_owner(env, owner, "type", &name.name).map(|()| Ok(oid))
+    require_owner(env, copy_of_enum(env, oid).owner, "type", &name.name).map(|()| Some(oid))
+}
+
+pub(super) fn owned_enum(env: &Env, name: &Name) -> Result<Oid> {
+    find_enum(env, name)?.ok_or_else(|| no_type(name))
+}
+
+pub(super) fn no_type(name: &Name) -> SqlError {
+    sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")
+}
+
+fn copy_of_enum(env: &Env, oid: Oid) -> Enum {
+    env.access.directory().enum_type(oid).expect("it was just found").clone()
 }
 
 pub(super) async fn change_enum(env: &Env, oid: Oid, change: impl FnOnce(&mut Enum)) -> Result<()> {
@@ -146,9 +172,24 @@ pub(super) fn has_column_of(relation: &Relation, enum_type: Oid) -> bool {
 }
 
 pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Result<()> {
-    env.access.seize(owned_enum(env, name)??).await?;
-    let oid = owned_enum(env, name)??;
-    let mut new = env.access.directory().enum_type(oid).expect("it was just found").clone();
+    // It gives the enum, and the schema or the owner that this is to get.
+    let find = || {
+        let Enum { oid, schema, owner, .. } = copy_of_enum(env, owned_enum(env, name)?);
+        let other = match how {
+            Alteration::SetSchema(schema) => Some(find_creation_schema(env, Some(schema))?),
+            Alteration::SetOwner(role) => Some(new_owner(env, role, owner, Some(schema))?),
+            _ => None,
+        };
+        Ok((oid, other))
+    };
+    // The directory is locked last, as in `DROP TYPE`, so that the two don't deadlock.
+    let lock = async |&(oid, other): &(Oid, Option<Oid>)| {
+        env.access.seize(oid).await?;
+        resolve::pin(env, other).await?;
+        env.access.lock_directory().await
+    };
+    let (oid, other) = resolve::locked(env, find, lock).await?;
+    let mut new = copy_of_enum(env, oid);
     let definition = Arc::make_mut(&mut new.definition);
     let place = |definition: &EnumType, label: &str| {
         let missing =
@@ -176,13 +217,11 @@ pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Resu
             require_free_type_name(env, new.schema, to).await?;
             definition.name.clone_from(to);
         }
-        Alteration::SetSchema(schema) => {
-            new.schema = creation_schema(env, Some(schema)).await?;
+        Alteration::SetSchema(_) => {
+            new.schema = other.expect("it was found with the enum");
             require_free_type_name(env, new.schema, &name.name).await?;
         }
-        Alteration::SetOwner(role) => {
-            new.owner = new_owner(env, role, new.owner, Some(new.schema)).await?
-        }
+        Alteration::SetOwner(_) => new.owner = other.expect("it was found with the enum"),
         _ => unreachable!("the other alterations are not read for a type"),
     }
     change_enum(env, oid, |it| *it = new).await

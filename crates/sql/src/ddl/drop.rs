@@ -1,10 +1,12 @@
 //! `DROP`, and what depends on what.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_catalog::{
-    Column, ColumnDefault, DefaultPrivileges, Index, Named, Relation, Schema, StoredSql, Table,
+    Column, ColumnDefault, DefaultPrivileges, Index, Named, OrSqlError, Relation, Schema,
+    StoredSql, Table, View,
 };
 use baton_model::HashSet;
 use baton_syntax::{Kind, Name};
@@ -13,10 +15,12 @@ use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
 use super::{
     Draft, Env, directory, find_owned, is_owned_by, is_view_of, no_schema, relations_where,
-    require_kind, require_owner, role, skip_or_fail, stored,
+    require_kind, require_owner, resolve, role, skip_or_fail, stored,
 };
 
 const LOCK: TableLock = TableLock::AccessExclusive;
+/// How many removals may be within each other. Views add none, however long their chain is.
+const MAX_DEPTH: usize = 16;
 
 pub(super) async fn run(
     env: &Env,
@@ -31,9 +35,9 @@ pub(super) async fn run(
         let outcome = match kind {
             Kind::Schema => dropping.schema(env, &name.name).await?,
             Kind::Role => role::drop(env, &name.name).await?,
-            Kind::Type => match directory::owned_enum(env, name)? {
-                Ok(oid) => Ok(dropping.enum_type(env, oid).await?),
-                Err(missing) => Err(missing),
+            Kind::Type => match resolve::seized(env, || directory::find_enum(env, name)).await? {
+                Some(oid) => Ok(dropping.enum_type(env, oid).await?),
+                None => Err(directory::no_type(name)),
             },
             _ => match find_owned(env, name, LOCK).await? {
                 Some(named) => {
@@ -108,24 +112,31 @@ pub(super) struct Dropping {
     /// Relations that are locked, so that they get no new dependents, and all the relations that
     /// there were then. It spares reading the list again for each relation of a schema.
     survey: OnceCell<(HashSet<Oid>, Arc<[Relation]>)>,
+    depth: Cell<usize>,
 }
 
 impl Dropping {
     pub fn new(subject: String, cascade: bool) -> Self {
-        Self { subject, cascade, listed: Vec::new(), survey: OnceCell::new() }
+        Self { subject, cascade, listed: Vec::new(), survey: OnceCell::new(), depth: Cell::new(0) }
     }
 
-    /// The relations that may depend on a locked one in the way that `test` looks for.
+    /// Locks the relations that depend on a locked one in the way that `test` looks for.
     async fn dependents(
         &self,
         env: &Env,
         of: Oid,
         test: impl Fn(&Relation) -> bool,
-    ) -> Result<Vec<Oid>> {
-        match self.survey.get().filter(|(locked, _)| locked.contains(&of)) {
-            Some((_, all)) => Ok(all.iter().filter(|it| test(it)).map(|it| it.oid).collect()),
-            None => relations_where(env, test).await,
+    ) -> Result<Vec<Relation>> {
+        let listed = match self.survey.get().filter(|(locked, _)| locked.contains(&of)) {
+            Some((_, all)) => all.iter().filter(|it| test(it)).map(|it| it.oid).collect(),
+            None => relations_where(env, &test).await?,
+        };
+        let mut dependents = Vec::new();
+        for oid in listed {
+            // Whoever held it may have ended the dependency, as by replacing a view.
+            dependents.extend(env.access.by_oid(oid, LOCK, Wait::Block).await?.filter(&test));
         }
+        Ok(dependents)
     }
 
     /// Fails unless a dependent may be dropped too.
@@ -148,24 +159,77 @@ impl Dropping {
         .with_detail(format!("{dependent} depends on {subject}"))
     }
 
-    /// Drops a relation that depends on the subject.
+    /// Drops the views of a locked table that pass a test.
+    pub async fn views(&self, env: &Env, table: Oid, test: impl Fn(&View) -> bool) -> Result<()> {
+        let test = |it: &Relation| matches!(it, Relation::View(view) if test(view));
+        for view in self.dependents(env, table, test).await? {
+            self.relation(env, view.oid).await?;
+        }
+        Ok(())
+    }
+
+    /// Drops a relation that was found, under a lock on it, to depend on the subject.
     pub async fn relation(&self, env: &Env, oid: Oid) -> Result<()> {
         let Some(relation) = env.access.by_oid(oid, LOCK, Wait::Block).await? else {
             return Ok(());
         };
-        if !self.listed.contains(&oid) {
-            self.allow(env, format!("{} {}", relation.kind(), relation.name))?;
-        }
-        Box::pin(self.remove(env, oid)).await
+        self.allow_relation(env, &relation)?;
+        self.remove(env, oid).await
     }
 
-    async fn remove(&self, env: &Env, oid: Oid) -> Result<()> {
+    fn allow_relation(&self, env: &Env, relation: &Relation) -> Result<()> {
+        match self.listed.contains(&relation.oid) {
+            true => Ok(()),
+            false => self.allow(env, format!("{} {}", relation.kind(), relation.name)),
+        }
+    }
+
+    /// Drops a relation that is to go in any case, with what depends on it.
+    pub async fn remove(&self, env: &Env, oid: Oid) -> Result<()> {
+        let depth = self.depth.replace(self.depth.get() + 1);
+        if depth == MAX_DEPTH {
+            let message = format!("the objects that depend on {} nest too deeply", self.subject);
+            let error = sql_error!(STATEMENT_TOO_COMPLEX, "{message}");
+            return Err(error.with_hint("Drop the last ones of the chain first."));
+        }
+        Box::pin(self.remove_views(env, oid)).await?;
+        Box::pin(self.remove_itself(env, oid)).await?;
+        self.depth.set(depth);
+        Ok(())
+    }
+
+    /// Drops the views that need a relation, directly or through each other.
+    async fn remove_views(&self, env: &Env, oid: Oid) -> Result<()> {
+        env.access.by_oid(oid, LOCK, Wait::Block).await?;
+        let (mut pending, mut views) = (vec![oid], BTreeMap::new());
+        while let Some(source) = pending.pop() {
+            let needs = |it: &Relation| {
+                is_view_of(it, source)
+                    || matches!(it, Relation::View(_)) && stored::refers_to(it, source)
+            };
+            for view in self.dependents(env, source, needs).await? {
+                if view.oid != oid && !views.contains_key(&view.oid) {
+                    self.allow_relation(env, &view)?;
+                    pending.push(view.oid);
+                    views.insert(view.oid, view);
+                }
+            }
+            env.connection.pace().await.or_sql()?;
+        }
+        for view in views.values() {
+            env.access.remove(view).await?;
+        }
+        for &view in views.keys() {
+            self.users_of(env, view).await?;
+            env.connection.pace().await.or_sql()?;
+        }
+        Ok(())
+    }
+
+    async fn remove_itself(&self, env: &Env, oid: Oid) -> Result<()> {
         let Some(relation) = env.access.by_oid(oid, LOCK, Wait::Block).await? else {
             return Ok(());
         };
-        for view in self.dependents(env, oid, |other| is_view_of(other, oid)).await? {
-            self.relation(env, view).await?;
-        }
         match &relation {
             Relation::Table(table) => {
                 super::require_not_in_use(env, "DROP TABLE", table)?;
@@ -191,6 +255,7 @@ impl Dropping {
     async fn index(&self, env: &Env, table: &Table, at: usize) -> Result<()> {
         let index = &table.indexes[at];
         self.require_no_constraint(table, index)?;
+        super::require_not_in_use(env, "DROP INDEX", table)?;
         let mut draft = Draft::of(env, &*env.access.table(table.oid, LOCK).await?);
         draft.drop_index(index.oid, self).await?;
         draft.save().await
@@ -228,7 +293,7 @@ impl Dropping {
             _ => is_owned_by(relation, table),
         };
         for sequence in self.dependents(env, table, owned).await? {
-            Box::pin(self.remove(env, sequence)).await?;
+            self.remove(env, sequence.oid).await?;
         }
         Ok(())
     }
@@ -243,7 +308,7 @@ impl Dropping {
                 || it.oid != object && stored::refers_to(it, object)
         };
         let refers = |sql: &StoredSql| sql.objects().contains(&object);
-        for user in self.dependents(env, object, uses).await? {
+        for user in self.dependents(env, object, uses).await?.iter().map(|it| it.oid) {
             let Some(Relation::Table(table)) = env.access.by_oid(user, LOCK, Wait::Block).await?
             else {
                 self.relation(env, user).await?;
@@ -294,16 +359,21 @@ impl Dropping {
     }
 
     async fn schema(&self, env: &Env, name: &str) -> Found {
-        let Some(schema) = env.access.directory().schema_named(name).cloned() else {
+        let find = || {
+            let Some(schema) = env.access.directory().schema_named(name).cloned() else {
+                return Ok(None);
+            };
+            require_owner(env, schema.owner, "schema", name)?;
+            if Schema::is_system(schema.oid) {
+                return Err(self.refusal("the database system"));
+            }
+            Ok(Some(schema.oid))
+        };
+        let Some(schema) = resolve::seized(env, find).await? else {
             return Ok(Err(no_schema(name)));
         };
-        require_owner(env, schema.owner, "schema", name)?;
-        if Schema::is_system(schema.oid) {
-            return Err(self.refusal("the database system"));
-        }
-        env.access.seize(schema.oid).await?;
         let mut locked = HashSet::default();
-        for oid in relations_where(env, |relation| relation.schema == schema.oid).await? {
+        for oid in relations_where(env, |relation| relation.schema == schema).await? {
             env.access.by_oid(oid, LOCK, Wait::Block).await?;
             locked.insert(oid);
         }
@@ -311,24 +381,24 @@ impl Dropping {
         // Tables go first, and take their identity sequences with them.
         for tables in [true, false] {
             let test = |it: &Relation| {
-                it.schema == schema.oid && (!tables || matches!(it, Relation::Table(_)))
+                it.schema == schema && (!tables || matches!(it, Relation::Table(_)))
             };
             for oid in relations_where(env, test).await? {
                 self.relation(env, oid).await?;
             }
         }
         let forget = |defaults: &mut Vec<DefaultPrivileges>| {
-            defaults.retain(|default| default.schema != Some(schema.oid));
+            defaults.retain(|default| default.schema != Some(schema));
             Ok(())
         };
         env.access.change_default_privileges(forget).await?;
-        for found in env.access.directory().enums.iter().filter(|it| it.schema == schema.oid) {
+        for found in env.access.directory().enums.iter().filter(|it| it.schema == schema) {
             self.allow(env, format!("type {}", found.definition.name))?;
             Box::pin(self.enum_type(env, found.oid)).await?;
         }
         env.access
             .change_directory(|directory| {
-                directory.schemas.retain(|it| it.oid != schema.oid);
+                directory.schemas.retain(|it| it.oid != schema);
                 Ok(Ok(()))
             })
             .await

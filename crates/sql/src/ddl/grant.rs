@@ -6,55 +6,106 @@ use baton_transactions::TableLock;
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
 use super::{
-    Env, change_relations, directory, find_owned, no_relation, no_schema, require_owner, role,
+    Env, directory, find_owned, no_relation, no_schema, owned_relations, require_owner, resolve,
+    role,
 };
 use crate::DATABASE;
 
 /// It keeps out other DDL, and nobody else. Others' next statements see the change.
 const LOCK: TableLock = TableLock::ShareUpdateExclusive;
 
+/// The roles and the schemas that a statement names.
+#[derive(Default, PartialEq)]
+struct Parties {
+    grantees: Vec<Oid>,
+    creators: Vec<Oid>,
+    schemas: Vec<Oid>,
+}
+
+impl Parties {
+    fn find(env: &Env, grant: &Grant) -> Result<Self> {
+        let (mut parties, directory) = (Self::default(), env.access.directory());
+        for name in &grant.grantees {
+            let grantee = if name == "public" { PUBLIC_ROLE } else { role::resolve(env, name)? };
+            parties.grantees.push(grantee);
+        }
+        match &grant.target {
+            GrantTarget::AllIn { schemas, .. } | GrantTarget::Future { schemas, .. } => {
+                for name in schemas {
+                    let schema = directory.schema_named(name).ok_or_else(|| no_schema(name))?;
+                    parties.schemas.push(schema.oid);
+                }
+            }
+            GrantTarget::Schemas(names) => {
+                names.iter().try_for_each(|name| directory::owned_schema(env, name).map(drop))?;
+            }
+            _ => {}
+        }
+        if let GrantTarget::Future { creators, .. } = &grant.target {
+            for name in creators {
+                let creator = role::resolve(env, name)?;
+                require_owner(env, creator, "the objects of role", name)?;
+                parties.creators.push(creator);
+            }
+        }
+        Ok(parties)
+    }
+
+    /// Takes every lock that the statement needs, since a role may be renamed during any wait.
+    async fn lock(&self, env: &Env, target: &GrantTarget) -> Result<()> {
+        resolve::pin(env, [&self.grantees[..], &self.creators, &self.schemas].concat()).await?;
+        match target {
+            GrantTarget::Schemas(_) | GrantTarget::Future { .. } => {
+                env.access.lock_directory().await
+            }
+            _ => self.relations(env, target).await.map(drop),
+        }
+    }
+
+    /// Locks the relations whose privileges change.
+    async fn relations(&self, env: &Env, target: &GrantTarget) -> Result<Vec<Relation>> {
+        let mut relations = Vec::new();
+        match target {
+            GrantTarget::Relations(names) => {
+                for name in names {
+                    match find_owned(env, name, LOCK).await?.ok_or_else(|| no_relation(name))? {
+                        Named::Relation(relation) => relations.push(relation),
+                        Named::Index(..) => {
+                            return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"));
+                        }
+                    }
+                }
+            }
+            GrantTarget::AllIn { sequences, .. } => {
+                let test = |it: &Relation| {
+                    self.schemas.contains(&it.schema)
+                        && matches!(it, Relation::Sequence(_)) == *sequences
+                };
+                relations = owned_relations(env, LOCK, test).await?;
+            }
+            _ => {}
+        }
+        Ok(relations)
+    }
+}
+
 pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
     if let GrantTarget::Roles(groups) = &grant.target {
         return role::set_memberships(env, groups, &grant.grantees, !grant.revoke).await;
     }
-    let mut grantees = Vec::new();
-    for name in &grant.grantees {
-        grantees.push(if name == "public" { PUBLIC_ROLE } else { role::resolve(env, name)? });
-    }
-    for &grantee in &grantees {
-        env.access.pin(grantee).await?;
-    }
-    let on_relation = |relation: &mut Relation| {
-        require_owner(env, relation.owner, relation.kind(), &relation.name)?;
-        let all = match relation {
-            Relation::Sequence(_) => Privileges::ALL_ON_SEQUENCE,
-            _ => Privileges::ALL_ON_TABLE,
-        };
-        let header = relation.header_mut();
-        apply(grant, &grantees, all, header.owner, &mut header.acl)
-    };
+    let lock = async |parties: &Parties| parties.lock(env, &grant.target).await;
+    let parties = resolve::locked(env, || Parties::find(env, grant), lock).await?;
+    let grantees = &parties.grantees;
     match &grant.target {
-        GrantTarget::Relations(names) => {
-            for name in names {
-                match find_owned(env, name, LOCK).await?.ok_or_else(|| no_relation(name))? {
-                    Named::Relation(mut relation) => {
-                        on_relation(&mut relation)?;
-                        env.access.save(relation).await?;
-                    }
-                    Named::Index(..) => {
-                        return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"));
-                    }
-                }
-            }
-        }
-        GrantTarget::AllIn { schemas, sequences } => {
-            for name in schemas {
-                let schema =
-                    env.access.directory().schema_named(name).ok_or_else(|| no_schema(name))?.oid;
-                let test = |it: &Relation| {
-                    it.schema == schema && matches!(it, Relation::Sequence(_)) == *sequences
+        GrantTarget::Relations(_) | GrantTarget::AllIn { .. } => {
+            for mut relation in parties.relations(env, &grant.target).await? {
+                let all = match relation {
+                    Relation::Sequence(_) => Privileges::ALL_ON_SEQUENCE,
+                    _ => Privileges::ALL_ON_TABLE,
                 };
-                change_relations(env, LOCK, test, on_relation).await?;
+                let header = relation.header_mut();
+                apply(grant, grantees, all, header.owner, &mut header.acl)?;
+                env.access.save(relation).await?;
             }
         }
         GrantTarget::Schemas(names) => {
@@ -62,30 +113,22 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
                 let mut applied = Ok(());
                 directory::change_schema(env, name, |it| {
                     applied =
-                        apply(grant, &grantees, Privileges::ALL_ON_SCHEMA, it.owner, &mut it.acl);
+                        apply(grant, grantees, Privileges::ALL_ON_SCHEMA, it.owner, &mut it.acl);
                 })
                 .await?;
                 applied?;
             }
         }
-        GrantTarget::Future { creators, schemas, sequences } => {
-            let mut scopes = Vec::new();
-            for name in schemas {
-                let schema =
-                    env.access.directory().schema_named(name).ok_or_else(|| no_schema(name))?.oid;
-                scopes.push(Some(env.access.pin(schema).await.map(|()| schema)?));
-            }
-            for name in creators {
-                let creator = role::resolve(env, name)?;
-                require_owner(env, creator, "the objects of role", name)?;
-                env.access.pin(creator).await?;
+        GrantTarget::Future { sequences, .. } => {
+            let scopes: Vec<_> = parties.schemas.iter().copied().map(Some).collect();
+            for &creator in &parties.creators {
                 for &schema in if scopes.is_empty() { &[None] } else { &scopes[..] } {
                     let (oid, acl) = (env.access.new_oid().await?, Acl::default());
                     let blank =
                         DefaultPrivileges { oid, creator, schema, sequences: *sequences, acl };
                     env.access
                         .change_default_privileges(|all| {
-                            apply_to_future(grant, &grantees, blank, all)
+                            apply_to_future(grant, grantees, blank, all)
                         })
                         .await?;
                 }

@@ -58,6 +58,11 @@ impl Draft<'_> {
                     let options = self.options_of(sequence).await?;
                     self.give_sequence(at, identity, &options).await?;
                 }
+                default @ Some(ColumnDefault::Sequence { sequence, .. }) => {
+                    // The lock makes a `DROP SEQUENCE` wait, and so find this default too.
+                    env.access.by_oid(sequence, TableLock::AccessShare, Wait::Block).await?;
+                    self.table.columns[at].default = default;
+                }
                 default => self.table.columns[at].default = default,
             }
         }

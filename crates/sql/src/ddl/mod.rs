@@ -18,6 +18,7 @@ mod index;
 mod like;
 mod naming;
 mod rename;
+mod resolve;
 mod retype;
 mod role;
 mod sequence;
@@ -290,8 +291,14 @@ fn skip_or_fail(env: &Env, skip: bool, mut error: SqlError) -> Result<()> {
     Ok(())
 }
 
-/// The schema in which a new object of this name goes, kept from being dropped.
+/// The schema in which a new object of this name goes, kept from being dropped or renamed.
 async fn creation_schema(env: &Env, qualifier: Option<&str>) -> Result<Oid> {
+    let pin = async |schema: &Oid| resolve::pin(env, [*schema]).await;
+    let schema = resolve::locked(env, || find_creation_schema(env, qualifier), pin).await?;
+    env.access.pin(env.access.role()).await.map(|()| schema)
+}
+
+fn find_creation_schema(env: &Env, qualifier: Option<&str>) -> Result<Oid> {
     let directory = env.access.directory();
     let schema = match qualifier {
         Some(name) => directory.schema_named(name).ok_or_else(|| no_schema(name))?,
@@ -308,10 +315,7 @@ async fn creation_schema(env: &Env, qualifier: Option<&str>) -> Result<Oid> {
             schema.name
         ));
     }
-    env.access.require_on_schema(schema, Privileges::CREATE)?;
-    env.access.pin(schema.oid).await?;
-    env.access.pin(env.access.role()).await?;
-    Ok(schema.oid)
+    env.access.require_on_schema(schema, Privileges::CREATE).map(|()| schema.oid)
 }
 
 /// The header of a new relation. `None` if it exists, and that is to be passed over.
@@ -344,20 +348,19 @@ async fn relations_where(env: &Env, test: impl Fn(&Relation) -> bool) -> Result<
     Ok(relations.iter().filter(|relation| test(relation)).map(|relation| relation.oid).collect())
 }
 
-/// Locks, changes and saves each relation that passes a test.
-async fn change_relations(
+/// Locks the relations that pass a test, before the wait and after it. The session's role must own them.
+async fn owned_relations(
     env: &Env,
     lock: TableLock,
     test: impl Fn(&Relation) -> bool,
-    mut change: impl FnMut(&mut Relation) -> Result<()>,
-) -> Result<()> {
-    for oid in relations_where(env, &test).await? {
-        if let Some(mut relation) = env.access.by_oid(oid, lock, Wait::Block).await?.filter(&test) {
-            change(&mut relation)?;
-            env.access.save(relation).await?;
-        }
+) -> Result<Vec<Relation>> {
+    let own = |it: &Relation| require_owner(env, it.owner, it.kind(), &it.name);
+    let mut locked = Vec::new();
+    for listed in env.access.all_relations(Sight::Latest).await?.iter().filter(|it| test(it)) {
+        own(listed)?;
+        locked.extend(env.access.by_oid(listed.oid, lock, Wait::Block).await?.filter(&test));
     }
-    Ok(())
+    locked.iter().try_for_each(own).map(|()| locked)
 }
 
 fn is_owned_by(relation: &Relation, table: Oid) -> bool {

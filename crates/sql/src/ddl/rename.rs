@@ -8,8 +8,8 @@ use baton_transactions::TableLock;
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use super::{
-    Draft, Env, change_relations, creation_schema, directory, find_owned, is_owned_by, no_relation,
-    require_kind, role,
+    Draft, Env, creation_schema, directory, find_owned, is_owned_by, no_relation, owned_relations,
+    require_kind, resolve, role,
 };
 
 const LOCK: TableLock = TableLock::AccessExclusive;
@@ -34,7 +34,9 @@ pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Resul
         Alteration::Rename(name) => header.name.clone_from(name),
         Alteration::SetSchema(schema) => header.schema = creation_schema(env, Some(schema)).await?,
         Alteration::SetOwner(name) => {
-            let owner = new_owner(env, name, header.owner, Some(header.schema)).await?;
+            let find = || new_owner(env, name, header.owner, Some(header.schema));
+            let pin = async |owner: &Oid| resolve::pin(env, [*owner]).await;
+            let owner = resolve::locked(env, find, pin).await?;
             header.acl.change_owner(&mut header.owner, owner);
         }
         _ => unreachable!("the other alterations are of one kind of object each"),
@@ -49,24 +51,18 @@ pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Resul
     env.access.save(relation).await?;
     if (after.schema, after.owner) != (before.schema, before.owner) {
         let owned = |relation: &Relation| is_owned_by(relation, after.oid);
-        change_relations(env, LOCK, owned, |sequence| {
+        for mut sequence in owned_relations(env, LOCK, owned).await? {
             let header = sequence.header_mut();
             header.schema = after.schema;
             header.acl.change_owner(&mut header.owner, after.owner);
-            Ok(())
-        })
-        .await?;
+            env.access.save(sequence).await?;
+        }
     }
     Ok(())
 }
 
 /// Checks that the session's role may give an object in this schema to the named role.
-pub(super) async fn new_owner(
-    env: &Env,
-    name: &str,
-    owner: Oid,
-    schema: Option<Oid>,
-) -> Result<Oid> {
+pub(super) fn new_owner(env: &Env, name: &str, owner: Oid, schema: Option<Oid>) -> Result<Oid> {
     let (new, directory, me) =
         (role::resolve(env, name)?, env.access.directory(), env.access.role());
     let may_create =
@@ -79,7 +75,7 @@ pub(super) async fn new_owner(
             "permission denied to give this to role \"{name}\""
         ));
     }
-    env.access.pin(new).await.map(|()| new)
+    Ok(new)
 }
 
 pub(super) async fn comment(
@@ -93,7 +89,8 @@ pub(super) async fn comment(
                 .await;
         }
         CommentTarget::Object(Kind::Type, name) => {
-            let oid = directory::owned_enum(env, name)??;
+            let oid =
+                resolve::in_locked_directory(env, || directory::owned_enum(env, name)).await?;
             return directory::change_enum(env, oid, |it| it.comment.clone_from(text)).await;
         }
         CommentTarget::Object(Kind::Role, _) => {

@@ -1,14 +1,14 @@
 //! `ALTER COLUMN ... TYPE`, which rewrites the table only if some value would change.
 
 use baton_catalog::{Column, ColumnDefault, Key};
-use baton_query::{Expression, Purpose, resolve_type};
+use baton_query::{Expression, Purpose};
 use baton_syntax::ast::{Expr, TypeName};
 use baton_syntax::{ColumnChange, SequenceOption, TableChange};
 use baton_transactions::TableLock;
 use baton_values::{Result, SqlError, SqlState, Type, Value, sql_error};
 
 use super::build::Fill;
-use super::column::{admit_type, require_identity_type};
+use super::column::{admit_type, column_type, require_identity_type};
 use super::constraint::check_key_types;
 use super::{Draft, column_position, view};
 
@@ -48,7 +48,7 @@ impl Draft<'_> {
         using: Option<&Expr>,
     ) -> Result<()> {
         let (env, old) = (self.env, self.snapshot());
-        let (before, (ty, typmod)) = (&old.columns[at], resolve_type(&**env, to)?);
+        let (before, (ty, typmod)) = (&old.columns[at], column_type(env, to).await?);
         let feeds_generated =
             self.generated_columns().await?.iter().any(|(_, read)| read.contains(&at));
         if feeds_generated

@@ -5,6 +5,7 @@ use baton_syntax::{Alteration, RoleOption};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use super::drop::Found;
+use super::resolve::{in_locked_directory, locked};
 use super::{Env, relations_where};
 use crate::password;
 
@@ -37,28 +38,31 @@ fn require_free_name(directory: &Directory, name: &str) -> Result<()> {
 }
 
 pub(super) async fn create(env: &Env, name: &str, options: &[RoleOption]) -> Result<()> {
-    env.require_superuser("create role")?;
-    let role = Role::new(env.access.new_oid().await?, name);
+    in_locked_directory(env, || env.require_superuser("create role")).await?;
+    let oid = env.access.new_oid().await?;
+    let role = Role::new(oid, name);
     let add = |directory: &mut Directory| {
         require_free_name(directory, name).map(|()| directory.roles.push(role))
     };
     env.access.change_directory(add).await?;
-    set_options(env, name, options).await
+    set_options(env, oid, name, options).await
 }
 
 pub(super) async fn alter(env: &Env, name: &str, how: &Alteration) -> Result<()> {
     match how {
         Alteration::Role(options) => {
-            let own_password = matches!(options[..], [RoleOption::Password(_)])
-                && resolve(env, name)? == env.access.role();
-            if !own_password {
-                env.require_superuser("alter role")?;
-            }
-            set_options(env, name, options).await
+            let find = || {
+                let own_password = matches!(options[..], [RoleOption::Password(_)])
+                    && resolve(env, name)? == env.access.role();
+                if !own_password {
+                    env.require_superuser("alter role")?;
+                }
+                resolve(env, name)
+            };
+            set_options(env, in_locked_directory(env, find).await?, name, options).await
         }
         Alteration::Rename(to) => {
-            env.require_superuser("rename role")?;
-            env.access.lock_directory().await?;
+            in_locked_directory(env, || env.require_superuser("rename role")).await?;
             require_free_name(&env.access.directory(), to)?;
             let oid = resolve(env, name)?;
             require_not_in_use(env, oid, "renamed")?;
@@ -76,8 +80,8 @@ fn role_mut(directory: &mut Directory, oid: Oid) -> Result<&mut Role> {
     directory.roles.iter_mut().find(|role| role.oid == oid).ok_or_else(|| no_role(&oid.to_string()))
 }
 
-async fn set_options(env: &Env, name: &str, options: &[RoleOption]) -> Result<()> {
-    let oid = resolve(env, name)?;
+/// The directory is locked, so the role keeps its name.
+async fn set_options(env: &Env, oid: Oid, name: &str, options: &[RoleOption]) -> Result<()> {
     for option in options {
         let verifier = match option {
             RoleOption::Password(Some(password)) => verifier(password).await?,
@@ -122,8 +126,7 @@ pub(super) async fn set_memberships(
     members: &[String],
     grant: bool,
 ) -> Result<()> {
-    env.require_superuser("grant or revoke a role")?;
-    env.access.lock_directory().await?;
+    in_locked_directory(env, || env.require_superuser("grant or revoke a role")).await?;
     for (group_name, member) in
         groups.iter().flat_map(|group| members.iter().map(move |it| (group, it)))
     {
@@ -154,13 +157,18 @@ fn require_not_in_use(env: &Env, role: Oid, what: &str) -> Result<()> {
 }
 
 pub(super) async fn drop(env: &Env, name: &str) -> Found {
-    env.require_superuser("drop role")?;
-    let oid = match resolve(env, name) {
-        Ok(oid) => oid,
-        Err(missing) => return Ok(Err(missing)),
+    let find = || {
+        env.require_superuser("drop role")?;
+        let found = resolve(env, name).ok();
+        found.map(|oid| require_not_in_use(env, oid, "dropped").map(|()| oid)).transpose()
     };
-    require_not_in_use(env, oid, "dropped")?;
-    env.access.seize(oid).await?;
+    // A role is renamed under the directory's lock alone.
+    let lock = async |found: &Option<Oid>| {
+        let Some(oid) = *found else { return Ok(()) };
+        env.access.seize(oid).await?;
+        env.access.lock_directory().await
+    };
+    let Some(oid) = locked(env, find, lock).await? else { return Ok(Err(no_role(name))) };
     let (directory, has) =
         (env.access.directory(), |owner: Oid, acl: &Acl| owner == oid || !acl.of(oid).is_empty());
     if oid == SUPERUSER

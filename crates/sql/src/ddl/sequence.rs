@@ -1,6 +1,6 @@
 //! `CREATE SEQUENCE` and `ALTER SEQUENCE`.
 
-use baton_catalog::{Header, OrSqlError, Sequence};
+use baton_catalog::{ColumnDefault, Header, OrSqlError, Sequence};
 use baton_query::resolve_type;
 use baton_syntax::SequenceOption;
 use baton_transactions::TableLock;
@@ -33,7 +33,10 @@ pub(super) async fn alter(env: &Env, old: &Sequence, options: &[SequenceOption])
     let mut new = define(env, old.clone(), options, false).await?;
     if let Some((table, column)) = old.owned_by.filter(|_| new.owned_by != old.owned_by) {
         let table = env.access.table(table, TableLock::AccessShare).await?;
-        if table.columns[column].identity().is_some() {
+        if let Some(ColumnDefault::Sequence { sequence, identity: Some(_) }) =
+            table.columns[column].default
+            && sequence == old.oid
+        {
             return Err(baton_values::SqlError::unsupported(
                 "changing the owner of an identity's sequence",
             ));

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use baton_catalog::{Column, OrSqlError, Privileges, Relation, Table};
 use baton_query::Loader;
 use baton_syntax::{ConstraintKind, CreateTable, Kind, Name, SequenceOption};
-use baton_transactions::{TableLock, Wait};
+use baton_transactions::TableLock;
 use baton_values::{Result, sql_error};
 
-use super::{Draft, Env, granted_table, is_owned_by, new_header, relations_where, sequence};
+use super::{Draft, Env, granted_table, is_owned_by, new_header, owned_relations, sequence};
 use crate::session::Plan;
 
 /// Returns how many rows it was filled with, if it was.
@@ -167,10 +167,9 @@ pub(super) async fn truncate(
         if !restart {
             continue;
         }
-        for oid in relations_where(env, |relation| is_owned_by(relation, table.oid)).await? {
-            let found = env.access.by_oid(oid, TableLock::AccessExclusive, Wait::Block).await?;
-            if let Some(Relation::Sequence(owned)) = found {
-                super::require_owner(env, owned.owner, "sequence", &owned.name)?;
+        let is_own = |relation: &Relation| is_owned_by(relation, table.oid);
+        for found in owned_relations(env, TableLock::AccessExclusive, is_own).await? {
+            if let Relation::Sequence(owned) = found {
                 sequence::alter(env, &owned, &[SequenceOption::Restart(None)]).await?;
             }
         }

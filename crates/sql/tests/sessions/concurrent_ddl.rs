@@ -1,6 +1,8 @@
 //! Random DDL and DML from several nodes at once, while lives end. Whatever succeeds or fails,
 //! the catalog must stay whole, and its constraints must hold. `SEEDS=n` runs more seeds.
 
+mod renames;
+
 use std::time::Duration;
 
 use baton_host::{random_u64, sleep};

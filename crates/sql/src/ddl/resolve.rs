@@ -1,0 +1,59 @@
+//! Finds schemas, enums and roles by name. While a statement waits for a lock, a name may pass to
+//! another object and rights may change, so what counts is what the name means after the wait.
+
+use baton_catalog::OrSqlError;
+use baton_transactions::{TableLock, Wait};
+use baton_values::{Oid, Result};
+
+use super::Env;
+
+/// Calls `find` and `lock` in turn, until `find` gives what has been locked already. `find` checks
+/// the session's rights too, which are so checked both before a wait and after it.
+pub(super) async fn locked<T: PartialEq>(
+    env: &Env,
+    find: impl Fn() -> Result<T>,
+    lock: impl AsyncFn(&T) -> Result<()>,
+) -> Result<T> {
+    let mut found = find()?;
+    loop {
+        lock(&found).await?;
+        env.access.refresh().await?;
+        let again = find()?;
+        if again == found {
+            return Ok(found);
+        }
+        found = again;
+    }
+}
+
+/// Like `Access::pin`, but it is no error if an object has been dropped, since another may have
+/// taken its name.
+pub(super) async fn pin(env: &Env, objects: impl IntoIterator<Item = Oid>) -> Result<()> {
+    for object in objects {
+        let transaction = env.transaction();
+        transaction
+            .lock_table(object.into(), TableLock::AccessShare, Wait::Block)
+            .await
+            .or_sql()?;
+    }
+    Ok(())
+}
+
+/// Finds an object and seizes it, unless there is none of that name.
+pub(super) async fn seized(
+    env: &Env,
+    find: impl Fn() -> Result<Option<Oid>>,
+) -> Result<Option<Oid>> {
+    let seize = async |found: &Option<Oid>| match *found {
+        Some(oid) => env.access.seize(oid).await,
+        None => Ok(()),
+    };
+    locked(env, find, seize).await
+}
+
+/// Finds what a change of the directory is about, and keeps others from changing the directory.
+pub(super) async fn in_locked_directory<T>(env: &Env, find: impl Fn() -> Result<T>) -> Result<T> {
+    find()?;
+    env.access.lock_directory().await?;
+    find()
+}
