@@ -12,16 +12,20 @@ use baton_model::Timestamp;
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
 use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, SqlError, Type, sql_error};
 
-use crate::cache::{Definitions, Listed};
+use crate::cache::{Cached, Definitions, Listed};
+use crate::plans::Recording;
 use crate::store::{self, Store};
 use crate::{
-    Catalog, Directory, Header, IndexState, OrSqlError, PG_CATALOG, Privileges, Relation,
-    SUPERUSER, Schema, Table,
+    Catalog, Directory, Header, OrSqlError, PG_CATALOG, Privileges, Relation, SUPERUSER, Schema,
+    Table,
 };
 
 /// The table lock that stands for the directory. Readers hold it in the weakest mode, which no
 /// change of the directory conflicts with.
 pub const DIRECTORY_LOCK: Oid = 0;
+
+/// Later than every snapshot.
+pub(crate) const NEVER: Timestamp = Timestamp(u64::MAX);
 
 /// What decides the meaning of a name, and what may be done with it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,45 +49,17 @@ pub enum Named {
     Index(Arc<Table>, usize),
 }
 
-/// All that a plan took from the catalog. See [`Access::still_hold`].
-#[derive(Debug)]
-pub struct Dependencies {
-    recording: Recording,
-    directory: Arc<Directory>,
-    viewpoint: Arc<Viewpoint>,
-    generation: Option<u64>,
-}
-
-impl Dependencies {
-    /// Those beneath its views included.
-    pub fn relations(&self) -> impl Iterator<Item = Oid> {
-        self.recording.locks.iter().map(|(oid, ..)| *oid)
-    }
-}
-
-#[derive(Debug, Default)]
-struct Recording {
-    locks: Vec<(Oid, TableLock, SchemaVersion)>,
-    /// The keys of names that were looked for in vain. No lock keeps a relation from taking one,
-    /// and so hiding the relation that was found further along the search path.
-    absent: Vec<Vec<u8>>,
-    /// The oldest snapshot that can read all the indexes that the plan may use.
-    indexes_since: Option<Timestamp>,
-    /// The transaction's snapshot, if some index was kept from the plan for being newer.
-    only_for: Option<Timestamp>,
-}
-
 /// Lasts as long as a session's connection to one life, and serves one transaction at a time.
 pub struct Access {
     catalog: Arc<Catalog>,
     transaction: RefCell<Option<Transaction>>,
-    viewpoint: RefCell<Arc<Viewpoint>>,
-    directory: RefCell<(Option<SchemaVersion>, Arc<Directory>)>,
+    pub(crate) viewpoint: RefCell<Arc<Viewpoint>>,
+    pub(crate) directory: RefCell<(Option<SchemaVersion>, Arc<Directory>)>,
     /// Set once the transaction has changed a definition.
-    generation: Cell<Option<u64>>,
+    pub(crate) generation: Cell<Option<u64>>,
     private: RefCell<Definitions>,
     /// What has been looked up since [`Access::start_recording`].
-    recording: RefCell<Option<Recording>>,
+    pub(crate) recording: RefCell<Option<Recording>>,
 }
 
 impl Access {
@@ -97,7 +73,7 @@ impl Access {
         &self.catalog
     }
 
-    /// Starts to serve a transaction, or stops. Call [`Access::refresh_once`] next.
+    /// Starts to serve a transaction, or stops. Call [`Access::start_statement`] next.
     pub fn set_transaction(&self, transaction: Option<Transaction>) {
         self.transaction.replace(transaction);
         if self.generation.take().is_some() {
@@ -127,14 +103,20 @@ impl Access {
         self.directory.borrow().1.clone()
     }
 
+    /// Makes the statement that starts now see all the DDL that has been committed.
+    pub async fn start_statement(&self) -> Result<()> {
+        self.transaction().forget_schema_versions();
+        self.refresh_once().await
+    }
+
     /// Brings [`Access::directory`] up to date.
     pub async fn refresh(&self) -> Result<()> {
         self.transaction().forget_schema_version(DIRECTORY_LOCK.into());
         self.refresh_once().await
     }
 
-    /// Like [`Access::refresh`], but free if the transaction has done either before.
-    pub async fn refresh_once(&self) -> Result<()> {
+    /// Like [`Access::refresh`], but free if the statement has done either since its last new lock.
+    pub(crate) async fn refresh_once(&self) -> Result<()> {
         let version = self.lock(DIRECTORY_LOCK, TableLock::AccessShare, Wait::Block).await?;
         if self.directory.borrow().0 == Some(version) {
             return Ok(());
@@ -223,12 +205,32 @@ impl Access {
         mode: TableLock,
         wait: Wait,
     ) -> Result<Option<Named>> {
-        for schema in self.schemas_for(schema)? {
-            if let Some(found) = self.find_in(schema, name, mode, wait).await? {
-                return Ok(Some(found));
+        // While we wait for the lock, the schemas may change their names, and one that we have
+        // passed over may get a relation of this name.
+        loop {
+            let (schemas, mut passed, mut found) = (self.schemas_for(schema)?, Vec::new(), None);
+            for &schema in &schemas {
+                found = self.find_in(schema, name, mode, wait).await?;
+                if found.is_some() {
+                    break;
+                }
+                passed.extend((!Schema::is_system(schema)).then(|| store::name_key(schema, name)));
+            }
+            self.refresh_once().await?;
+            if self.schemas_for(schema)? == schemas && self.are_absent(&passed).await? {
+                return Ok(found);
             }
         }
-        Ok(None)
+    }
+
+    /// Whether no relation has any of the names with these keys.
+    pub(crate) async fn are_absent(&self, keys: &[Vec<u8>]) -> Result<bool> {
+        for key in keys {
+            if Box::pin(self.store().get::<Oid>(key)).await?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     async fn find_in(
@@ -283,7 +285,7 @@ impl Access {
 
     /// A relation as this node last saw it, which may be out of date.
     pub fn last_seen(&self, oid: Oid) -> Option<Relation> {
-        self.cached(|cache| Some(cache.relations.get(&oid)?.1.clone()))
+        self.cached(|cache| Some(cache.relations.get(&oid)?.relation.clone()))
     }
 
     /// Locks a relation and returns it, unless it does not exist.
@@ -299,7 +301,7 @@ impl Access {
             locks.push((oid, mode, version));
         }
         let relation = match self.cached(|cache| cache.relations.get(&oid).cloned()) {
-            Some((cached, relation)) if cached == version => Some(relation),
+            Some(cached) if cached.version == version => Some(cached.relation),
             _ => Box::pin(self.load(oid, version)).await?,
         };
         // The wait for the lock may have outlasted a change of an enum that the table uses.
@@ -312,12 +314,28 @@ impl Access {
     }
 
     async fn load(&self, oid: Oid, version: SchemaVersion) -> Result<Option<Relation>> {
-        let relation: Option<Relation> = self.store().get(&store::relation_key(oid)).await?;
-        self.remember(|cache| match &relation {
-            Some(relation) => cache.relations.insert(oid, (version, relation.clone())),
-            None => cache.relations.remove(&oid),
-        });
-        Ok(relation)
+        let transaction = self.transaction();
+        let stored = self.store().get_dated(&store::relation_key(oid)).await?;
+        let Some((mut relation, committed)) = stored else {
+            self.remember(|cache| cache.relations.remove(&oid));
+            return Ok(None);
+        };
+        if let Relation::Table(table) = &mut relation {
+            let table = Arc::make_mut(table);
+            transaction.learn_birth(table.tree).await.or_sql()?;
+            for index in table.indexes.iter_mut().filter(|index| index.tree != table.tree) {
+                let birth = transaction.learn_birth(index.tree).await.or_sql()?;
+                index.complete_since = index.complete_since.max(birth);
+            }
+        }
+        let since = match committed {
+            Some(at) => at,
+            None if self.has_changes() => NEVER,
+            None => transaction.fresh_statement().await.or_sql()?.snapshot().await.or_sql()?,
+        };
+        let cached = Cached { version, relation: relation.clone(), since };
+        self.remember(|cache| cache.relations.insert(oid, cached));
+        Ok(Some(relation))
     }
 
     /// The stored relation that has this name or an index of this name, without a lock. It lets
@@ -343,45 +361,27 @@ impl Access {
         }
     }
 
-    /// The table as a query may read it. An index that was built after the transaction's snapshot
-    /// is not ready for that query.
-    pub fn readable(&self, table: &Arc<Table>) -> Arc<Table> {
-        let (mut readable, snapshot) = (table.clone(), self.transaction().snapshot_if_taken());
-        let mut recording = self.recording.borrow_mut();
-        let mut unrecorded = Recording::default();
-        let Recording { indexes_since, only_for, .. } =
-            recording.as_mut().unwrap_or(&mut unrecorded);
-        for (at, index) in table.indexes.iter().enumerate() {
-            if snapshot.is_some() && snapshot < index.complete_since {
-                Arc::make_mut(&mut readable).indexes[at].state = IndexState::Building;
-                *only_for = snapshot;
-            } else {
-                *indexes_since = index.complete_since.max(*indexes_since);
-            }
-        }
-        readable
-    }
-
     /// Every stored relation in order of creation, unlocked. While none changes, all sessions get
     /// the same list.
     pub async fn all_relations(&self, sight: Sight) -> Result<Arc<[Relation]>> {
-        let store = self.store();
-        let read = async || store.list(store::RELATION_PREFIX, sight).await.map(Arc::from);
-        if self.has_changes() {
-            return read().await;
-        }
-        // Without a snapshot, a commit may come during any of these reads, so the stamps are read twice.
-        let read_stamps = async || store.list::<u64>(store::STAMP_PREFIX, sight).await;
-        let stamps = read_stamps().await?;
-        let known = self.catalog.listed.read().clone().filter(|known| known.stamps == stamps);
+        let stamps = async |store: &Store, sight| store.list(store::STAMP_PREFIX, sight).await;
+        let known = self.catalog.listed.read().clone().filter(|_| !self.has_changes());
+        let mut store = self.store();
+        // Without a snapshot, a commit may come during a read, so the stamps are read twice.
         if let Some(known) = known
-            && read_stamps().await? == stamps
+            && stamps(&store, sight).await? == known.stamps
+            && stamps(&store, sight).await? == known.stamps
         {
             return Ok(known.relations);
         }
-        let relations = read().await?;
-        if read_stamps().await? == stamps {
-            *self.catalog.listed.write() = Some(Listed { stamps, relations: relations.clone() });
+        if sight == Sight::Latest {
+            store = Store::read_by(self.transaction().fresh_statement().await.or_sql()?);
+        }
+        let relations = Arc::from(store.list(store::RELATION_PREFIX, Sight::Snapshot).await?);
+        if !self.has_changes() {
+            let stamps = stamps(&store, Sight::Snapshot).await?;
+            *self.catalog.listed.write() =
+                Some(Listed { stamps, relations: Arc::clone(&relations) });
         }
         Ok(relations)
     }
@@ -418,52 +418,6 @@ impl Access {
         Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {}", schema.name))
     }
 
-    /// Notes each relation that is locked from now until [`Access::finish_recording`].
-    pub fn start_recording(&self) {
-        self.recording.replace(Some(Recording::default()));
-    }
-
-    pub fn finish_recording(&self) -> Dependencies {
-        Dependencies {
-            recording: self.recording.take().unwrap_or_default(),
-            directory: self.directory(),
-            viewpoint: self.viewpoint(),
-            generation: self.generation.get(),
-        }
-    }
-
-    /// Takes a plan's locks again, and says whether it may be run as it is.
-    pub async fn still_hold(&self, plan: &Dependencies) -> Result<bool> {
-        if plan.generation.is_some_and(|planned| self.generation.get() != Some(planned))
-            || !Arc::ptr_eq(&plan.directory, &self.directory.borrow().1)
-            || plan.viewpoint != *self.viewpoint.borrow()
-        {
-            return Ok(false);
-        }
-        let Recording { indexes_since, only_for, .. } = plan.recording;
-        if indexes_since.or(only_for).is_some() {
-            let snapshot = self.transaction().snapshot_if_taken();
-            if snapshot.is_some() && snapshot < indexes_since
-                || only_for.is_some() && snapshot != only_for
-            {
-                return Ok(false);
-            }
-        }
-        for &(oid, mode, version) in &plan.recording.locks {
-            if self.lock(oid, mode, Wait::Block).await? != version
-                && !baton_host::planted!("rule-23-stale-plan")
-            {
-                return Ok(false);
-            }
-        }
-        for key in &plan.recording.absent {
-            if Box::pin(self.store().get::<Oid>(key)).await?.is_some() {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     /// Call this after rolling back to a savepoint, which may have undone definitions.
     pub fn rolled_back(&self) {
         if self.has_changes() {
@@ -496,7 +450,7 @@ impl Access {
         Store::of(&self.transaction())
     }
 
-    fn cached<T>(&self, read: impl FnOnce(&Definitions) -> T) -> T {
+    pub(crate) fn cached<T>(&self, read: impl FnOnce(&Definitions) -> T) -> T {
         match self.generation.get() {
             Some(_) => read(&self.private.borrow()),
             None => read(&self.catalog.committed.read()),

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use baton_model::HashMap;
+use baton_model::{HashMap, Timestamp};
 use baton_transactions::SchemaVersion;
 use baton_values::Oid;
 use parking_lot::RwLock;
@@ -31,10 +31,18 @@ pub(crate) struct Listed {
     pub relations: Arc<[Relation]>,
 }
 
+#[derive(Clone)]
+pub(crate) struct Cached {
+    pub version: SchemaVersion,
+    pub relation: Relation,
+    /// No earlier than the definition's commit. Older snapshots may show rows that break its rules.
+    pub since: Timestamp,
+}
+
 #[derive(Default)]
 pub(crate) struct Definitions {
     pub directory: Option<(SchemaVersion, Arc<Directory>)>,
-    pub relations: HashMap<Oid, (SchemaVersion, Relation)>,
+    pub relations: HashMap<Oid, Cached>,
     /// Only hints: the relation itself says what its name is now.
     pub names: HashMap<Vec<u8>, Oid>,
 }

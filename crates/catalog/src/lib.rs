@@ -9,13 +9,15 @@ mod access;
 mod cache;
 mod change;
 mod error;
+mod plans;
 mod schema;
 mod store;
 mod table;
 
-pub use access::{Access, DIRECTORY_LOCK, Dependencies, Named, Viewpoint};
+pub use access::{Access, DIRECTORY_LOCK, Named, Viewpoint};
 pub use cache::Catalog;
 pub use error::{OrSqlError, to_sql_error};
+pub use plans::Dependencies;
 pub use schema::*;
 pub use table::{
     Conflict, Edit, IndexExpressions, KeyRange, LockedRow, Modified, Refused, RowKey, Rows, Scan,

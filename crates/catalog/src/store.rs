@@ -15,6 +15,7 @@
 
 use std::ops::Bound;
 
+use baton_model::Timestamp;
 use baton_transactions::{
     Approach, Change, Current, Direction, Error, Inserted, RowLock, Sight, Statement, Transaction,
     Tree, Wait,
@@ -49,13 +50,24 @@ pub(crate) struct Store {
 
 impl Store {
     pub fn of(transaction: &Transaction) -> Self {
-        let tree = transaction.connection().database().root_tree();
-        Self { statement: transaction.statement(), tree }
+        Self::read_by(transaction.statement())
+    }
+
+    pub fn read_by(statement: Statement) -> Self {
+        Self { tree: statement.transaction().connection().database().root_tree(), statement }
+    }
+
+    /// A record with the time of its commit, unless it has none yet.
+    pub async fn get_dated<T: DeserializeOwned>(
+        &self,
+        key: &[u8],
+    ) -> Result<Option<(T, Option<Timestamp>)>> {
+        let row = self.statement.get(self.tree, key, Sight::Latest).await.or_sql()?;
+        row.map(|row| Ok((decode(&row.value)?, row.committed))).transpose()
     }
 
     pub async fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
-        let row = self.statement.get(self.tree, key, Sight::Latest).await.or_sql()?;
-        row.map(|row| decode(&row.value)).transpose()
+        Ok(self.get_dated(key).await?.map(|(record, _)| record))
     }
 
     pub async fn directory(&self) -> Result<Directory> {

@@ -24,6 +24,7 @@ use crate::sequences::portions::{Portions, Range};
 use crate::session::Sessions;
 use crate::statistics::{Counter, Statistics};
 use crate::sweeper::Sweeper;
+use crate::trees::Births;
 use crate::vacuum::Vacuum;
 use crate::{Connection, Error, Result, Xid};
 
@@ -123,6 +124,7 @@ pub struct NodeState {
     pub cache: Cache,
     pub config: Config,
     pub asked: Asked,
+    pub births: Births,
     pub counters: Statistics<Counter>,
     pub errands: Errands,
     pub gates: Gates,
@@ -201,6 +203,7 @@ impl Database {
             life: life.clone(),
             cache: cache.clone(),
             asked: Asked::default(),
+            births: Births::default(),
             counters: Statistics::default(),
             errands: Errands::default(),
             gates: Gates::default(),

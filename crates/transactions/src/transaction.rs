@@ -233,9 +233,12 @@ impl Transaction {
         self.0.snapshot.borrow().as_ref().map(|snapshot| snapshot.0)
     }
 
-    /// Refuses a leaf that has lost versions which a reader at `as_of` may need (rule 21).
+    /// Refuses a leaf that has lost versions which a reader at `as_of` may need, or whose tree is
+    /// younger than that reader (rule 21).
     pub(crate) fn check_mark(&self, tree: Tree, pruned: Timestamp, as_of: Timestamp) -> Result<()> {
-        if pruned > as_of && !self.0.loaded.borrow().contains(&tree) {
+        if pruned > as_of && !self.0.loaded.borrow().contains(&tree)
+            || self.node().births.is_after(tree, as_of)
+        {
             baton_host::rare!("snapshot-too-old");
             return Err(Error::SnapshotTooOld);
         }

@@ -3,11 +3,16 @@
 //! A tree is *owned* while it has a row in a system tree. Its creator inserts that row and a
 //! dropper deletes it, so commits, savepoints and crashes need no code of their own here. The
 //! sweeper drops a tree that is not owned once its creator has ended.
+//!
+//! A tree that is loaded, or that takes another's place, lacks the past that older snapshots need.
+//! Its row says so, and the commit of that row is its *birth*, before which nobody may read it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use baton_model::Timestamp;
+use baton_model::{HashMap, Timestamp};
 use baton_tree::{Run, Tree};
+use parking_lot::RwLock;
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
@@ -16,6 +21,45 @@ use crate::database::system::OWNED_TREES;
 use crate::row::cell::{Author, Body, Kind, Step, Version};
 use crate::row::fit::{MAX_VALUE, max_inline};
 use crate::{Error, Result, Sight, Transaction, Xid};
+
+/// The value of the row of a tree that has no past.
+const HAS_NO_PAST: &[u8] = &[1];
+/// Beyond this many, the births that the horizon has passed are forgotten.
+const MAX_BIRTHS: usize = 1 << 16;
+
+/// The births that this life has learned of. See [`Transaction::learn_birth`].
+#[derive(Default)]
+pub struct Births {
+    /// Nearly every snapshot is newer than all births, and need not look at any.
+    newest: AtomicU64,
+    known: RwLock<KnownBirths>,
+}
+
+#[derive(Default)]
+struct KnownBirths {
+    by_tree: HashMap<Tree, Timestamp>,
+    forgotten_up_to: Timestamp,
+}
+
+impl Births {
+    #[inline]
+    pub fn is_after(&self, tree: Tree, snapshot: Timestamp) -> bool {
+        snapshot.0 < self.newest.load(Ordering::Acquire) && {
+            let known = self.known.read();
+            snapshot < *known.by_tree.get(&tree).unwrap_or(&known.forgotten_up_to)
+        }
+    }
+
+    fn note(&self, tree: Tree, birth: Timestamp, horizon: Timestamp) {
+        let mut known = self.known.write();
+        if known.by_tree.len() >= MAX_BIRTHS && known.forgotten_up_to < horizon {
+            known.by_tree.retain(|_, birth| *birth > horizon);
+            known.forgotten_up_to = horizon;
+        }
+        known.by_tree.insert(tree, birth);
+        self.newest.fetch_max(birth.0, Ordering::Release);
+    }
+}
 
 impl Transaction {
     /// The tree is destroyed unless this transaction commits.
@@ -33,9 +77,35 @@ impl Transaction {
         self.delete(OWNED_TREES, &tree.id.0.to_be_bytes()).await.map(drop)
     }
 
+    /// Keeps the snapshots from before this transaction's commit out of a tree that it has created.
+    pub async fn deny_past(&self, tree: Tree) -> Result<()> {
+        self.put(OWNED_TREES, &tree.id.0.to_be_bytes(), HAS_NO_PAST).await
+    }
+
+    /// The oldest snapshot that may read a tree, if another transaction has denied it a past. From
+    /// now on, older ones on this node get `SnapshotTooOld` there. So a node must call this before
+    /// it first reads a tree.
+    pub async fn learn_birth(&self, tree: Tree) -> Result<Option<Timestamp>> {
+        let key = tree.id.0.to_be_bytes();
+        loop {
+            let row = self.statement().get(OWNED_TREES, &key, Sight::Latest).await?;
+            let Some(row) = row.filter(|row| row.value == HAS_NO_PAST) else { return Ok(None) };
+            if let Some(birth) = row.committed {
+                self.node().births.note(tree, birth, self.node().horizon.get());
+                return Ok(Some(birth));
+            }
+            if self.0.trees.borrow().contains(&tree) {
+                return Ok(None);
+            }
+            // Its creator's commit is queued on this node, and has its time after the next tick.
+            self.connection().take_snapshot().await?;
+        }
+    }
+
     /// Fills a tree that this transaction has just created, fastest in key order. The rows need
-    /// no stamps and are not rolled back, and others' older snapshots get `SnapshotTooOld` there.
+    /// no stamps and are not rolled back, so the tree is denied a past.
     pub async fn load(&self, tree: Tree) -> Result<Loader> {
+        self.deny_past(tree).await?;
         let now = self.connection().take_snapshot().await?.0;
         self.0.loaded.borrow_mut().push(tree);
         Ok(Loader { transaction: self.clone(), tree, now, run: Run::default(), greatest: None })
@@ -85,7 +155,7 @@ impl Loader {
         Ok(true)
     }
 
-    /// The oldest snapshot with which others can read the tree.
+    /// A time by which all the rows that others have given the tree were committed.
     pub fn readable_since(&self) -> Timestamp {
         self.now
     }

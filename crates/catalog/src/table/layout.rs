@@ -105,7 +105,7 @@ pub(super) fn entry(
     match table.indexes[at].state {
         crate::IndexState::Announced | crate::IndexState::Abandoned => Ok(None),
         _ => {
-            let entry = possible_entry(table, at, row_key, row, expressions)?;
+            let entry = computed_entry(table, at, row_key, row, expressions)?;
             entry.as_ref().map_or(Ok(()), Entry::check).map(|()| entry)
         }
     }
@@ -119,11 +119,30 @@ pub(super) fn possible_entry(
     row: &[Value],
     expressions: &dyn IndexExpressions,
 ) -> Result<Option<Entry>> {
+    match computed_entry(table, at, row_key, row, expressions) {
+        // The row is older than the index, and holds a value that no build of it gets past.
+        Err(error)
+            if table.indexes[at].state != crate::IndexState::Ready
+                && error.state.code().starts_with("22") =>
+        {
+            Ok(None)
+        }
+        entry => entry,
+    }
+}
+
+fn computed_entry(
+    table: &Table,
+    at: usize,
+    row_key: &[u8],
+    row: &[Value],
+    expressions: &dyn IndexExpressions,
+) -> Result<Option<Entry>> {
     let mut entry = Entry { key: Vec::with_capacity(48), value: Vec::with_capacity(32) };
     Ok(make_entry(table, at, row_key, row, expressions, &mut entry)?.then_some(entry))
 }
 
-/// [`possible_entry`] in the room of an earlier one. False if there is none. The row must have the
+/// [`computed_entry`] in the room of an earlier one. False if there is none. The row must have the
 /// columns of the index and of the table's key.
 pub(super) fn make_entry(
     table: &Table,

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use baton_catalog::{
-    Check, ForeignKey, IndexKind, IndexState, KeyRange, OrSqlError, Rows, Scan, Table, TreeBuilder,
-    Wanted, to_sql_error,
+    Check, ForeignKey, IndexKind, IndexState, OrSqlError, Rows, Scan, Table, TreeBuilder, Wanted,
+    to_sql_error,
 };
 use baton_model::Timestamp;
 use baton_query::{Environment, Expression, Purpose, TableExpressions, validate_foreign_key};
-use baton_transactions::{Direction, Error, Isolation, Sight, Statement};
+use baton_transactions::{Direction, Error, Sight, Statement};
 use baton_values::{Oid, Result, Value, sql_error};
 
 use super::Draft;
@@ -23,17 +23,14 @@ pub(super) enum Fill {
     Sequence(Oid, Option<baton_catalog::Identity>),
 }
 
-fn scan(
-    table: &Arc<Table>,
-    statement: &Statement,
-    range: Option<KeyRange<'_>>,
-    wanted: Wanted,
-) -> Scan {
-    Scan::new(table, statement, range, Direction::Forward, Sight::Latest, wanted)
+/// For use under a lock that keeps writers out.
+fn scan(table: &Arc<Table>, statement: &Statement, wanted: Wanted) -> Scan {
+    Scan::new(table, statement, None, Direction::Forward, Sight::Latest, wanted)
 }
 
 impl Draft<'_> {
-    /// Gives the table and its indexes new, empty trees. The old ones go at the commit.
+    /// Gives the table and its indexes new, empty trees, which no older snapshot may read. The old
+    /// ones go at the commit.
     pub(super) async fn replace_trees(&mut self, clustered: bool) -> Result<()> {
         let transaction = self.env.transaction();
         for tree in self.table.trees() {
@@ -46,6 +43,9 @@ impl Draft<'_> {
                 _ => transaction.create_tree().await.or_sql()?,
             };
             (index.state, index.complete_since) = (IndexState::Ready, None);
+        }
+        for tree in self.table.trees() {
+            transaction.deny_past(tree).await.or_sql()?;
         }
         self.table.columns.iter_mut().for_each(|column| column.missing = Value::Null);
         Ok(())
@@ -68,7 +68,7 @@ impl Draft<'_> {
         let expressions = TableExpressions::bind(env, &table).await?;
         let mut builder =
             TreeBuilder::new(Rows::new(&table, &statement), None, &expressions).await?;
-        let mut rows = scan(old, &statement, None, Wanted::ALL);
+        let mut rows = scan(old, &statement, Wanted::ALL);
         let mut row = vec![Value::Null; old.columns.len()];
         while rows.next_into(&mut row).await? {
             match &fill {
@@ -90,7 +90,8 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Fills `indexes[at]`, whose tree is new.
+    /// Fills `indexes[at]`, whose tree is new. The time that it stores decides only whether this
+    /// transaction may read the index: for others, the catalog raises it to that of the commit.
     pub(super) async fn fill_index(&mut self, at: usize) -> Result<()> {
         let (table, transaction) = (self.snapshot(), self.env.transaction());
         let has_current_snapshot = self.has_current_snapshot(&table).await?;
@@ -100,7 +101,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Returns the oldest snapshot that may read the index.
+    /// Returns the oldest snapshot with which this transaction may read the index.
     async fn load_index(&self, table: &Arc<Table>, at: usize) -> Result<Timestamp> {
         let (index, statement) = (&table.indexes[at], self.env.statement());
         let expressions = TableExpressions::bind(&**self.env, table).await?;
@@ -108,7 +109,7 @@ impl Draft<'_> {
             TreeBuilder::new(Rows::new(table, &statement), Some(at), &expressions).await?;
         let wanted = Wanted::for_entries(table, index);
         let (mut rows, mut row) =
-            (scan(table, &statement, None, wanted), vec![Value::Null; table.columns.len()]);
+            (scan(table, &statement, wanted), vec![Value::Null; table.columns.len()]);
         while rows.next_into(&mut row).await? {
             builder.push(rows.key(), &row).await?;
             while let Some(key) = rows.next_at_hand(&mut row)? {
@@ -121,8 +122,7 @@ impl Draft<'_> {
     /// Whether this transaction sees the table's latest rows.
     async fn has_current_snapshot(&self, table: &Table) -> Result<bool> {
         let env = self.env;
-        Ok(!env.queried.get()
-            || env.session.modes().isolation == Isolation::ReadCommitted
+        Ok(env.transaction().snapshot_if_taken().is_none()
             || Rows::new(table, &env.statement()).snapshot_is_current().await?)
     }
 
@@ -165,8 +165,12 @@ impl Draft<'_> {
         for check in checks {
             conditions.push(self.bind(&check.expression, Purpose::Check, None).await?);
         }
+        // Writers may go on, so the rows are read at one snapshot, whose labels are all known.
+        let statement = self.env.transaction().fresh_statement().await.or_sql()?;
+        self.env.access.refresh().await?;
         let table = self.snapshot();
-        let mut rows = scan(&table, &self.env.statement(), None, Wanted::ALL);
+        let mut rows =
+            Scan::new(&table, &statement, None, Direction::Forward, Sight::Snapshot, Wanted::ALL);
         let mut row = vec![Value::Null; table.columns.len()];
         while rows.next_into(&mut row).await? {
             self.env.connection.pace().await.or_sql()?;

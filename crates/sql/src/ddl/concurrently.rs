@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use baton_catalog::{Index, IndexState, OrSqlError, Relation, RowKey, Rows, Table};
 use baton_query::TableExpressions;
-use baton_transactions::{Approach, RowLock, Sight, TableLock, Wait};
+use baton_transactions::{Approach, Isolation, RowLock, Sight, TableLock, Tree, Wait};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use super::{Draft, Env};
@@ -77,11 +77,37 @@ pub(super) struct Backfill<'e> {
     pub env: &'e Env,
     pub table: Oid,
     pub index: Oid,
+    pub tree: Tree,
 }
 
 impl Backfill<'_> {
     /// Leaves its last transaction, which makes the index ready, for the session to commit.
     pub async fn run(&self) -> Result<()> {
+        let Err(error) = Box::pin(self.build()).await else { return Ok(()) };
+        // The client needs the first error. An index that stays in upkeep is sound, and never read.
+        let _ = Box::pin(self.give_up()).await;
+        Err(error)
+    }
+
+    /// Has writers add no more entries, so that half an index refuses none of their rows.
+    async fn give_up(&self) -> Result<()> {
+        let env = self.env;
+        env.transaction().rollback();
+        env.access.set_transaction(Some(env.connection.begin(Isolation::ReadCommitted)));
+        env.start_clock();
+        let found = locate(env, self.table, self.index, TableLock::ShareUpdateExclusive).await?;
+        let Some((table, at)) = found else { return Ok(()) };
+        let mut draft = Draft::of(env, &table);
+        let index = &mut draft.table.indexes[at];
+        // Another statement may have rebuilt it meanwhile.
+        if (index.state, index.tree) == (IndexState::Building, self.tree) {
+            index.state = IndexState::Announced;
+            draft.save().await?;
+        }
+        super::commit_and_begin(env).await
+    }
+
+    async fn build(&self) -> Result<()> {
         let env = self.env;
         self.outwait_writers().await?;
         let (table, at) = self.next_transaction(TableLock::ShareUpdateExclusive).await?;

@@ -153,7 +153,7 @@ impl Draft<'_> {
         let (tree, oid) = (env.transaction().create_tree().await.or_sql()?, index.oid);
         self.table.indexes.push(Index { tree, state: IndexState::Announced, ..index });
         self.save().await?;
-        Backfill { env, table: self.table.oid, index: oid }.run().await
+        Backfill { env, table: self.table.oid, index: oid, tree }.run().await
     }
 
     pub(super) async fn rebuild_index(&mut self, at: usize) -> Result<()> {
@@ -204,6 +204,7 @@ async fn to_reindex(
 
 pub(super) async fn reindex(env: &Env, kind: Kind, name: &Name) -> Result<()> {
     let (table, chosen) = to_reindex(env, kind, name, TableLock::AccessExclusive).await?;
+    super::require_not_in_use(env, "REINDEX", &table)?;
     let mut draft = Draft::of(env, &table);
     for at in chosen {
         draft.rebuild_index(at).await?;

@@ -76,8 +76,8 @@ pub(crate) struct Environment {
     pub read_by_cursors: RefCell<Vec<Oid>>,
     applied: RefCell<Option<Rc<Values>>>,
     listing: RefCell<Option<Arc<Listing>>>,
-    /// It was read at the transaction's one snapshot. `pg_dump` sends thousands of queries so.
-    listing_lasts: Cell<bool>,
+    /// As of the transaction's one snapshot. `pg_dump` sends thousands of queries so.
+    snapshots_listing: RefCell<Option<Arc<Listing>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -134,7 +134,7 @@ impl Environment {
             last_read,
             applied,
             listing,
-            listing_lasts: Cell::new(false),
+            snapshots_listing: RefCell::default(),
             new_labels: RefCell::default(),
             read_by_cursors: RefCell::default(),
         })
@@ -152,6 +152,7 @@ impl Environment {
         self.deferred.clear();
         self.new_labels.take();
         self.listing.take();
+        self.snapshots_listing.take();
         self.last_read.take();
     }
 
@@ -168,10 +169,11 @@ impl Environment {
         self.apply_settings();
         self.start_clock();
         self.last_read.take();
-        if !self.listing_lasts.get() || self.access.has_changes() {
-            self.listing.take();
+        self.listing.take();
+        if self.access.has_changes() {
+            self.snapshots_listing.take();
         }
-        self.access.refresh_once().await
+        self.access.start_statement().await
     }
 
     /// Starts the statement timeout anew, and forgets a cancel that came too late for its target.
@@ -239,23 +241,35 @@ impl Environment {
         Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied to {action}"))
     }
 
-    /// Every relation, read once for the statement. `regclass` values can be read and spelled
-    /// only after this.
+    /// Every relation as it is now, read once for the statement. `regclass` values can be read and
+    /// spelled only after this.
     pub async fn listing(&self) -> Result<Arc<Listing>> {
-        if let Some(listing) = self.listing.borrow().clone() {
+        self.list(&self.listing, Sight::Latest).await
+    }
+
+    /// Every relation as the system tables show it, which above read committed is as of the snapshot.
+    pub async fn snapshots_listing(&self) -> Result<Arc<Listing>> {
+        match self.transaction().snapshot_if_taken() {
+            Some(_) => self.list(&self.snapshots_listing, Sight::Snapshot).await,
+            None => self.listing().await,
+        }
+    }
+
+    async fn list(
+        &self,
+        kept: &RefCell<Option<Arc<Listing>>>,
+        sight: Sight,
+    ) -> Result<Arc<Listing>> {
+        if let Some(listing) = kept.borrow().clone() {
             return Ok(listing);
         }
-        // Reading a snapshot would fix the isolation level, which planning must not do.
-        let sight = if self.queried.get() { Sight::Snapshot } else { Sight::Latest };
         let relations = self.access.all_relations(sight).await?;
         let known = self.service.listing.lock().clone().filter(|known| known.is_of(&relations));
         let listing = known.unwrap_or_else(|| Arc::new(Listing::new(&self.access, relations)));
         if !self.access.has_changes() {
             *self.service.listing.lock() = Some(listing.clone());
         }
-        self.listing.replace(Some(listing.clone()));
-        let one_snapshot = self.session.modes().isolation != Isolation::ReadCommitted;
-        self.listing_lasts.set(one_snapshot && sight == Sight::Snapshot);
+        kept.replace(Some(listing.clone()));
         Ok(listing)
     }
 

@@ -130,8 +130,25 @@ impl Environment {
     }
 
     pub(super) async fn sequence_rows(&self, sequence: &Sequence) -> Result<Vec<Vec<Value>>> {
-        let state = self.connection.sequence_state(&sequence.counter()).await.or_sql()?;
+        let state = self.sequence_state(sequence).await?.ok_or_else(|| {
+            sql_error!(UNDEFINED_TABLE, "sequence \"{}\" has been dropped", sequence.name)
+        })?;
         Ok(vec![vec![state.last_value.into(), 0.into(), state.is_called.into()]])
+    }
+
+    /// Where a sequence stands now, unless it has been dropped. No reader's lock keeps it from
+    /// getting another counter, after which the old one reads as unused.
+    pub async fn sequence_state(&self, sequence: &Sequence) -> Result<Option<SequenceState>> {
+        let mut counter = sequence.counter();
+        loop {
+            let state = self.connection.sequence_state(&counter).await.or_sql()?;
+            match self.access.peek_at(sequence.oid).await? {
+                Some(Relation::Sequence(now)) if now.counter() != counter => {
+                    counter = now.counter()
+                }
+                now => return Ok(now.map(|_| state)),
+            }
+        }
     }
 }
 

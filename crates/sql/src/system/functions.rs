@@ -128,7 +128,16 @@ declare_functions! {
 }
 
 pub(crate) async fn call(env: &Environment, name: &str, args: &[Value]) -> Result<Value> {
-    let listing = env.listing().await?;
+    // An object that a query has found in a system table is described as that table shows it, so
+    // that a dump is of one instant. Names, rights and sizes are always those of now.
+    let describes = name.starts_with("pg_get_") || name.ends_with("_description");
+    let listing = match args.first() {
+        Some(Value::Int(oid)) if describes => {
+            let shown = env.snapshots_listing().await?;
+            if shown.owner(*oid as Oid).is_some() { shown } else { env.listing().await? }
+        }
+        _ => env.listing().await?,
+    };
     let source = Source::new(env, &listing);
     if name.ends_with("_size") {
         source.size(name, &args[0]).await.map(Value::from)

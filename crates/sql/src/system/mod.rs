@@ -57,7 +57,7 @@ pub(crate) async fn rows(
         "pg_stat_activity" => cluster::activity(env, out).await?,
         "pg_settings" => cluster::settings(env, out)?,
         _ => {
-            let listing = env.listing().await?;
+            let listing = env.snapshots_listing().await?;
             let narrowed = key.map(|key| listing.with_key(key));
             let scope = narrowed.as_deref().unwrap_or(listing.relations());
             catalog_rows(&Source { scope, ..Source::new(env, &listing) }, out).await?

@@ -2,7 +2,7 @@
 
 use baton_catalog::{
     Column, ColumnDefault, Deferral, Header, Identity, Index, IndexKind, IndexState, Key,
-    OrSqlError, Privileges, ReferentialAction, Relation, Sequence, StoredSql, Table,
+    Privileges, ReferentialAction, Relation, Sequence, StoredSql, Table,
 };
 use baton_values::{Oid, Result, Type};
 
@@ -375,9 +375,8 @@ impl Source<'_> {
             set!(out, start_value = start, min_value = min, max_value = max, cycle = cycle);
             set!(out, increment_by = increment, cache_size = cache.unwrap_or(1));
             if self.may_any(Privileges::SELECT | Privileges::USAGE, sequence) {
-                let state =
-                    self.env.connection.sequence_state(&sequence.counter()).await.or_sql()?;
-                set!(out, last_value = state.is_called.then_some(state.last_value));
+                let state = self.env.sequence_state(sequence).await?.filter(|it| it.is_called);
+                set!(out, last_value = state.map(|state| state.last_value));
             }
         }
         Ok(())

@@ -25,7 +25,8 @@ use crate::row::cell::{Cell, Settled};
 use crate::row::read::{Reader, Viewpoint};
 use crate::row::write::{Edit, Expects, Request};
 use crate::session::SessionId;
-use crate::{Error, Result, TableLock, Transaction, Wait, Xid};
+use crate::spans::Span;
+use crate::{Error, Result, Sight, TableLock, Transaction, Wait, Xid};
 
 /// Differs after each [`Transaction::change_schema`] of a table. Compare it for equality only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -98,6 +99,9 @@ impl Drop for Tentative<'_> {
 impl Transaction {
     /// Locks `table`, which is any number that the caller chooses. The three weakest modes send no
     /// messages. Lock tables before the statement's first read.
+    ///
+    /// A weak lock that is held already gives the version that it last saw. A new lock has all of
+    /// those read again, since its table's definition may refer to a change of theirs.
     pub async fn lock_table(
         &self,
         table: u64,
@@ -117,7 +121,9 @@ impl Transaction {
         }
         let wait = if wait == Wait::Block { wait } else { Wait::NoWait };
         if lock > TableLock::RowExclusive {
-            return Box::pin(self.lock_strongly(table, lock, wait, overrides)).await;
+            let version = Box::pin(self.lock_strongly(table, lock, wait, overrides)).await?;
+            self.forget_schema_versions();
+            return Ok(version);
         }
 
         let (mut awaited, mut since) = (Awaited::default(), None);
@@ -136,6 +142,9 @@ impl Transaction {
             let rival = match read {
                 Err(rival) => rival,
                 Ok(version) => {
+                    if !is_held {
+                        self.forget_schema_versions();
+                    }
                     let mut uses = connection.0.session.tables.lock();
                     let ours =
                         uses.iter_mut().rfind(|used| (used.table, used.mode) == (table, mode));
@@ -269,18 +278,28 @@ impl Transaction {
         Ok(version)
     }
 
-    /// A weak lock that is held already gives the version that it first saw. After this it reads
-    /// it again, and so sees a change that was made under a lock that doesn't conflict with it.
+    /// After this, a weak lock that is held already reads its version again, and so sees a change
+    /// that was made under a lock that doesn't conflict with it.
     pub fn forget_schema_version(&self, table: u64) {
         let mut uses = self.connection().0.session.tables.lock();
         uses.iter_mut().filter(|used| used.table == table).for_each(|used| used.version = None);
     }
 
+    /// Once a table is unlocked, its trees may be replaced, and the old ones would then never show
+    /// a change. So a serializable transaction checks the table's version along with its reads.
     pub(crate) fn unlock_tables_since(&self, serial: u64) {
-        self.connection().0.session.tables.update(|uses| uses.retain(|used| used.serial < serial));
+        let tables = &self.connection().0.session.tables;
+        if self.snapshot_if_taken().is_some() {
+            for used in tables.lock().iter().filter(|used| used.serial >= serial) {
+                let cell = || Span::point(TABLE_LOCKS, &used.table.to_be_bytes());
+                self.note_read(Sight::Snapshot, cell);
+            }
+        }
+        tables.update(|uses| uses.retain(|used| used.serial < serial));
     }
 
-    pub(crate) fn forget_schema_versions(&self) {
+    /// [`Self::forget_schema_version`] for every table. Call it as each statement starts.
+    pub fn forget_schema_versions(&self) {
         self.connection().0.session.tables.lock().iter_mut().for_each(|used| used.version = None);
     }
 }

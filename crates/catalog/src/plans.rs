@@ -1,0 +1,127 @@
+//! What a plan takes from the catalog, and whether that still holds when it is run again.
+
+use std::sync::Arc;
+
+use baton_model::Timestamp;
+use baton_transactions::{SchemaVersion, TableLock, Wait};
+use baton_values::{Oid, Result};
+
+use crate::access::NEVER;
+use crate::{Access, Directory, IndexState, Relation, Table, Viewpoint};
+
+/// All that a plan took from the catalog. See [`Access::still_hold`].
+#[derive(Debug)]
+pub struct Dependencies {
+    recording: Recording,
+    viewpoint: Arc<Viewpoint>,
+    generation: Option<u64>,
+}
+
+impl Dependencies {
+    /// Those beneath its views included.
+    pub fn relations(&self) -> impl Iterator<Item = Oid> {
+        self.recording.locks.iter().map(|(oid, ..)| *oid)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Recording {
+    /// As it was when the plan resolved its first name.
+    directory: Arc<Directory>,
+    pub locks: Vec<(Oid, TableLock, SchemaVersion)>,
+    /// The keys of names that were looked for in vain. No lock keeps a relation from taking one,
+    /// and so hiding the relation that was found further along the search path.
+    pub absent: Vec<Vec<u8>>,
+    /// The oldest snapshot whose rows agree with all the indexes and rules that the plan may use.
+    since: Option<Timestamp>,
+    /// The transaction's snapshot, if one of those was kept from the plan for being newer.
+    only_for: Option<Timestamp>,
+}
+
+impl Access {
+    /// The table as a query may read it. An index that was built after the transaction's snapshot
+    /// is not ready for that query, and a column may hold NULL if the definition is that new.
+    pub fn readable(&self, table: &Arc<Table>) -> Arc<Table> {
+        let mut readable = table.clone();
+        for (at, index) in table.indexes.iter().enumerate() {
+            if index.complete_since.is_some_and(|since| !self.may_rely_on(since)) {
+                Arc::make_mut(&mut readable).indexes[at].state = IndexState::Building;
+            }
+        }
+        // Only the order of an index depends on `NOT NULL`. The table's own key never held NULL.
+        let own_key = table.clustered().and_then(|key| key.key_columns()).unwrap_or_default();
+        let parts = table.secondary_indexes().flat_map(|(_, index)| &index.parts);
+        for at in parts.filter_map(|part| part.column()).filter(|at| !own_key.contains(at)) {
+            if table.columns[at].not_null && !self.may_rely_on(self.defined_since(table)) {
+                Arc::make_mut(&mut readable).columns[at].not_null = false;
+            }
+        }
+        readable
+    }
+
+    fn defined_since(&self, table: &Arc<Table>) -> Timestamp {
+        let since = self.cached(|cache| {
+            let cached = cache.relations.get(&table.oid)?;
+            matches!(&cached.relation, Relation::Table(it) if Arc::ptr_eq(it, table))
+                .then_some(cached.since)
+        });
+        since.unwrap_or(NEVER)
+    }
+
+    /// Whether the plan may use what has been true since this time. It holds only for the
+    /// snapshots that would get the same answer.
+    fn may_rely_on(&self, time: Timestamp) -> bool {
+        let older = self.transaction().snapshot_if_taken().filter(|snapshot| *snapshot < time);
+        match &mut *self.recording.borrow_mut() {
+            Some(Recording { only_for, .. }) if older.is_some() => *only_for = older,
+            Some(Recording { since, .. }) => *since = Some(time).max(*since),
+            None => {}
+        }
+        older.is_none()
+    }
+
+    /// Notes each relation that is locked from now until [`Access::finish_recording`].
+    pub fn start_recording(&self) {
+        let (locks, absent, since, only_for) = Default::default();
+        let directory = self.directory();
+        self.recording.replace(Some(Recording { directory, locks, absent, since, only_for }));
+    }
+
+    pub fn finish_recording(&self) -> Dependencies {
+        Dependencies {
+            recording: self.recording.take().expect("a recording was started"),
+            viewpoint: self.viewpoint(),
+            generation: self.generation.get(),
+        }
+    }
+
+    /// Takes a plan's locks again, and says whether it may be run as it is.
+    pub async fn still_hold(&self, plan: &Dependencies) -> Result<bool> {
+        let Recording { directory, locks, absent, since, only_for } = &plan.recording;
+        let has_same_directory = || Arc::ptr_eq(directory, &self.directory.borrow().1);
+        if plan.generation.is_some_and(|planned| self.generation.get() != Some(planned))
+            || !has_same_directory()
+            || plan.viewpoint != *self.viewpoint.borrow()
+        {
+            return Ok(false);
+        }
+        if since.or(*only_for).is_some() {
+            let snapshot = self.transaction().snapshot_if_taken();
+            if snapshot.is_some() && snapshot < *since
+                || only_for.is_some() && snapshot != *only_for
+            {
+                return Ok(false);
+            }
+        }
+        for &(oid, mode, version) in locks {
+            if self.lock(oid, mode, Wait::Block).await? != version
+                && !baton_host::planted!("rule-23-stale-plan")
+            {
+                return Ok(false);
+            }
+        }
+        // A schema may have been renamed during a wait for one of those locks.
+        self.refresh_once().await?;
+        Ok(has_same_directory() && self.are_absent(absent).await?)
+    }
+}

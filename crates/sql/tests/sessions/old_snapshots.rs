@@ -1,0 +1,162 @@
+//! A snapshot gives its own rows or `40001`, whatever DDL has been committed since.
+
+use crate::across_nodes::with_two;
+use crate::harness::*;
+
+const SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT";
+const PAYMENTS: &str = "CREATE TABLE payment (id int PRIMARY KEY, state text, cents int);
+    INSERT INTO payment VALUES (1, 'open', 100), (2, 'open', 200)";
+const OPEN: &str = "SELECT sum(cents) FROM payment WHERE state = 'open'";
+
+#[test]
+fn a_snapshot_from_within_a_migration_does_without_its_index() {
+    for (before, build) in [
+        ("", "CREATE INDEX ON payment (state)"),
+        ("CREATE INDEX ON payment (state)", "REINDEX TABLE payment"),
+    ] {
+        with_two(1, async move |_, migration, report| {
+            migration.run(&format!("{PAYMENTS}; {before}")).await;
+            migration.run("BEGIN; UPDATE payment SET state = 'paid' WHERE id = 1").await;
+            migration.run(build).await;
+            report.run(SNAPSHOT).await;
+            migration.run("COMMIT").await;
+            assert_eq!(report.ask(OPEN).await, "300, SELECT 1", "{build}");
+            report.run("COMMIT").await;
+            assert!(report.ask(&format!("EXPLAIN {OPEN}")).await.contains("payment_state_idx"));
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_from_within_a_migration_cannot_read_the_table_that_it_replaced() {
+    for change in [
+        "UPDATE payment SET cents = 0; ALTER TABLE payment ALTER cents TYPE numeric",
+        "UPDATE payment SET cents = 0; ALTER TABLE payment ADD n serial",
+        "DROP TABLE payment; CREATE TABLE payment (id int, cents int);
+            INSERT INTO payment VALUES (1, 0); ALTER TABLE payment ADD PRIMARY KEY (id)",
+        "TRUNCATE payment",
+    ] {
+        for sql in ["SELECT sum(cents) FROM payment", "UPDATE payment SET cents = 1 WHERE id = 1"] {
+            with_two(1, async move |_, migration, report| {
+                migration.run(PAYMENTS).await;
+                migration.run(&format!("BEGIN; {change}")).await;
+                report.run(SNAPSHOT).await;
+                migration.run("COMMIT").await;
+                assert_eq!(report.ask(sql).await, "ERROR:  40001", "{change}: {sql}");
+                report.run(&format!("ROLLBACK; {SNAPSHOT}; {sql}")).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_does_not_take_a_tree_that_was_rewritten_empty_for_its_own() {
+    for (change, sql) in [
+        ("UPDATE job SET done = true", "SELECT count(*) FROM job WHERE NOT done AND id > 0"),
+        ("DELETE FROM job", "SELECT count(*) FROM job"),
+    ] {
+        with_two(1, async move |_, admin, report| {
+            admin.run("CREATE TABLE job AS SELECT 1 id, false done").await;
+            admin.run("CREATE INDEX ON job (id) WHERE NOT done").await;
+            report.run(SNAPSHOT).await;
+            admin.run(change).await;
+            admin.run("VACUUM FULL job").await;
+            assert_eq!(report.ask(sql).await, "ERROR:  40001", "{change}");
+        });
+    }
+}
+
+#[test]
+fn a_table_that_is_newer_than_a_snapshot_is_empty_to_it() {
+    with_two(1, async |_, admin, report| {
+        report.run(SNAPSHOT).await;
+        admin.run(&format!("{PAYMENTS}; CREATE INDEX ON payment (state)")).await;
+        assert_eq!(report.ask(OPEN).await, "NULL, SELECT 1");
+    });
+}
+
+#[test]
+fn a_snapshot_sorts_the_nulls_that_a_column_no_longer_allows() {
+    const HIGHEST: &str = "SELECT id FROM bid ORDER BY cents DESC NULLS LAST LIMIT 1";
+    for by_itself in [false, true] {
+        with_two(1, async move |nodes, admin, report| {
+            admin.run("CREATE TABLE bid (id int PRIMARY KEY, cents int)").await;
+            admin
+                .run("CREATE INDEX ON bid (cents); INSERT INTO bid VALUES (1, NULL), (2, 5)")
+                .await;
+            report.run(SNAPSHOT).await;
+            admin.run("UPDATE bid SET cents = 0 WHERE id = 1").await;
+            let migration = if by_itself { &mut *report } else { &mut *admin };
+            migration.run("ALTER TABLE bid ALTER cents SET NOT NULL").await;
+            if !by_itself {
+                // Its plan stays in the node's cache, and a newer snapshot still needs no sort.
+                let mut newer = nodes[1].connect().await;
+                newer.exchange(pipeline(&[HIGHEST])).await;
+                newer.run(SNAPSHOT).await;
+                assert!(!newer.ask(&format!("EXPLAIN {HIGHEST}")).await.contains("Sort"));
+            }
+            report.send(pipeline(&[HIGHEST]));
+            assert_eq!(report.answer().await, "2, SELECT 1");
+            let emptied = report.ask("UPDATE bid SET cents = NULL WHERE id = 2").await;
+            assert_eq!(emptied, "ERROR:  23502");
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_that_ddl_took_counts_for_the_migration_itself() {
+    for (ddl, expected) in [
+        ("CREATE INDEX ON payment (state)", "CREATE INDEX, 300, SELECT 1"),
+        ("ALTER TABLE payment ADD n serial", "ERROR:  40001"),
+    ] {
+        with_two(1, async move |_, app, migration| {
+            app.run(PAYMENTS).await;
+            migration.run("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE other ()").await;
+            app.run("UPDATE payment SET state = 'paid' WHERE id = 1").await;
+            assert_eq!(migration.ask(&format!("{ddl}; {OPEN}")).await, expected);
+        });
+    }
+}
+
+#[test]
+fn an_index_that_is_built_at_repeatable_read_fails_no_report() {
+    with_two(1, async |nodes, migration, report| {
+        migration.run(&format!("{PAYMENTS}; CREATE TABLE version (n int); COMMIT")).await;
+        migration.run(SNAPSHOT).await;
+        report.run(SNAPSHOT).await;
+        nodes[2].connect().await.run("INSERT INTO version VALUES (1)").await;
+        migration.run("CREATE INDEX ON payment (state); COMMIT").await;
+        assert_eq!(report.ask(OPEN).await, "300, SELECT 1");
+    });
+}
+
+#[test]
+fn a_serializable_read_is_checked_although_its_savepoint_gave_up_the_table() {
+    for change in ["TRUNCATE payment", "ALTER TABLE payment ADD n serial; DELETE FROM payment"] {
+        with_two(1, async move |nodes, one, _| {
+            one.run(&format!("{PAYMENTS}; CREATE TABLE flag (n int)")).await;
+            let mut two = nodes[0].connect().await;
+            one.run("BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT s; TABLE payment").await;
+            one.run("ROLLBACK TO s; INSERT INTO flag VALUES (1)").await;
+            two.run(&format!("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE flag; {change}; COMMIT"))
+                .await;
+            assert_eq!(one.ask("COMMIT").await, "ERROR:  40001", "{change}");
+        });
+    }
+}
+
+#[test]
+fn validating_a_check_reads_one_snapshot_and_knows_its_labels() {
+    with_two(1, async |_, admin, app| {
+        admin.run("CREATE TYPE state AS ENUM ('open')").await;
+        admin.run("CREATE TABLE t (id int PRIMARY KEY, state state, pause float)").await;
+        admin.run("INSERT INTO t SELECT g, 'open', 0 FROM generate_series(1, 3000) g").await;
+        admin.run("UPDATE t SET pause = 1 WHERE id = 1").await;
+        let check = "pg_sleep(pause) IS NOT NULL AND length(state::text) < 9";
+        admin.run(&format!("ALTER TABLE t ADD CONSTRAINT short CHECK ({check}) NOT VALID")).await;
+        admin.start_waiting("ALTER TABLE t VALIDATE CONSTRAINT short").await;
+        app.run("ALTER TYPE state ADD VALUE 'held'").await;
+        app.run("UPDATE t SET state = 'held' WHERE id = 3000").await;
+        assert_eq!(admin.answer().await, "ALTER TABLE");
+    });
+}
