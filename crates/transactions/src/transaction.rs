@@ -337,7 +337,7 @@ impl Transaction {
     }
 
     /// Brings back each shelved version that `step` sees in one change, so that the row is never
-    /// without its lock.
+    /// without its lock. The version stays on the shelf, for a cursor whose copy of the leaf lacks it.
     async fn restore_from_shelf(&self, step: Step) -> Result<()> {
         let keys = self.0.shelf.borrow().keys();
         for (tree, key) in keys {
@@ -347,7 +347,6 @@ impl Transaction {
                 baton_host::rare!("own-version-restored");
                 let request = Request::new(tree, &key, Expects::Anything, RowLock::NoKeyUpdate);
                 self.write(request, |_| Ok::<_, Error>(Edit::Restore(version.clone()))).await?;
-                self.0.shelf.borrow_mut().remove_from(tree, &key, version.step);
             }
         }
         Ok(())
