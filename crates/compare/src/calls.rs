@@ -102,10 +102,15 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     }
     let (arguments, mut random) = (Arguments::read(), Rng::with_seed(options.seed));
     let (mut differences, mut calls, mut refused) = (Differences::default(), 0, 0);
+    // Older releases of PostgreSQL overflow as they negate this count, and so are no reference for it.
+    let overflows = postgres.must("SELECT right('a', -2147483648)").await?[0][0] == "a";
+    let is_misanswered = |sql: &str| {
+        overflows && sql.contains(".\"right\"(") && sql.ends_with("('-2147483648'::integer))")
+    };
     for signature in postgres.must(SIGNATURES).await? {
         let statements = (0..options.each)
             .filter_map(|_| arguments.call(&mut random, &signature[0], &signature[1]))
-            .filter(|sql| sql.contains(&options.only));
+            .filter(|sql| sql.contains(&options.only) && !is_misanswered(sql));
         let statements: Vec<_> = statements.map(Statement::plain).collect();
         let ask = |server| join_all(statements.iter().map(move |sql| Connection::ask(server, sql)));
         let (actual, expected) = join(ask(&baton), ask(&postgres)).await;

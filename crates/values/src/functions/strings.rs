@@ -151,10 +151,7 @@ fn pieces(r: &mut Registry) {
         Ok(Value::text(characters(c.str(0), 0..end)))
     });
     r.add("right", &[Text, Int4], Text, |c| {
-        // PostgreSQL negates the count in 32 bits, so the least one skips nothing.
-        let count = c.int(1) as i32;
-        let start =
-            if count < 0 { count.wrapping_neg().into() } else { length(c.str(0)) - c.int(1) };
+        let start = if c.int(1) < 0 { 0 } else { length(c.str(0)) } - c.int(1);
         Ok(Value::text(characters(c.str(0), start..i64::MAX)))
     });
     r.add("split_part", &[Text, Text, Int4], Text, split_part);
