@@ -161,7 +161,7 @@ impl Forest {
     /// writer may take the room first, so call it in a loop with [`Self::write`].
     pub async fn make_room(&self, tree: Tree, key: &[u8], value_len: usize) -> Result<()> {
         self.limits().check(key, value_len)?;
-        Cause::Split.during(Box::pin(self.split_for(tree, 0, key, value_len))).await
+        Cause::Split.during(Box::pin(self.split_for(tree, key, value_len))).await
     }
 
     /// Inserts or replaces one entry, splitting if need be.

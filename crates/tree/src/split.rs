@@ -12,8 +12,12 @@ use baton_model::{BlockId, Timestamp};
 use futures::FutureExt;
 
 use crate::edit::{Frame, common};
-use crate::node::{FENCES, Node, Place, Target};
+use crate::node::{CELL_OVERHEAD, FENCES, Node, Place, Target};
 use crate::{Forest, Result, Tree};
+
+/// No tree grows past this. With two children for each inner node it would have more blocks than
+/// any disk, but an earlier release may have left one that is taller, and a level is one byte.
+const MAX_LEVEL: u8 = 64;
 
 /// An entry that some parent should have.
 #[derive(Clone, Debug)]
@@ -38,16 +42,10 @@ impl Link {
 }
 
 impl Forest {
-    /// Splits the node at `level` that covers `key` until it has room for the entry.
-    pub(crate) async fn split_for(
-        &self,
-        tree: Tree,
-        level: u8,
-        key: &[u8],
-        value_len: usize,
-    ) -> Result<()> {
+    /// Splits the leaf that covers `key` until it has room for the entry.
+    pub(crate) async fn split_for(&self, tree: Tree, key: &[u8], value_len: usize) -> Result<()> {
         loop {
-            let node = self.pin_again(tree, level, key).await?;
+            let node = self.pin_again(tree, 0, key).await?;
             if node.has_room(key, value_len) {
                 return Ok(());
             }
@@ -55,18 +53,22 @@ impl Forest {
             drop(node);
 
             let still_needed = |old: &Node<BlockMut>| !old.has_room(key, value_len);
-            let cut = |old: &Node<BlockMut>| {
+            let cut = |old: &mut Node<BlockMut>, new: &mut BlockMut| {
                 let (first_moved, fence) =
                     cut_for_run(old, key).unwrap_or_else(|| cut_in_half(old, key));
-                (first_moved, fence.to_vec())
+                let fence = fence.to_vec();
+                divide(old, new, first_moved, &fence);
             };
-            let Some(link) = self.split(tree, level, id, key, still_needed, cut).await? else {
-                continue;
-            };
-            // The writer doesn't wait for a parent that is on another node (rule 23).
-            if !matches!(Box::pin(self.post(&link)).now_or_never(), Some(Ok(_))) {
-                self.post_later(link);
+            if let Some(link) = self.split(tree, 0, id, key, still_needed, cut).await? {
+                self.post_soon(link);
             }
+        }
+    }
+
+    /// The splitter doesn't wait for a parent that is on another node (rule 23).
+    fn post_soon(&self, link: Link) {
+        if !matches!(Box::pin(self.post(&link)).now_or_never(), Some(Ok(_))) {
+            self.post_later(link);
         }
     }
 
@@ -85,7 +87,9 @@ impl Forest {
                 break;
             } else {
                 drop(node);
-                let cut = |old: &Node<BlockMut>| (old.position(key), key.to_vec());
+                let cut = |old: &mut Node<BlockMut>, new: &mut BlockMut| {
+                    divide(old, new, old.position(key), key);
+                };
                 let split = self.split(tree, level, id, key, |old| can_be_cut_at(old, key), cut);
                 if let Some(link) = split.await? {
                     baton_host::rare!("tree-cut-ahead-of-inserts");
@@ -96,8 +100,8 @@ impl Forest {
         Ok(())
     }
 
-    /// Splits a block, if it is still the node of `key` and `is_wanted`. `cut` gives the first entry
-    /// that moves, and the new fence. A root is pushed down instead, and gives no link.
+    /// Splits a block, if it is still the node of `key` and `is_wanted`. `cut` divides it with
+    /// a new block. A root is pushed down instead, and gives no link.
     async fn split(
         &self,
         tree: Tree,
@@ -105,7 +109,7 @@ impl Forest {
         id: BlockId,
         key: &[u8],
         is_wanted: impl Fn(&Node<BlockMut>) -> bool,
-        cut: impl Fn(&Node<BlockMut>) -> (usize, Vec<u8>),
+        cut: impl Fn(&mut Node<BlockMut>, &mut BlockMut),
     ) -> Result<Option<Link>> {
         let Some(([old], mut fresh)) =
             self.0.space.pin_with_fresh::<1, 1>([id], tree.is_fixed()).await?
@@ -122,8 +126,7 @@ impl Forest {
             push_down(&mut old, new);
             None
         } else {
-            let (first_moved, fence) = cut(&old);
-            divide(&mut old, new, first_moved, &fence);
+            cut(&mut old, new);
             Some(Link::after(tree, &old))
         };
         fresh.finish([old.0]);
@@ -174,9 +177,22 @@ impl Forest {
             } else if parent.takes_new(low.len() + value.len()) {
                 parent.add_all(parent.position(low), [(&low[..], &value[..])]);
                 return Ok(Some(stay));
+            } else if id == tree.root && level + 1 >= MAX_LEVEL {
+                // The child is still reached from its left sibling.
+                return Ok(None);
             } else {
                 drop(parent);
-                self.split_for(tree, level + 1, low, value.len()).await?;
+                let still_needed = |old: &Node<BlockMut>| {
+                    !link.is_in(old)
+                        && old.reshaped() <= version
+                        && !old.takes_new(low.len() + value.len())
+                };
+                let cut = |old: &mut Node<BlockMut>, new: &mut BlockMut| {
+                    divide_and_add(old, new, (low, &value));
+                };
+                if let Some(link) = self.split(tree, level + 1, id, low, still_needed, cut).await? {
+                    self.post_soon(link);
+                }
             }
         }
     }
@@ -192,23 +208,58 @@ fn push_down(root: &mut Node<BlockMut>, child: &mut BlockMut) {
 
 /// Moves the upper entries of `old` to `new`.
 fn divide(old: &mut Node<BlockMut>, new: &mut BlockMut, first_moved: usize, fence: &[u8]) {
+    frame_after(old, fence).build(new, (first_moved..old.len()).map(|index| old.entry(index)));
+    old.cut(first_moved..old.len());
+    old.set_right(Some((new.id(), fence)));
+}
+
+/// Divides a full inner node and adds a link to it, so that each side has two children or more.
+/// Otherwise long keys could fill a side again at once, and the tree would gain a level every few
+/// leaves. Such a cut always exists, since a node holds its fences and any two more keys.
+fn divide_and_add(old: &mut Node<BlockMut>, new: &mut BlockMut, link: (&[u8], &[u8])) {
+    let at = old.position(link.0);
+    let mut entries = Vec::from_iter((0..old.len()).map(|it| (old.full_key(it), old.value(it))));
+    entries.insert(at, link);
+    let size = |(key, value): &(&[u8], &[u8])| key.len() + value.len() + CELL_OVERHEAD;
+    // What the entries before each cut take. A side's first key is stored once, as its low fence.
+    let mut before = vec![0];
+    entries.iter().for_each(|entry| before.push(before[before.len() - 1] + size(entry)));
+    let (total, high) = (before[entries.len()], old.high().map_or(0, <[u8]>::len));
+    let fits = |&cut: &usize| {
+        let (left, right) = (before[cut] + entries[cut].0.len(), total - before[cut] + high);
+        left.max(right) <= old.limits().room
+    };
+    let best = match run_ends_at(old, link.0) {
+        Some(end) => end + usize::from(end == at),
+        None => before.partition_point(|&size| size < total / 2),
+    };
+    let cuts = (2..entries.len() - 1).filter(fits);
+    let cut = cuts.min_by_key(|cut| cut.abs_diff(best)).expect("a cut that fits");
+
+    let fence = entries[cut].0.to_vec();
+    frame_after(old, &fence).build(new, entries[cut..].iter().copied());
+    old.cut(cut - usize::from(at < cut)..old.len());
+    old.set_right(Some((new.id(), &fence)));
+    if at < cut {
+        old.add_all(at, [link]);
+    }
+}
+
+/// The frame of a new right sibling that begins at `fence`.
+fn frame_after<'k>(old: &'k Node<BlockMut>, fence: &'k [u8]) -> Frame<'k> {
     let forget = baton_host::planted!("rule-21-split-forgets-pruned-mark");
-    let frame = Frame {
+    Frame {
         tree: old.tree(),
         level: old.level(),
         low: fence,
         right: old.right().zip(old.high()),
         pruned: if forget { Timestamp(0) } else { old.pruned() },
-    };
-    frame.build(new, (first_moved..old.len()).map(|index| old.entry(index)));
-    old.cut(first_moved..old.len());
-    old.set_right(Some((new.id(), fence)));
+    }
 }
 
-/// If `key` continues a run of ascending inserts, cuts just where it goes, so that the run leaves
-/// full nodes behind it. The run may end in the middle of the node, below another node's keys.
-/// Those are cut off whole, with a fence as high as possible, since the run will come up to it.
-fn cut_for_run<'k>(node: &'k Node<BlockMut>, key: &'k [u8]) -> Option<(usize, &'k [u8])> {
+/// If `key` continues a run of ascending inserts, the place just where it goes. A cut there lets the
+/// run leave full nodes behind it.
+fn run_ends_at(node: &Node<BlockMut>, key: &[u8]) -> Option<usize> {
     let (len, at) = (node.len(), node.search(key).err().filter(|&at| at > 0)?);
     // The heap grows downwards, so the newest cells are the lowest.
     let offset = |index| node.cell(FENCES + index).start;
@@ -220,13 +271,16 @@ fn cut_for_run<'k>(node: &'k Node<BlockMut>, key: &'k [u8]) -> Option<(usize, &'
     // Concurrent sessions make a run that is a little out of order. Its stragglers need room.
     let tail = len - len / 16;
     let straggles = at >= tail && !(len - len / 4..len).map(offset).is_sorted_by(|a, b| a > b);
-    let at = if straggles { tail } else { at };
-    let (cut, fence) = match (at < len, node.level()) {
-        (true, _) => (at, node.key(at)),
-        (false, 0) => (at, shortest_fence(node.key(at - 1), key)),
-        (false, _) => (at - 1, node.key(at - 1)),
-    };
-    (cut > 0 && both_sides_fit(node, cut, fence)).then_some((cut, fence))
+    Some(if straggles { tail } else { at })
+}
+
+/// A run may end in the middle of a leaf, below another node's keys. Those are cut off whole, with
+/// a fence as high as possible, since the run will come up to it.
+fn cut_for_run<'k>(leaf: &'k Node<BlockMut>, key: &'k [u8]) -> Option<(usize, &'k [u8])> {
+    let cut = run_ends_at(leaf, key)?;
+    let fence =
+        if cut < leaf.len() { leaf.key(cut) } else { shortest_fence(leaf.key(cut - 1), key) };
+    both_sides_fit(leaf, cut, fence).then_some((cut, fence))
 }
 
 fn both_sides_fit(node: &Node<impl Deref<Target = [u8]>>, cut: usize, fence: &[u8]) -> bool {
@@ -241,7 +295,7 @@ fn can_be_cut_at(node: &Node<impl Deref<Target = [u8]>>, key: &[u8]) -> bool {
     has_place && both_sides_fit(node, node.position(key), key)
 }
 
-/// Both halves fit, because the new fence is no longer than a cell that each of them lacks.
+/// Both halves of the leaf fit, because the new fence is no longer than a cell that each of them lacks.
 fn cut_in_half<'k>(node: &'k Node<BlockMut>, key: &'k [u8]) -> (usize, &'k [u8]) {
     let len = node.len();
     if len == 1 {
@@ -255,10 +309,7 @@ fn cut_in_half<'k>(node: &'k Node<BlockMut>, key: &'k [u8]) -> (usize, &'k [u8])
         size >= half
     };
     let cut = (1..len).find(reaches_half).unwrap_or(len - 1);
-    match node.level() {
-        0 => (cut, shortest_fence(node.key(cut - 1), node.key(cut))),
-        _ => (cut, node.key(cut)),
-    }
+    (cut, shortest_fence(node.key(cut - 1), node.key(cut)))
 }
 
 /// The shortest prefix of `right` that is above `left`.

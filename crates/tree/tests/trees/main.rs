@@ -4,6 +4,7 @@ mod against_a_map;
 mod checker;
 mod concurrent;
 mod crashes;
+mod height;
 mod space;
 
 use std::ops::RangeBounds;
