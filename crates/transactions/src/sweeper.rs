@@ -249,6 +249,7 @@ impl NodeState {
             let tidy =
                 |cell: &mut Cell<'_>| cell.tidy(|xid| knowledge.look(self, None, xid), horizon);
             self.revise_copy(leaf, span, tidy).await?;
+            self.forest().keep_pace_with_merges().await;
             rest().await;
         }
         Ok(())

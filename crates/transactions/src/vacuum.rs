@@ -4,8 +4,9 @@
 //! So does any node whose own sweeper has met a full disk or a full list.
 //!
 //! A value in overflow is labelled with its row and the transaction that stored it. Any other one
-//! can refer to the value only by sharing it with a version in the cell. So once that transaction has
-//! ended, a value that the cell lacks is needed at most by the snapshots that exist already.
+//! can refer to the value only by way of a version in the cell, which the row's writer may put on its
+//! shelf and bring back. So once both transactions have ended, a value that the cell lacks is needed
+//! at most by the snapshots that exist already.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -99,14 +100,17 @@ impl NodeState {
         Ok(())
     }
 
-    /// Frees a value whose transaction has ended, unless its row's cell refers to it.
+    /// Frees a value that no cell will refer to. One that is in doubt goes back on the sweeper's list,
+    /// so that an idle transaction holds up no other value.
     pub async fn free_if_lost(&self, tree: Tree, id: OverflowId) -> Result<()> {
-        match self.forest().overflow_note(tree, id).await? {
-            Some(note) if self.is_lost(tree, id, &note).await? => {
-                self.free_after_snapshots(tree, id).await
-            }
-            _ => Ok(()),
+        let Some(note) = self.forest().overflow_note(tree, id).await? else { return Ok(()) };
+        let (storer, key) = parse_label(&note)?;
+        match self.trace_value(tree, key, id, &mut Suspect::Storer(storer)).await? {
+            Some(true) => self.free_after_snapshots(tree, id).await?,
+            Some(false) => {}
+            None => self.sweeper.check_value(tree, id),
         }
+        Ok(())
     }
 
     async fn free_after_snapshots(&self, tree: Tree, id: OverflowId) -> Result<()> {
@@ -135,22 +139,62 @@ impl NodeState {
 
     /// Whether the row's cell lacks the value, and always will.
     async fn is_lost(&self, tree: Tree, id: OverflowId, note: &[u8]) -> Result<bool> {
-        let (writer, key) = note.split_first_chunk().ok_or(Error::malformed("label"))?;
-        let writer = Xid(u64::from_le_bytes(*writer));
+        let (storer, key) = parse_label(note)?;
+        let mut suspect = Suspect::Storer(storer);
+        loop {
+            if let Some(is_lost) = self.trace_value(tree, key, id, &mut suspect).await? {
+                return Ok(is_lost);
+            }
+            rare!("vacuum-waits-for-a-writer");
+            sleep(self.config.gossip_period).await;
+        }
+    }
+
+    /// Like `is_lost`, but gives `None` on coming to a suspect that is still open.
+    async fn trace_value(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        id: OverflowId,
+        suspect: &mut Suspect,
+    ) -> Result<Option<bool>> {
         let mut has_ended = planted!("vacuum-ignores-writers");
         loop {
             let leaf = self.forest().read(tree, key).await?;
-            if Cell::parse(leaf.get(key).unwrap_or_default())?.refers_to(id) {
-                return Ok(false);
+            let cell = Cell::parse(leaf.get(key).unwrap_or_default())?;
+            if cell.refers_to(id) {
+                return Ok(Some(false));
             } else if has_ended {
-                return Ok(true);
+                // A transaction with a version on its shelf always has a newer one in the cell.
+                let ignores =
+                    planted!("vacuum-ignores-shelves") || planted!("vacuum-ignores-writers");
+                match (*suspect, cell.writers().next()) {
+                    (Suspect::Storer(_), Some(writer)) if !ignores => {
+                        *suspect = Suspect::Writer(writer);
+                    }
+                    _ => return Ok(Some(true)),
+                }
             }
-            has_ended =
-                matches!(self.inquire(writer, Inquiry::AsOf(LATEST)).await?, Report::Ended(_));
+            let (Suspect::Storer(xid) | Suspect::Writer(xid)) = *suspect;
+            has_ended = matches!(self.inquire(xid, Inquiry::AsOf(LATEST)).await?, Report::Ended(_));
             if !has_ended {
-                rare!("vacuum-waits-for-a-writer");
-                sleep(self.config.gossip_period).await;
+                return Ok(None);
             }
         }
     }
+}
+
+/// The transaction that could next make a cell refer to a value which it lacks.
+#[derive(Clone, Copy)]
+enum Suspect {
+    /// It stored the value, for a version of its own or to make room beside another's.
+    Storer(Xid),
+    /// It was writing the row once the storer had ended.
+    Writer(Xid),
+}
+
+/// The transaction that stored a value, and the key of its row.
+fn parse_label(note: &[u8]) -> Result<(Xid, &[u8])> {
+    let (storer, key) = note.split_first_chunk().ok_or(Error::malformed("label"))?;
+    Ok((Xid(u64::from_le_bytes(*storer)), key))
 }

@@ -28,6 +28,7 @@ const REPAIRERS: usize = 16;
 /// How long a missing link is left to the node that made it. Every node that passes would otherwise
 /// join the queue for the parent.
 const SPLITTERS_TURN: Duration = Duration::from_millis(500);
+const MERGE_PAUSE: Duration = Duration::from_millis(1);
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -66,8 +67,12 @@ impl<T> Default for Queue<T> {
 
 impl<T> Queue<T> {
     fn push(&self, block: BlockId, chore: T) {
+        self.push_within(MAX_WAITING, block, chore);
+    }
+
+    fn push_within(&self, limit: usize, block: BlockId, chore: T) {
         let mut waiting = self.waiting.lock();
-        if waiting.chores.len() < MAX_WAITING && waiting.blocks.insert(block) {
+        if waiting.chores.len() < limit && waiting.blocks.insert(block) {
             waiting.chores.push_back((block, chore));
             self.added.notify_one();
         }
@@ -189,8 +194,17 @@ impl Forest {
         }
     }
 
+    /// Whoever empties many leaves calls this between them, with no block pinned. Otherwise it could
+    /// fill the queue, and a merge that is lost is asked for again only by a scan.
+    pub async fn keep_pace_with_merges(&self) {
+        while self.0.chores.merges.unfinished() > MAX_WAITING / 2 {
+            baton_host::sleep(MERGE_PAUSE).await;
+        }
+    }
+
+    /// Only the next view would ask again, so none is dropped.
     pub(crate) fn fell_later(&self, tree: Tree) {
-        self.0.chores.fellings.push(tree.root, tree);
+        self.0.chores.fellings.push_within(usize::MAX, tree.root, tree);
     }
 
     /// Nobody would ask again, and a full disk may be waiting for these blocks.

@@ -104,6 +104,7 @@ impl Forest {
         let Some(side) = self.side_tree(tree).await? else { return Ok(()) };
         let mut keys = self.pieces(id).chain([LABEL]).map(|piece| id.key(piece)).peekable();
         while let Some(first) = keys.peek() {
+            self.keep_pace_with_merges().await;
             let mut leaf = self.write(side, first).await?;
             while let Some(key) = keys.next_if(|key| leaf.covers(key)) {
                 if let Ok(index) = leaf.search(&key) {

@@ -49,7 +49,7 @@ impl Boundaries {
 
 #[derive(Default)]
 pub struct Shelf {
-    /// Each row's versions, the oldest first. All are older than those in its cell.
+    /// Each row's versions, the oldest first. None is newer than any in its cell.
     rows: BTreeMap<(Tree, Vec<u8>), Vec<Version<'static>>>,
     bytes: usize,
     /// The values in overflow of every version that has been here. Versions in the cell may share
@@ -71,6 +71,8 @@ impl Shelf {
 
     pub fn put(&mut self, tree: Tree, key: &[u8], version: Version<'static>) {
         baton_host::rare!("own-version-shelved");
+        // It is here already if a rollback has brought it back to the cell since.
+        self.remove_from(tree, key, version.step);
         self.bytes += weight(key, &version);
         self.held.extend(version.overflows().map(|id| (tree, id)));
         self.rows.entry((tree, key.to_vec())).or_default().push(version);

@@ -107,6 +107,49 @@ fn the_vacuum_spares_a_value_that_only_a_savepoint_needs() {
     });
 }
 
+/// A locker that overfills the cell stores the writer's older version, under the locker's own ID.
+#[test]
+fn the_vacuum_spares_a_savepoints_value_that_a_locker_moved_to_overflow() {
+    catches(&["vacuum-ignores-shelves"], async |cluster| {
+        // The vacuum comes to the first node's values before the writer's own, at which it waits.
+        let [first, writer, bystander, second] = cluster.clients(ReadCommitted).await;
+        let lens = 60..110;
+        let put_all = async |byte: u8| {
+            for len in lens.clone() {
+                let value = vec![byte; len as usize];
+                let put = writer.run(async move |it, tree| {
+                    let approach = by_key(RowLock::NoKeyUpdate);
+                    it.change(tree, &key(len), approach, |_| Ok(Change::Put(value.clone()))).await
+                });
+                assert_eq!(put.await, WRITTEN);
+            }
+        };
+        for len in lens.clone() {
+            assert_eq!(writer.insert(len, 0).await, Ok(Inserted::Done));
+        }
+        writer.commit().await.unwrap();
+        put_all(1).await;
+        let wanted = writer.transaction().savepoint();
+        put_all(2).await;
+        for locker in [&first, &second] {
+            for len in lens.clone() {
+                locker.lock(len, RowLock::KeyShare, Wait::Block).await.unwrap();
+            }
+        }
+        first.commit().await.unwrap();
+        second.commit().await.unwrap();
+        let _later = writer.transaction().savepoint();
+        put_all(3).await;
+        bystander.machine.kill();
+        sleep(millis(3000)).await;
+        writer.rollback_to(wanted).await.unwrap();
+        writer.commit().await.unwrap();
+        for len in lens.clone() {
+            assert_eq!(get_big(&first, len).await, Ok(vec![1; len as usize]));
+        }
+    });
+}
+
 #[test]
 fn the_vacuum_spares_a_value_that_only_a_snapshot_needs() {
     catches(&["vacuum-ignores-snapshots"], async |cluster| {

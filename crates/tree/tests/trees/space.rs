@@ -122,3 +122,20 @@ fn a_survivor_finishes_a_dead_nodes_drop_and_uses_its_reserve() {
         assert_eq!(total(&sound(&survivor).await), total(&abandoned));
     });
 }
+
+/// More leaves are emptied than may wait to be merged, and no scan ever comes by them again.
+#[test]
+fn freeing_many_values_at_once_gives_back_their_leaves() {
+    with_tree(512, async |forest, tree| {
+        let mut values = Vec::new();
+        for _ in 0..24_000 {
+            values.push(forest.put_overflow(tree, b"note", &[1; 1500]).await.unwrap());
+        }
+        let before = sound(&forest).await.leaves;
+        for id in values.into_iter().step_by(2) {
+            forest.free_overflow(tree, id).await.unwrap();
+        }
+        let after = sound(&forest).await.leaves;
+        assert!(after < before * 2 / 3, "{after} of {before} leaves are left");
+    });
+}
