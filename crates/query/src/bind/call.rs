@@ -81,6 +81,7 @@ impl Binder<'_, '_> {
         let (ty, typmod) = self.unify(&name.to_uppercase(), args.iter_mut().collect())?;
         if op != Op::Coalesce {
             self.comparable(Expr::null(ty))?;
+            self.require_like_records(&args)?;
             ty.require_meaningful_order()?;
         }
         Ok(Expr::apply(op, args, ty).with_typmod(typmod))

@@ -51,6 +51,7 @@ impl Binder<'_, '_> {
             let (ty, typmod) = self.unify(construct, vec![&mut left.expr, &mut right.expr])?;
             if !all || construct != "UNION" {
                 self.comparable(Expr::null(ty))?;
+                self.require_like_records([&left.expr, &right.expr])?;
             }
             types.push((ty, typmod));
         }

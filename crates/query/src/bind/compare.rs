@@ -9,7 +9,7 @@ use super::coerce::types_of;
 use super::literal::array_of;
 use super::{Binder, refuse};
 
-use crate::plan::{Expr, Kind, Op};
+use crate::plan::{Expr, Kind, Op, Shape};
 
 /// The fields of a row constructor, or else the expression alone.
 pub(super) fn into_fields(mut expr: Expr) -> Vec<Expr> {
@@ -25,6 +25,10 @@ pub(super) fn all_of(mut terms: Vec<Expr>, op: Op) -> Expr {
     if terms.len() == 1 { terms.swap_remove(0) } else { Expr::test(op, terms) }
 }
 
+fn has_records(ty: Type) -> bool {
+    ty.element().unwrap_or(ty) == Type::Record
+}
+
 fn apply_operator(function: Function, args: Vec<Expr>) -> Expr {
     let result = function.result;
     let op = function.comparison.map_or_else(|| Op::Call(Box::new(function)), Op::Compare);
@@ -33,9 +37,42 @@ fn apply_operator(function: Function, args: Vec<Expr>) -> Expr {
 
 impl Binder<'_, '_> {
     pub(super) fn operator(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
-        let function = Function::operator(name, &types_of(&args))?;
+        let function = self.find_operator(name, &args)?;
         let args = self.coerce_each(args, &function.arg_types)?;
         Ok(apply_operator(function, args))
+    }
+
+    /// Only the function itself notices records whose fields differ in type. So a hash or a set may
+    /// stand in for it only if their shapes rule that out.
+    pub(super) fn find_operator(&self, name: &str, args: &[Expr]) -> Result<Function> {
+        let mut function = Function::operator(name, &types_of(args))?;
+        let is_plain = |arg: &Expr| match self.shape_of(arg) {
+            Some(shape) => !shape.iter().any(|(_, ty)| has_records(*ty)),
+            None => !has_records(arg.ty),
+        };
+        if !args.iter().all(is_plain) || self.require_like_records(args).is_err() {
+            function.comparison = None;
+        }
+        Ok(function)
+    }
+
+    /// Refuses records that will be compared, if their shapes show that they can't be.
+    pub(super) fn require_like_records<'e>(
+        &self,
+        records: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<()> {
+        let mut shapes = records.into_iter().filter_map(|record| self.shape_of(record));
+        let Some(first) = shapes.next() else { return Ok(()) };
+        shapes.try_for_each(|shape| {
+            first.iter().zip(&**shape).try_for_each(|(a, b)| a.1.require_like_field(b.1))?;
+            (first.len() == shape.len())
+                .then_some(())
+                .ok_or_else(SqlError::records_of_unlike_widths)
+        })
+    }
+
+    fn shape_of(&self, record: &Expr) -> Option<&Shape> {
+        self.shapes.get(usize::try_from(record.typmod).ok().filter(|_| record.ty == Type::Record)?)
     }
 
     pub(super) fn binary(&mut self, name: &str, left: Expr, right: Expr) -> Result<Expr> {
@@ -130,8 +167,9 @@ impl Binder<'_, '_> {
             let terms = left.into_iter().zip(right).map(|(a, b)| self.not_distinct(a, b));
             return Ok(all_of(terms.collect::<Result<_>>()?, Op::And));
         }
-        let function = Function::operator("=", &[left.ty, right.ty])?;
-        let args = self.coerce_each(vec![left, right], &function.arg_types)?;
+        let args = vec![left, right];
+        let function = self.find_operator("=", &args)?;
+        let args = self.coerce_each(args, &function.arg_types)?;
         self.sharing(args, |_, args| {
             let nulls = args.iter().map(|arg| Expr::test(Op::IsNull, [arg.clone()]));
             let both_null = Expr::test(Op::And, nulls.collect::<Vec<_>>());
@@ -140,7 +178,7 @@ impl Binder<'_, '_> {
     }
 
     pub(super) fn null_if(&mut self, args: Vec<Expr>) -> Result<Expr> {
-        let function = Function::operator("=", &types_of(&args))?;
+        let function = self.find_operator("=", &args)?;
         let args = self.coerce_each(args, &function.arg_types)?;
         self.sharing(args, |_, args| {
             let value = args[0].clone();
@@ -254,7 +292,7 @@ impl Binder<'_, '_> {
                 sql_error!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side")
             })?,
         };
-        let function = Function::operator(name, &[value.ty, element])?;
+        let function = self.find_operator(name, &[value.ty, element].map(Expr::null))?;
         if function.result != Type::Bool {
             return Err(sql_error!(
                 WRONG_OBJECT_TYPE,

@@ -1,5 +1,6 @@
 //! The items of FROM: tables, views, subqueries and functions.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use baton_catalog::{Column, Privileges, Relation, Sequence, Table, View};
@@ -11,7 +12,7 @@ use super::call::function_name;
 use super::json::record_source;
 use super::scope::{Item, Source};
 use super::{Binder, Bound, Output, Place, refuse};
-use crate::plan::{Expr, Node, Operator, Scan, Slot, TableSlots};
+use crate::plan::{Expr, Node, Op, Operator, Scan, Slot, TableSlots};
 
 /// Gives the first columns the names that an alias lists.
 pub(super) fn rename(columns: &mut [Output], alias: Option<&ast::Alias>) -> Result<()> {
@@ -70,7 +71,8 @@ impl Binder<'_, '_> {
                 let bound = self.in_place(Place::Clause("FROM"), |binder| {
                     binder.seeing_from(first_visible, |binder| binder.query(query))
                 })?;
-                self.expose(bound, first)?
+                let (node, item) = self.expose(bound, first)?;
+                (if *lateral { self.keep_lateral(node, first) } else { node }, item)
             }
             ast::Source::Joined(left, joins) => {
                 return self.nested(|binder| binder.joined(left, joins, alias));
@@ -173,6 +175,20 @@ impl Binder<'_, '_> {
             (info.depth, info.source) = (depth, Source::Input);
         }
         Ok((bound.node.extend(values), Item::new(None, bound.columns)))
+    }
+
+    /// A volatile subquery runs again for each row that it refers to, even if the planner finds that
+    /// nothing needs the reference's value. Its own slots start at `first`.
+    fn keep_lateral(&mut self, mut node: Node, first: usize) -> Node {
+        let mut outer = BTreeSet::new();
+        node.each_expr(&mut |expr| expr.each_slot(|slot| _ = outer.insert(slot)));
+        outer.retain(|slot| slot.0 < first && self.slots[slot.0].source == Source::Input);
+        if outer.is_empty() || !node.is_volatile() {
+            return node;
+        }
+        let outer = outer.into_iter().map(|slot| Expr::slot(slot, Type::Any)).collect();
+        let mark = self.new_slot(Source::Input);
+        node.extend(vec![(mark, Expr::apply(Op::Depend, outer, Type::Bool))])
     }
 
     fn function_item(

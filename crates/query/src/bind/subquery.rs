@@ -1,7 +1,7 @@
 //! Subqueries in expressions. Each becomes one value: a scalar, a boolean, an array or a set.
 
 use baton_syntax::ast;
-use baton_values::{Comparison, Function, Result, SqlError, Type, sql_error};
+use baton_values::{Comparison, Result, SqlError, Type, sql_error};
 
 use super::compare::into_fields;
 use super::literal::array_of;
@@ -97,7 +97,8 @@ impl Binder<'_, '_> {
         let sought = if all { Comparison::Ne } else { Comparison::Eq };
         let mut is_membership = true;
         for (left, right) in left.iter_mut().zip(&mut right) {
-            let function = Function::operator(name, &[left.ty, right.ty])?;
+            let operands = [&*left, &*right].map(|it| Expr::null(it.ty).with_typmod(it.typmod));
+            let function = self.find_operator(name, &operands)?;
             *left = self.coerce(left.take(), function.arg_types[0])?;
             *right = self.coerce(right.take(), function.arg_types[1])?;
             is_membership &= function.comparison == Some(sought);

@@ -85,6 +85,8 @@ pub enum Op {
     Field(usize),
     /// The array of one field of each record in an array.
     FieldOfEach(usize),
+    /// NULL. It counts as volatile, so the planner keeps it, and with it a dependence on its arguments.
+    Depend,
     Subscript,
     /// The array, and then whichever bounds are given.
     Slice {
@@ -245,7 +247,7 @@ impl Expr {
             Kind::Apply(Op::Call(function), _) => function.volatility,
             Kind::Apply(Op::Session(function), _) => function.volatility,
             Kind::Apply(Op::Cast(cast), _) => cast.volatility(),
-            Kind::Apply(Op::NextValue(..), _) => Volatility::Volatile,
+            Kind::Apply(Op::NextValue(..) | Op::Depend, _) => Volatility::Volatile,
             Kind::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
             Kind::Subquery(_) => Volatility::Stable,
             _ => Volatility::Immutable,

@@ -247,9 +247,7 @@ impl Operator {
     pub fn each_expr(&mut self, visit: &mut dyn FnMut(&mut Expr)) {
         match self {
             Operator::Current(_) | Operator::Virtual { .. } | Operator::Lock(_) => {}
-            Operator::Scan(scan) => {
-                scan.path.iter_mut().flat_map(|path| &mut path.conditions).for_each(visit);
-            }
+            Operator::Scan(scan) => scan.path.iter_mut().flat_map(IndexPath::exprs).for_each(visit),
             Operator::Values { rows, .. } | Operator::Combine(Combine { sources: rows, .. }) => {
                 rows.iter_mut().flatten().for_each(visit);
             }
@@ -286,6 +284,18 @@ impl Operator {
                 change.assignments.iter_mut().flatten().for_each(|(_, expr)| visit(expr));
             }
         }
+    }
+}
+
+impl IndexPath {
+    /// A bound may come from a condition that must still be tested, and so is not in `conditions`.
+    pub fn exprs(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let equal = self.equal.iter_mut().filter_map(|part| match part {
+            KeyMatch::Equal(value) | KeyMatch::AnyOf(value) => Some(value),
+            KeyMatch::Null => None,
+        });
+        let limits = self.lower.iter_mut().chain(&mut self.upper).map(|limit| &mut limit.value);
+        equal.chain(limits).chain(&mut self.conditions)
     }
 }
 

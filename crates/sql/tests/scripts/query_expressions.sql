@@ -129,3 +129,37 @@ SELECT true::date;
 -- => ERROR:  42846
 SELECT row_to_json(x) FROM (SELECT 1 + 1, 1::int8, id, t.g, coalesce(v, 0), CASE WHEN true THEN 1 END, s::varchar, (SELECT max(id) FROM u), EXISTS (SELECT), ARRAY[1], true, date '2020-01-01' FROM t WHERE id = 1) x;
 -- => {"?column?":2,"int8":1,"id":1,"g":1,"coalesce":10,"case":1,"s":"a","max":5,"exists":true,"array":[1],"?column?":true,"date":"2020-01-01"}
+
+-- Records whose fields differ in type are never called unequal for it.
+CREATE TABLE booked (id int PRIMARY KEY, amount numeric(12, 2));
+CREATE TABLE stated (id int PRIMARY KEY, amount int);
+INSERT INTO booked VALUES (1, 5), (2, 6);
+-- => INSERT 0 2
+INSERT INTO stated VALUES (1, 5), (2, 6);
+-- => INSERT 0 2
+SELECT count(*) FROM booked b JOIN stated s USING (id) WHERE b IS DISTINCT FROM s;
+-- => ERROR:  42804
+DELETE FROM booked WHERE (id, amount) <> ALL (ARRAY[(1, 5), (2, 6)]);
+-- => ERROR:  42804
+SELECT count(*) FROM booked WHERE (id, amount) = ANY (ARRAY[(1, 5), (2, 6)]);
+-- => ERROR:  42804
+SELECT count(*) FROM booked b JOIN stated s ON b = s;
+-- => ERROR:  42804
+SELECT count(*) FROM booked b WHERE b IN (SELECT s FROM stated s WHERE s.id = b.id);
+-- => ERROR:  42804
+SELECT count(*) FROM booked b WHERE b NOT IN (SELECT s FROM stated s WHERE s.id = b.id);
+-- => ERROR:  42804
+SELECT ARRAY[(1, 5.0)] = ARRAY[(1, 5)];
+-- => ERROR:  42804
+SELECT ROW(ROW(1, 5.0)) = ROW(ROW(1, 5));
+-- => ERROR:  42804
+SELECT count(*) FROM (SELECT ROW(id, amount) FROM booked EXCEPT SELECT ROW(id, amount) FROM stated) x;
+-- => ERROR:  42804
+SELECT greatest(ROW(1, 5.0), ROW(1, 5));
+-- => ERROR:  42804
+SELECT count(*) FROM booked b JOIN booked c ON b = c;
+-- => 2
+SELECT count(*) FROM booked b WHERE (id, amount) = ANY (ARRAY[(1, 5.0), (3, 6.0)]);
+-- => 1
+SELECT count(*) FROM booked b, stated s WHERE b.id < s.id AND b < s;
+-- => 1

@@ -73,3 +73,51 @@ UPDATE r SET id = -id, ref = 1 WHERE tenant = 1 AND ref = 1;
 -- => UPDATE 20
 SELECT count(*) FROM (SELECT FROM r WHERE tenant = 1 AND ref = 1 AND id % 7 < 0 FOR UPDATE) s;
 -- => 17
+
+-- An index range that an outer row chooses serves that row alone.
+CREATE TABLE daily (day timestamp PRIMARY KEY, total int);
+INSERT INTO daily SELECT timestamp '2024-01-01' + g * interval '1 day', 100 + g FROM generate_series(0, 30) g;
+-- => INSERT 0 31
+SELECT d::date, total FROM generate_series(date '2024-01-01', date '2024-01-05', '1 day') d JOIN daily ON day = d ORDER BY 1;
+-- => 2024-01-01|100
+-- => 2024-01-02|101
+-- => 2024-01-03|102
+-- => 2024-01-04|103
+-- => 2024-01-05|104
+CREATE TABLE account AS SELECT g AS id, g + 1 AS savings, 'EUR'::text AS currency FROM generate_series(1, 6) g;
+-- => SELECT 6
+CREATE TABLE entry (id int PRIMARY KEY, payer int, kind int, currency text, amount int);
+CREATE INDEX ON entry (payer);
+INSERT INTO entry SELECT g, g % 6 + 1, g / 6 % 2, 'EUR', g FROM generate_series(1, 180) g;
+-- => INSERT 0 180
+SELECT id, (SELECT sum(amount) FROM entry e WHERE e.currency = a.currency
+    AND (e.payer = a.id AND e.kind = 0 OR e.payer = a.savings AND e.kind = 1)) FROM account a ORDER BY id;
+-- => 1|2805
+-- => 2|2655
+-- => 3|2685
+-- => 4|2715
+-- => 5|2745
+-- => 6|1335
+SELECT id, (SELECT sum(amount) FROM entry e WHERE e.currency = a.currency
+    AND (e.payer, e.kind) IN ((a.id, 0), (a.savings, 1))) FROM account a ORDER BY id;
+-- => 1|2805
+-- => 2|2655
+-- => 3|2685
+-- => 4|2715
+-- => 5|2745
+-- => 6|1335
+
+-- A volatile LATERAL subquery runs for each outer row, even if what reads that row is never used.
+CREATE SEQUENCE reference;
+SELECT count(DISTINCT number), count(DISTINCT token) FROM account a
+    CROSS JOIN LATERAL (SELECT nextval('reference') AS number, gen_random_uuid() AS token, a.id * 0.01 AS fee) x;
+-- => 6|6
+SELECT count(DISTINCT number) FROM account a LEFT JOIN LATERAL (SELECT nextval('reference') AS number, a.id) x ON true;
+-- => 6
+SELECT count(DISTINCT number) FROM account a, LATERAL (SELECT nextval('reference') AS number WHERE true OR a.id > 0) x;
+-- => 6
+SELECT count(DISTINCT number) FROM account a, LATERAL (SELECT * FROM (SELECT nextval('reference') AS number, a.id) y) x;
+-- => 6
+SELECT count(DISTINCT number) FROM account a,
+    LATERAL (SELECT nextval('reference') AS number, a.id UNION ALL SELECT nextval('reference'), 0) x;
+-- => 12

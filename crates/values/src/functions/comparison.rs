@@ -1,8 +1,10 @@
 //! `=`, `<>`, `<`, `<=`, `>` and `>=`, all of which follow `Value::cmp`.
 
+use std::cmp::Ordering;
+
 use crate::Type::*;
 use crate::registry::Registry;
-use crate::{Comparison, Type};
+use crate::{Comparison, Result, SqlError, Type, Value, sql_error};
 
 const OPERATORS: [(&str, Comparison); 6] = [
     ("=", Comparison::Eq),
@@ -39,8 +41,10 @@ const ALONE: [Type; 18] = [
 pub fn register(r: &mut Registry) {
     let mut add = |operators: &[(&'static str, Comparison)], left, right| {
         for &(name, test) in operators {
-            r.add(name, &[left, right], Bool, move |c| Ok(test.holds(c.args[0].cmp(&c.args[1]))))
-                .comparison = Some(test);
+            r.add(name, &[left, right], Bool, move |c| {
+                Ok(test.holds(compare(&c.args[0], &c.args[1])?))
+            })
+            .comparison = Some(test);
         }
     };
     for family in FAMILIES.into_iter().chain(ALONE.chunks(1)) {
@@ -50,4 +54,57 @@ pub fn register(r: &mut Registry) {
     }
     add(&OPERATORS[..2], Xid, Xid);
     add(&OPERATORS[..2], Xid, Int4);
+}
+
+impl Type {
+    /// Fails unless `Value::cmp` is right for this field of one record and `other` of another.
+    pub fn require_like_field(self, other: Type) -> Result<()> {
+        let plain = |ty| if matches!(ty, Varchar | Unknown) { Text } else { ty };
+        let (one, another) = (plain(self), plain(other));
+        let has_both = |family: &&[Type]| family.contains(&one) && family.contains(&another);
+        if one == another || FAMILIES.iter().any(has_both) {
+            return Ok(());
+        }
+        Err(sql_error!(
+            DATATYPE_MISMATCH,
+            "cannot compare dissimilar column types {self} and {other} in records"
+        ))
+    }
+}
+
+impl SqlError {
+    pub fn records_of_unlike_widths() -> Self {
+        sql_error!(
+            DATATYPE_MISMATCH,
+            "cannot compare record types with different numbers of columns"
+        )
+    }
+}
+
+/// `Value::cmp`, unless that gets as far as fields of records that have no order between them.
+fn compare(left: &Value, right: &Value) -> Result<Ordering> {
+    match (left, right) {
+        (Value::Record(left), Value::Record(right)) => {
+            for (at, ((_, one), (_, other))) in left.shape.iter().zip(&*right.shape).enumerate() {
+                one.require_like_field(*other)?;
+                let ordering = compare(&left.fields[at], &right.fields[at])?;
+                if ordering.is_ne() {
+                    return Ok(ordering);
+                }
+            }
+            if left.fields.len() != right.fields.len() {
+                return Err(SqlError::records_of_unlike_widths());
+            }
+            Ok(Ordering::Equal)
+        }
+        (Value::Array(one), Value::Array(other)) => {
+            for (one, other) in one.items.iter().zip(&other.items) {
+                if compare(one, other)?.is_ne() {
+                    break;
+                }
+            }
+            Ok(left.cmp(right))
+        }
+        _ => Ok(left.cmp(right)),
+    }
 }
