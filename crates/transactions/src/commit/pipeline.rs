@@ -274,6 +274,10 @@ impl NodeState {
                 baton_host::rare!("tick-overtaken-by-an-earlier-one");
                 fresh = self.tick(batch.timestamps_needed()).await?;
             }
+            debug_assert!(
+                fresh.clone().all(|at| Some(at) > highest),
+                "a batch's timestamps are below an earlier batch's"
+            );
             highest = highest.max(fresh.highest());
             self.serve_batch(batch, last, fresh, &mut recorder).await?;
             self.pipeline.queue.lock().floors.pop_front();
