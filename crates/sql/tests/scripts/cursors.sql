@@ -104,3 +104,42 @@ FETCH c;
 CLOSE c;
 TRUNCATE busy;
 ROLLBACK;
+
+-- A cursor shows the rows as they were at DECLARE, also once later changes have been rolled back.
+CREATE TABLE item (id int PRIMARY KEY, state text);
+INSERT INTO item SELECT g, 'committed' FROM generate_series(1, 4) g;
+-- => INSERT 0 4
+BEGIN;
+UPDATE item SET state = 'mine' WHERE id = 2;
+-- => UPDATE 1
+DELETE FROM item WHERE id = 3;
+-- => DELETE 1
+INSERT INTO item VALUES (5, 'mine');
+-- => INSERT 0 1
+DECLARE c CURSOR FOR SELECT * FROM item ORDER BY id;
+SAVEPOINT attempt;
+INSERT INTO item VALUES (3, 'undone');
+-- => INSERT 0 1
+UPDATE item SET state = 'undone';
+-- => UPDATE 5
+UPDATE item SET state = 'undone again';
+-- => UPDATE 5
+FETCH 1 FROM c;
+-- => 1|committed
+ROLLBACK TO attempt;
+FETCH 1 FROM c;
+-- => 2|mine
+UPDATE item SET state = 'undone';
+-- => UPDATE 4
+UPDATE item SET state = 'undone again';
+-- => UPDATE 4
+ROLLBACK TO attempt;
+FETCH ALL FROM c;
+-- => 4|committed
+-- => 5|mine
+COMMIT;
+SELECT * FROM item ORDER BY id;
+-- => 1|committed
+-- => 2|mine
+-- => 4|committed
+-- => 5|mine
