@@ -14,6 +14,7 @@ pub const DEFAULT_FOLDER: &str = "baton-data";
 
 /// This file is there from the first run until the database has been made.
 const NEW: &str = "new";
+const STORAGE_ADDRESS: &str = "storage-address";
 
 pub struct Folder(PathBuf);
 
@@ -69,15 +70,27 @@ impl Folder {
         self.read("secret").as_deref().map(options::secret_from)
     }
 
+    /// Where storage was when `baton up` last ran here, or in the folder that this is a copy of.
     pub fn storage_address(&self) -> Option<String> {
-        self.read("storage-address")
+        self.read(STORAGE_ADDRESS)
     }
 
-    pub fn keep_storage_address(&self, address: &str) -> Result<()> {
+    /// Whether [`Self::storage_address`] leads to this folder's own cluster.
+    pub fn is_running(&self) -> bool {
+        File::open(self.path(STORAGE_ADDRESS)).is_ok_and(|file| file.try_lock_shared().is_err())
+    }
+
+    /// The folder counts as running until the returned file is closed.
+    pub fn keep_storage_address(&self, address: &str) -> Result<File> {
         if self.storage_address().is_none() {
             self.write(NEW, "no database has been made here yet")?;
         }
-        self.write("storage-address", address)
+        self.write(STORAGE_ADDRESS, address)?;
+        let lock = || {
+            let file = File::options().write(true).open(self.path(STORAGE_ADDRESS))?;
+            file.lock().map(|()| file)
+        };
+        lock().with_context(|| self.unwritable())
     }
 
     /// Whether a database may be made here. Later, missing data is an error and no reason for one.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_storage::Storage;
 use baton_wire::Secret;
 
@@ -109,8 +109,17 @@ pub struct Target {
 
 impl Target {
     pub fn address(&self) -> Result<String> {
-        let kept = || Folder::at(&self.source.dir).storage_address();
-        self.storage.clone().or_else(kept).context("give --storage HOST:PORT, or --dir DIR")
+        if let Some(address) = &self.storage {
+            return Ok(address.clone());
+        }
+        let (folder, name) = (Folder::at(&self.source.dir), self.source.dir.display());
+        let kept = folder.storage_address().context("give --storage HOST:PORT, or --dir DIR")?;
+        // The address may have been copied with the folder, or taken by another cluster since.
+        ensure!(
+            folder.is_running(),
+            "no `baton up` is running in {name}; start it, or give --storage"
+        );
+        Ok(kept)
     }
 
     pub async fn connect(&self) -> Result<Storage> {

@@ -21,7 +21,7 @@ async fn check(storage: &Storage, secret: &Secret) -> Result<()> {
     }
     stored.problems.iter().try_for_each(say)?;
 
-    let check = async |peer: &str| baton_node::check(peer, secret).await;
+    let check = async |peer: &str| baton_node::check(storage, peer, secret).await;
     let findings = ask_any_node(storage, "run the check", check).await?;
     let Findings { tree_blocks, free_blocks, entries, problems } = findings;
     say(format_args!("trees: {entries} entries in {tree_blocks} blocks, {free_blocks} free"))?;

@@ -1,6 +1,7 @@
 //! `baton reset-password`. The secret opens all the data anyway, so it may open SQL too.
 
 use anyhow::{Context, Result};
+use baton_node::reset_password;
 use baton_storage::Storage;
 
 use super::{ask_any_node, say};
@@ -9,8 +10,10 @@ use crate::options::{self, PASSWORD, Target};
 pub fn run(target: &Target) -> Result<()> {
     let password = options::variable(PASSWORD).context("set BATON_PASSWORD to the new password")?;
     let secret = target.source.secret()?;
-    let reset = async |peer: &str| baton_node::reset_password(peer, &secret, &password).await;
-    let ask = async |storage: &Storage| ask_any_node(storage, "reset the password", reset).await;
+    let ask = async |storage: &Storage| {
+        let reset = async |peer: &str| reset_password(storage, peer, &secret, &password).await;
+        ask_any_node(storage, "reset the password", reset).await
+    };
     let role = baton_host::run(1, target.with_storage(ask))?;
     say(format_args!("the superuser {role} can now log in with BATON_PASSWORD"))
 }

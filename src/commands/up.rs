@@ -60,6 +60,7 @@ struct Plan {
     secret: String,
     password: Option<String>,
     storage: Vec<String>,
+    _running: std::fs::File,
     nodes: Vec<NodePorts>,
     cache: u64,
     threads: usize,
@@ -122,13 +123,14 @@ impl Plan {
             let sql = (Ipv4Addr::LOCALHOST, port).into();
             Ok(NodePorts { sql, peer: spare(port, PEER_OFFSET)?, http: spare(port, HTTP_OFFSET)? })
         });
-        folder.keep_storage_address(&storage.join(","))?;
+        let _running = folder.keep_storage_address(&storage.join(","))?;
         let count = usize::from(options.nodes);
         Ok(Self {
             secret: folder.credential(SECRET, "secret", 32)?,
             password: folder.password()?,
             folder,
             storage,
+            _running,
             nodes: nodes.collect::<Result<_>>()?,
             cache: options.cache.unwrap_or_else(|| memory::available() / 4 / count as u64),
             threads: options.threads.unwrap_or((baton_host::cores() * 3 / 5 / count).clamp(1, 12)),

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use postgres::{Client, NoTls};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 
-use crate::harness::{Process, baton, eventually, free_ports, number, output};
+use crate::harness::{Process, assert_advises, baton, eventually, free_ports, number, output};
 
 /// A command that has only the folder to go by.
 fn in_folder(words: &str, dir: &Path) -> Command {
@@ -126,4 +126,16 @@ fn it_runs_a_restored_folder_whose_password_is_the_originals() {
     let mut client = new.password(old.get_password().unwrap()).connect(NoTls).unwrap();
     assert_eq!(number(&mut client, "SELECT n FROM t"), 42);
     assert!(output(&mut in_folder("check", &restored)).ends_with("sound\n"));
+}
+
+#[test]
+fn a_command_for_a_copy_of_the_folder_does_not_reach_the_running_original() {
+    let (original, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (_cluster, url) = up(original.path(), 1);
+    for name in ["secret", "password", "storage-address", "up.lock"] {
+        std::fs::copy(original.path().join(name), copy.path().join(name)).unwrap();
+    }
+    let mut reset = in_folder("reset-password", copy.path());
+    assert_advises(reset.env("BATON_PASSWORD", "for the copy"), "no `baton up` is running");
+    assert!(Client::connect(&url, NoTls).is_ok());
 }

@@ -7,13 +7,16 @@ use baton_wire::{Receiver, Secret, Sender, WireError};
 use crate::port::{Purpose, call};
 use crate::protocol::Change;
 
-/// Connects to a node's peer port. The node gets the other end from
-/// [`crate::Membership::next_operator`].
+/// Connects to a node's peer port, unless that node has another storage. The node gets the other end
+/// from [`crate::Membership::next_operator`].
 pub async fn connect_operator(
+    storage: &Storage,
     peer: &str,
     secret: &Secret,
-) -> Result<(Sender, Receiver), WireError> {
-    call(peer, secret, Purpose::Operator).await
+) -> Result<Option<(Sender, Receiver)>, WireError> {
+    let (sender, mut receiver) =
+        call(peer, secret, Purpose::Operator(storage.fingerprint())).await?;
+    Ok(receiver.recv::<bool>().await?.then_some((sender, receiver)))
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

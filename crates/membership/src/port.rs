@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_host::{TcpListener, TcpStream};
 use baton_model::{LifeId, View};
-use baton_storage::Storage;
+use baton_storage::{Fingerprint, Storage};
 use baton_wire::{HANDSHAKE_TIME, Lobby, Path, Protocol, Receiver, Secret, Sender, WireError};
 use serde::{Deserialize, Serialize};
 
@@ -13,18 +13,16 @@ use crate::membership::Shared;
 use crate::{Config, Life};
 
 /// Covers heartbeats, and every message of every channel.
-pub(crate) const PROTOCOL: Protocol = Protocol { name: "peer", version: 3 };
+pub(crate) const PROTOCOL: Protocol = Protocol { name: "peer", version: 4 };
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// A younger member opens its link. Each end is named with its token too, because a copy of the
     /// database has lives with the same numbers.
-    Link {
-        from: (LifeId, u64),
-        to: (LifeId, u64),
-        received: u64,
-    },
-    Operator,
+    Link { from: (LifeId, u64), to: (LifeId, u64), received: u64 },
+    /// Answered by whether the node has the same storage as the caller. A copy's view names the
+    /// original's members, with their tokens and addresses, until its own cluster has formed.
+    Operator(Fingerprint),
     /// Answered by the addresses of the mirrors.
     FindStorage,
 }
@@ -65,11 +63,30 @@ pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>, storage: S
     }
 }
 
+/// After a restart of storage, the caller may have reconnected a moment sooner than this node.
+async fn has_same_storage(config: &Config, storage: &Storage, theirs: &Fingerprint) -> bool {
+    let met = async {
+        while !storage.fingerprint().shares_a_server_with(theirs) {
+            baton_host::sleep(config.timing.beat()).await;
+        }
+    };
+    baton_host::timeout(HANDSHAKE_TIME / 3, met).await.is_ok()
+}
+
 async fn greet(stream: TcpStream, shared: Arc<Shared>, storage: Storage) -> Result<(), WireError> {
     let (sender, mut receiver) =
         baton_wire::accept(stream, &shared.config.secret, PROTOCOL).await?;
     match receiver.recv().await? {
-        Purpose::Operator => drop(shared.operators.try_send((sender, receiver))),
+        Purpose::Operator(theirs) => {
+            let is_ours = has_same_storage(&shared.config, &storage, &theirs).await
+                || baton_host::planted!("nodes-obey-a-copys-operator");
+            sender.send(&is_ours);
+            if is_ours {
+                drop(shared.operators.try_send((sender, receiver)));
+            } else {
+                let _ = receiver.recv::<()>().await;
+            }
+        }
         Purpose::FindStorage => {
             sender.send(&storage.whereabouts());
             // The caller closes the connection once it has read the answer.

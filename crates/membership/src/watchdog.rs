@@ -3,11 +3,14 @@
 //! A worker that is overloaded is late, but goes from task to task. Only one that stays in a single
 //! task, while a question waits for it, is stuck.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use baton_host::Instant;
+use baton_storage::Session;
 
 use crate::Timing;
 use crate::membership::Shared;
@@ -25,19 +28,26 @@ struct Worker {
     blocked_for: Duration,
 }
 
+#[derive(Default)]
+struct PathToStorage {
+    is_being_tested: Cell<bool>,
+    worked_at: Cell<Instant>,
+}
+
 struct Watchdog {
     shared: Arc<Shared>,
     timing: Timing,
     workers: Vec<Worker>,
     storage_stalled_since: Option<Instant>,
+    path: Rc<PathToStorage>,
     vitals: Vitals,
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     let timing = shared.config.timing;
     let workers = (0..baton_host::workers()).map(|_| Worker::default()).collect();
-    let (storage_stalled_since, vitals) = Default::default();
-    let mut watchdog = Watchdog { shared, timing, workers, storage_stalled_since, vitals };
+    let (storage_stalled_since, path, vitals) = Default::default();
+    let mut watchdog = Watchdog { shared, timing, workers, storage_stalled_since, path, vitals };
     loop {
         let started = baton_host::now();
         while started.elapsed() < timing.beat() {
@@ -107,12 +117,34 @@ impl Watchdog {
     /// Workers read storage's answers, so only a period in which they kept up is held against it.
     fn check_storage(&mut self, period: Duration) {
         let life = self.shared.life.borrow().clone();
-        let since = life.and_then(|life| life.storage().stalled_since());
+        let since = life.and_then(|life| {
+            let storage = life.storage();
+            storage.stalled_since().into_iter().chain(self.bulk_stalled_since(storage)).min()
+        });
         let since = since.filter(|&since| since <= baton_host::now());
         let stalled_for = &mut self.vitals.storage_stalled_for;
         *stalled_for = match (std::mem::replace(&mut self.storage_stalled_since, since), since) {
             (Some(before), Some(since)) if before == since => *stalled_for + period,
             (_, since) => since.map_or(Duration::ZERO, |since| since.elapsed().min(period)),
         };
+    }
+
+    /// A slow disk may keep blocks and logs waiting for any time. So while they wait, the path is
+    /// tested again and again, and each test that passes counts as an answer.
+    fn bulk_stalled_since(&self, storage: &Session) -> Option<Instant> {
+        let since = storage.bulk_unanswered_since()?.max(self.path.worked_at.get());
+        if since + self.timing.cut() <= baton_host::now()
+            && !self.path.is_being_tested.replace(true)
+        {
+            let (path, storage, patience) =
+                (self.path.clone(), storage.clone(), self.timing.silence);
+            baton_host::spawn(async move {
+                if storage.paths_work(patience).await {
+                    path.worked_at.set(baton_host::now());
+                }
+                path.is_being_tested.set(false);
+            });
+        }
+        Some(since)
     }
 }

@@ -120,7 +120,8 @@ impl Report {
 pub(crate) async fn describe(state: &State) -> Value {
     let view = state.view();
     let describe = async |member: &Member| {
-        let report = timeout(REPORT_TIME, operator::report(&member.peer, &state.secret)).await;
+        let report = operator::report(state.membership().storage(), &member.peer, &state.secret);
+        let report = timeout(REPORT_TIME, report).await;
         let buckets = view.buckets.iter().filter(|bucket| bucket.master == member.life).count();
         let report = report.ok().and_then(Result::ok);
         json!({

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use baton_membership::connect_operator;
+use baton_storage::Storage;
 use baton_wire::{HANDSHAKE_TIME, Receiver, Secret, Sender, WireError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,8 @@ pub enum OperatorError {
     Wire(#[from] WireError),
     #[error(transparent)]
     Unfinished(#[from] Unfinished),
+    #[error("the node at that address has lost this storage, or runs on another copy of it")]
+    OtherStorage,
 }
 
 /// Why a node could not finish what it was asked.
@@ -55,32 +58,48 @@ pub struct Findings {
 }
 
 /// Has the node whose peer port is `peer` check the whole database.
-pub async fn check(peer: &str, secret: &Secret) -> Result<Findings, OperatorError> {
-    Ok(ask::<Result<_, Unfinished>>(peer, secret, Question::Check).await??)
+pub async fn check(
+    storage: &Storage,
+    peer: &str,
+    secret: &Secret,
+) -> Result<Findings, OperatorError> {
+    Ok(ask::<Result<_, Unfinished>>(storage, peer, secret, Question::Check).await??)
 }
 
 /// Has the node at `peer` give the first superuser this password. Returns that role's name.
 pub async fn reset_password(
+    storage: &Storage,
     peer: &str,
     secret: &Secret,
     password: &str,
 ) -> Result<String, OperatorError> {
-    Ok(ask::<Result<_, Unfinished>>(peer, secret, Question::ResetPassword(password.into()))
-        .await??)
+    Ok(ask::<Result<_, Unfinished>>(
+        storage,
+        peer,
+        secret,
+        Question::ResetPassword(password.into()),
+    )
+    .await??)
 }
 
-pub(crate) async fn report(peer: &str, secret: &Secret) -> Result<Report, WireError> {
-    ask(peer, secret, Question::Report).await
+pub(crate) async fn report(
+    storage: &Storage,
+    peer: &str,
+    secret: &Secret,
+) -> Result<Report, OperatorError> {
+    ask(storage, peer, secret, Question::Report).await
 }
 
 async fn ask<T: DeserializeOwned>(
+    storage: &Storage,
     peer: &str,
     secret: &Secret,
     question: Question,
-) -> Result<T, WireError> {
-    let (sender, mut receiver) = connect_operator(peer, secret).await?;
+) -> Result<T, OperatorError> {
+    let connection = connect_operator(storage, peer, secret).await?;
+    let (sender, mut receiver) = connection.ok_or(OperatorError::OtherStorage)?;
     sender.send(&question);
-    receiver.recv().await
+    Ok(receiver.recv().await?)
 }
 
 pub(crate) async fn serve(state: Arc<State>) {

@@ -27,6 +27,7 @@ pub use ailment::{Ailment, SMALLEST_BLOCK};
 pub use cluster::Cluster;
 pub use copies::Replica;
 pub use logs::print_logs;
+pub use process::secret;
 pub use run::{Run, random_run, simulate, simulate_seed};
 pub use scenario::{Scenario, Stack, Weather};
 pub use sweep::{Summary, Sweep};

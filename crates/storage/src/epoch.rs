@@ -71,7 +71,15 @@ impl Epoch {
     /// `reports`, had one of their disks been rolled back. No cut could mend that.
     pub fn has_hole(reports: &[&Report]) -> bool {
         let (view, holdings) = combine(reports);
-        holdings.has_hole(view) && !planted!("epochs-ignore-holes")
+        let epochs = Vec::from_iter(reports.iter().flat_map(|report| report.epochs.clone()));
+        holdings.has_hole(view, &epochs) && !planted!("epochs-ignore-holes")
+    }
+
+    /// Whether `life` is one that the founders had not admitted, and never will.
+    pub fn skips(&self, life: LifeId) -> bool {
+        self.missing.last_life < life
+            && life <= self.last_life
+            && !planted!("skipped-lives-count-as-lost")
     }
 
     /// Whether a folder with this decree and these logs may hold acknowledged writes that the

@@ -99,6 +99,23 @@ impl History {
         Witness { incarnation, folder: self.folder, run, progress }
     }
 
+    pub fn last_start(&self) -> Progress {
+        self.runs.last().expect("a run has begun").began_at
+    }
+
+    pub fn has_run(&self, witness: &Witness) -> bool {
+        witness.folder == self.folder && self.runs.contains(&witness.run)
+    }
+
+    /// Whether another copy of this folder, which has reached `progress`, may hold appends or blocks
+    /// from after the two parted.
+    pub fn is_passed_by(&self, other: &Self, progress: Progress) -> bool {
+        let shared = self.runs.iter().rposition(|run| other.runs.contains(run));
+        let Some(shared) = shared.filter(|_| other.folder == self.folder) else { return true };
+        let end = self.runs.get(shared + 1).map_or(self.last_start(), |next| next.began_at);
+        progress.journal > end.journal || progress.blocks > end.blocks
+    }
+
     /// Whether all that `witness` saw is part of this folder, which has reached `now`.
     pub fn contains(&self, witness: &Witness, now: Progress) -> bool {
         let forgotten = witness.run.began_at.control < self.runs[0].began_at.control;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Frontier;
 use crate::agreement::{Extents, furthest};
+use crate::epoch::Epoch;
 use crate::hold::{Positions, Wanted};
 
 /// Where each append of each log begins, and what it depends on.
@@ -66,10 +67,16 @@ impl Holdings {
         view.lives().chain(view.unretired.iter().chain(revived).copied()).map(extent).collect()
     }
 
-    /// Whether some change may be missing from both the blocks and the logs.
-    pub fn has_hole(&self, view: &View) -> bool {
+    /// Whether some change may be missing from both the blocks and the logs. A view takes the lives
+    /// that the `epochs` skipped for retired, but they never had a log to lose.
+    pub fn has_hole(&self, view: &View, epochs: &[Epoch]) -> bool {
         let logs = self.to_replay(view);
-        self.unstored.lives(view.last_life).any(|life| {
+        let has_lived = |life: &LifeId| {
+            logs.contains_key(life)
+                || self.finals.contains_key(life)
+                || !epochs.iter().any(|epoch| epoch.skips(*life))
+        };
+        self.unstored.lives(view.last_life).filter(has_lived).any(|life| {
             let held = logs.get(&life).cloned().unwrap_or_default();
             Some(held.start) > self.unstored.start_of(life)
                 || view.has_retired(life) && self.finals.get(&life) != Some(&held.end)

@@ -19,6 +19,7 @@ mod frontier;
 mod history;
 mod hold;
 mod holdings;
+mod origin;
 mod protocol;
 mod roster;
 pub mod seats;
@@ -26,7 +27,7 @@ mod server;
 mod status;
 pub mod ticks;
 
-pub use client::{AbandonError, ConnectError, Cut, Follower, Session, Storage};
+pub use client::{AbandonError, ConnectError, Cut, Fingerprint, Follower, Session, Storage};
 pub use error::Error;
 pub use frontier::{Frontier, VectorClock};
 pub use hold::{End, Wanted};

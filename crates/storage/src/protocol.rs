@@ -14,13 +14,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Acceptor, Ballot, Decree, Extents, Objection, Promise};
 use crate::epoch::Epoch;
-use crate::history::{Progress, Witness, WrongFolder};
+use crate::history::{History, Progress, Witness, WrongFolder};
 use crate::hold::{Account, Wanted};
 use crate::holdings::Holdings;
+use crate::origin::Origin;
 use crate::seats::{MAX_MIRRORS, Seats};
 use crate::{Contact, DiskUse, Error, Frontier, Joiner, MirrorState};
 
-pub const PROTOCOL: Protocol = Protocol { name: "storage", version: 3 };
+pub const PROTOCOL: Protocol = Protocol { name: "storage", version: 4 };
 
 /// The most bytes that one append may hold.
 pub const MAX_APPEND: usize = 16 << 20;
@@ -103,6 +104,12 @@ pub struct Opening {
 pub struct Report {
     /// None while the folder is empty.
     pub database: Option<u64>,
+    pub origin: Option<Origin>,
+    /// Whether it runs without `--mirrors`.
+    pub is_alone: bool,
+    /// Whether it has a lone server's folder and `--mirrors`, and has yet to find out if it is to grow,
+    /// or had grown already.
+    pub is_undecided: bool,
     /// Whether the operator has asked it for a new database.
     pub may_create: bool,
     /// Whether it has new addresses, and has yet to find out if it was moved or copied.
@@ -120,6 +127,7 @@ pub struct Report {
     /// It has the blocks that were written by this many former members.
     pub departed: u32,
     pub witness: Witness,
+    pub history: History,
     /// What it has seen of each of the others.
     pub witnesses: [Option<Witness>; MAX_MIRRORS],
     /// Whether, for all it knows, it holds everything that its seat has confirmed.
@@ -139,6 +147,9 @@ pub enum Refusal {
     WrongFolder(#[from] WrongFolder),
     #[error("the server has not taken that seat of the mirror set")]
     NotSeated,
+    /// With the ID that the database took then.
+    #[error("the server has grown to a mirror set")]
+    Grown(u64),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,8 +1,9 @@
 //! A copy of the database runs beside the original, and storage moves while a node is frozen.
 
 use baton_model::{Member, NodeId, Slot, View};
+use baton_node::OperatorError;
 use baton_sim::checks::Checker;
-use baton_sim::{Scenario, Stack};
+use baton_sim::{Scenario, Stack, secret};
 use baton_storage::Swap;
 
 use crate::stage::*;
@@ -95,4 +96,18 @@ fn a_node_that_knows_no_address_of_storage_any_more_asks_its_peers() {
     (0..3).for_each(|seed| tell_once(growing(seed), story));
     let violation = expose_in("nodes-never-ask-where-storage-is", growing, story);
     assert_eq!(violation.checker, Checker::Progress);
+}
+
+#[test]
+fn the_nodes_that_a_copys_view_names_do_not_obey_its_operator() {
+    let story = async |stage: &Stage| {
+        let storage = stage.start_snapshot().connect().await;
+        for member in &storage.view().await.members {
+            let answer = baton_node::reset_password(&storage, &member.peer, &secret(), "new").await;
+            assert!(matches!(answer, Err(OperatorError::OtherStorage)), "{answer:?}");
+        }
+    };
+    tell(Stack::Sql, 3, story);
+    tell_once(mirrored(0), story);
+    expose("nodes-obey-a-copys-operator", Stack::Sql, 3, story);
 }

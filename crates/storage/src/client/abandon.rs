@@ -31,6 +31,7 @@ impl Storage {
     pub async fn abandon(&self, address: &str, trusts_folders: bool) -> Result<(), AbandonError> {
         let (link, named) = (&self.link, || address.to_owned());
         let announced = self.whereabouts();
+        let database = link.known().database;
         let without = (0..announced.len())
             .find(|&seat| announced[seat] == address || self.address(seat) == address)
             .filter(|_| announced.len() == MAX_MIRRORS)
@@ -40,8 +41,7 @@ impl Storage {
             match link.survey(&address).await {
                 Ok(report)
                     if report.is_whole
-                        && (report.database, report.seat)
-                            == (Some(self.database()), Some(seat)) =>
+                        && (report.database, report.seat) == (Some(database), Some(seat)) =>
                 {
                     Ok((address, report))
                 }

@@ -6,22 +6,39 @@ use baton_host::{now, planted, rare, timeout_at};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
 
 use super::Storage;
 use super::link::{ConnectError, Link};
+use crate::history::Run;
 use crate::protocol::Report;
-use crate::seats::quorum;
+use crate::seats::{MAX_MIRRORS, quorum};
 
 /// Once one address has answered, the others get this long to contradict it.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// The runs of the servers that a client has last met. A copy of the database has the same secret,
+/// the same view and perhaps the same ID, but never a server in the same run.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fingerprint([Option<Run>; MAX_MIRRORS]);
+
+impl Fingerprint {
+    pub fn shares_a_server_with(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).any(|(ours, theirs)| ours.is_some() && ours == theirs)
+    }
+}
+
 fn has_seat(report: &Report) -> bool {
-    report.seat.is_some() && !report.seats.is_empty() && !report.is_displaced
+    report.seat.is_some()
+        && !report.seats.is_empty()
+        && !report.is_displaced
+        && !report.is_undecided
 }
 
 /// A copy of a lone server's folder has the same ID, but no two servers share its only seat.
 fn is_same_database(one: &Report, other: &Report) -> bool {
-    let are_alone = [one, other].iter().all(|it| it.seat == Some(0) && it.seats.len() == 1);
+    let has_only_seat = |report: &Report| report.seat == Some(0) && report.seats.len() == 1;
+    let are_alone = one.is_alone || other.is_alone || has_only_seat(one) && has_only_seat(other);
     one.database == other.database && (!are_alone || one.witness.run == other.witness.run)
 }
 
@@ -35,8 +52,12 @@ pub(super) async fn find_database(link: &Link) -> Result<(), ConnectError> {
         }
         reports.truncate(1);
     }
-    link.known().database = reports[0].1.database.expect("a server with a seat has a database");
-    link.known().block_size = reports[0].1.block_size;
+    {
+        let (known, report) = (&mut *link.known(), &reports[0].1);
+        known.database = report.database.expect("a server with a seat has a database");
+        known.first_database = report.origin.as_ref().map_or(known.database, |it| it.database);
+        known.block_size = report.block_size;
+    }
     // A mirror that has missed an epoch may show a view that the others went on without.
     let epochs = reports.iter().map(|(_, report)| report.epochs.len()).max();
     reports.retain(|(_, report)| Some(report.epochs.len()) == epochs);
@@ -96,12 +117,29 @@ impl Storage {
     pub async fn look_at(&self, addresses: &[String]) {
         let look = async |address: &String| {
             let report = self.link.survey(address).await.ok()?;
-            let is_ours = report.database == Some(self.database()) && has_seat(&report);
-            is_ours.then(|| {
+            let database = report.database.filter(|_| has_seat(&report))?;
+            self.is_ours(&report).then(|| {
                 rare!("storage-is-found-through-a-peer");
+                self.link.known().database = database;
                 self.link.learn_seats(&report.seats);
             })
         };
         join_all(addresses.iter().map(look)).await;
+    }
+
+    /// A client that knows only one server can't go by the ID, since that server may be a copy.
+    fn is_ours(&self, report: &Report) -> bool {
+        let known = self.link.known();
+        let has_our_id = report.database == Some(known.database);
+        match (&report.origin, &known.mirrors[0].witness) {
+            _ if known.seats.len() > 1 => has_our_id,
+            (Some(origin), Some(seen)) if has_our_id => origin.history.has_run(seen),
+            (Some(origin), Some(seen)) => origin.covers(seen),
+            _ => false,
+        }
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint(self.link.known().mirrors.each_ref().map(|it| it.witness.map(|seen| seen.run)))
     }
 }

@@ -27,7 +27,7 @@ impl Storage {
 
     async fn describe(&self, address: String) -> Mirror {
         let report = baton_host::timeout(PATIENCE, self.link.survey(&address)).await;
-        let (report, ours) = (report.ok().and_then(Result::ok), self.database());
+        let (report, ours) = (report.ok().and_then(Result::ok), self.link.known().database);
         let report = report.filter(|report| report.database.is_none_or(|theirs| theirs == ours));
         Mirror {
             address,

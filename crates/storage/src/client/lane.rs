@@ -50,8 +50,10 @@ struct Calls {
     /// The connection has been sent the requests up to this one.
     sent: u64,
     unanswered: BTreeMap<u64, (Arc<Request>, oneshot::Sender<Reply>)>,
-    /// When the connection last did its part for the unanswered requests, or they began.
+    /// When one of the requests was last answered, or they began.
     progressed: Instant,
+    /// When the server last sent a beat.
+    beat_at: Instant,
     closed: bool,
 }
 
@@ -105,11 +107,17 @@ impl Lane {
         }
     }
 
-    /// Since when its requests have been getting nowhere, if it has any. It never waits, because
+    /// Since when none of its requests has been answered, if it has any. It never waits, because
     /// the thread that asks watches over the others, and a lane that is in use is not stalled.
-    pub fn stalled_since(&self) -> Option<Instant> {
+    pub fn unanswered_since(&self) -> Option<Instant> {
         let calls = self.0.calls.try_lock()?;
         (!calls.unanswered.is_empty()).then_some(calls.progressed)
+    }
+
+    /// Like [`Self::unanswered_since`], but a beat of the server counts as an answer.
+    pub fn silent_since(&self) -> Option<Instant> {
+        let calls = self.0.calls.try_lock()?;
+        (!calls.unanswered.is_empty()).then_some(calls.progressed.max(calls.beat_at))
     }
 
     pub fn is_connected(&self) -> bool {
@@ -278,11 +286,7 @@ impl Driver {
                     }
                 }
                 ToClient::Beat { disk_full } => {
-                    // A slow disk can keep one read waiting while it serves others, so for reads it
-                    // is enough that the connection works.
-                    if matches!(self.purpose, Purpose::Bulk(_)) {
-                        lane.calls.lock().progressed = baton_host::now();
-                    }
+                    lane.calls.lock().beat_at = baton_host::now();
                     link.set_disk_full(*seat, disk_full);
                 }
                 ToClient::Seats(seats) => link.learn_seats(&seats),

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use baton_model::LifeId;
 use baton_wire::{Path, Receiver, Secret, Sender, WireError, test_path};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -42,7 +44,9 @@ impl ConnectError {
     pub fn is_permanent(&self) -> bool {
         match self {
             Self::Wire(error) => error.is_permanent(),
-            Self::TimedOut | Self::Empty | Self::Refused(Refusal::NotSeated) => false,
+            Self::TimedOut
+            | Self::Empty
+            | Self::Refused(Refusal::NotSeated | Refusal::Grown(_)) => false,
             Self::Refused(Refusal::WrongFolder(_)) | Self::Mixture(..) => true,
         }
     }
@@ -73,6 +77,8 @@ pub struct Link {
 #[derive(Default)]
 pub struct Known {
     pub database: u64,
+    /// The ID that the database had before it grew to mirrors, or else the same.
+    pub first_database: u64,
     /// On a mirror, the digest of its epochs.
     pub epochs: u64,
     pub block_size: usize,
@@ -202,8 +208,9 @@ impl Link {
             Some(to) => test_path(to, &self.secret, PROTOCOL, patience).await == Path::Works,
             None => false,
         };
-        let results = join_all((0..self.mirrors()).map(works)).await;
-        results.iter().filter(|&&works| works).count() >= quorum(results.len())
+        let (tests, needed) = ((0..self.mirrors()).map(works), quorum(self.mirrors()));
+        let passed = FuturesUnordered::from_iter(tests).filter(|&works| ready(works));
+        passed.take(needed).count().await == needed
     }
 
     pub async fn connect(
@@ -220,7 +227,11 @@ impl Link {
                 Opening { purpose, database, epochs, seat, witness: mirrors[seat].witness }
             };
             sender.send(&Hello::Open(opening));
-            let witness = receiver.recv::<Greeting>().await??;
+            let greeting = receiver.recv::<Greeting>().await?;
+            if let Err(Refusal::Grown(database)) = greeting {
+                self.known().database = database;
+            }
+            let witness = greeting?;
             self.greeted(opening, &witness)?;
             if witness.incarnation >= self.incarnation(seat) {
                 self.reached(seat, address);

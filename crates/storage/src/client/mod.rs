@@ -23,6 +23,7 @@ use crate::seats::quorum;
 use crate::{Contact, Error, Joiner, Roster, Swap};
 
 pub use abandon::AbandonError;
+pub use discovery::Fingerprint;
 pub use follower::{Cut, Follower};
 pub use link::ConnectError;
 pub(crate) use link::{Known, Link};
@@ -52,9 +53,10 @@ impl Storage {
         Ok(Self { fan: Fan::open(None, &link, Purpose::Membership), link })
     }
 
-    /// The database's random ID.
+    /// The database's random ID. The copies of a lone server's folder share it.
+    #[expect(clippy::misnamed_getters, reason = "only storage goes by the ID that a set takes")]
     pub fn database(&self) -> u64 {
-        self.link.known().database
+        self.link.known().first_database
     }
 
     pub fn block_size(&self) -> usize {

@@ -49,10 +49,10 @@ impl Fan {
         seats
     }
 
-    /// Since when too many lanes have been stalled to leave a majority.
-    pub fn stalled_since(&self) -> Option<Instant> {
+    /// Since when too many lanes have been stalled, by this `measure`, to leave a majority.
+    pub fn stalled_since(&self, measure: fn(&Lane) -> Option<Instant>) -> Option<Instant> {
         let mirrors = self.link().mirrors();
-        let stalled = self.lanes()[..mirrors].iter().filter_map(Lane::stalled_since);
+        let stalled = self.lanes()[..mirrors].iter().filter_map(measure);
         let mut stalled: SmallVec<[_; MAX_MIRRORS]> = stalled.collect();
         stalled.sort();
         stalled.get(mirrors - quorum(mirrors)).copied()

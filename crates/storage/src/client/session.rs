@@ -93,10 +93,25 @@ impl Session {
     pub fn stalled_since(&self) -> Option<Instant> {
         let Fans { ticks, reads, appends, .. } = &*self.0;
         let commits = ticks.iter().map(|clock| &clock.fan).chain([appends]);
-        // A connection that reads is stalled only once it has missed a beat of the server too.
-        let reads = reads.iter().filter_map(Fan::stalled_since).map(|since| since + BEAT);
-        let since = commits.filter_map(Fan::stalled_since).chain(reads).min();
+        let commits = commits.filter_map(|fan| fan.stalled_since(Lane::unanswered_since));
+        // A slow disk can keep one read waiting while it serves others, so a connection that reads is
+        // stalled only once it has missed a beat of the server too.
+        let reads = reads.iter().filter_map(|fan| fan.stalled_since(Lane::silent_since));
+        let since = commits.chain(reads.map(|since| since + BEAT)).min();
         since.filter(|_| !self.is_disk_full())
+    }
+
+    /// Since when requests for blocks or logs have been getting no answer, if any are waiting. A slow
+    /// disk can cause that as well as a bad path, and [`Self::paths_work`] tells which.
+    pub fn bulk_unanswered_since(&self) -> Option<Instant> {
+        let Fans { reads, writes, recovery, .. } = &*self.0;
+        let bulk = reads.iter().chain([writes, recovery]);
+        bulk.filter_map(|fan| fan.stalled_since(Lane::unanswered_since)).min()
+    }
+
+    /// Whether new connections carry full packets to and from a majority of the mirrors.
+    pub async fn paths_work(&self, patience: Duration) -> bool {
+        self.0.link.paths_work(patience).await
     }
 
     /// Returns `count` timestamps, all higher than any issued before this call. The request is sent

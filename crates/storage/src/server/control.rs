@@ -26,10 +26,11 @@ use super::holds::Holds;
 use super::mirror::{Copied, Lineage, Place};
 use crate::agreement::Acceptor;
 use crate::history::{History, Progress, Witness};
+use crate::origin::Origin;
 use crate::seats::MAX_MIRRORS;
 
 /// The format of the whole folder.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// Written ahead of need, so that a full disk cannot stop a change of view.
 const RESERVED: u64 = 128 << 10;
 
@@ -53,6 +54,8 @@ pub struct Record {
     pub holds: Holds,
     pub lineage: Lineage,
     pub copied: Copied,
+    /// None if the database has never had mirrors, or has had them since format 3.
+    pub origin: Option<Origin>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -81,6 +84,7 @@ impl Record {
             holds: Holds::default(),
             lineage: Lineage::default(),
             copied: Copied::default(),
+            origin: None,
         }
     }
 
@@ -174,6 +178,11 @@ fn decode(path: &Path, payload: &[u8]) -> Result<Record, ServerError> {
     let damaged = |error| ServerError::damaged(path, error);
     match postcard::take_from_bytes(payload).map_err(damaged)? {
         (FORMAT, record) => postcard::from_bytes(record).map_err(damaged),
+        (3, record) => {
+            // Format 3 is the same, but for the fields at the end.
+            let added = postcard::to_stdvec(&None::<Origin>).expect("they can be encoded");
+            postcard::from_bytes(&[record, &added].concat()).map_err(damaged)
+        }
         (2, record) => postcard::from_bytes(record).map(format_2::Record::upgrade).map_err(damaged),
         (found, _) => Err(ServerError::Format { found, known: FORMAT }),
     }

@@ -52,6 +52,7 @@ impl Record {
             holds: self.holds,
             lineage: Lineage::default(),
             copied,
+            origin: None,
         }
     }
 }

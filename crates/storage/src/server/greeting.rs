@@ -66,14 +66,17 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
 
 async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> {
     let Opening { purpose, database, epochs, seat, witness } = opening;
+    if service.is_undecided() {
+        // Its ID may be about to change.
+        return Err(Refusal::NotSeated);
+    }
     let is_of_another_epoch = purpose.is_between_mirrors() && epochs != service.link.known().epochs;
     let is_forked = service.record.lock().lineage.is_forked;
     let is_apart = is_of_another_epoch || is_forked || service.mirroring.is_displaced();
     let place = service.record.lock().place.clone();
     let is_seated = service.clients.lock().is_seated();
-    if place.database.is_some_and(|ours| ours != database) {
-        baton_host::rare!("storage-wrong-folder");
-        return Err(WrongFolder::OtherDatabase.into());
+    if let Some(ours) = place.database.filter(|&ours| ours != database) {
+        return Err(refuse_other_id(service, &opening, ours));
     } else if is_apart || place.seat != Some(seat) || !place.is_whole && !is_seated {
         return Err(Refusal::NotSeated);
     } else if witness.is_some_and(|witness| !service.check_witness(&witness)) {
@@ -95,6 +98,28 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
     };
     let ready = baton_host::timeout(BEAT, until_true(&service.changed, is_ready));
     ready.await.map_err(|_| Refusal::NotSeated)
+}
+
+/// The client may still have the ID that the database had before it grew.
+fn refuse_other_id(service: &Arc<Service>, opening: &Opening, ours: u64) -> Refusal {
+    let (origin, has_one_seat) = {
+        let record = service.record.lock();
+        (record.origin.clone(), !record.place.needs_others())
+    };
+    let witness = opening.witness.filter(|_| !opening.purpose.is_between_mirrors());
+    let cause = match origin.zip(witness) {
+        Some((origin, witness)) if origin.covers(&witness) => return Refusal::Grown(ours),
+        Some((origin, witness))
+            if has_one_seat
+                && origin.database == opening.database
+                && !service.check_witness(&witness) =>
+        {
+            WrongFolder::Older
+        }
+        _ => WrongFolder::OtherDatabase,
+    };
+    baton_host::rare!("storage-wrong-folder");
+    cause.into()
 }
 
 /// Commits get half of the workers to themselves, so they never wait while blocks are copied.

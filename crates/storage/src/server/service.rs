@@ -275,8 +275,10 @@ fn check_options(config: &ServerConfig, record: &Record) -> Result<(), ServerErr
     let is_older = record.lineage.is_doubted && !is_mirror;
     if record.place.database.is_none() && !config.create && !config.is_mirrored() {
         Err(ServerError::NoDatabase(folder))
-    } else if is_older != config.accept_older {
-        Err(if is_older { ServerError::Older } else { ServerError::NotOlder })
+    } else if is_older && !config.accept_older && !config.is_mirrored() {
+        Err(ServerError::Older)
+    } else if config.accept_older && !is_older {
+        Err(ServerError::NotOlder)
     } else if is_mirror && !config.is_mirrored() && !config.sole_survivor {
         Err(ServerError::NeedsMirrors(folder))
     } else if is_mirror && config.sole_survivor && !record.place.is_whole {

@@ -93,6 +93,10 @@ fn members_cannot_vouch_for_what_a_former_member_was_told() {
         evict(&storage, life).await;
         [a.machine, c.machine].into_iter().for_each(Machine::cut_power);
         a.restart_on(older);
+        // What a sent into the cut would otherwise arrive now, and tell how far its folder had got.
+        for other in [Machine::current(), b.machine] {
+            a.machine.link_to(other).reset_connections();
+        }
         baton_simhost::heal_network();
 
         // With some seeds, b has just had time to copy the block.
@@ -131,7 +135,7 @@ fn after_a_mirror_is_abandoned_the_other_two_restart_without_it() {
 }
 
 /// Starts `rig` as the sole survivor, once every mirror has stopped.
-async fn go_on_alone(set: &Set, rig: &Rig) -> Rig {
+pub async fn go_on_alone(set: &Set, rig: &Rig) -> Rig {
     set.0.iter().for_each(|rig| rig.machine.cut_power());
     baton_simhost::heal_network();
     let mut survivor = rig.clone();

@@ -2,7 +2,9 @@
 
 mod crashes;
 mod damage;
+mod epochs;
 mod folders;
+mod growth;
 mod histories;
 mod load;
 mod lost_writes;

@@ -67,7 +67,7 @@ pub fn migrate(
     files: &BlockFiles,
     staged: &Leftovers,
 ) -> Result<Table, ServerError> {
-    tracing::info!("upgrading the folder to format 3, which reads every block once");
+    tracing::info!("upgrading the folder from format 2, which reads every block once");
     let table = Table::create(folder)?;
     // Format 2 gave a torn batch its number, so a client may have seen one more than is whole.
     let newest = recorded.max(staged.newest + 1);

@@ -120,6 +120,7 @@ impl Service {
         self.link.known().database = database.unwrap_or_default();
         let record = &mut self.record.lock();
         (record.place.database, record.lineage.moved_together) = (database, folders);
+        record.origin = None;
     }
 
     pub(super) fn log_ends(&self) -> Positions {

@@ -4,6 +4,7 @@
 
 mod blocks;
 mod cut;
+mod growth;
 mod lineage;
 mod logs;
 mod repair;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
+use super::control::Record;
 use super::service::Service;
 use crate::client::Fan;
 use crate::protocol::{Answer, Purpose, Report, Summary};
@@ -59,8 +61,12 @@ impl Place {
         self.seat.and_then(|seat| self.seats.get(seat))
     }
 
+    fn has_only_seat(&self) -> bool {
+        self.seat == Some(0) && self.seats.len() <= 1
+    }
+
     pub fn needs_others(&self) -> bool {
-        self.database.is_some() && (self.seats.len() > 1 || self.seat != Some(0))
+        self.database.is_some() && !self.has_only_seat()
     }
 }
 
@@ -73,6 +79,8 @@ pub struct Mirroring {
     votes: AtomicBool,
     /// While it may be a copy, it talks to no address but those that the operator listed.
     is_displaced: AtomicBool,
+    /// It has found that its lone server's folder is to grow ([`growth`]).
+    is_growing: AtomicBool,
     /// It has waited in vain for the members to vouch for its folder.
     is_unproven: AtomicBool,
     vouchers: Mutex<vouching::Vouchers>,
@@ -176,6 +184,11 @@ impl Service {
         record.place.is_whole && !record.lineage.is_doubted && !record.lineage.is_forked
     }
 
+    /// Whether it runs without `--mirrors`.
+    fn is_alone(&self) -> bool {
+        self.link.seeds.len() == 1
+    }
+
     /// The seats of the other mirrors.
     fn others(&self) -> Vec<usize> {
         let own = self.record.lock().place.seat;
@@ -187,15 +200,20 @@ impl Service {
     }
 
     pub fn report(&self) -> Report {
-        let (place, Lineage { epochs, moved_together, .. }, departed) = {
-            let record = self.record.lock();
-            (record.place.clone(), record.lineage.clone(), record.copied.departed)
+        // This is read first, so that the ID is at least as new as the decision.
+        let has_decided = self.mirroring.is_growing.load(SeqCst);
+        let (place, Lineage { epochs, moved_together, .. }, departed, origin) = {
+            let Record { place, lineage, copied, origin, .. } = &*self.record.lock();
+            (place.clone(), lineage.clone(), copied.departed, origin.clone())
         };
         let accepted = self.fence.read().newest().number;
         let witnesses = self.link.known().mirrors.each_ref().map(|mirror| mirror.witness);
         let seats = self.clients.lock().seats().clone();
         Report {
             database: place.database,
+            origin,
+            is_alone: self.is_alone(),
+            is_undecided: !self.is_alone() && place.has_only_seat() && !has_decided,
             may_create: self.mirroring.may_create,
             is_displaced: self.mirroring.is_displaced(),
             moved_together,
@@ -208,6 +226,7 @@ impl Service {
             holdings: self.holdings(),
             departed,
             witness: self.witness(),
+            history: self.history.clone(),
             witnesses,
             is_whole: self.is_whole(),
             votes: self.mirroring.votes(),

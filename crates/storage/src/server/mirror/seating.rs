@@ -44,6 +44,16 @@ pub enum Obstacle {
     NotNext,
     #[error("the server at {0} holds another database")]
     OtherDatabase(String),
+    #[error(
+        "a lone server's folder may be from before a growth, so both other mirrors must be running"
+    )]
+    NeedsNewcomers,
+    #[error("the server at {0} has a copy of this folder: start the new mirrors on empty folders")]
+    SameSeat(String),
+    #[error(
+        "the server at {0} has not begun to grow: start it with the same --mirrors, or see its log"
+    )]
+    NotGrowing(String),
     #[error("no server of the set holds a database: check the disks, or give --create to make one")]
     NoDatabase,
     #[error("this folder has new addresses, so it needs a mirror of its set or all three there")]
@@ -76,8 +86,8 @@ impl Service {
             }
             self.step_down();
             self.save_apart().await;
-            let is_alone = !self.record.lock().place.needs_others();
-            if is_alone && !self.is_whole() {
+            self.mirroring.is_growing.store(false, SeqCst);
+            if self.is_alone() && !self.is_whole() {
                 // There is nothing to rebuild it from, and nodes that saw less would accept it.
                 return self.health.fail(ServerError::Older);
             }
@@ -150,6 +160,9 @@ impl Service {
         }
         let had_database = self.record.lock().place.database.is_some();
         let mut survey = self.survey().await;
+        if self.is_undecided() {
+            self.recognize_own_set(&survey)?;
+        }
         self.adopt_database(&mut survey)?;
         if self.record.lock().lineage.is_forked {
             return Err(Obstacle::Forked);
@@ -160,6 +173,9 @@ impl Service {
         for (address, report) in &survey {
             report.seat.inspect(|&seat| self.link.reached(seat, address));
             self.hear_of(&report.seats).await;
+        }
+        if self.is_undecided() {
+            self.begin_growth(&survey).await?;
         }
         let known_seat = self.record.lock().place.seat;
         let seat = match known_seat {
@@ -175,7 +191,7 @@ impl Service {
         let helpers = helpers_among(&others, &survey);
         let is_spared = |other: usize| self.is_whole() && self.is_vacated(other);
         let has_all = others.iter().all(|&other| helpers.contains(&other) || is_spared(other));
-        if !has_all && !self.is_whole() {
+        if (!has_all || helpers.is_empty()) && !self.is_whole() {
             return Err(Obstacle::NeedsAll);
         } else if helpers.len() + 1 < quorum(others.len() + 1) {
             return Err(Obstacle::NeedsMajority);

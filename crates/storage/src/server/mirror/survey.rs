@@ -11,6 +11,7 @@ use super::seating::Obstacle;
 use crate::MirrorState;
 use crate::epoch::Epoch;
 use crate::protocol::Report;
+use crate::server::control::Record;
 use crate::server::service::Service;
 
 /// How long another mirror may take to describe itself.
@@ -36,7 +37,9 @@ impl Service {
         let is_complete = |survey: &Survey| {
             let holds = |seat, report: &Report| is_ours(report) && report.seat == Some(seat);
             let has_answered = |seat| survey.iter().any(|(_, report)| holds(seat, report));
-            place.seat.is_some() && self.others().into_iter().all(has_answered)
+            place.seat.is_some()
+                && !self.is_undecided()
+                && self.others().into_iter().all(has_answered)
         };
         let mut survey = self.ask_around(addresses, is_complete).await;
         let ours = survey.iter().filter(|(_, report)| is_ours(report));
@@ -80,8 +83,15 @@ impl Service {
     /// Gives an empty folder the others' database, or a new one if they are all empty. Leaves in the
     /// survey only the servers that hold this database or none.
     pub(super) fn adopt_database(&self, survey: &mut Survey) -> Result<(), Obstacle> {
-        let place = &mut self.record.lock().place;
+        let Record { place, origin, .. } = &mut *self.record.lock();
         let theirs = survey.iter().find(|(_, report)| report.database.is_some());
+        if let Some((address, theirs)) = theirs.filter(|_| place.database.is_none()) {
+            if theirs.is_alone || theirs.is_undecided {
+                // Its ID is about to change.
+                return Err(Obstacle::NotGrowing(address.clone()));
+            }
+            origin.clone_from(&theirs.origin);
+        }
         let database = place.database.or(theirs.and_then(|(_, report)| report.database));
         let is_foreign = |(_, report): &(String, Report)| {
             report.database.is_some()

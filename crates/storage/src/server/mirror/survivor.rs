@@ -9,7 +9,7 @@ use std::sync::Arc;
 use baton_host::{planted, random_u64, rare};
 use baton_model::View;
 
-use super::{Lineage, Place};
+use super::Place;
 use crate::agreement::{Decree, Extents};
 use crate::client::Known;
 use crate::epoch::CLOCK_LEAD;
@@ -50,7 +50,7 @@ impl Service {
         let (database, claimed) = (Some(database), record.place.claimed);
         record.place =
             Place { database, seat: Some(0), claimed, is_whole: true, ..Place::default() };
-        (record.lineage, record.cursors) = (Lineage::default(), Default::default());
+        (record.lineage, record.cursors, record.origin) = Default::default();
         tracing::warn!("going on from this folder alone: restart the nodes, and run `baton check`");
         Ok(())
     }
@@ -59,7 +59,8 @@ impl Service {
     async fn cut_alone(&self, last: &Decree) -> Result<Extents, ServerError> {
         let mut holdings = self.holdings();
         holdings.finals.extend(last.ended.iter().map(|(&life, extent)| (life, extent.end)));
-        if holdings.has_hole(&last.view) && !planted!("survivors-ignore-holes") {
+        let epochs = self.record.lock().lineage.epochs.clone();
+        if holdings.has_hole(&last.view, &epochs) && !planted!("survivors-ignore-holes") {
             rare!("storage-survivor-has-a-hole");
             return Err(ServerError::Incomplete);
         }

@@ -1,0 +1,137 @@
+//! A lone server grows to three mirrors, and a folder from before that turns up.
+
+use std::time::Duration;
+
+use baton_host::timeout;
+use baton_model::BlockId;
+use baton_simhost::{DiskImage, Machine};
+use baton_storage::{ConnectError, Storage};
+
+use crate::rig::{Rig, Set, admit, in_sync, page, pause, secret};
+
+const A_WHILE: Duration = Duration::from_secs(5);
+
+/// A lone server that holds version 1 of block 1, and a snapshot of it.
+async fn original() -> (Rig, DiskImage) {
+    let (rig, _, session) = Rig::with_session().await;
+    session.write_blocks(vec![page(1, 1)]).await.unwrap();
+    let snapshot = rig.machine.disk().image();
+    (rig, snapshot)
+}
+
+async fn grow(first: &Rig, newcomers: [&str; 2]) -> Set {
+    let [second, third] = newcomers.map(Rig::new);
+    let set = Set::of([first.clone(), second, third]);
+    set.0.iter().for_each(Rig::restart);
+    in_sync(&first.connect().await).await;
+    set
+}
+
+fn start_copy(snapshot: DiskImage) -> Rig {
+    let copy = Rig::new("copy");
+    copy.restart_on(snapshot);
+    copy
+}
+
+#[test]
+fn a_client_of_a_copy_does_not_take_the_grown_original_for_its_own_storage() {
+    baton_simhost::run(1, async {
+        let (first, snapshot) = original().await;
+        let set = grow(&first, ["b", "c"]).await;
+        set.0[0].restart();
+        in_sync(&first.connect().await).await;
+        let copy = start_copy(snapshot);
+        let storage = copy.connect().await;
+        copy.machine.kill();
+        storage.look_at(&set.0[0].mirrors).await;
+        assert!(timeout(A_WHILE, storage.view()).await.is_err());
+        assert_eq!(storage.whereabouts(), [""; 0]);
+    });
+}
+
+#[test]
+fn a_client_refuses_addresses_of_a_copy_and_its_original_whichever_has_grown() {
+    for (original_grows, copy_grows) in [(true, false), (false, true), (true, true)] {
+        baton_simhost::run(2, async move {
+            let (first, snapshot) = original().await;
+            let copy = start_copy(snapshot);
+            if original_grows {
+                grow(&first, ["b", "c"]).await;
+            }
+            if copy_grows {
+                grow(&copy, ["y", "z"]).await;
+            }
+            pause(100).await;
+            let both = format!("{},{}", first.address(), copy.address());
+            let result = Storage::connect(&both, &secret()).await;
+            assert!(matches!(result, Err(ConnectError::Mixture(..))));
+        });
+    }
+}
+
+#[test]
+fn a_mirror_of_a_grown_copy_does_not_pass_for_a_moved_mirror_of_the_original() {
+    baton_simhost::run(3, async {
+        let (first, snapshot) = original().await;
+        let (copy, Set([a, b, c])) = (start_copy(snapshot), grow(&first, ["b", "c"]).await);
+        let Set([_, _, z]) = grow(&copy, ["y", "z"]).await;
+        admit(&copy.connect().await).await.write_blocks(vec![page(1, 9)]).await.unwrap();
+        // Its incarnations overtake those of the original's third mirror.
+        for _ in 0..3 {
+            z.restart();
+            pause(1000).await;
+        }
+        let Set([.., moved]) = Set::of([a.clone(), b, Rig::new("moved")]);
+        moved.restart_on(z.machine.disk().image());
+        pause(5000).await;
+        assert_eq!(c.stopped_by(), None);
+        assert_eq!(admit(&a.connect().await).await.read_block(BlockId(1)).await, Ok(page(1, 1)));
+    });
+}
+
+#[test]
+fn a_folder_from_before_the_growth_waits_for_the_others_and_is_rebuilt() {
+    baton_simhost::run(4, async {
+        let (first, snapshot) = original().await;
+        let Set([a, b, c]) = grow(&first, ["b", "c"]).await;
+        admit(&a.connect().await).await.write_blocks(vec![page(1, 2)]).await.unwrap();
+        [&b, &c].into_iter().for_each(|rig| rig.machine.cut_power());
+        a.restart_on(snapshot);
+        assert!(timeout(A_WHILE, async { a.connect().await.view().await }).await.is_err());
+
+        [&b, &c].into_iter().for_each(Rig::restart);
+        let storage = b.connect().await;
+        assert!(timeout(A_WHILE * 2, in_sync(&storage)).await.is_ok());
+        assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 2)));
+    });
+}
+
+#[test]
+fn a_copy_with_writes_of_its_own_is_not_merged_into_the_set_that_its_original_became() {
+    baton_simhost::run(5, async {
+        let (first, snapshot) = original().await;
+        let copy = start_copy(snapshot);
+        admit(&copy.connect().await).await.write_blocks(vec![page(1, 9)]).await.unwrap();
+        let Set([a, b, _]) = grow(&first, ["b", "c"]).await;
+        let storage = b.connect().await;
+        a.restart_on(copy.machine.disk().image());
+        pause(5000).await;
+        assert!(timeout(A_WHILE, async { a.connect().await.view().await }).await.is_err());
+        assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 1)));
+    });
+}
+
+#[test]
+fn a_client_that_missed_the_growth_finds_the_set_through_any_of_its_mirrors() {
+    baton_simhost::run(6, async {
+        let (first, storage, session) = Rig::with_session().await;
+        session.write_blocks(vec![page(1, 1)]).await.unwrap();
+        Machine::current().link_to(first.machine).cut_both_ways();
+        let Set([a, b, c]) = Set::of([first, Rig::new("b"), Rig::new("c")]);
+        [&a, &b, &c].into_iter().for_each(Rig::restart);
+        pause(3000).await;
+        storage.look_at(&[c.address()]).await;
+        assert_eq!(timeout(A_WHILE, session.read_block(BlockId(1))).await, Ok(Ok(page(1, 1))));
+        assert_eq!(storage.database(), b.connect().await.database());
+    });
+}
