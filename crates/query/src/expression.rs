@@ -1,5 +1,7 @@
 //! Expressions that stand outside any query: defaults, constraints, index keys and the like.
 
+mod retype;
+
 use std::sync::Arc;
 
 use baton_catalog::{Column, IndexExpressions, StoredSql, Table};
@@ -83,6 +85,12 @@ impl Expression {
         target: Option<(Type, Typmod)>,
     ) -> Result<Self> {
         let bind = |binder: &mut Binder| binder.stored_alone(table, sql, purpose, target);
+        Self::ready(env, bind::run(Lookups::new(env), bind).await?).await
+    }
+
+    /// What an `INSERT` gives a column that it leaves out.
+    pub async fn default_of(env: &dyn Environment, table: &Table, column: usize) -> Result<Self> {
+        let bind = |binder: &mut Binder| binder.default_value(table, column);
         Self::ready(env, bind::run(Lookups::new(env), bind).await?).await
     }
 

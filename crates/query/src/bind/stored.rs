@@ -267,13 +267,15 @@ impl Binder<'_, '_> {
 
     /// The fields of an item's whole row. As in PostgreSQL, a table's are those that it has now.
     pub(super) fn whole_row_columns(&mut self, item: &mut Item) -> Vec<Output> {
-        let then = std::mem::take(&mut item.columns);
+        let mut then = std::mem::take(&mut item.columns);
         match item.relation {
             Some(_) if !self.takes_rows_apart => self.note_needed_whole(item.slots.clone()),
             None if !item.is_join => {}
             _ => self.note_expanded(item.slots.clone()),
         }
         if !self.takes_rows_apart {
+            // A join has a constant only where `as_recorded` keeps the place of a dropped column.
+            then.retain(|column| !item.is_join || column.expr.as_constant().is_none());
             return item.columns_now.take().unwrap_or(then);
         }
         self.note_unnamed(&then);

@@ -1,17 +1,19 @@
-//! `ALTER TABLE`'s changes of columns. They are made one after another, in PostgreSQL's order.
+//! `ALTER TABLE`'s changes of columns. They are made in PostgreSQL's order, whatever the statement's.
 
-use baton_catalog::{Column, ColumnDefault, Relation, Table};
+use baton_catalog::{Column, ColumnDefault, Index, IndexPart, Relation, Table};
+use baton_query::Expression;
 use baton_syntax::{
     ColumnChange, ColumnDefinition, Constraint, ConstraintKind, SequenceOption, TableChange,
 };
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Result, SqlError, Type, Volatility, sql_error};
 
-use super::build::Fill;
 use super::column::admit_type;
 use super::constraint::Contents;
 use super::drop::Dropping;
 use super::naming::has_constraint;
+use super::refill::Refill;
+use super::stored::names_column;
 use super::{Draft, Env, column_position, sequence, skip_or_fail, view};
 
 /// The weakest lock under which all of the changes are safe.
@@ -30,7 +32,19 @@ pub(super) fn lock_for(changes: &[TableChange]) -> TableLock {
 }
 
 /// When a change is made, among those of its statement.
-fn pass(change: &TableChange) -> u8 {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    Drops,
+    /// New types and new columns, which are made together.
+    Columns,
+    NotNull,
+    KeysUsingIndex,
+    Keys,
+    Constraints,
+    Rest,
+}
+
+fn pass(change: &TableChange) -> Pass {
     use ColumnChange::{Default, DropExpression, DropIdentity, NotNull};
     match change {
         TableChange::DropColumn { .. }
@@ -38,13 +52,22 @@ fn pass(change: &TableChange) -> u8 {
         | TableChange::Column(
             _,
             Default(None) | NotNull(false) | DropIdentity { .. } | DropExpression { .. },
-        ) => 0,
-        TableChange::Column(_, ColumnChange::Type { .. }) => 1,
-        TableChange::AddColumn { .. } => 2,
-        TableChange::Column(_, NotNull(true)) => 3,
-        TableChange::AddConstraint(Constraint { kind: ConstraintKind::Key { .. }, .. }) => 4,
-        TableChange::AddConstraint(_) | TableChange::Column(..) => 5,
-        _ => 6,
+        ) => Pass::Drops,
+        TableChange::Column(_, ColumnChange::Type { .. }) | TableChange::AddColumn { .. } => {
+            Pass::Columns
+        }
+        TableChange::Column(_, NotNull(true)) => Pass::NotNull,
+        TableChange::AddConstraint(constraint) => pass_of_constraint(constraint),
+        TableChange::Column(..) => Pass::Constraints,
+        _ => Pass::Rest,
+    }
+}
+
+fn pass_of_constraint(constraint: &Constraint) -> Pass {
+    match constraint.kind {
+        ConstraintKind::KeyUsingIndex { .. } => Pass::KeysUsingIndex,
+        ConstraintKind::Key { .. } => Pass::Keys,
+        ConstraintKind::Check(_) | ConstraintKind::Foreign { .. } => Pass::Constraints,
     }
 }
 
@@ -59,34 +82,70 @@ pub(super) async fn run(env: &Env, table: &Table, changes: &[TableChange]) -> Re
         super::require_not_in_use(env, "ALTER TABLE", table)?;
     }
     let mut draft = Draft::of(env, table);
-    draft.require_independent_retypes(changes).await?;
-    let mut changes: Vec<_> = changes.iter().collect();
-    changes.sort_by_key(|change| pass(change));
-    for change in changes {
+    let retypes = Box::pin(draft.plan_retypes(changes)).await?;
+    let of_pass = |now| changes.iter().filter(move |change| pass(change) == now);
+    for change in of_pass(Pass::Drops) {
         Box::pin(draft.change(change)).await?;
+    }
+    let (stored, mut refill) = (draft.table.clone(), Refill::default());
+    if !retypes.is_empty() {
+        Box::pin(draft.retype(&retypes, &mut refill)).await?;
+    }
+    let of_new_columns = Box::pin(draft.add_columns(changes, &mut refill)).await?;
+    Box::pin(draft.refill(refill, table, stored)).await?;
+    if !retypes.is_empty() {
+        draft.save().await?;
+        Box::pin(draft.recheck_foreign_keys(&retypes)).await?;
+    }
+    for now in [Pass::NotNull, Pass::KeysUsingIndex, Pass::Keys, Pass::Constraints, Pass::Rest] {
+        for (constraint, contents) in &of_new_columns {
+            if pass_of_constraint(constraint) == now {
+                Box::pin(draft.add_constraint(constraint, *contents)).await?;
+            }
+        }
+        for change in of_pass(now) {
+            Box::pin(draft.change(change)).await?;
+        }
     }
     draft.save().await
 }
 
 impl Draft<'_> {
+    /// Returns their constraints, which may need a column or a key that comes later.
+    async fn add_columns<'c>(
+        &mut self,
+        changes: &'c [TableChange],
+        refill: &mut Refill,
+    ) -> Result<Vec<(&'c Constraint, Contents)>> {
+        let (mut later, width) = (Vec::new(), self.table.columns.len());
+        for change in changes {
+            let TableChange::AddColumn { column, constraints, if_not_exists } = change else {
+                continue;
+            };
+            if self.table.column(&column.name).is_some() {
+                skip_or_fail(self.env, *if_not_exists, self.column_exists(&column.name))?;
+                continue;
+            }
+            self.add_column(column, refill).await?;
+            let is_null = self.table.columns.last().is_some_and(|it| it.default.is_none());
+            later.extend(constraints.iter().map(|constraint| match constraint.kind {
+                ConstraintKind::Foreign { .. } if is_null => (constraint, Contents::Nulls),
+                _ => (constraint, Contents::Existing),
+            }));
+        }
+        if self.table.columns.len() > width {
+            refill.indexes.extend(self.follow_whole_rows().await?);
+            self.save().await?;
+            view::require_room_for_column(self.env, self.table.oid).await?;
+            view::require_none_broken(self.env, self.table.oid).await?;
+        }
+        Ok(later)
+    }
+
     async fn change(&mut self, change: &TableChange) -> Result<()> {
         let (env, table) = (self.env, self.table.name.clone());
         match change {
-            TableChange::AddColumn { column, constraints, if_not_exists } => {
-                if self.table.column(&column.name).is_some() {
-                    return skip_or_fail(env, *if_not_exists, self.column_exists(&column.name));
-                }
-                Box::pin(self.add_column(column)).await?;
-                let is_null = self.table.columns.last().is_some_and(|it| it.default.is_none());
-                for constraint in constraints {
-                    let contents = match constraint.kind {
-                        ConstraintKind::Foreign { .. } if is_null => Contents::Nulls,
-                        _ => Contents::Existing,
-                    };
-                    Box::pin(self.add_constraint(constraint, contents)).await?;
-                }
-                Ok(())
-            }
+            TableChange::AddColumn { .. } => unreachable!("new columns are added together"),
             TableChange::DropColumn { name, if_exists, cascade } => {
                 match column_position(&self.table, name) {
                     Ok(at) => {
@@ -171,35 +230,28 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Rewrites the table only if the rows need different values in the new column.
-    async fn add_column(&mut self, definition: &ColumnDefinition) -> Result<()> {
+    /// Asks for a rewrite only if the rows need different values in the new column.
+    async fn add_column(
+        &mut self,
+        definition: &ColumnDefinition,
+        refill: &mut Refill,
+    ) -> Result<()> {
         let at = self.append_column(definition).await?;
         self.set_generation(at, definition).await?;
         self.check_generated_columns().await?;
-        let column = self.table.columns[at].clone();
-        let fill = match (self.bind_default(at).await?, &column.default) {
-            (_, Some(ColumnDefault::Sequence { sequence, identity })) => {
-                Some(Fill::Sequence(*sequence, *identity))
-            }
-            (Some(default), _)
-                if column.is_generated() || default.volatility() == Volatility::Volatile =>
-            {
-                Some(Fill::Expression(default))
-            }
-            (Some(default), _) => {
-                self.table.columns[at].missing = default.eval(&**self.env, &[]).await?;
-                None
-            }
-            (None, _) => None,
+        let is_generated = self.table.columns[at].is_generated();
+        let value = match self.bind_default(at).await? {
+            Some(value) => value,
+            None => Expression::default_of(&**self.env, &self.table, at).await?,
         };
-        if let Some(fill) = fill {
-            self.rewrite(&self.snapshot(), Some((at, fill))).await?;
-        } else if column.not_null && self.table.columns[at].missing.is_null() {
-            self.verify_rows(&[]).await?;
+        if is_generated || value.volatility() == Volatility::Volatile {
+            refill.fills.push((at, value));
+        } else {
+            let column = &mut self.table.columns[at];
+            column.missing = value.eval(&**self.env, &[]).await?;
+            refill.lacks_values |= column.not_null && column.missing.is_null();
         }
-        self.save().await?;
-        view::require_room_for_column(self.env, self.table.oid).await?;
-        view::require_none_broken(self.env, self.table.oid).await
+        Ok(())
     }
 
     pub(super) async fn drop_column(&mut self, at: usize, dropping: &Dropping) -> Result<()> {
@@ -211,14 +263,21 @@ impl Draft<'_> {
                 Box::pin(self.drop_column(generated, dropping)).await?;
             }
         }
-        self.table.checks.retain(|check| !check.columns_used.contains(&at));
+        self.table.checks.retain(|it| !names_column(&it.expression, &it.columns_used, at));
         self.drop_foreign_keys(|key| key.columns.contains(&at)).await?;
-        while let Some(index) = self.table.indexes.iter().rfind(|it| it.columns_used.contains(&at))
-        {
+        let needs_it = |index: &&Index| {
+            index.parts.iter().filter_map(IndexPart::column).any(|column| column == at)
+                || index.include.contains(&at)
+                || index.expressions().any(|sql| names_column(sql, &index.columns_used, at))
+        };
+        while let Some(index) = self.table.indexes.iter().rfind(needs_it) {
             Box::pin(self.drop_index(index.oid, dropping)).await?;
         }
         let name = format!("........pg.dropped.{}........", at + 1);
         self.table.columns[at] = Column { dropped: true, ..Column::new(&name, Type::Int4) };
+        for index in self.follow_whole_rows().await? {
+            self.rebuild_index(index).await?;
+        }
         self.saved_around(dropping.owned_sequences(env, oid, Some(at))).await?;
         for view in view::broken_views(env, oid).await? {
             dropping.relation(env, view.oid).await?;
@@ -238,9 +297,7 @@ impl Draft<'_> {
         match (change, &column.default) {
             (ColumnChange::Tune, _) => {}
             (ColumnChange::Rename(to), _) => self.rename_column(at, to).await?,
-            (ColumnChange::Type { ty, using }, _) => {
-                Box::pin(self.retype(at, ty, using.as_ref())).await?
-            }
+            (ColumnChange::Type { .. }, _) => unreachable!("types are changed together"),
             (ColumnChange::Default(_) | ColumnChange::NotNull(false), _)
                 if column.identity().is_some() =>
             {

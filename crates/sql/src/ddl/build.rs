@@ -10,18 +10,12 @@ use baton_catalog::{
     to_sql_error,
 };
 use baton_model::Timestamp;
-use baton_query::{Environment, Expression, Purpose, TableExpressions, validate_foreign_key};
+use baton_query::{Purpose, TableExpressions, validate_foreign_key};
 use baton_transactions::{Direction, Error, Sight, Statement};
-use baton_values::{Oid, Result, Value, sql_error};
+use baton_values::{Result, Value, sql_error};
 
 use super::Draft;
-
-/// Where a rewrite gets a column's new values.
-pub(super) enum Fill {
-    /// Over the old row.
-    Expression(Expression),
-    Sequence(Oid, Option<baton_catalog::Identity>),
-}
+use super::refill::Refill;
 
 /// For use under a lock that keeps writers out.
 fn scan(table: &Arc<Table>, statement: &Statement, wanted: Wanted) -> Scan {
@@ -55,7 +49,7 @@ impl Draft<'_> {
     pub(super) async fn rewrite(
         &mut self,
         old: &Arc<Table>,
-        fill: Option<(usize, Fill)>,
+        refill: Option<&Refill>,
     ) -> Result<()> {
         super::require_not_in_use(self.env, "rewrite", old)?;
         // The new tree would show this transaction the latest rows, and not those of its snapshot.
@@ -71,14 +65,8 @@ impl Draft<'_> {
         let mut rows = scan(old, &statement, Wanted::ALL);
         let mut row = vec![Value::Null; old.columns.len()];
         while rows.next_into(&mut row).await? {
-            match &fill {
-                Some((at, Fill::Expression(expression))) => {
-                    row[*at] = expression.eval(env, &row).await?
-                }
-                Some((at, Fill::Sequence(oid, identity))) => {
-                    row[*at] = env.next_value(*oid, *identity).await?.into()
-                }
-                None => {}
+            if let Some(refill) = refill {
+                refill.apply(env, &mut row).await?;
             }
             self.check_not_null(&row)?;
             builder.push(rows.key(), &row).await?;

@@ -55,6 +55,13 @@ pub(super) async fn column_type(env: &Env, name: &TypeName) -> Result<(Type, Typ
     resolve::locked(env, || resolve_type(&**env, name), pin).await
 }
 
+pub(super) fn require_collatable(ty: Type, has_collation: bool) -> Result<()> {
+    if has_collation && ty.element().unwrap_or(ty).category() != Category::String {
+        return Err(sql_error!(DATATYPE_MISMATCH, "collations are not supported by type {ty}"));
+    }
+    Ok(())
+}
+
 fn serial_type(ty: &TypeName) -> Option<Type> {
     let BaseType::Named(name, _) = &ty.base else { return None };
     match name.name.as_str() {
@@ -73,6 +80,7 @@ impl Draft<'_> {
             Some(ty) => (ty, NO_TYPMOD),
             None => column_type(self.env, &definition.ty).await?,
         };
+        require_collatable(ty, definition.has_collation)?;
         let column =
             Column { typmod, not_null: definition.not_null, ..Column::new(&definition.name, ty) };
         admit_type(self.env, &column).await?;
@@ -170,6 +178,7 @@ impl Draft<'_> {
     ) -> Result<()> {
         let (table, column) = (&self.table, &self.table.columns[at]);
         require_identity_type(column.ty)?;
+        super::require_right_to_name(self.env, table.schema)?;
         let named = options.iter().find_map(|option| match option {
             SequenceOption::Name(name) => Some(name.name.clone()),
             _ => None,

@@ -54,7 +54,7 @@ impl Draft<'_> {
             ConstraintKind::Key { primary, columns, include, nulls_distinct } => {
                 let index =
                     self.key_index(name, *primary, columns, include, *nulls_distinct).await?;
-                return self.add_key(index, name.is_some(), contents).await;
+                return self.add_key(index, contents).await;
             }
             ConstraintKind::KeyUsingIndex { primary, index } => {
                 return self.promote_index(index, name, *primary).await;
@@ -116,6 +116,7 @@ impl Draft<'_> {
             let name = &self.table.columns[columns[twice]].name;
             return Err(sql_error!(DUPLICATE_COLUMN, "column \"{name}\" appears twice in a key"));
         }
+        super::require_right_to_name(self.env, self.table.schema)?;
         let (kind, name) = match primary {
             true => (IndexKind::PrimaryKey, self.name_or(name, &[], "pkey").await?),
             false => {
@@ -129,12 +130,7 @@ impl Draft<'_> {
         Ok(Index { nulls_distinct, ..index })
     }
 
-    pub(super) async fn add_key(
-        &mut self,
-        index: Index,
-        named: bool,
-        contents: Contents,
-    ) -> Result<()> {
+    pub(super) async fn add_key(&mut self, index: Index, contents: Contents) -> Result<()> {
         if index.kind == IndexKind::PrimaryKey {
             self.prepare_primary_key(&index)?;
             self.table.indexes.push(index);
@@ -143,13 +139,6 @@ impl Draft<'_> {
             } else {
                 self.rewrite(&self.unclustered(), None).await
             };
-        }
-        let repeats = |other: &Index| {
-            (&other.parts, &other.include, other.nulls_distinct)
-                == (&index.parts, &index.include, index.nulls_distinct)
-        };
-        if contents == Contents::New && !named && self.table.indexes.iter().any(repeats) {
-            return Ok(());
         }
         self.add_index(index).await
     }
@@ -205,6 +194,7 @@ impl Draft<'_> {
             self.prepare_primary_key(&found)?;
             self.verify_not_null(&nullable).await?;
         }
+        self.require_free_constraint_name(name.unwrap_or(index))?;
         let promoted = &mut self.table.indexes[at];
         promoted.kind = if primary { IndexKind::PrimaryKey } else { IndexKind::UniqueConstraint };
         promoted.name = name.unwrap_or(index).to_owned();
@@ -302,12 +292,15 @@ impl Draft<'_> {
         name: &str,
         dropping: &drop::Dropping,
     ) -> Result<()> {
-        self.table.checks.retain(|check| check.name != name);
+        // Earlier releases let a key take another constraint's name, so only one may go.
+        if self.table.checks.extract_if(.., |check| check.name == name).next().is_some() {
+            return Ok(());
+        }
         if let Some(key) = self.table.foreign_keys.iter().find(|key| key.name == name) {
             let parent = self.env.access.table(key.parent, TableLock::AccessExclusive).await?;
             super::require_not_in_use(self.env, "ALTER TABLE", &parent)?;
+            return self.drop_foreign_keys(|key| key.name == name).await;
         }
-        self.drop_foreign_keys(|key| key.name == name).await?;
         let index = self.table.indexes.iter().find(|it| it.is_constraint() && it.name == name);
         match index.map(|index| index.oid) {
             Some(index) => self.drop_index(index, dropping).await,

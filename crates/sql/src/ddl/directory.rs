@@ -90,8 +90,15 @@ pub(super) async fn alter_schema(env: &Env, name: &str, how: &Alteration) -> Res
                 resolve::pin(env, [*owner]).await?;
                 env.access.lock_directory().await
             };
-            let owner =
-                resolve::locked(env, || new_owner(env, role, find()?.owner, None), lock).await?;
+            let find_owner = || {
+                let old = find()?.owner;
+                let new = new_owner(env, role, old, None)?;
+                if new != old {
+                    env.require_superuser("give a schema to another role")?;
+                }
+                Ok(new)
+            };
+            let owner = resolve::locked(env, find_owner, lock).await?;
             change_schema(env, name, |schema| schema.acl.change_owner(&mut schema.owner, owner))
                 .await
         }
@@ -100,7 +107,10 @@ pub(super) async fn alter_schema(env: &Env, name: &str, how: &Alteration) -> Res
                 env.access.seize(*schema).await?;
                 env.access.lock_directory().await
             };
-            resolve::locked(env, || Ok(find()?.oid), lock).await?;
+            // A schema that takes a role's name gets that role's statements, by `$user` in its path.
+            let find =
+                || find().and_then(|it| env.require_superuser("rename a schema").and(Ok(it.oid)));
+            resolve::locked(env, find, lock).await?;
             require_free_schema_name(&env.access.directory(), to)?;
             change_schema(env, name, |schema| schema.name.clone_from(to)).await
         }

@@ -255,7 +255,7 @@ impl Dropping {
     async fn index(&self, env: &Env, table: &Table, at: usize) -> Result<()> {
         let index = &table.indexes[at];
         self.require_no_constraint(table, index)?;
-        super::require_not_in_use(env, "DROP INDEX", table)?;
+        super::require_no_cursor(env, "DROP INDEX", table)?;
         let mut draft = Draft::of(env, &*env.access.table(table.oid, LOCK).await?);
         draft.drop_index(index.oid, self).await?;
         draft.save().await

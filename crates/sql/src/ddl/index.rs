@@ -29,6 +29,7 @@ pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
     };
     let mut draft = Draft::of(env, &*owned_table(env, &create.table, lock).await?);
     super::require_not_in_use(env, "CREATE INDEX", &draft.table)?;
+    super::require_right_to_name(env, draft.table.schema)?;
     let index = draft.define_index(create).await?;
     if let Some(name) = &create.name
         && env.access.name_is_taken(draft.table.schema, name).await?
@@ -204,7 +205,7 @@ async fn to_reindex(
 
 pub(super) async fn reindex(env: &Env, kind: Kind, name: &Name) -> Result<()> {
     let (table, chosen) = to_reindex(env, kind, name, TableLock::AccessExclusive).await?;
-    super::require_not_in_use(env, "REINDEX", &table)?;
+    super::require_no_cursor(env, "REINDEX", &table)?;
     let mut draft = Draft::of(env, &table);
     for at in chosen {
         draft.rebuild_index(at).await?;

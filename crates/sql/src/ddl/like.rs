@@ -113,8 +113,10 @@ impl Draft<'_> {
         indexes.sort_by_key(|index| index.kind != IndexKind::PrimaryKey);
         for old in indexes {
             let index = self.copy_index(model, old).await?;
-            self.add_key(index, true, Contents::New).await?;
+            self.add_key(index, Contents::New).await?;
         }
+        // The table is empty, so no index has entries that this could make wrong.
+        self.follow_whole_rows().await?;
         Ok(())
     }
 

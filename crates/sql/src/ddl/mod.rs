@@ -17,6 +17,7 @@ mod grant;
 mod index;
 mod like;
 mod naming;
+mod refill;
 mod rename;
 mod resolve;
 mod retype;
@@ -229,8 +230,8 @@ fn require_owner(env: &Env, owner: Oid, kind: &str, name: &str) -> Result<()> {
 }
 
 /// The session's own locks don't keep it from changing a table. But an open cursor would go on
-/// locking and returning rows that are gone, and a pending check names its row by a key.
-fn require_not_in_use(env: &Env, action: &str, table: &Table) -> Result<()> {
+/// locking and returning rows that are gone.
+fn require_no_cursor(env: &Env, action: &str, table: &Table) -> Result<()> {
     if env.read_by_cursors.borrow().contains(&table.oid) {
         return Err(sql_error!(
             OBJECT_IN_USE,
@@ -238,6 +239,13 @@ fn require_not_in_use(env: &Env, action: &str, table: &Table) -> Result<()> {
             table.name
         ));
     }
+    Ok(())
+}
+
+/// Like [`require_no_cursor`], for a change that a pending check can't outlast either, since that
+/// names its row by a key.
+fn require_not_in_use(env: &Env, action: &str, table: &Table) -> Result<()> {
+    require_no_cursor(env, action, table)?;
     if env.deferred.concern(table.oid) {
         let message =
             format!("cannot {action} \"{}\" because it has pending trigger events", table.name);
@@ -318,6 +326,20 @@ fn find_creation_schema(env: &Env, qualifier: Option<&str>) -> Result<Oid> {
     env.access.require_on_schema(schema, Privileges::CREATE).map(|()| schema.oid)
 }
 
+/// A new name in a schema hides whatever has that name further along anyone's search path.
+fn require_right_to_name(env: &Env, schema: Oid) -> Result<()> {
+    let directory = env.access.directory();
+    let schema = directory.schema(schema).ok_or_else(|| no_schema(&schema.to_string()))?;
+    env.access.require_on_schema(schema, Privileges::CREATE)
+}
+
+fn require_no_enum_named(env: &Env, schema: Oid, name: &str) -> Result<()> {
+    match env.access.directory().enum_named(schema, name) {
+        Some(_) => Err(sql_error!(DUPLICATE_OBJECT, "type \"{name}\" already exists")),
+        None => Ok(()),
+    }
+}
+
 /// The header of a new relation. `None` if it exists, and that is to be passed over.
 async fn new_header(
     env: &Env,
@@ -329,9 +351,7 @@ async fn new_header(
     if env.access.name_is_taken(schema, &name.name).await? {
         return skip_or_fail(env, if_not_exists, name_taken(&name.name)).map(|()| None);
     }
-    if env.access.directory().enum_named(schema, &name.name).is_some() {
-        return Err(sql_error!(DUPLICATE_OBJECT, "type \"{}\" already exists", name.name));
-    }
+    require_no_enum_named(env, schema, &name.name)?;
     env.access
         .new_header(schema, &name.name, env.access.role(), kind == Kind::Sequence)
         .await

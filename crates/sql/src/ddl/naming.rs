@@ -1,6 +1,7 @@
 //! The names that PostgreSQL makes up for indexes, constraints and sequences.
 
-use baton_catalog::Table;
+use baton_catalog::{Relation, Table};
+use baton_transactions::Sight;
 use baton_values::Result;
 
 use super::Draft;
@@ -26,7 +27,9 @@ pub(super) fn has_constraint(table: &Table, name: &str) -> bool {
 }
 
 impl Draft<'_> {
-    /// A name that no relation of the schema and no constraint of the table has.
+    /// A name that the table does not use. That of a check or a foreign key also differs from the
+    /// schema's other constraints, since `information_schema` knows them by name alone. Any other
+    /// differs from the schema's relations.
     pub(super) async fn unused_name(&self, columns: &[String], label: &str) -> Result<String> {
         let numbered = columns.iter().enumerate().map(|(at, name)| {
             match columns[..at].iter().filter(|earlier| *earlier == name).count() {
@@ -36,10 +39,21 @@ impl Draft<'_> {
         });
         let (table, columns) = (&self.table, numbered.collect::<Vec<_>>().join("_"));
         let mut name = compose(&table.name, &columns, label);
-        let mut attempt = 0;
+        let (access, mut attempt) = (&self.env.access, 0);
+        let neighbours = match label {
+            "check" | "fkey" => Some(access.all_relations(Sight::Latest).await?),
+            _ => None,
+        };
+        let has = |other: &Relation, name: &str| {
+            matches!(other, Relation::Table(other)
+                if other.schema == table.schema && other.oid != table.oid && has_constraint(other, name))
+        };
         while has_constraint(table, &name)
             || table.indexes.iter().any(|index| index.name == name)
-            || self.env.access.name_is_taken(table.schema, &name).await?
+            || match &neighbours {
+                Some(all) => all.iter().any(|other| has(other, &name)),
+                None => access.name_is_taken(table.schema, &name).await?,
+            }
         {
             attempt += 1;
             name = compose(&table.name, &columns, &format!("{label}{attempt}"));

@@ -16,12 +16,24 @@ const LOCK: TableLock = TableLock::AccessExclusive;
 
 /// `RENAME TO`, `SET SCHEMA` or `OWNER TO` of a relation or an index.
 pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Result<()> {
+    if let Alteration::Rename(_) = how {
+        let schema = match &named {
+            Named::Relation(relation) => relation.schema,
+            Named::Index(table, _) => table.schema,
+        };
+        super::require_right_to_name(env, schema)?;
+    }
     let mut relation = match (named, how) {
         (Named::Relation(relation), _) => relation,
         (Named::Index(table, at), Alteration::Rename(name)) => {
             let mut draft = Draft::of(env, &table);
+            let is_free = match table.indexes[at].is_constraint() {
+                true => draft.require_free_constraint_name(name),
+                false => Ok(()),
+            };
             draft.table.indexes[at].name.clone_from(name);
-            return draft.save().await;
+            // PostgreSQL reports a relation of that name before a constraint.
+            return draft.save().await.and(is_free);
         }
         _ => {
             return Err(sql_error!(WRONG_OBJECT_TYPE, "an index has its table's schema and owner"));
@@ -47,6 +59,12 @@ pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Resul
         && (after.schema, after.owner) != (before.schema, before.owner)
     {
         return Err(SqlError::unsupported("separating a sequence from the table that owns it"));
+    }
+    // A sequence has no row type in PostgreSQL, so its name and a type's don't meet.
+    if (after.schema, &after.name) != (before.schema, &before.name)
+        && !matches!(relation, Relation::Sequence(_))
+    {
+        super::require_no_enum_named(env, after.schema, &after.name)?;
     }
     env.access.save(relation).await?;
     if (after.schema, after.owner) != (before.schema, before.owner) {

@@ -19,7 +19,7 @@ pub(super) async fn locked<T: PartialEq>(
         lock(&found).await?;
         env.access.refresh().await?;
         let again = find()?;
-        if again == found {
+        if again == found || baton_host::planted!("names-resolved-before-a-wait") {
             return Ok(found);
         }
         found = again;

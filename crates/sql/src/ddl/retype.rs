@@ -1,141 +1,184 @@
 //! `ALTER COLUMN ... TYPE`, which rewrites the table only if some value would change.
 
-use baton_catalog::{Column, ColumnDefault, Key};
+use baton_catalog::{Column, ColumnDefault, Key, StoredSql, Table};
 use baton_query::{Expression, Purpose};
 use baton_syntax::ast::{Expr, TypeName};
 use baton_syntax::{ColumnChange, SequenceOption, TableChange};
 use baton_transactions::TableLock;
-use baton_values::{Result, SqlError, SqlState, Type, Value, sql_error};
+use baton_values::{Cast, Result, SqlError, SqlState, Type, Typmod, Value, sql_error};
 
-use super::build::Fill;
-use super::column::{admit_type, column_type, require_identity_type};
+use super::column::{admit_type, column_type, require_collatable, require_identity_type};
 use super::constraint::check_key_types;
-use super::{Draft, column_position, view};
+use super::refill::Refill;
+use super::{Draft, column_position, stored, view};
+
+/// One column's change of type.
+pub(super) struct Retype<'c> {
+    at: usize,
+    before: Column,
+    written: &'c TypeName,
+    to: (Type, Typmod),
+    /// Over the row as it was before the statement.
+    transform: Expression,
+    keeps_values: bool,
+}
 
 impl Draft<'_> {
-    /// In PostgreSQL every `USING` of a statement reads the old row. Here each change of type is a
-    /// rewrite of its own, which comes to the same unless one reads what an earlier one changed.
-    pub(super) async fn require_independent_retypes(&self, changes: &[TableChange]) -> Result<()> {
-        let mut retyped = Vec::new();
+    /// Binds a statement's changes of type, before it has changed anything.
+    pub(super) async fn plan_retypes<'c>(
+        &self,
+        changes: &'c [TableChange],
+    ) -> Result<Vec<Retype<'c>>> {
+        let (env, table, mut retypes) = (&**self.env, self.snapshot(), Vec::<Retype>::new());
         for change in changes {
-            let TableChange::Column(name, ColumnChange::Type { using, .. }) = change else {
+            let TableChange::Column(name, ColumnChange::Type { ty, has_collation, using }) = change
+            else {
                 continue;
             };
-            let at = column_position(&self.table, name)?;
-            let mut read = vec![at];
-            if let Some(using) = using {
-                read.extend(self.transform(using, None).await?.columns());
+            let at = column_position(&table, name)?;
+            if retypes.iter().any(|earlier| earlier.at == at) {
+                return Err(SqlError::unsupported("changing a column's type twice at once"));
             }
-            if read.iter().any(|column| retyped.contains(column)) {
-                return Err(SqlError::unsupported(
-                    "a change of type that reads another of the same statement",
-                ));
-            }
-            retyped.push(at);
+            let (before, to) = (table.columns[at].clone(), column_type(self.env, ty).await?);
+            require_collatable(to.0, *has_collation)?;
+            let itself = Expr::column(name.as_str());
+            let using = using.as_ref().unwrap_or(&itself);
+            let transform =
+                Expression::bind(env, Some(&table), using, Purpose::Transform, Some(to))
+                    .await
+                    .map_err(|error| cannot_cast(error, "column", &before, to.0))?;
+            let keeps_values = transform.keeps_values(env, at, &before);
+            retypes.push(Retype { at, before, written: ty, to, transform, keeps_values });
         }
-        Ok(())
+        Ok(retypes)
     }
 
-    async fn transform(&self, using: &Expr, target: Option<(Type, i32)>) -> Result<Expression> {
-        Expression::bind(&**self.env, Some(&self.snapshot()), using, Purpose::Transform, target)
-            .await
-    }
-
+    /// Changes the definition, and notes what that means for the rows.
     pub(super) async fn retype(
         &mut self,
-        at: usize,
-        to: &TypeName,
-        using: Option<&Expr>,
+        retypes: &[Retype<'_>],
+        refill: &mut Refill,
     ) -> Result<()> {
-        let (env, old) = (self.env, self.snapshot());
-        let (before, (ty, typmod)) = (&old.columns[at], column_type(env, to).await?);
-        let feeds_generated =
-            self.generated_columns().await?.iter().any(|(_, read)| read.contains(&at));
-        if feeds_generated
-            || before.is_generated()
-            || !view::views_using(env, old.oid, at).await?.is_empty()
-        {
-            let message = "cannot alter type of a column used by a view or a generated column";
-            return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}"));
+        let (old, generated) = (Draft::of(self.env, &self.table), self.generated_columns().await?);
+        for retype @ Retype { at, before, .. } in retypes {
+            // The statement may have dropped it.
+            column_position(&self.table, &before.name)?;
+            if generated.iter().any(|(_, read)| read.contains(at))
+                || before.is_generated()
+                || !view::views_using(self.env, self.table.oid, *at).await?.is_empty()
+            {
+                let message = "cannot alter type of a column used by a view or a generated column";
+                return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}"));
+            }
+            self.retype_column(retype).await?;
+            if !retype.keeps_values {
+                refill.conversions.push((*at, retype.transform.clone()));
+            }
         }
-        let itself = Expr::column(before.name.as_str());
-        let transform = self.transform(using.unwrap_or(&itself), Some((ty, typmod))).await;
-        let transform = transform.map_err(|error| cannot_cast(error, "column", before, ty))?;
+        self.rebind(&old, retypes, refill).await?;
+        self.save().await?;
+        view::require_none_broken(self.env, self.table.oid).await
+    }
+
+    async fn retype_column(&mut self, retype: &Retype<'_>) -> Result<()> {
+        let &Retype { at, to: (ty, typmod), ref before, .. } = retype;
         let column = &mut self.table.columns[at];
-        (column.ty, column.typmod, column.missing) = (ty, typmod, Value::Null);
-        admit_type(env, column).await?;
+        (column.ty, column.typmod) = (ty, typmod);
+        if !retype.keeps_values {
+            column.missing = Value::Null;
+        }
+        admit_type(self.env, column).await?;
         self.bind_default(at)
             .await
             .map_err(|error| cannot_cast(error, "default for column", before, ty))?;
-        if let Some(ColumnDefault::Sequence { sequence, identity }) = before.default {
-            if identity.is_some() {
+        match self.table.columns[at].default {
+            Some(ColumnDefault::Sequence { sequence, identity: Some(_) }) => {
                 require_identity_type(ty)?;
-                self.alter_sequence(sequence, &[SequenceOption::Type(to.clone())]).await?;
-            } else if !ty.is_integer() {
-                return Err(SqlError::unsupported(format_args!("a serial column of type {ty}")));
+                self.alter_sequence(sequence, &[SequenceOption::Type(retype.written.clone())]).await
             }
-        }
-        let computed = self.rebind_indexes(at).await?;
-        for check in self.table.checks.iter().filter(|it| it.columns_used.contains(&at)) {
-            self.bind(&check.expression, Purpose::Check, None).await?;
-        }
-        let unchanged = transform.keeps_values(&**env, at, before);
-        if unchanged {
-            self.table.columns[at].missing = before.missing.clone();
-            // An expression may compute something else from the same value of another type.
-            for index in computed.into_iter().filter(|_| ty != before.ty) {
-                self.rebuild_index(index).await?;
+            Some(ColumnDefault::Sequence { .. }) if !ty.is_integer() => {
+                Err(SqlError::unsupported(format_args!("a serial column of type {ty}")))
             }
-        } else {
-            self.rewrite(&old, Some((at, Fill::Expression(transform)))).await?;
+            _ => Ok(()),
         }
-        let checks =
-            self.table.checks.iter().filter(|it| it.validated && it.columns_used.contains(&at));
-        let checks: Vec<_> = checks.cloned().collect();
-        if !(checks.is_empty() || unchanged && ty == before.ty) {
-            self.verify_rows(&checks).await?;
-        }
-        self.save().await?;
-        view::require_none_broken(env, old.oid).await?;
-        self.recheck_foreign_keys(at, unchanged).await
     }
 
-    /// Gives the indexes on a retyped column their new types, and lists those that compute.
-    async fn rebind_indexes(&mut self, column: usize) -> Result<Vec<usize>> {
-        let (mut indexes, mut computed) = (self.table.indexes.clone(), Vec::new());
-        for (at, index) in
-            indexes.iter_mut().enumerate().filter(|(_, it)| it.columns_used.contains(&column))
-        {
-            computed.extend(index.expressions().next().map(|_| at));
+    /// Binds the checks and the indexes over the new types.
+    async fn rebind(
+        &mut self,
+        old: &Draft<'_>,
+        retypes: &[Retype<'_>],
+        refill: &mut Refill,
+    ) -> Result<()> {
+        let among =
+            |used: &[usize]| retypes.iter().filter(|it| used.contains(&it.at)).collect::<Vec<_>>();
+        // An expression may compute something else from the same value of another type.
+        let matters = |retype: &&Retype| !retype.keeps_values || retype.to.0 != retype.before.ty;
+        let Table { mut checks, mut indexes, .. } = self.table.clone();
+        for check in &mut checks {
+            let retypes = among(&check.columns_used);
+            if retypes.iter().any(matters) {
+                self.keep_meaning(old, &mut check.expression, Purpose::Check, &retypes).await?;
+                refill.checks.extend(check.validated.then(|| check.clone()));
+            }
+        }
+        for (at, index) in indexes.iter_mut().enumerate() {
+            let retypes = among(&index.columns_used);
+            if !retypes.iter().any(matters) {
+                continue;
+            }
+            refill.indexes.extend(index.expressions().next().map(|_| at));
             for part in &mut index.parts {
                 if let Key::Expression { sql, ty } = &mut part.key {
-                    *ty = self.bind(sql, Purpose::IndexKey, None).await?.ty();
+                    *ty = self.keep_meaning(old, sql, Purpose::IndexKey, &retypes).await?.ty();
                 }
             }
-            if let Some(sql) = &index.predicate {
-                self.bind(sql, Purpose::IndexPredicate, None).await?;
+            if let Some(sql) = &mut index.predicate {
+                self.keep_meaning(old, sql, Purpose::IndexPredicate, &retypes).await?;
             }
             self.require_ordered(&index.parts)?;
         }
-        self.table.indexes = indexes;
-        Ok(computed)
+        (self.table.checks, self.table.indexes) = (checks, indexes);
+        Ok(())
     }
 
-    /// Checks the foreign keys from and to a retyped column.
-    async fn recheck_foreign_keys(&self, column: usize, values_unchanged: bool) -> Result<()> {
+    /// Binds an expression over the new types, with the casts that it needs to compute as before.
+    async fn keep_meaning(
+        &self,
+        old: &Draft<'_>,
+        sql: &mut StoredSql,
+        purpose: Purpose,
+        retypes: &[&Retype<'_>],
+    ) -> Result<Expression> {
+        let (before, now) =
+            (old.bind(sql, purpose, None).await?, self.bind(sql, purpose, None).await);
+        for retype in retypes.iter().filter(|it| it.to.0 != it.before.ty) {
+            let change = Cast { from: retype.before.ty, to: retype.to.0 };
+            if let Some(ty) = before.cast_to_keep(now.as_ref().ok(), retype.at, change) {
+                stored::cast_column(sql, retype.at, ty);
+            }
+        }
+        self.bind(sql, purpose, None).await
+    }
+
+    /// Checks the foreign keys from and to retyped columns.
+    pub(super) async fn recheck_foreign_keys(&self, retypes: &[Retype<'_>]) -> Result<()> {
         let (access, me) = (&self.env.access, self.table.oid);
         for &child in self.table.referenced_by.iter().filter(|it| **it != me).chain([&me]) {
             let child =
                 Draft::of(self.env, &*access.table(child, TableLock::AccessExclusive).await?);
             for key in &child.table.foreign_keys {
-                if child.table.oid == me && key.columns.contains(&column)
-                    || key.parent == me && key.parent_columns.contains(&column)
-                {
+                let is_in_key = |retype: &&Retype| {
+                    child.table.oid == me && key.columns.contains(&retype.at)
+                        || key.parent == me && key.parent_columns.contains(&retype.at)
+                };
+                let retypes: Vec<_> = retypes.iter().filter(is_in_key).collect();
+                if !retypes.is_empty() {
                     let parent = access.table(key.parent, TableLock::AccessExclusive).await?;
                     check_key_types(&child.table, key, &parent)?;
-                    if key.validated && !values_unchanged {
-                        child.verify_foreign_key(key).await?;
-                    }
+                }
+                if key.validated && retypes.iter().any(|retype| !retype.keeps_values) {
+                    child.verify_foreign_key(key).await?;
                 }
             }
         }

@@ -9,6 +9,9 @@ use super::resolve::{in_locked_directory, locked};
 use super::{Env, relations_where};
 use crate::password;
 
+/// Every caller that begins a log-in is sent the salt, and a password may be a verifier with any salt.
+const MAX_PASSWORD_BYTES: usize = 4096;
+
 pub(super) fn resolve(env: &Env, name: &str) -> Result<Oid> {
     match name {
         "current_user" | "current_role" => Ok(env.access.role()),
@@ -114,6 +117,10 @@ async fn set_options(env: &Env, oid: Oid, name: &str, options: &[RoleOption]) ->
 }
 
 async fn verifier(password: &str) -> Result<Option<ScramVerifier>> {
+    if password.len() > MAX_PASSWORD_BYTES {
+        let message = format!("a password may have at most {MAX_PASSWORD_BYTES} bytes");
+        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+    }
     if password.len() == 35 && password.starts_with("md5") {
         return Err(SqlError::unsupported("an MD5 password"));
     }

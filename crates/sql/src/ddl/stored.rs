@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, Index, Meaning, Named, Relation, Source, StoredSql, Table};
+use baton_catalog::{Column, Index, Mark, Meaning, Named, Relation, Source, StoredSql, Table};
 use baton_query::{Expression, Purpose};
 use baton_syntax::read_name;
 use baton_transactions::{TableLock, Wait};
@@ -118,5 +118,36 @@ pub(super) fn refers_to(relation: &Relation, object: Oid) -> bool {
         }
         Relation::View(view) => refers(&view.query),
         Relation::Sequence(_) | Relation::Virtual(_) => false,
+    }
+}
+
+/// Whether an expression names a column of its table, and doesn't only read the whole row.
+/// `columns_used` are those that it reads either way.
+pub(super) fn names_column(sql: &StoredSql, columns_used: &[usize], column: usize) -> bool {
+    match sql.binding.as_ref().and_then(|binding| binding.own_table.as_ref()) {
+        Some(own) => own.columns.iter().any(|named| named.position == column),
+        None => columns_used.contains(&column),
+    }
+}
+
+/// Puts a cast around each mention of a column of the expression's table.
+pub(super) fn cast_column(sql: &mut StoredSql, column: usize, ty: Type) {
+    let binding = Arc::make_mut(sql.binding.as_mut().expect("it has just been bound"));
+    let Some(own) = &binding.own_table else { return };
+    // A bare `character` would mean a length of one.
+    let name = match (ty, ty.element()) {
+        (Type::Bpchar, _) => "bpchar".to_owned(),
+        (_, Some(Type::Bpchar)) => "bpchar[]".to_owned(),
+        _ => ty.to_string(),
+    };
+    let (cast, mut added) = (format!("::{name})"), 0);
+    for Mark { bytes, meaning } in &mut binding.marks {
+        *bytes = bytes.start + added..bytes.end + added;
+        if matches!(meaning, Meaning::OwnColumn(at) if own.columns[*at].position == column) {
+            sql.text.insert_str(bytes.end, &cast);
+            sql.text.insert(bytes.start, '(');
+            *bytes = bytes.start + 1..bytes.end + 1;
+            added += cast.len() + 1;
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::{Column, OrSqlError, Privileges, Relation, Table};
 use baton_query::Loader;
-use baton_syntax::{ConstraintKind, CreateTable, Kind, Name, SequenceOption};
+use baton_syntax::{Constraint, ConstraintKind, CreateTable, Kind, Name, SequenceOption};
 use baton_transactions::TableLock;
 use baton_values::{Result, sql_error};
 
@@ -71,10 +71,26 @@ pub(super) async fn create(env: &Env, create: &CreateTable) -> Result<Option<u64
     for model in &models {
         Box::pin(draft.copy_constraints(model)).await?;
     }
-    for constraint in constraints {
-        draft.add_constraint(constraint, super::constraint::Contents::New).await?;
+    for (at, constraint) in constraints.iter().enumerate() {
+        if !constraints[..at].iter().any(|earlier| repeats(constraint, earlier)) {
+            draft.add_constraint(constraint, super::constraint::Contents::New).await?;
+        }
     }
     draft.save().await.map(|()| None)
+}
+
+/// Whether an unnamed `UNIQUE` only says again what another key of its statement says.
+fn repeats(constraint: &Constraint, other: &Constraint) -> bool {
+    match (&constraint.kind, &other.kind) {
+        (
+            ConstraintKind::Key { primary: false, columns, include, nulls_distinct },
+            ConstraintKind::Key { columns: same, include: also, nulls_distinct: likewise, .. },
+        ) => {
+            constraint.name.is_none()
+                && (columns, include, nulls_distinct) == (same, also, likewise)
+        }
+        _ => false,
+    }
 }
 
 /// The columns of a table or view that holds a query's result, the first of them renamed.
@@ -143,6 +159,12 @@ pub(super) async fn truncate(
         link.map(|(parent, child)| (parent.name.clone(), *child))
     };
     while let Some((parent, child)) = unlisted_child(&tables) {
+        let require =
+            |it: &Relation| env.access.require(env.access.role(), Privileges::TRUNCATE, it);
+        // Even waiting for the lock holds up the table's users, so the right to it comes first.
+        if cascade && let Some(child) = env.access.peek_at(child).await? {
+            require(&child)?;
+        }
         let lock = if cascade { TableLock::AccessExclusive } else { TableLock::AccessShare };
         let child = env.access.table(child, lock).await?;
         if !cascade {
@@ -150,11 +172,7 @@ pub(super) async fn truncate(
             return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}")
                 .with_detail(format!("Table \"{}\" references \"{parent}\".", child.name)));
         }
-        env.access.require(
-            env.access.role(),
-            Privileges::TRUNCATE,
-            &Relation::Table(child.clone()),
-        )?;
+        require(&Relation::Table(child.clone()))?;
         let notice = format!("truncate cascades to table \"{}\"", child.name);
         env.session.notice(sql_error!(SUCCESSFUL_COMPLETION, "{notice}"));
         tables.push(child);

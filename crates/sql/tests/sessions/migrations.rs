@@ -147,3 +147,74 @@ fn a_label_is_added_beside_open_transactions_which_then_meet_it() {
         meet("BEGIN", true, sql, expected);
     }
 }
+
+#[test]
+fn an_index_of_the_whole_row_follows_columns_that_come_and_go() {
+    with_two(1, async |nodes, a, _| {
+        a.run(TABLE).await;
+        a.run(
+            "CREATE UNIQUE INDEX ON t (v) WHERE t IS NOT NULL; CREATE INDEX ON t ((t IS NOT NULL))",
+        )
+        .await;
+        let whole = "SELECT count(*) FROM t WHERE (t IS NOT NULL) = true";
+        for (change, count) in [
+            ("ALTER TABLE t ADD a int", 0),
+            ("UPDATE t SET a = 1", 1),
+            ("ALTER TABLE t ADD b int, ADD c serial", 0),
+            ("ALTER TABLE t DROP b", 1),
+            ("ALTER TABLE t ALTER a TYPE text USING NULL", 0),
+        ] {
+            a.run(change).await;
+            assert_eq!(a.ask(whole).await, format!("{count}, SELECT 1"), "{change}");
+            assert_eq!(nodes[0].check_indexes().await, [""; 0], "{change}");
+        }
+        a.run(
+            "CREATE TABLE u (LIKE t INCLUDING INDEXES, d int); INSERT INTO u VALUES (1, 1, '', 1)",
+        )
+        .await;
+        a.run("UPDATE u SET d = 1").await;
+        assert_eq!(nodes[0].check_indexes().await, [""; 0]);
+    });
+}
+
+#[test]
+fn a_key_made_from_an_index_takes_no_other_constraints_name() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (v int CONSTRAINT rule CHECK (v > 0))").await;
+        session.run("CREATE UNIQUE INDEX rule ON t (v)").await;
+        assert_eq!(session.ask("ALTER TABLE t ADD UNIQUE USING INDEX rule").await, "ERROR:  42710");
+    });
+}
+
+#[test]
+fn a_column_that_a_dropped_key_has_rewritten_away_is_not_read_as_null() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (k int PRIMARY KEY, a int, b int)").await;
+        let alter = "ALTER TABLE t DROP a, DROP k, ALTER b TYPE bigint USING a";
+        assert_eq!(session.ask(alter).await, "ERROR:  0A000");
+    });
+}
+
+#[test]
+fn a_chain_of_dependents_of_any_length_is_dropped_or_refused() {
+    with_session(async |session| {
+        session.run("SET client_min_messages = warning").await;
+        // Made from the top down, no view is deep when it is made.
+        session.run("CREATE VIEW v0 AS SELECT 1 AS n").await;
+        for n in 1..=600 {
+            let link = format!("CREATE OR REPLACE VIEW v{} AS TABLE v{n}", n - 1);
+            session.run(&format!("CREATE VIEW v{n} AS SELECT 1 AS n; {link}")).await;
+        }
+        session.run("DROP VIEW v600 CASCADE").await;
+        assert_eq!(session.ask("TABLE v0").await, "ERROR:  42P01");
+        session.run("CREATE VIEW v0 AS SELECT 1").await;
+        for n in 1..=20 {
+            let column = format!("c oid GENERATED ALWAYS AS ('v{}'::regclass) STORED", n - 1);
+            session
+                .run(&format!("CREATE TABLE t{n} ({column}); CREATE VIEW v{n} AS TABLE t{n}"))
+                .await;
+        }
+        assert_eq!(session.ask("DROP VIEW v0 CASCADE").await, "ERROR:  54001");
+        session.run("DROP VIEW v10 CASCADE; DROP VIEW v0 CASCADE").await;
+    });
+}

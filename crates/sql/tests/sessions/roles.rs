@@ -142,3 +142,51 @@ fn a_session_does_not_become_the_next_role_of_its_name() {
         });
     }
 }
+
+#[test]
+fn a_role_sees_no_key_in_a_schema_that_it_may_not_use() {
+    with_two(1, async |nodes, a, b| {
+        a.run(ACCOUNTS).await;
+        let mut guest = guest(&nodes[2]).await;
+        a.run("GRANT SELECT ON accounts TO guest").await;
+        a.run("BEGIN; DELETE FROM accounts WHERE id = 7").await;
+        b.start_waiting("DELETE FROM accounts WHERE id = 7").await;
+        let key = "SELECT key IS NULL FROM baton_lock_waits";
+        assert_eq!(guest.ask(key).await, "f, SELECT 1");
+        nodes[0].connect().await.run("REVOKE USAGE ON SCHEMA public FROM public").await;
+        assert_eq!(guest.ask(key).await, "t, SELECT 1");
+    });
+}
+
+#[test]
+fn a_statement_waits_for_no_lock_that_its_role_may_not_take() {
+    with_two(1, async |nodes, a, _| {
+        a.run(ACCOUNTS).await;
+        let mut guest = guest(&nodes[1]).await;
+        a.run(
+            "CREATE TABLE parent (k int PRIMARY KEY); CREATE TABLE child (k int REFERENCES parent)",
+        )
+        .await;
+        a.run("GRANT TRUNCATE ON parent TO guest").await;
+        guest.run("SET lock_timeout = 100").await;
+        a.run("BEGIN; LOCK child IN SHARE MODE; CREATE ROLE other").await;
+        for statement in ["TRUNCATE parent CASCADE", "ALTER ROLE baton SET timezone = 'UTC'"] {
+            assert_eq!(guest.ask(statement).await, "ERROR:  42501", "{statement}");
+        }
+        a.run("LOCK accounts, parent IN SHARE MODE").await;
+        let grant = "GRANT SELECT ON ALL TABLES IN SCHEMA public TO guest";
+        assert_eq!(guest.ask(grant).await, "ERROR:  42501");
+    });
+}
+
+#[test]
+fn a_verifier_with_a_huge_salt_is_refused() {
+    with_session(async |session| {
+        let key = format!("{}=", "A".repeat(43));
+        for (length, expected) in [(24, "ALTER ROLE"), (1 << 20, "ERROR:  54000")] {
+            let salt = "A".repeat(length);
+            let set = format!("ALTER ROLE baton PASSWORD 'SCRAM-SHA-256$4096:{salt}${key}:{key}'");
+            assert_eq!(session.ask(&set).await, expected);
+        }
+    });
+}

@@ -131,6 +131,7 @@ macro_rules! scripts {
 
 scripts!(
     alter_table,
+    alter_together,
     bulk_inserts,
     constraints,
     copy_formats,
@@ -140,6 +141,7 @@ scripts!(
     foreign_key_checks,
     frameworks,
     indexes,
+    kept_constraints,
     long_keys,
     privileges,
     query_evaluation,
@@ -153,6 +155,8 @@ scripts!(
     query_windows,
     query_writes,
     query_edges,
+    retyped_meaning,
+    rights_to_names,
     roles,
     sequences,
     settings,

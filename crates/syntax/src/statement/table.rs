@@ -33,6 +33,7 @@ pub struct Like {
 pub struct ColumnDefinition {
     pub name: String,
     pub ty: TypeName,
+    pub has_collation: bool,
     pub not_null: bool,
     pub generation: Option<Generation>,
 }
@@ -110,7 +111,7 @@ pub enum TableChange {
 #[derive(Debug)]
 pub enum ColumnChange {
     Rename(String),
-    Type { ty: TypeName, using: Option<Expr> },
+    Type { ty: TypeName, has_collation: bool, using: Option<Expr> },
     Default(Option<String>),
     NotNull(bool),
     AddIdentity(Identity, Vec<SequenceOption>),
@@ -180,7 +181,7 @@ impl Parser<'_> {
 
     fn column_definition(&mut self, constraints: &mut Vec<Constraint>) -> Result<ColumnDefinition> {
         let (name, ty) = (self.identifier()?, self.type_name()?);
-        let (mut not_null, mut generation) = (None, None);
+        let (mut not_null, mut generation, mut has_collation) = (None, None, false);
         loop {
             self.refuse(&["COMPRESSION", "OPTIONS"])?;
             let constraint_name = self.after("CONSTRAINT", Self::identifier)?;
@@ -202,7 +203,9 @@ impl Parser<'_> {
                 constraints.push(self.constraint(constraint_name, kind)?);
             } else if constraint_name.is_some() {
                 return Err(self.unexpected());
-            } else if !self.collation()? {
+            } else if self.collation()? {
+                has_collation = true;
+            } else {
                 if not_null == Some(false) && matches!(generation, Some(Generation::Identity(..))) {
                     return Err(sql_error!(
                         SYNTAX_ERROR,
@@ -210,7 +213,7 @@ impl Parser<'_> {
                     ));
                 }
                 let not_null = not_null.unwrap_or(false);
-                return Ok(ColumnDefinition { name, ty, not_null, generation });
+                return Ok(ColumnDefinition { name, ty, has_collation, not_null, generation });
             }
         }
     }
@@ -428,9 +431,9 @@ impl Parser<'_> {
 
     fn column_change(&mut self) -> Result<ColumnChange> {
         if self.take("TYPE") || self.take("SET DATA TYPE") {
-            let ty = self.type_name()?;
-            self.collation()?;
-            return Ok(ColumnChange::Type { ty, using: self.after("USING", Self::expression)? });
+            let (ty, has_collation) = (self.type_name()?, self.collation()?);
+            let using = self.after("USING", Self::expression)?;
+            return Ok(ColumnChange::Type { ty, has_collation, using });
         }
         if self.take("SET STATISTICS") || self.take("SET STORAGE") {
             return self.value().map(|_| ColumnChange::Tune);

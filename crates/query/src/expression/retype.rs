@@ -1,0 +1,70 @@
+//! What a check or an index loses if its text is bound again over a column of another type.
+//!
+//! PostgreSQL keeps an expression's implicit casts through a change of type. Stored text has none,
+//! so where one matters, the text gets a cast of the column in its place.
+
+use baton_values::{Cast, CastContext, Type};
+
+use super::Expression;
+use crate::plan::{Expr, Kind, Op, Slot};
+
+impl Expression {
+    /// The type that `column` must be cast to for this to compute what it did before the column's
+    /// `change`. `now` is the same text bound afterwards, unless that failed.
+    pub fn cast_to_keep(&self, now: Option<&Self>, column: usize, change: Cast) -> Option<Type> {
+        let (column, now) = (Slot(column), now.map(|now| &now.0));
+        if let Some(ty) = converted_to(&self.0, column, change.from) {
+            let count = |expr| uses(expr, column).into_iter().filter(|used| *used == ty).count();
+            return now.is_none_or(|now| count(now) < count(&self.0)).then_some(ty);
+        }
+        // In `amount / 1000` it is the other operand that was converted, to the column's type. That
+        // still decides the operator if the new type is the narrower one.
+        Cast::find(change.to, change.from, CastContext::Implicit)?;
+        let mut kept = now.map(|now| other_conversions(now, column)).unwrap_or_default();
+        let is_lost = |old: &Expr| {
+            kept.iter().position(|new| *new == old).map(|at| kept.swap_remove(at)).is_none()
+        };
+        other_conversions(&self.0, column).into_iter().any(is_lost).then_some(change.from)
+    }
+}
+
+/// The other type as which a column is read because its own lacks the operator or the function.
+fn converted_to(expr: &Expr, column: Slot, own: Type) -> Option<Type> {
+    let uses = uses(expr, column);
+    if own == Type::Varchar {
+        return uses.contains(&Type::Text).then_some(Type::Text);
+    }
+    // The integers have operators with each other, and so have the floats and the times.
+    let ty = *uses.first()?;
+    let is_other_family =
+        matches!(ty, Type::Text | Type::Numeric) || ty == Type::Float8 && own != Type::Float4;
+    (ty != own && is_other_family && uses.iter().all(|used| *used == ty)).then_some(ty)
+}
+
+/// The type as which each mention of the column is read. A `varchar` has only the operators of `text`.
+fn uses(expr: &Expr, column: Slot) -> Vec<Type> {
+    let is_column = |expr: &Expr| expr.as_slot() == Some(column);
+    match &expr.kind {
+        _ if is_column(expr) => vec![if expr.ty == Type::Varchar { Type::Text } else { expr.ty }],
+        Kind::Apply(Op::Cast(cast), args) if is_column(&args[0]) => {
+            vec![if cast.to == Type::Varchar { Type::Text } else { cast.to }]
+        }
+        Kind::Apply(Op::IsNull | Op::WholeRow(_), args) if args.iter().any(is_column) => Vec::new(),
+        _ => expr.args().iter().flat_map(|arg| uses(arg, column)).collect(),
+    }
+}
+
+/// The casts of what doesn't read the column. A comparison gives the same without them.
+fn other_conversions(expr: &Expr, column: Slot) -> Vec<&Expr> {
+    let mut found = Vec::new();
+    for arg in expr.args() {
+        if matches!(arg.kind, Kind::Apply(Op::Cast(_), _))
+            && !matches!(expr.kind, Kind::Apply(Op::Compare(_), _))
+            && !arg.reads(|slot| slot == column)
+        {
+            found.push(arg);
+        }
+        found.extend(other_conversions(arg, column));
+    }
+    found
+}

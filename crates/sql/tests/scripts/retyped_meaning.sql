@@ -1,0 +1,77 @@
+-- A division stays numeric when its column becomes an integer.
+CREATE TABLE payout (amount numeric, parts int, CHECK (amount / 1000 <= 5), CHECK (parts > 0 AND amount / parts <= 2500));
+CREATE UNIQUE INDEX ON payout ((payout.amount / 1000));
+INSERT INTO payout VALUES (1200, 1);
+-- => INSERT 0 1
+ALTER TABLE payout ALTER amount TYPE bigint, ALTER parts TYPE bigint;
+INSERT INTO payout VALUES (5999, 9);
+-- => ERROR:  23514
+INSERT INTO payout VALUES (5000, 2);
+-- => INSERT 0 1
+INSERT INTO payout VALUES (1700, 1);
+-- => INSERT 0 1
+INSERT INTO payout VALUES (1200, 1);
+-- => ERROR:  23505
+ALTER TABLE payout RENAME amount TO cents;
+ALTER TABLE payout ALTER cents TYPE int;
+INSERT INTO payout VALUES (5001, 9);
+-- => ERROR:  23514
+INSERT INTO payout VALUES (1701, 1);
+-- => INSERT 0 1
+CREATE TABLE share (a float8[], b float8, c numeric, CHECK (a[1] / 2 <= 1), CHECK (coalesce(b, 0) / 2 <= 1));
+CREATE UNIQUE INDEX ON share (b) WHERE c / 10 > 1 AND 'x' <> 'y';
+ALTER TABLE share ALTER a TYPE int[], ALTER b TYPE int, ALTER c TYPE int;
+INSERT INTO share VALUES ('{3}', 1, 1);
+-- => ERROR:  23514
+INSERT INTO share VALUES ('{2}', 3, 1);
+-- => ERROR:  23514
+INSERT INTO share VALUES ('{2}', 2, 15), ('{2}', 2, 15);
+-- => ERROR:  23505
+INSERT INTO share VALUES ('{2}', 2, 10), ('{2}', 2, 10);
+-- => INSERT 0 2
+-- It follows a column that gets wider, and one whose operands were all of its own type.
+CREATE TABLE wide (a int CHECK (a / 1000 <= 5), b numeric, c numeric, CHECK (b / c <= 1));
+ALTER TABLE wide ALTER a TYPE numeric, ALTER b TYPE int, ALTER c TYPE int;
+INSERT INTO wide VALUES (5999, 1, 1);
+-- => ERROR:  23514
+INSERT INTO wide VALUES (0.5, 3, 2);
+-- => INSERT 0 1
+-- An index that needs no cast is still the arbiter that it was.
+CREATE TABLE plain (a numeric);
+CREATE UNIQUE INDEX ON plain (abs(a));
+ALTER TABLE plain ALTER a TYPE bigint;
+INSERT INTO plain VALUES (1), (1) ON CONFLICT (abs(a)) DO NOTHING;
+-- => INSERT 0 1
+-- A column that was read as another type still is.
+CREATE TYPE state AS ENUM ('open', 'paid', 'void');
+CREATE TABLE invoice (state varchar(8) CHECK (state IN ('open', 'paid')), code varchar(8) CHECK (code IS NULL OR length(code) = 3), token varchar(36));
+CREATE UNIQUE INDEX ON invoice (lower(token));
+INSERT INTO invoice VALUES ('open', '123', '00000000-0000-0000-0000-000000000001');
+-- => INSERT 0 1
+ALTER TABLE invoice ALTER state TYPE state USING state::state;
+ALTER TABLE invoice ALTER code TYPE int USING code::int;
+ALTER TABLE invoice ALTER token TYPE uuid USING token::uuid;
+INSERT INTO invoice VALUES ('void', 123, NULL);
+-- => ERROR:  23514
+INSERT INTO invoice VALUES ('paid', 1234, NULL);
+-- => ERROR:  23514
+INSERT INTO invoice VALUES ('paid', 321, '00000000-0000-0000-0000-000000000001');
+-- => ERROR:  23505
+INSERT INTO invoice VALUES ('paid', 321, NULL);
+-- => INSERT 0 1
+CREATE TABLE span (low varchar, high varchar, n int CHECK (n * 0.5 < 2), c char(3) CHECK (upper(c) <> '1'), CHECK (low <= high));
+ALTER TABLE span ALTER low TYPE int USING low::int, ALTER high TYPE int USING high::int, ALTER n TYPE text, ALTER c TYPE int USING c::int;
+INSERT INTO span VALUES (10, 9, '3.5', 2);
+-- => INSERT 0 1
+INSERT INTO span VALUES (9, 10, '1', 2);
+-- => ERROR:  23514
+INSERT INTO span VALUES (1, 1, '4', 2);
+-- => ERROR:  23514
+INSERT INTO span VALUES (1, 1, '1', 1);
+-- => ERROR:  23514
+-- One that was read as its own type is not.
+CREATE TABLE exact (a text CHECK (length(a) = 3), b int CHECK (b > 0));
+ALTER TABLE exact ALTER a TYPE int USING a::int;
+-- => ERROR:  42883
+ALTER TABLE exact ALTER b TYPE text;
+-- => ERROR:  42883
