@@ -67,15 +67,18 @@ SET LOCAL enable_seqscan = off;
 DECLARE c CURSOR FOR SELECT * FROM old WHERE reference = 'a';
 FETCH c;
 DROP INDEX old_reference_idx;
+-- => ERROR:  55006
 ROLLBACK;
 -- A check that is pending needs no index of the child.
 CREATE TABLE line (entry int REFERENCES entry INITIALLY DEFERRED);
 CREATE INDEX by_entry ON line (entry);
 BEGIN;
 INSERT INTO line VALUES (7);
+-- => INSERT 0 1
 REINDEX INDEX by_entry;
 DROP INDEX by_entry;
 COMMIT;
+-- => ERROR:  23503
 -- A join's whole row loses a column that is dropped.
 CREATE TABLE bill (id int, amount int, note text);
 INSERT INTO bill VALUES (1, 10, 'x');
