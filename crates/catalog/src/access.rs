@@ -216,7 +216,11 @@ impl Access {
                 }
                 passed.extend((!Schema::is_system(schema)).then(|| store::name_key(schema, name)));
             }
-            self.refresh_once().await?;
+            // A new lock has the directory read again, but a name that was not found took none.
+            match found {
+                Some(_) => self.refresh_once().await?,
+                None => self.refresh().await?,
+            }
             if self.schemas_for(schema)? == schemas && self.are_absent(&passed).await? {
                 return Ok(found);
             }

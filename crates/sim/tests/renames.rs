@@ -118,7 +118,8 @@ fn run(seed: u64, bug: Option<&str>) -> Verdict {
 
 #[test]
 fn what_was_renamed_is_out_of_its_waiters_reach() {
-    let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().expect("SEEDS is a number"));
+    let seeds =
+        std::env::var("SEEDS").map_or(40, |seeds| seeds.parse().expect("SEEDS is a number"));
     for seed in 0..seeds {
         run(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
