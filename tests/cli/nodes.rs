@@ -43,7 +43,7 @@ fn every_node_is_restarted_in_turn_and_then_killed_in_turn_with_no_commit_lost()
 }
 
 #[test]
-fn a_client_stays_connected_while_its_node_is_evicted_and_rejoins() {
+fn a_session_ends_when_its_node_is_evicted_and_the_node_rejoins() {
     let cluster = Cluster::start(3);
     let mut client = cluster.connect(0);
     client.batch_execute(TABLE).unwrap();
@@ -56,8 +56,24 @@ fn a_client_stays_connected_while_its_node_is_evicted_and_rejoins() {
     cluster.await_members(&[0, 1, 2]);
 
     let refusal = client.batch_execute("COMMIT").unwrap_err();
-    assert_eq!(refusal.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
-    assert_eq!(number(&mut client, ADD), 2);
+    assert!(refusal.code().is_none_or(|code| *code == SqlState::ADMIN_SHUTDOWN), "{refusal:?}");
+    assert!(client.batch_execute("SELECT").unwrap_err().is_closed());
+    cluster.await_health(0, 200);
+    assert_eq!(number(&mut cluster.connect(0), ADD), 2);
+}
+
+/// After an orderly end, lib/pq sends its statement again, though that may have committed.
+#[test]
+fn a_killed_node_resets_its_connections() {
+    let mut cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let waiting = std::thread::spawn(move || client.batch_execute("SELECT pg_sleep(100)"));
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(100)'";
+    while number(&mut cluster.connect(0), sleepers) == 0 {}
+    cluster.stop_node(0, Signal::KILL);
+    let cause = waiting.join().unwrap().unwrap_err().into_source();
+    let cause = cause.and_then(|cause| cause.downcast::<std::io::Error>().ok());
+    assert_eq!(cause.map(|cause| cause.kind()), Some(std::io::ErrorKind::ConnectionReset));
 }
 
 #[test]

@@ -10,8 +10,8 @@ pub fn to_sql_error(error: Error) -> SqlError {
         | Error::ReadsChanged
         | Error::SnapshotTooOld
         | Error::AbortedByQuestion
-        | Error::TreeDropped
-        | Error::Evicted => SqlState::SERIALIZATION_FAILURE,
+        | Error::TreeDropped => SqlState::SERIALIZATION_FAILURE,
+        Error::Evicted => SqlState::ADMIN_SHUTDOWN,
         Error::Ended => SqlState::NO_ACTIVE_SQL_TRANSACTION,
         Error::Deadlock => SqlState::DEADLOCK_DETECTED,
         Error::LockNotAvailable | Error::LockTimeout => SqlState::LOCK_NOT_AVAILABLE,

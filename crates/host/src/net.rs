@@ -114,6 +114,12 @@ impl TcpStream {
         self.0.set_keepalive(keepalive);
     }
 
+    /// Whether dropping the last clone, or the death of the process, resets the connection. What
+    /// has not been sent by then is lost.
+    pub fn reset_on_close(&self, resets: bool) {
+        self.0.reset_on_close(resets);
+    }
+
     /// Promises that only this worker will wait on the connection, which then never needs a second
     /// file. Call this before the first read.
     pub fn confine(&self) {

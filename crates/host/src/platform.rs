@@ -62,6 +62,7 @@ pub trait Stream: Send + Sync {
     fn poll_writable(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>>;
     fn shutdown(&self, how: Shutdown);
     fn set_keepalive(&self, _: crate::Keepalive) {}
+    fn reset_on_close(&self, _: bool) {}
     fn confine(&self) {}
     fn local_addr(&self) -> SocketAddr;
     fn peer_addr(&self) -> SocketAddr;

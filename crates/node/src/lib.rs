@@ -2,7 +2,7 @@
 //! that clients, operators and monitors call. See `docs/monitoring.md`.
 //!
 //! The SQL engine and the ports last as long as the process. Everything below them belongs to one
-//! life, and is built anew after an eviction while clients stay connected (rule 5).
+//! life, and is built anew after an eviction, which ends the clients' sessions (rule 5).
 
 mod cluster;
 mod http;

@@ -58,6 +58,8 @@ pub struct Connection {
     /// Why the connection must close, if the client is to be told.
     complaint: Option<SqlError>,
     said_fatal: bool,
+    /// It is to be reset. See [`Client::break_off`].
+    pub is_broken_off: bool,
 }
 
 impl Connection {
@@ -76,6 +78,7 @@ impl Connection {
             key: None,
             complaint: None,
             said_fatal: false,
+            is_broken_off: false,
         }
     }
 

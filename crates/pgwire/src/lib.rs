@@ -87,7 +87,12 @@ async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
     let logged_in =
         baton_host::contain(Box::pin(login.run(socket.clone(), &mut pass)).as_mut()).await;
     if let Ok(Some((connection, session))) = logged_in {
+        // It is asked for now, so that it also holds if the process is killed during a commit.
+        socket.reset_on_close(true);
         let connection = watch::serve(session, connection, &socket, &login.engine).await;
-        Box::pin(connection.close()).await;
+        if !connection.is_broken_off {
+            socket.reset_on_close(false);
+            Box::pin(connection.close()).await;
+        }
     }
 }

@@ -77,6 +77,10 @@ impl Client for Shared<'_> {
         self.1.set_keepalive(keepalive);
     }
 
+    fn break_off(&mut self) {
+        self.0.borrow_mut().is_broken_off = true;
+    }
+
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
         self.0.borrow_mut().poll_flush(cx)
     }

@@ -118,7 +118,7 @@ pub enum Reply<'a> {
         notice: &'a SqlError,
     },
     Error(&'a SqlError),
-    /// An error of severity `FATAL`. The session ends after flushing it.
+    /// An error of severity `FATAL`. The session ends soon after flushing it.
     Fatal(&'a SqlError),
     ReadyForQuery(TransactionStatus),
 }
@@ -155,6 +155,10 @@ pub trait Client {
 
     /// Says when to give the client up for gone. One that has no socket can't vanish.
     fn set_keepalive(&mut self, _: baton_host::Keepalive) {}
+
+    /// Says that a commit may be stored and unanswered, so the connection must not close in good
+    /// order. Some drivers take that to mean that nothing was run, and send it again.
+    fn break_off(&mut self) {}
 
     /// Sends all buffered replies.
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>>;

@@ -1,7 +1,7 @@
 //! SQL sessions: everything between a client's messages and the planner.
 //!
 //! An [`Engine`] lasts as long as its process, and is attached to each of the node's lives in
-//! turn. A [`Session`] converses with one [`Client`], and outlasts a change of life too (rule 5).
+//! turn. A [`Session`] converses with one [`Client`], and ends with the life that admitted it (rule 5).
 //! Queries are planned and run by the query crate. Transaction control, settings, prepared
 //! statements, DDL, `COPY` and the system tables are here. `docs/sql.md` says what works.
 

@@ -72,12 +72,18 @@ pub struct State {
     operations: Cell<u32>,
 }
 
+impl State {
+    fn abort_reserved(&self) {
+        if let Some(writer) = self.reserved.take() {
+            self.database.0.writers.abort(&writer);
+        }
+    }
+}
+
 impl Drop for State {
     fn drop(&mut self) {
+        self.abort_reserved();
         let node = &self.database.0;
-        if let Some(writer) = self.reserved.take() {
-            node.writers.abort(&writer);
-        }
         self.advisory.take().into_iter().for_each(|((key, _), held)| held.release(node, key));
         node.sessions.close(self.session.id);
     }
@@ -246,13 +252,13 @@ impl Connection {
         reserved.get_or_insert_with(|| self.node().writers.begin(self.0.session.id)).xid
     }
 
-    pub fn holds_advisory_locks(&self) -> bool {
-        !self.0.advisory.borrow().is_empty()
+    /// Keeps the ID that [`Self::next_xid`] has promised from naming any later transaction.
+    pub fn abort_next_xid(&self) {
+        self.0.abort_reserved();
     }
 
-    /// Whether it holds an advisory lock or an unused `next_xid`, and so can't outlive this life.
-    pub fn is_tied_to_life(&self) -> bool {
-        self.0.reserved.borrow().is_some() || self.holds_advisory_locks()
+    pub fn holds_advisory_locks(&self) -> bool {
+        !self.0.advisory.borrow().is_empty()
     }
 
     /// The ID for a transaction that is about to write.

@@ -88,8 +88,8 @@ pub const SET_ELEMENT: &str = "set element";
 /// The name of `(timestamptz, is_upper)`, which gives a `timestamp` beyond which none is on the near
 /// side of that moment in the session's time zone.
 pub const LOCAL_TIME_BOUND: &str = "local time bound";
-/// The function behind each column of `json_to_record`. It takes an object, a key, and a NULL of
-/// the column's type.
+/// The function behind each column of `json_to_record`. It takes an object, a key, a NULL of
+/// the column's type, and that type's modifier.
 pub const RECORD_FIELD: &str = "record field";
 
 /// A resolved operator or scalar function. Equal when they compute the same thing.

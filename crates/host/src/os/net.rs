@@ -213,6 +213,11 @@ impl Stream for OsStream {
         let _ = socket.set_tcp_user_timeout(user_timeout.map(|limit| limit.min(longest)));
     }
 
+    fn reset_on_close(&self, resets: bool) {
+        // This fails only for what is no socket.
+        let _ = SockRef::from(&*self.readable.socket).set_linger(resets.then_some(Duration::ZERO));
+    }
+
     fn shutdown(&self, how: Shutdown) {
         // This fails only if the connection has ended already.
         let _ = self.readable.socket.shutdown(how);

@@ -42,8 +42,9 @@ impl Binder<'_, '_> {
         for (name, written) in alias.columns.iter().cloned().zip(&alias.types) {
             let target = self.written_type(written)?;
             let key = Expr::constant(name.clone(), Type::Text);
-            let field =
-                self.scalar(RECORD_FIELD, vec![Expr::slot(slot, ty), key, Expr::null(target.0)])?;
+            let typmod = Expr::constant(target.1, Type::Int4);
+            let args = vec![Expr::slot(slot, ty), key, Expr::null(target.0), typmod];
+            let field = self.scalar(RECORD_FIELD, args)?;
             columns.push(Output { expr: self.assign(field, target, &name)?, name, origin: None });
         }
         Ok((node, columns))

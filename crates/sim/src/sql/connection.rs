@@ -1,6 +1,6 @@
 //! A small PostgreSQL client over a simulated socket, with all values as text.
 
-use std::io;
+use std::io::{self, ErrorKind::UnexpectedEof};
 use std::net::SocketAddr;
 
 use baton_host::TcpStream;
@@ -89,6 +89,8 @@ pub struct Replies {
     pub error: Option<Failure>,
     /// The server has said that it is ready for more.
     pub finished: bool,
+    /// The server has closed the connection in good order, and not by a reset.
+    pub closed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,7 +154,7 @@ impl Connection {
             }
             self.input.reserve(1024);
             if self.stream.read_buf(&mut self.input).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+                return Err(UnexpectedEof.into());
             }
         }
     }
@@ -195,7 +197,8 @@ impl Connection {
     pub async fn receive(&mut self, replies: &mut Replies) -> io::Result<()> {
         let mut rows = Rows::new();
         while !replies.finished {
-            match self.next_message().await? {
+            let note_end = |error: &io::Error| replies.closed = error.kind() == UnexpectedEof;
+            match self.next_message().await.inspect_err(note_end)? {
                 Message::ParseComplete => self.prepared.extend(self.parsing.pop()),
                 Message::DataRow(row) => {
                     let text = |range| String::from_utf8_lossy(&row.buffer()[range]).into_owned();

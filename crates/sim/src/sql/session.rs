@@ -202,13 +202,14 @@ impl Session {
         };
         let _ = timeout(self.patience, exchange).await;
 
-        let Replies { completed, error, finished } = replies;
+        let Replies { completed, error, finished, closed } = replies;
         let tag = completed.last().map(|(_, tag)| tag.as_str());
         let committed = commits && (tag == Some("COMMIT") || finished && error.is_none());
         let error = error.or((!finished).then_some(Failure::Lost));
         let (node, took) = (self.node + 1, sent.elapsed());
         tracing::debug!("{id} on node {node} took {took:?}: {queries:?} {completed:?} {error:?}");
-        let unknown = commits && !committed && error == Some(Failure::Lost);
+        // Some drivers send a statement again if its connection ends in good order.
+        let unknown = commits && !committed && error == Some(Failure::Lost) && !closed;
         for (index, statement) in batch.iter().enumerate() {
             let rows = completed.get(index).map(|(rows, _)| rows);
             if (rows.is_some() || unknown)

@@ -59,9 +59,7 @@ fn race_the_commit(race: impl AsyncFn(&Stage, Session, AttemptId) -> Outcome + C
                 let outcome = race(stage, asker, id).await;
                 commits.update(|commits| commits + u32::from(outcome == Outcome::Committed));
                 if let Some(code) = commit.await.as_ref().err().and_then(sql::Failure::code) {
-                    // An evicted node closes a session that still holds an unused ID (rule 5).
-                    let closed = matches!((source, code), (Id::Next, "57P01"));
-                    assert!(code == "40001" || closed, "{code}");
+                    assert!(["40001", "57P01"].contains(&code), "{code}");
                     assert_eq!(outcome, Outcome::Aborted);
                 }
             });

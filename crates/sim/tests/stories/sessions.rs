@@ -67,6 +67,7 @@ fn a_node_that_wakes_after_its_eviction_serves_nothing_from_its_cache() {
 
 async fn a_node_is_evicted_and_comes_back(stage: &Stage) {
     let (mut session, id) = open_transaction(stage, 0, 0).await;
+    let mut idle = sql::connect(stage, Some(0)).await;
     let mut tied = sql::connect(stage, Some(0)).await;
     let lock = sql::Query::new("SELECT pg_advisory_lock(1)");
     tied.query(&lock, &[]).await.unwrap();
@@ -75,18 +76,17 @@ async fn a_node_is_evicted_and_comes_back(stage: &Stage) {
     stage.machine(0).resume();
     stage.whole().await;
 
-    let closed = tied.query(&lock, &[]).await;
-    assert_eq!(closed.as_ref().map_err(Failure::code), Err(Some("57P01")));
+    assert_eq!(tied.query(&lock, &[]).await, Err(Failure::Lost));
+    assert_eq!(idle.query(&sql::Query::new("RESET ALL"), &[]).await, Err(Failure::Lost));
     let refused = session.send(id, &[Statement::plain("COMMIT")], true).await;
-    assert_eq!(refused.as_ref().map_err(Failure::code), Err(Some("40001")));
-    let id = session.begin_attempt();
-    session.send(id, &[Statement::write(id, 0, "")], true).await.unwrap();
+    assert_eq!(refused.as_ref().map_err(Failure::code), Err(Some("57P01")));
+    stage.write_through(0, 0..1).await;
 }
 
 #[test]
-fn an_evicted_node_fails_open_transactions_and_closes_only_the_sessions_tied_to_its_life() {
+fn an_evicted_node_closes_its_sessions_and_says_why_only_in_an_open_block() {
     tell(Stack::Sql, 3, a_node_is_evicted_and_comes_back);
-    for bug in ["rule-5-transaction-goes-on", "rule-5-tied-session-stays"] {
+    for bug in ["rule-5-session-stays", "rule-5-fault-told-outside-a-block"] {
         expose(bug, Stack::Sql, 3, a_node_is_evicted_and_comes_back);
     }
 }

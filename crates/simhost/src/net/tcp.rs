@@ -62,6 +62,7 @@ pub struct End {
     singled_out: bool,
     read_ended: bool,
     write_ended: bool,
+    resets_on_close: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
 }
@@ -79,6 +80,7 @@ impl End {
             singled_out: false,
             read_ended: false,
             write_ended: false,
+            resets_on_close: false,
             reader: None,
             writer: None,
         }
@@ -176,7 +178,7 @@ impl World {
 
     fn close(&mut self, id: EndId) {
         let end = self.end(id);
-        let (machine, unread) = (end.machine, end.arrived > 0);
+        let (machine, resets) = (end.machine, end.arrived > 0 || end.resets_on_close);
         let state = std::mem::replace(&mut end.state, State::Closed);
         (end.bytes, end.arrived) = (VecDeque::new(), 0);
         if !matches!(state, State::Opening | State::Open) {
@@ -184,7 +186,7 @@ impl World {
         }
         if !self.machines[machine.0].powered {
             self.lose_unsent(id);
-        } else if unread {
+        } else if resets {
             self.lose_unsent(id);
             self.send(id, Segment::Reset);
         } else {
@@ -322,6 +324,10 @@ impl Stream for Socket {
             world.end(self.0).writer = Some(cx.waker().clone());
             Poll::Pending
         })
+    }
+
+    fn reset_on_close(&self, resets: bool) {
+        world::if_running(|world| world.end(self.0).resets_on_close = resets);
     }
 
     fn shutdown(&self, how: Shutdown) {

@@ -122,9 +122,12 @@ impl<'o> Decoder<'o> {
         self.next_line = self.line + 1;
         baton_values::check_room(line.len())?;
         self.bytes.reserve(line.len());
-        self.ended = &self.input[line.clone()] == b"\\.";
+        // The marker needs its line end. Without one it is data, which only CSV can hold.
+        let is_marker = &self.input[line.clone()] == b"\\.";
+        self.ended = is_marker && line.end < self.start;
         match self.options.layout {
             _ if self.ended => return Ok(false),
+            Layout::Text if is_marker => return Err(malformed("end-of-copy marker corrupt")),
             _ if std::mem::take(&mut self.skips_header) => {}
             Layout::Csv => self.split_csv(line)?,
             _ => self.split_text(line)?,

@@ -12,7 +12,8 @@ use baton_query::{Expression, Loader, Purpose};
 use baton_syntax::{Copy, CopySource, Name, Query};
 use baton_transactions::TableLock;
 use baton_values::{
-    Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, quote_ident, sql_error,
+    CastContext, Result, SqlError, Type, Value, apply_typmod, check_utf8, parse_binary,
+    parse_literal, quote_ident, sql_error,
 };
 
 use decode::{BINARY_SIGNATURE, Decoder};
@@ -262,19 +263,16 @@ impl Import<'_> {
         let (column, binary) = (&self.table.columns[at], self.options.layout == Layout::Binary);
         baton_values::check_room(field.len())?;
         let text = (!binary).then(|| check_utf8(field)).transpose()?;
+        let (ty, typmod, context) = (column.ty, column.typmod, CastContext::Assignment);
         let value = baton_host::computing(|| match text {
-            None => parse_binary(self.env, column.ty, field),
-            Some(text) => parse_text(self.env, column.ty, text),
+            None => apply_typmod(parse_binary(self.env, ty, field)?, ty, typmod, context),
+            Some(text) => parse_literal(self.env, ty, typmod, text, context),
         });
-        let context = baton_values::CastContext::Assignment;
-        value
-            .and_then(|value| baton_values::apply_typmod(value, column.ty, column.typmod, context))
-            .map_err(|error| {
-                let shown =
-                    String::from_utf8_lossy(&field[..field.len().min(100)]).replace('\0', "");
-                let shown = if binary { String::new() } else { format!(": \"{shown}\"") };
-                error.with_context(format!("column {}{shown}", column.name))
-            })
+        value.map_err(|error| {
+            let shown = String::from_utf8_lossy(&field[..field.len().min(100)]).replace('\0', "");
+            let shown = if binary { String::new() } else { format!(": \"{shown}\"") };
+            error.with_context(format!("column {}{shown}", column.name))
+        })
     }
 
     fn require_width(&self, record: &Decoder<'_>) -> Result<()> {

@@ -159,7 +159,7 @@ fn flag(option: &CopyOption) -> Result<bool> {
 }
 
 fn header(option: &CopyOption, from_client: bool) -> Result<Header> {
-    match option.value.as_deref() {
+    match option.value.as_deref().map(str::to_ascii_lowercase).as_deref() {
         Some("match") if from_client => Ok(Header::Match),
         Some("match") => Err(SqlError::unsupported("HEADER MATCH in COPY TO")),
         _ => Ok(if flag(option)? { Header::Present } else { Header::Absent }),

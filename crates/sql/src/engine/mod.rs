@@ -7,7 +7,6 @@ mod turnstile;
 mod waits;
 
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -19,9 +18,7 @@ use baton_model::NodeId;
 use baton_query::MemoryPool;
 use baton_transactions::{CommitError, Database, Isolation};
 use baton_values::{Result, SqlError, SqlState, sql_error};
-use futures::future::{Either, select};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 pub(crate) use peers::{Answer, Peers, Question};
 pub(crate) use registry::{Activity, Handle, Phase, Registry, SHOWN_QUERY_BYTES, Signal, Which};
@@ -33,8 +30,6 @@ pub(crate) use waits::{Stopwatch, WaitTable};
 use crate::session::{PlanCache, receive_errands};
 use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
 
-/// How long sessions are kept while the node has no life (rule 5).
-const PATIENCE: Duration = Duration::from_secs(1);
 /// How long a login waits for storage before it sends the client to another node.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(3);
 /// How long open transactions get to finish when the node leaves.
@@ -50,10 +45,8 @@ pub struct Config {
 
 pub struct Engine {
     config: Config,
-    service: watch::Sender<Option<Arc<Service>>>,
+    service: Mutex<Option<Arc<Service>>>,
     draining: AtomicBool,
-    /// Whether the sessions have been closed for want of a life, and none has come since.
-    abandoned: AtomicBool,
     pub(crate) sessions: Arc<Registry>,
     pub(crate) memory: MemoryPool,
     pub(crate) waits: Arc<WaitTable>,
@@ -91,9 +84,8 @@ impl Engine {
         Arc::new(Self {
             sessions: Arc::new(Registry::new(config.node)),
             config,
-            service: watch::Sender::new(None),
+            service: Mutex::default(),
             draining: AtomicBool::new(false),
-            abandoned: AtomicBool::new(false),
             memory: MemoryPool::new(QUERY_MEMORY),
             waits: Arc::default(),
             workers: (0..baton_host::workers()).map(|_| Worker::default()).collect(),
@@ -173,11 +165,11 @@ impl Engine {
         client: Option<SocketAddr>,
         parameters: &[(String, String)],
     ) -> Result<Session> {
-        let (_, directory) = self.admit().await?;
+        let (service, directory) = self.admit().await?;
         if !self.is_serving() {
             return Err(not_serving());
         }
-        Session::new(self, &directory, user, client, parameters)
+        Session::new(self, service, &directory, user, client, parameters)
     }
 
     /// Cancels the statement of a session, which may be on another node. A client takes the end of
@@ -195,18 +187,7 @@ impl Engine {
     }
 
     pub(crate) fn service(&self) -> Option<Arc<Service>> {
-        self.service.borrow().clone().filter(|service| !service.life.is_ended())
-    }
-
-    /// The current life, or the next if it comes soon.
-    pub(crate) async fn wait_for_service(&self) -> Option<Arc<Service>> {
-        let mut services = self.service.subscribe();
-        let alive = |service: &Option<Arc<Service>>| {
-            service.as_ref().is_some_and(|service| !service.life.is_ended())
-        };
-        let settled =
-            services.wait_for(|next| alive(next) || self.abandoned.load(Ordering::Relaxed));
-        Some(baton_host::timeout(PATIENCE, settled).await.ok()?.ok()?.clone()).filter(alive)?
+        self.service.lock().clone().filter(|service| !service.life.is_ended())
     }
 
     /// The life that a new session gets, and the roles as they are now,
@@ -219,28 +200,21 @@ impl Engine {
             access.transaction().connection().confirm().await.map_err(to_sql_error)?;
             Ok::<_, SqlError>(access.directory())
         };
+        const PASSING: [SqlState; 2] = [SqlState::SERIALIZATION_FAILURE, SqlState::ADMIN_SHUTDOWN];
         match baton_host::timeout(LOGIN_PATIENCE, read).await {
-            Ok(Err(error)) if error.state != SqlState::SERIALIZATION_FAILURE => Err(error),
+            Ok(Err(error)) if !PASSING.contains(&error.state) => Err(error),
             Ok(Ok(directory)) => Ok((service, directory)),
             _ => Err(not_serving()),
         }
     }
 
-    /// Lets go of a life when it ends, and of the sessions too unless another follows soon.
+    /// Lets go of a life when it ends, and wakes its sessions, which end with it (rule 5).
     async fn outlive(self: Arc<Self>, life: Arc<Life>) {
         life.ended().await;
-        self.service.send_if_modified(|service| {
-            service.take_if(|service| Arc::ptr_eq(&service.life, &life)).is_some()
-        });
+        let ended = self.service.lock().take_if(|service| Arc::ptr_eq(&service.life, &life));
+        drop(ended);
         self.workers.iter().for_each(|worker| worker.plans.lock().clear());
         self.sessions.wake_all();
-        let (next, cut_off) = (pin!(self.wait_for_service()), pin!(life.cut_off()));
-        if !matches!(select(next, cut_off).await, Either::Left((Some(_), _))) {
-            baton_host::rare!("sql: sessions closed for want of a life");
-            self.service
-                .send_modify(|next| self.abandoned.store(next.is_none(), Ordering::Relaxed));
-            self.sessions.signal_all(Signal::Terminate);
-        }
     }
 }
 
@@ -316,8 +290,7 @@ impl Attached {
             let (engine, service) = (engine.clone(), service.clone());
             life.spawn_on(worker, || receive_errands(engine, service));
         }
-        engine.service.send_replace(Some(service));
-        engine.abandoned.store(false, Ordering::Relaxed);
+        *engine.service.lock() = Some(service);
         baton_host::spawn(engine.outlive(life));
         Ok(())
     }

@@ -15,7 +15,7 @@ use super::execute::{Ran, plan_for};
 use super::output::Sink;
 use super::plan::Source;
 use super::portal::Prepared;
-use super::{Conversation, Outcome};
+use super::{Conversation, Outcome, Stop};
 use crate::environment::Environment;
 use crate::settings::{KNOWN, Known, join_values};
 use crate::{TransactionStatus, ddl};
@@ -56,6 +56,11 @@ impl Conversation<'_> {
         params: Vec<Value>,
         sink: &mut Sink,
     ) -> Outcome<Ran> {
+        if let Command::DiscardAll = command {
+            self.require_alone("DISCARD ALL", sink)?;
+            // A pool ignores the answer, and would lend the session to a stranger as it stands.
+            return self.discard_all().await.map(|()| "DISCARD ALL".into()).or(Err(Stop::Close));
+        }
         // A held cursor can go back by one `FETCH` only, so earlier replies must stand.
         self.confirm().await?;
         let env = &self.start_statement().await?;
@@ -134,10 +139,7 @@ impl Conversation<'_> {
                 self.close_all_cursors();
                 "CLOSE CURSOR ALL"
             }
-            Command::DiscardAll => {
-                self.stand_alone("DISCARD ALL", sink).await?;
-                self.discard_all(env).map(|()| "DISCARD ALL")?
-            }
+            Command::DiscardAll => unreachable!("it has been run"),
             Command::DiscardSequences => {
                 self.state.drawn.take();
                 "DISCARD SEQUENCES"
@@ -152,16 +154,21 @@ impl Conversation<'_> {
             }
             Command::Maintain { tag, tables } => {
                 if *tag == "VACUUM" {
-                    self.stand_alone(tag, sink).await?;
+                    self.require_alone(tag, sink)?;
                 }
                 for Name { schema, name } in tables {
                     env.access.relation(schema.as_deref(), name, TableLock::AccessShare).await?;
                 }
+                if *tag == "VACUUM" {
+                    self.commit_implicit().await?;
+                }
                 tag
             }
             Command::VacuumFull(tables) => {
-                self.stand_alone("VACUUM", sink).await?;
-                Box::pin(ddl::vacuum_full(env, tables)).await.map(|()| "VACUUM")?
+                self.require_alone("VACUUM", sink)?;
+                self.prepare_for_commits().await?;
+                Box::pin(ddl::vacuum_full(env, tables)).await?;
+                self.commit_implicit().await.map(|()| "VACUUM")?
             }
             Command::Checkpoint => {
                 env.require_superuser("run CHECKPOINT")?;
@@ -223,14 +230,17 @@ impl Conversation<'_> {
         self.run_plan(env, plan, params, env.statement(), sink).await
     }
 
-    fn discard_all(&mut self, env: &Environment) -> Result<()> {
-        self.expect_data(env);
+    /// It commits at once, so that no later error brings the settings back.
+    async fn discard_all(&mut self) -> Outcome {
+        let env = self.start_statement().await?;
         self.close_all_cursors();
         self.close_named_statements();
         self.state.drawn.take();
         env.connection.advisory_unlock_all();
+        env.connection.abort_next_xid();
         env.set("session_authorization", None, SettingScope::Session)?;
-        self.state.settings.borrow_mut().reset_all(&env.access.directory())
+        self.state.settings.borrow_mut().reset_all(&env.access.directory())?;
+        self.commit_implicit().await
     }
 }
 

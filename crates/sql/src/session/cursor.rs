@@ -11,13 +11,13 @@ use std::sync::Arc;
 use baton_catalog::OrSqlError;
 use baton_query::{Column, Execution};
 use baton_syntax::{Declare, Movement};
-use baton_values::{Context, Oid, Result, SqlError, SqlState, Type, Value, sql_error};
+use baton_values::{Context, Oid, Result, SqlError, Type, Value, sql_error};
 
 use super::execute::Ran;
 use super::output::{MAX_KEPT_BYTES, Sink, too_much_kept};
-use super::portal::{Portal, Progress};
+use super::portal::{Portal, Progress, cannot_be_run};
 use super::unconfirmed::Undo;
-use super::{Conversation, Outcome, Plan, Stop};
+use super::{Conversation, Outcome, Plan};
 use crate::environment::Environment;
 use crate::{Format, Formats, Reply};
 
@@ -31,6 +31,8 @@ pub(super) struct Cursor {
     pub epoch: u64,
     held: bool,
     scroll: bool,
+    /// An error has stopped it, and it can only be closed.
+    failed: bool,
     pub plan: Arc<Plan>,
     /// `None` once it has given its last row.
     execution: Option<Execution>,
@@ -53,6 +55,7 @@ impl Cursor {
             epoch,
             held: false,
             scroll: false,
+            failed: false,
             plan,
             execution,
             kept: VecDeque::new(),
@@ -72,6 +75,9 @@ impl Cursor {
                 (plan, execution.count() as i64, Some(*execution))
             }
             (Progress::Finished, Some(plan)) => (plan, PAST_ANY_ROW, None),
+            (Progress::Failed, Some(plan)) => {
+                return Ok(Self { failed: true, ..Self::new(plan, None, epoch) });
+            }
             _ => {
                 return Err(SqlError::unsupported("FETCH or MOVE in a portal other than a SELECT"));
             }
@@ -171,6 +177,10 @@ impl Conversation<'_> {
         params: Vec<Value>,
     ) -> Result<()> {
         self.require_free_portal_name(declare.name.as_bytes())?;
+        let mut with = declare.query.tree.with.iter().flat_map(|with| &with.ctes);
+        if with.any(|cte| cte.query.body.changes_rows()) {
+            return Err(SqlError::unsupported("a cursor that changes rows in its WITH"));
+        }
         if plan.prepared.writes() && (declare.hold || declare.scroll) {
             return Err(SqlError::unsupported("a SCROLL or WITH HOLD cursor that locks rows"));
         }
@@ -234,7 +244,7 @@ impl Conversation<'_> {
     }
 
     /// Moves a cursor or a portal, and counts the rows that it passes, which go to `sink` if there
-    /// is one. A failure closes the cursor, unless it is held and the client is told to retry.
+    /// is one. After a failure it can only be closed.
     pub(super) async fn fetch(
         &mut self,
         env: &Environment,
@@ -247,16 +257,14 @@ impl Conversation<'_> {
             None => Cursor::of_portal(self.portals.remove(name).ok_or_else(|| no_cursor(name))?)?,
         };
         cursor.start = cursor.position;
-        let moved = self.move_cursor(env, &mut cursor, movement, sink).await;
-        match &moved {
-            Ok(_) if cursor.held => self.note_undo(name, Undo::CursorPosition(cursor.start)),
-            Ok(_) => {}
-            Err(Stop::Error(error))
-                if cursor.held && error.state == SqlState::SERIALIZATION_FAILURE =>
-            {
-                cursor.return_to(cursor.start);
-            }
-            Err(_) => return moved,
+        let moved = match cursor.failed {
+            true => Err(cannot_be_run(name).into()),
+            false => self.move_cursor(env, &mut cursor, movement, sink).await,
+        };
+        if moved.is_err() {
+            (cursor.failed, cursor.execution) = (true, None);
+        } else if cursor.held {
+            self.note_undo(name, Undo::CursorPosition(cursor.start));
         }
         self.cursors.insert(name.into(), cursor);
         moved

@@ -121,7 +121,7 @@ impl Conversation<'_> {
     }
 
     pub(super) fn find_trip(&self) -> Option<Trip> {
-        let (env, pipeline) = (self.env.clone()?, self.whole_transaction()?);
+        let (env, pipeline) = (self.env.clone(), self.whole_transaction()?);
         let mut route = env.service.database.route()?;
         // All of a table's inserts may meet at an edge, so it counts only where nothing else can.
         let inserts = |bound: &&Bound| {
@@ -136,12 +136,10 @@ impl Conversation<'_> {
     }
 
     fn may_send_errand(&self) -> bool {
-        let may_send = |env: &Rc<Environment>| {
-            env.connection.may_send_errands() && env.service.life.view().members.len() > 1
-        };
         self.block.is_idle()
             && self.unconfirmed.is_none()
-            && self.env.as_ref().is_some_and(may_send)
+            && self.env.connection.may_send_errands()
+            && self.env.service.life.view().members.len() > 1
     }
 
     fn bind_at(&self, at: usize) -> &Bind {
@@ -278,6 +276,7 @@ impl Conversation<'_> {
             // A client would read any error as an abort.
             Err(baton_transactions::OutcomeUnknown) => {
                 baton_host::rare!("errand: outcome unknown");
+                self.last_commit = LastCommit::Unanswered;
                 Err(Stop::Close)
             }
         }

@@ -4,6 +4,7 @@ use std::fmt::Write;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use baton_catalog::OrSqlError;
 use baton_query::{Command, Execution};
 use baton_syntax::{Query, Statement};
 use baton_transactions as transactions;
@@ -13,7 +14,7 @@ use futures::FutureExt;
 use super::output::Sink;
 use super::plan::Source;
 use super::portal::{Prepared, Progress};
-use super::{Conversation, Outcome, Plan};
+use super::{Conversation, Exchange, LastCommit, Outcome, Plan};
 use crate::engine::{Phase, SHOWN_QUERY_BYTES};
 use crate::environment::Environment;
 use crate::{Reply, TransactionStatus, copy, ddl};
@@ -73,8 +74,8 @@ impl Conversation<'_> {
 
     /// Starts something that reads the database, if only its catalog.
     pub(super) async fn start_statement(&mut self) -> Outcome<Rc<Environment>> {
-        let env = self.enter().await?;
-        self.expect_data(&env);
+        let env = self.enter()?;
+        self.expect_data();
         env.start_statement().await?;
         // Starting the clock forgets a cancel, and so the one that came with a signal too.
         self.check_signal()?;
@@ -89,10 +90,13 @@ impl Conversation<'_> {
         params: Vec<Value>,
         sink: &mut Sink,
     ) -> Outcome<Ran> {
-        match statement {
+        if self.exchange == Exchange::Fresh {
+            self.exchange = Exchange::Working;
+        }
+        let ran = match statement {
             Statement::Control(control) => {
                 self.forget_last_read();
-                Ok(self.control(control).await?.into())
+                self.control(control).await?.into()
             }
             Statement::Query(query) => {
                 let (env, plan, statement) = match prepared.and_then(|it| self.follow_last_read(it))
@@ -110,26 +114,34 @@ impl Conversation<'_> {
                 if !plan.prepared.writes() {
                     env.last_read.replace(Some(statement.clone()));
                 }
-                self.run_plan(&env, plan, params, statement, sink).await
+                self.run_plan(&env, plan, params, statement, sink).await?
             }
             Statement::Command(command) => {
-                Box::pin(self.command(command, prepared, params, sink)).await
+                Box::pin(self.command(command, prepared, params, sink)).await?
             }
             Statement::Copy(statement) => {
                 let env = self.start_statement().await?;
-                Ok(Ran::counted("COPY", Box::pin(copy::run(self, &env, statement)).await?))
+                Ran::counted("COPY", Box::pin(copy::run(self, &env, statement)).await?)
             }
             Statement::Ddl(statement) => {
-                if let Some(what) = statement.commits_by_itself() {
-                    Box::pin(self.stand_alone(what, sink)).await?;
+                let alone = statement.commits_by_itself();
+                if let Some(what) = alone {
+                    self.require_alone(what, sink)?;
+                    Box::pin(self.prepare_for_commits()).await?;
                 }
                 let env = self.start_statement().await?;
                 env.read_by_cursors.replace(self.read_by_cursors());
                 let tag = Box::pin(ddl::run(&env, statement)).await;
                 env.read_by_cursors.take();
-                Ok(tag?.as_str().into())
+                let tag = tag?;
+                if alone.is_some() {
+                    Box::pin(self.commit_implicit()).await?;
+                }
+                tag.as_str().into()
             }
-        }
+        };
+        self.block.note_statement();
+        Ok(ran)
     }
 
     /// Lets reads that arrived together share one snapshot, and so one round trip: its tick was
@@ -139,33 +151,42 @@ impl Conversation<'_> {
         &mut self,
         prepared: &Prepared,
     ) -> Option<(Rc<Environment>, Arc<Plan>, transactions::Statement)> {
-        let statement = self.env.as_ref()?.last_read.take()?;
-        let (env, plan) = (self.env.clone()?, prepared.last_plan()?);
+        let statement = self.env.last_read.take()?;
+        let (env, plan) = (self.env.clone(), prepared.last_plan()?);
         let timed = self.state.settings.borrow().current.statement_timeout.is_some();
         if timed || plan.prepared.writes() || !plan.holds(&env).now_or_never()?.ok()? {
             return None;
         }
         baton_host::rare!("sql: reads share a snapshot");
-        self.expect_data(&env);
+        self.expect_data();
         Some((env, plan, statement))
     }
 
     pub(super) fn forget_last_read(&self) {
-        if let Some(env) = &self.env
-            && !baton_host::planted!("rule-20-snapshot-shared-with-later-request")
-        {
-            env.last_read.take();
+        if !baton_host::planted!("rule-20-snapshot-shared-with-later-request") {
+            self.env.last_read.take();
         }
     }
 
-    /// For a statement that may share its transaction with no other.
-    pub(super) async fn stand_alone(&mut self, what: &str, sink: &Sink) -> Outcome {
-        let env = self.enter().await?;
-        if self.block.status != TransactionStatus::Idle || sink.among_several || env.queried.get() {
+    /// For a statement that may share its transaction with no other, and so commits as it ends.
+    pub(super) fn require_alone(&mut self, what: &str, sink: &Sink) -> Outcome {
+        let env = self.enter()?;
+        if self.block.status != TransactionStatus::Idle
+            || sink.among_several
+            || self.block.has_run_statement()
+            || env.queried.get()
+        {
             let message = format!("{what} cannot run inside a transaction block");
             return Err(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}").into());
         }
-        Ok(self.confirm().await?)
+        Ok(())
+    }
+
+    /// For a statement that commits in steps of its own, any of which may be stored from now on.
+    pub(super) async fn prepare_for_commits(&mut self) -> Outcome {
+        self.confirm().await?;
+        self.last_commit = LastCommit::Unanswered;
+        Ok(())
     }
 
     pub(super) async fn run_plan(
@@ -176,6 +197,11 @@ impl Conversation<'_> {
         statement: transactions::Statement,
         sink: &mut Sink,
     ) -> Outcome<Ran> {
+        // Its first rows may read no table, and the client must not see what commits before it
+        // asks for more.
+        if sink.room != u64::MAX && plan.prepared.is_plain_select() {
+            statement.snapshot().await.or_sql()?;
+        }
         let execution = plan.start(env, params, statement).await?;
         if let Some(columns) = plan.prepared.columns() {
             self.begin_rows(columns, sink);

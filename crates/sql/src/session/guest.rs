@@ -56,8 +56,7 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
         let seat = seats.clone().acquire_owned().await.expect("it is never closed");
         turnstile.pass().await;
         let guest = lodge.borrow_mut().guests.pop();
-        let guest =
-            guest.unwrap_or_else(|| Environment::new(&Session::guest(&engine).0, service.clone()));
+        let guest = guest.unwrap_or_else(|| Session::unlisted(&engine, service.clone()));
         let lodge = lodge.clone();
         service.life.spawn(async move {
             let session = &guest.session;
@@ -106,8 +105,7 @@ async fn run(guest: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand
 
     let written = RefCell::new(Vec::with_capacity(256));
     let mut clerk = Clerk { written: &written };
-    let mut conversation = Conversation::new(guest.session.clone(), &mut clerk);
-    conversation.env = Some(guest.clone());
+    let mut conversation = Conversation::new(guest.clone(), &mut clerk);
     let mut step = 0;
     let ran = baton_host::contain(pin!(conversation.run_errand(
         &order,
@@ -130,6 +128,7 @@ async fn run(guest: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand
             let will_recur = match stop {
                 Stop::Error(error) => error.state == SqlState::FEATURE_NOT_SUPPORTED,
                 Stop::Fatal(_) | Stop::Close => true,
+                Stop::Evicted => false,
             };
             errand.decline(if will_recur { vec![step].into() } else { Bytes::new() });
         }
@@ -150,7 +149,7 @@ impl Conversation<'_> {
         written: &RefCell<Vec<u8>>,
         at: &mut u8,
     ) -> Outcome<Option<Bytes>> {
-        let env = self.enter().await?;
+        let env = self.enter()?;
         let mut steps = SmallVec::<[(Prepared, Vec<Value>); 5]>::new();
         for step in &order.steps {
             *at = steps.len() as u8;
@@ -169,6 +168,10 @@ impl Conversation<'_> {
 
         for (index, (step, (prepared, params))) in order.steps.iter().zip(steps).enumerate() {
             *at = index as u8;
+            if index > 0 {
+                let elapsed = errand.arrived.elapsed().as_micros() as i64;
+                self.state.statement_time.set(order.time + elapsed);
+            }
             let statement = prepared.source.statement.as_deref().ok_or_else(|| unfit("nothing"))?;
             let mut sink = Sink::portal(&step.result_formats, 0);
             let ran = self.run(statement, Some(&prepared), params, &mut sink).await?;

@@ -7,6 +7,7 @@ mod execute;
 mod guest;
 mod names;
 mod output;
+mod parting;
 mod plan;
 mod portal;
 mod prefetch;
@@ -21,7 +22,7 @@ use std::rc::Rc;
 use std::task::Poll;
 
 use baton_catalog::OrSqlError;
-use baton_host::{Instant, Keepalive};
+use baton_host::Keepalive;
 use baton_model::HashMap;
 use baton_model::waits::Cause;
 use baton_values::{SqlError, SqlState, check_utf8, sql_error};
@@ -32,6 +33,7 @@ pub(crate) use guest::receive_errands;
 use names::ByName;
 use output::FLUSH_BYTES;
 pub(crate) use output::write_value;
+use parting::{Exchange, LastCommit, PARTING_SILENCE, leaving, terminated};
 pub(crate) use plan::{Plan, PlanCache};
 use portal::{Portal, Prepared};
 use transaction::Block;
@@ -42,12 +44,8 @@ use crate::environment::{Environment, SessionState, wall_clock};
 use crate::settings::Values;
 use crate::{Client, Disconnected, Reply, Request, TransactionStatus};
 
-/// How long a session that must end waits for its idle client's next statement.
-const PARTING_SILENCE: std::time::Duration = std::time::Duration::from_millis(500);
-const LEAVING: &str = "this node is leaving the cluster";
-
 /// A client that has logged in. Give it its connection with [`Session::serve`].
-pub struct Session(Rc<SessionState>);
+pub struct Session(Rc<Environment>);
 
 /// Why a request stopped short.
 pub(crate) enum Stop {
@@ -56,6 +54,8 @@ pub(crate) enum Stop {
     Fatal(SqlError),
     /// The session ends without a word.
     Close,
+    /// The node's life has ended, and the session ends with it.
+    Evicted,
 }
 
 pub(crate) type Outcome<T = ()> = Result<T, Stop>;
@@ -87,6 +87,9 @@ pub(crate) struct Conversation<'c> {
     /// Replies were taken back, and the client can no longer know which advisory locks it has.
     lost_locks: bool,
     last_commit: LastCommit,
+    exchange: Exchange,
+    /// A statement has been refused because the node is leaving.
+    was_refused: bool,
     /// What the connection was last given.
     keepalive: Option<Keepalive>,
     /// It has held locks while it waited for its client, and has sent no long result since.
@@ -95,19 +98,8 @@ pub(crate) struct Conversation<'c> {
     reported: Option<Rc<Values>>,
     /// Room for encoding one row.
     scratch: Vec<u8>,
-    /// `None` until a statement needs the node's life, and again once that has ended.
-    env: Option<Rc<Environment>>,
+    env: Rc<Environment>,
     state: Rc<SessionState>,
-}
-
-/// A client reads any error as an abort, so none may be mistaken for the answer to a stored commit.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum LastCommit {
-    /// Neither this exchange nor the one before it has stored anything.
-    Settled,
-    /// The client has yet to get its `ReadyForQuery`.
-    Unanswered,
-    AnsweredAt(Instant),
 }
 
 impl Session {
@@ -117,7 +109,7 @@ impl Session {
         let mut conversation = Conversation::new(self.0.clone(), client);
         let stop = {
             let conversing = pin!(conversation.converse());
-            match self.0.run(pin!(baton_host::contain(conversing))).await {
+            match self.0.session.run(pin!(baton_host::contain(conversing))).await {
                 Ok(Err(stop)) => stop,
                 Err(bug) => Stop::Fatal(sql_error!(INTERNAL_ERROR, "internal error: {bug}")),
             }
@@ -134,7 +126,7 @@ impl SessionState {
 }
 
 impl<'c> Conversation<'c> {
-    fn new(state: Rc<SessionState>, client: &'c mut dyn Client) -> Self {
+    fn new(env: Rc<Environment>, client: &'c mut dyn Client) -> Self {
         Self {
             client,
             requests: VecDeque::new(),
@@ -147,12 +139,14 @@ impl<'c> Conversation<'c> {
             unconfirmed: None,
             lost_locks: false,
             last_commit: LastCommit::Settled,
+            exchange: Exchange::Fresh,
+            was_refused: false,
             keepalive: None,
             is_awaited: false,
             reported: None,
             scratch: Vec::new(),
-            env: None,
-            state,
+            state: env.session.clone(),
+            env,
         }
     }
 
@@ -164,6 +158,9 @@ impl<'c> Conversation<'c> {
             if let Err(stop) = self.wait_for_request().await {
                 Box::pin(self.let_commit_sink_in()).await;
                 return Err(stop);
+            }
+            if self.is_dismissed() {
+                Box::pin(self.refuse_if_dismissed()).await?;
             }
             self.state.statement_time.set(wall_clock());
             if self.prefetched == 0 && !self.skipping {
@@ -236,7 +233,7 @@ impl<'c> Conversation<'c> {
     }
 
     async fn ready(&mut self) -> Outcome {
-        self.skipping = false;
+        (self.skipping, self.exchange) = (false, Exchange::Fresh);
         if self.block.is_idle() {
             self.state.engine.waits.enter(&self.state.stopwatch, false);
         }
@@ -263,22 +260,17 @@ impl<'c> Conversation<'c> {
 
     /// Rolls back what the error spoils, and reports it.
     async fn fail(&mut self, mut error: SqlError) -> Outcome {
+        self.check_eviction(&error)?;
         self.check_signal()?;
-        // The client will retry, and must find its cursors and statements as it left them.
-        if error.state == SqlState::SERIALIZATION_FAILURE && self.is_unconfirmed_by_dead_life() {
-            self.retract();
-        }
         self.abort_statement().await;
         // An error is data too: that a key is taken, or that a table is missing.
         if let Err(unconfirmed) = self.confirm().await {
             error = unconfirmed;
             self.abort_statement().await;
         }
-        if error.state == SqlState::SERIALIZATION_FAILURE {
-            self.notice_end_of_life()?;
-        }
+        self.check_eviction(&error)?;
         if self.lost_locks {
-            return Err(terminated("a fault has left its advisory locks in doubt"));
+            return Err(Stop::Fatal(terminated("a fault has left its advisory locks in doubt")));
         }
         self.send_notices();
         self.client.reply(Reply::Error(&error));
@@ -290,12 +282,13 @@ impl<'c> Conversation<'c> {
     pub(crate) async fn flush(&mut self) -> Outcome {
         self.confirm().await?;
         self.watch_client();
-        let (client, handle) = (&mut *self.client, &self.state.handle);
+        let (client, handle, life) =
+            (&mut *self.client, &self.state.handle, &self.env.service.life);
         // A client that doesn't read must not keep a session that has been told to end.
         poll_fn(|cx| match client.poll_flush(cx) {
             Poll::Pending => {
                 handle.waker.register(cx.waker());
-                if handle.has(Signal::Terminate) {
+                if handle.has(Signal::Terminate) || life.is_ended() {
                     Poll::Ready(Err(Disconnected))
                 } else {
                     Poll::Pending
@@ -333,9 +326,7 @@ impl<'c> Conversation<'c> {
     /// Flushes while a statement may still have more to say.
     pub(crate) async fn flush_midway(&mut self) -> Outcome {
         self.flush().await?;
-        if let Some(env) = self.env.clone() {
-            self.expect_data(&env);
-        }
+        self.expect_data();
         Ok(())
     }
 
@@ -349,7 +340,7 @@ impl<'c> Conversation<'c> {
         }
         self.check_signal()?;
         if !self.requests.is_empty() {
-            return self.refuse_if_dismissed();
+            return Ok(());
         }
         self.forget_last_read();
         self.watch_transaction();
@@ -370,13 +361,12 @@ impl<'c> Conversation<'c> {
         let arrival = poll_fn(|cx| {
             self.state.handle.waker.register(cx.waker());
             self.check_signal()?;
-            self.notice_end_of_life()?;
             if self.client.poll_receive(cx, &mut self.requests)?.is_ready() {
-                return Poll::Ready(self.refuse_if_dismissed());
+                return Poll::Ready(Ok(()));
             }
             let wait = || baton_host::sleep(PARTING_SILENCE);
             if self.is_dismissed() && parting.get_or_insert_with(wait).poll_unpin(cx).is_ready() {
-                return Poll::Ready(Err(terminated(LEAVING)));
+                return Poll::Ready(Err(Stop::Fatal(leaving())));
             }
             match timer.as_mut().map(|timer| timer.poll_unpin(cx)) {
                 Some(Poll::Ready(())) => {
@@ -394,28 +384,6 @@ impl<'c> Conversation<'c> {
         Ok(())
     }
 
-    fn is_dismissed(&self) -> bool {
-        self.state.handle.has(Signal::Drain) && self.block.is_idle()
-    }
-
-    /// Sent right behind the answer to a commit, a fatal error can reach a driver's caller first,
-    /// as the failure of that commit. So it waits a moment for the client's next request.
-    async fn let_commit_sink_in(&mut self) {
-        if let LastCommit::AnsweredAt(answered) = self.last_commit
-            && self.requests.is_empty()
-        {
-            let next = poll_fn(|cx| self.client.poll_receive(cx, &mut self.requests));
-            let _ = baton_host::timeout_at(answered + PARTING_SILENCE, next).await;
-        }
-    }
-
-    /// A leaving node says so in answer to the next statement.
-    fn refuse_if_dismissed(&self) -> Outcome {
-        use Request::{Bind, Parse, Query};
-        let is_statement = matches!(self.requests.front(), Some(Query(_) | Parse { .. } | Bind(_)));
-        if is_statement && self.is_dismissed() { Err(terminated(LEAVING)) } else { Ok(()) }
-    }
-
     /// The next request of a `COPY`, whose wait a cancel or the statement's timeout cuts short.
     pub(crate) async fn next_request(&mut self, env: &Environment) -> Outcome<Request> {
         self.prefetched = 0;
@@ -425,32 +393,4 @@ impl<'c> Conversation<'c> {
         }
         Ok(self.requests.pop_front().expect("a request has arrived"))
     }
-
-    fn check_signal(&self) -> Outcome {
-        match self.state.handle.has(Signal::Terminate) {
-            true if self.state.handle.has(Signal::Expire) => Err(Stop::Fatal(sql_error!(
-                TRANSACTION_TIMEOUT,
-                "terminating connection due to transaction timeout"
-            ))),
-            true => Err(terminated("it was told to end, or this node has left the cluster")),
-            false => Ok(()),
-        }
-    }
-
-    async fn end(mut self, stop: Stop) {
-        self.retract();
-        self.roll_back();
-        if let Stop::Fatal(error) | Stop::Error(error) = &stop
-            && self.last_commit != LastCommit::Unanswered
-        {
-            self.client.reply(Reply::Fatal(error));
-        }
-        // Earlier exchanges of a pipeline have their answers, whatever became of the last.
-        let flush = poll_fn(|cx| self.client.poll_flush(cx));
-        let _ = baton_host::timeout(std::time::Duration::from_secs(1), flush).await;
-    }
-}
-
-fn terminated(why: &str) -> Stop {
-    Stop::Fatal(sql_error!(ADMIN_SHUTDOWN, "terminating connection because {why}"))
 }

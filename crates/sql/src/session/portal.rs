@@ -45,6 +45,8 @@ pub(super) enum Progress {
     /// A statement that has run, with its encoded rows beyond the limit, and its tag.
     Overflowed(VecDeque<Vec<u8>>, String),
     Finished,
+    /// It is running, or an error stopped it and took its place among the rows.
+    Failed,
 }
 
 impl Prepared {
@@ -172,7 +174,9 @@ impl Conversation<'_> {
     pub(super) async fn bind(&mut self, bind: Bind) -> Outcome {
         let statement = self.statement(&bind.statement)?;
         self.refuse_if_failed(&statement.source)?;
-        if !bind.portal.is_empty() {
+        if bind.portal.is_empty() {
+            self.portals.remove(&b""[..]);
+        } else {
             self.require_free_portal_name(&bind.portal)?;
         }
         if bind.params.len() != statement.types.len() {
@@ -192,7 +196,7 @@ impl Conversation<'_> {
         if !bind.params.is_empty() {
             let env = match statement.types.iter().copied().any(needs_catalog) {
                 true => Box::pin(self.start_statement_with_names(&statement.types)).await?,
-                false => self.enter().await?,
+                false => self.enter()?,
             };
             params = decode(
                 &env,
@@ -292,17 +296,16 @@ impl Conversation<'_> {
     }
 
     pub(super) async fn execute(&mut self, name: &[u8], max_rows: u32) -> Outcome {
-        let Some(portal) = self.portals.get_mut(name) else {
+        let Some(portal) = self.portals.get(name) else {
             if self.cursors.contains_key(name) {
                 return Box::pin(self.execute_cursor(name, max_rows)).await;
             }
-            // A portal goes with a failed or lost transaction, which is the better thing to report.
+            // A portal goes with a failed transaction, which is the better thing to report.
             if !self.block.is_idle() {
-                self.enter().await?;
+                self.enter()?;
             }
             return Err(no_portal(name).into());
         };
-        let progress = std::mem::replace(&mut portal.progress, Progress::Finished);
         let (prepared, mut sink) =
             (portal.statement.clone(), Sink::portal(&portal.formats, max_rows));
         self.refuse_if_failed(&prepared.source)?;
@@ -311,6 +314,8 @@ impl Conversation<'_> {
             return Ok(());
         };
         self.show_activity(&prepared.source.text);
+        let portal = self.portals.get_mut(name).expect("it was found");
+        let progress = std::mem::replace(&mut portal.progress, Progress::Failed);
         let progress = match progress {
             Progress::Bound(params) => {
                 let ran = self.run(statement, Some(&prepared), params, &mut sink).await?;
@@ -341,11 +346,8 @@ impl Conversation<'_> {
                 rows.iter().try_for_each(|row| sink.put(self.client, row))?;
                 tag.as_str().into()
             }
-            _ if self.result_columns(prepared)?.is_some() => "SELECT 0".into(),
-            _ => {
-                let message = format!("portal \"{}\" cannot be run", name.escape_ascii());
-                return Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}").into());
-            }
+            Progress::Finished if self.result_columns(prepared)?.is_some() => "SELECT 0".into(),
+            _ => return Err(cannot_be_run(name).into()),
         };
         Ok(self.complete(ran, sink))
     }
@@ -394,6 +396,10 @@ fn check_count(count: usize, things: &str) -> Result<()> {
     }
     // Each is small, but together they are large work.
     baton_values::check_room(count << 13)
+}
+
+pub(super) fn cannot_be_run(name: &[u8]) -> SqlError {
+    sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"{}\" cannot be run", name.escape_ascii())
 }
 
 fn no_portal(name: &[u8]) -> SqlError {

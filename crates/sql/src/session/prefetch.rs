@@ -64,10 +64,10 @@ impl Conversation<'_> {
             }
         }
         let dashes = commits && guesses.iter().any(|(plan, _)| plan.prepared.writes());
-        if guesses.len() < 2 && !dashes || self.env.is_none() {
+        if guesses.len() < 2 && !dashes {
             return None;
         }
-        let env = self.enter().await.ok()?;
+        let env = self.enter().ok()?;
         let is_alone = guesses.len() < 2;
         let with_params = |(plan, at): (Arc<Plan>, usize)| {
             let (Request::Bind(bind), types) = (&self.requests[at], plan.prepared.parameters())

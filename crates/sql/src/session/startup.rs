@@ -17,6 +17,7 @@ use crate::{DATABASE, Engine};
 impl Session {
     pub(crate) fn new(
         engine: &Arc<Engine>,
+        service: Arc<Service>,
         directory: &Directory,
         user: &str,
         client: Option<SocketAddr>,
@@ -41,15 +42,15 @@ impl Session {
         settings.extend(parameters.iter().filter(|(name, _)| is_setting(name)).cloned());
         let defaults: Vec<_> = directory.settings_of(role.oid).collect();
         let session = Self::for_role(engine, directory, role, &defaults, &settings)?;
-        session.0.handle.activity.lock().client = client;
-        Ok(session)
+        session.handle.activity.lock().client = client;
+        Ok(Self(Environment::new(&session, service)))
     }
 
     /// The superuser's connection to the current life, for the node's own work.
     pub(crate) async fn internal(engine: &Arc<Engine>) -> Result<Rc<Environment>> {
         let (service, directory) = engine.admit().await?;
         let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
-        Ok(Environment::new(&Self::for_role(engine, &directory, superuser, &[], &[])?.0, service))
+        Ok(Environment::new(&Self::for_role(engine, &directory, superuser, &[], &[])?, service))
     }
 
     /// The same, but not listed among the node's sessions, so that it can't be seen in what it reports.
@@ -57,12 +58,12 @@ impl Session {
         let (service, directory) = engine.admit().await?;
         let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
         let settings = Settings::new(superuser, &directory, &[], &[], &mut Vec::new())?;
-        Ok(Environment::new(&Self::with(engine, Handle::unlisted(), settings).0, service))
+        Ok(Environment::new(&Self::with(engine, Handle::unlisted(), settings), service))
     }
 
-    /// The same for a life that admits no sessions yet.
+    /// The same with no role yet, for a guest or for a life that admits no sessions yet.
     pub(crate) fn unlisted(engine: &Arc<Engine>, service: Arc<Service>) -> Rc<Environment> {
-        let session = Self::guest(engine).0;
+        let session = Self::with(engine, Handle::unlisted(), Settings::default());
         session.statement_time.set(wall_clock());
         Environment::new(&session, service)
     }
@@ -73,25 +74,20 @@ impl Session {
         role: &Role,
         defaults: &[&(String, String)],
         given: &[(String, String)],
-    ) -> Result<Self> {
+    ) -> Result<Rc<SessionState>> {
         let mut warnings = Vec::new();
         let settings = Settings::new(role, directory, defaults, given, &mut warnings)?;
         let application = settings.get("application_name")?.1.to_owned();
         let handle = engine.sessions.add(role.oid, wall_clock());
         handle.activity.lock().application = application;
         let session = Self::with(engine, handle, settings);
-        warnings.into_iter().for_each(|warning| session.0.notice(warning));
+        warnings.into_iter().for_each(|warning| session.notice(warning));
         Ok(session)
     }
 
-    /// One for errands, which is not listed among the node's sessions.
-    pub(super) fn guest(engine: &Arc<Engine>) -> Self {
-        Self::with(engine, Handle::unlisted(), Settings::default())
-    }
-
-    fn with(engine: &Arc<Engine>, handle: Arc<Handle>, settings: Settings) -> Self {
+    fn with(engine: &Arc<Engine>, handle: Arc<Handle>, settings: Settings) -> Rc<SessionState> {
         let (notices, drawn, transaction_time, statement_time) = Default::default();
-        Self(Rc::new(SessionState {
+        Rc::new(SessionState {
             engine: engine.clone(),
             handle,
             settings: RefCell::new(settings),
@@ -100,7 +96,7 @@ impl Session {
             transaction_time,
             statement_time,
             stopwatch: Default::default(),
-        }))
+        })
     }
 }
 

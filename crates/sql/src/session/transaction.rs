@@ -1,4 +1,4 @@
-//! Transaction blocks, savepoints, and what the end of the node's life does to them (rule 5).
+//! Transaction blocks and savepoints.
 //!
 //! A transaction is opened by the first statement that needs one. Outside a block it is implicit,
 //! and commits at the end of the simple query or at `Sync`. `BEGIN` only makes it stay open.
@@ -13,25 +13,29 @@ use baton_transactions::{CommitError, Error};
 use baton_values::{Result, SqlError, sql_error};
 use futures::FutureExt;
 
-use super::{Conversation, LastCommit, Outcome, Stop, terminated};
+use super::{Conversation, LastCommit, Outcome, Stop};
 use crate::TransactionStatus::{self, Failed, Idle, InTransaction};
 use crate::engine::Signal;
 use crate::environment::Environment;
-use crate::settings::Settings;
+use crate::settings::{Modes, Settings};
 
 const MAX_SAVEPOINTS: usize = 100_000;
 
 pub(super) struct Block {
     pub status: TransactionStatus,
     open: Option<Open>,
-    /// The transaction went with the node's life, and the client has yet to end it.
-    lost: bool,
+    /// Why the whole transaction was rolled back when only a savepoint should have been. Drivers
+    /// swallow the failure of such a clean-up, so the block's `COMMIT` fails too.
+    lost: Option<SqlError>,
+    /// Those of the transaction that has failed, for `AND CHAIN`.
+    failed_modes: Option<Modes>,
     /// Counts savepoints, so that a portal knows which of them came before it.
     pub epoch: u64,
 }
 
 struct Open {
     began: Instant,
+    has_run_statement: bool,
     settings: Settings,
     savepoints: Vec<Savepoint>,
     /// The `transaction_timeout` in force, and the task that ends the session once it has passed.
@@ -48,14 +52,25 @@ struct Savepoint {
 
 impl Default for Block {
     fn default() -> Self {
-        Self { status: Idle, open: None, lost: false, epoch: 0 }
+        Self { status: Idle, open: None, lost: None, failed_modes: None, epoch: 0 }
     }
 }
 
 impl Block {
     /// Whether the client is between transactions.
     pub fn is_idle(&self) -> bool {
-        self.status == Idle && self.open.is_none() && !self.lost
+        self.status == Idle && self.open.is_none()
+    }
+
+    /// Preparing a statement or fetching its blocks opens a transaction, but does not count.
+    pub fn has_run_statement(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.has_run_statement)
+    }
+
+    pub fn note_statement(&mut self) {
+        if let Some(open) = &mut self.open {
+            open.has_run_statement = true;
+        }
     }
 }
 
@@ -67,26 +82,23 @@ pub(super) fn in_failed_block() -> SqlError {
 }
 
 impl Conversation<'_> {
-    /// Opens a transaction unless one is open, on the node's current life.
-    pub(super) async fn enter(&mut self) -> Outcome<Rc<Environment>> {
+    /// Opens a transaction unless one is open.
+    pub(super) fn enter(&mut self) -> Outcome<Rc<Environment>> {
         if self.block.status == Failed {
             return Err(in_failed_block().into());
         }
         self.require_life()?;
-        let env = match &self.env {
-            Some(env) => env.clone(),
-            None => {
-                let service = Box::pin(self.state.engine.wait_for_service()).await;
-                let service =
-                    service.ok_or_else(|| terminated("this node has left the cluster"))?;
-                self.env.insert(Environment::new(&self.state, service)).clone()
-            }
-        };
+        let env = self.env.clone();
         if self.block.open.is_none() {
             env.begin();
             let (began, settings) = (baton_host::now(), self.state.settings.borrow().clone());
-            self.block.open =
-                Some(Open { began, settings, savepoints: Vec::new(), watchdog: None });
+            self.block.open = Some(Open {
+                began,
+                has_run_statement: false,
+                settings,
+                savepoints: Vec::new(),
+                watchdog: None,
+            });
         }
         self.watch_transaction();
         Ok(env)
@@ -108,43 +120,15 @@ impl Conversation<'_> {
 
     /// Whether other sessions may have to wait for this one to write a row or take an advisory lock.
     pub(super) fn may_block_others(&self) -> bool {
-        self.env.as_ref().is_some_and(|env| {
-            self.block.open.is_some() && env.transaction().xid_if_assigned().is_some()
-                || env.connection.holds_advisory_locks()
-        })
-    }
-
-    /// Fails with `40001` if the client's transaction went with a life.
-    fn require_life(&mut self) -> Outcome {
-        self.notice_end_of_life()?;
-        if self.block.lost { Err(to_sql_error(Error::Evicted).into()) } else { Ok(()) }
-    }
-
-    /// Lets go of a life that has ended, and of all that belonged to it.
-    pub(super) fn notice_end_of_life(&mut self) -> Outcome {
-        let Some(env) = self.env.as_ref().filter(|env| env.service.life.is_ended()) else {
-            return Ok(());
-        };
-        if env.connection.is_tied_to_life() && !baton_host::planted!("rule-5-tied-session-stays") {
-            baton_host::rare!("sql: session closed with its life");
-            return Err(terminated(
-                "this node lost its advisory locks and its next transaction ID",
-            ));
-        }
-        baton_host::rare!("sql: session outlives its life");
-        let unfinished = self.block.open.is_some() || self.block.status == InTransaction;
-        self.roll_back();
-        self.block.lost |= unfinished && !baton_host::planted!("rule-5-transaction-goes-on");
-        self.env = None;
-        *self.state.handle.canceller.lock() = None;
-        Ok(())
+        self.block.open.is_some() && self.env.transaction().xid_if_assigned().is_some()
+            || self.env.connection.holds_advisory_locks()
     }
 
     /// Returns the command's tag.
     pub(super) async fn control(&mut self, control: &Control) -> Outcome<&'static str> {
         match *control {
             Control::Begin { tag, ref modes } => {
-                let env = self.enter().await?;
+                let env = self.enter()?;
                 if self.block.status == InTransaction {
                     let message = "there is already a transaction in progress";
                     self.state.notice(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}"));
@@ -162,6 +146,9 @@ impl Conversation<'_> {
             Control::Commit { chain } if self.block.status != Failed => {
                 self.end_block(true, chain).await.map(|()| "COMMIT")
             }
+            Control::Commit { .. } if let Some(error) = self.block.lost.clone() => {
+                Box::pin(self.end_block(false, false)).await.and(Err(error.into()))
+            }
             Control::Commit { chain } | Control::Rollback { chain } => {
                 Box::pin(self.end_block(false, chain)).await.map(|()| "ROLLBACK")
             }
@@ -170,7 +157,7 @@ impl Conversation<'_> {
             }
             Control::Release(ref name) => {
                 self.require_block("RELEASE SAVEPOINT")?;
-                self.enter().await?;
+                self.enter()?;
                 self.confirm().await?;
                 let at = self.find_savepoint(name)?;
                 // READ ONLY lasts only as long as the savepoint under which it was set.
@@ -182,7 +169,7 @@ impl Conversation<'_> {
             Control::RollbackTo(ref name) => {
                 self.require_block("ROLLBACK TO SAVEPOINT")?;
                 self.confirm().await?;
-                self.require_life()?;
+                self.block.lost.clone().map_or(Ok(()), Err)?;
                 let at = self.find_savepoint(name)?;
                 Box::pin(self.roll_back_to(at)).await?;
                 self.block.status = InTransaction;
@@ -199,18 +186,26 @@ impl Conversation<'_> {
             let message = "there is no transaction in progress";
             self.state.notice(sql_error!(NO_ACTIVE_SQL_TRANSACTION, "{message}"));
         }
-        let modes = self.state.modes();
+        let modes = self.block.failed_modes.unwrap_or(self.state.modes());
         if commit {
-            self.block.status = Idle;
-            self.commit().await?;
+            let status = std::mem::replace(&mut self.block.status, Idle);
+            if let Err(stop) = self.commit().await {
+                // A block that is surely aborted can be told why its session ends.
+                if matches!(&stop, Stop::Evicted)
+                    || matches!(&stop, Stop::Error(error) if self.check_eviction(error).is_err())
+                {
+                    self.block.status = status;
+                }
+                return Err(stop);
+            }
         } else {
             self.roll_back();
             self.confirm().await?;
-            (self.block.status, self.block.lost) = (Idle, false);
+            (self.block.status, self.block.lost, self.block.failed_modes) = (Idle, None, None);
         }
         if chain {
             self.state.settings.borrow_mut().modes = modes;
-            Box::pin(self.enter()).await?;
+            self.enter()?;
             self.block.status = InTransaction;
         }
         Ok(())
@@ -226,7 +221,7 @@ impl Conversation<'_> {
 
     async fn savepoint(&mut self, name: &str) -> Outcome {
         self.require_block("SAVEPOINT")?;
-        let env = self.enter().await?;
+        let env = self.enter()?;
         // Replies from before a savepoint can't be taken back by rolling back to it.
         self.confirm().await?;
         if self.savepoints().len() >= MAX_SAVEPOINTS {
@@ -258,7 +253,7 @@ impl Conversation<'_> {
 
     /// If this fails, the whole transaction is rolled back.
     async fn roll_back_to(&mut self, at: usize) -> Result<()> {
-        let env = self.env.clone().expect("an open transaction has a life");
+        let env = self.env.clone();
         let savepoints = &mut self.block.open.as_mut().expect("a transaction is open").savepoints;
         savepoints.drain(at + 1..).rev().for_each(drop);
         let Savepoint { mark, deferred, settings, epoch, .. } = &savepoints[at];
@@ -270,21 +265,26 @@ impl Conversation<'_> {
         env.deferred.roll_back_to(deferred);
         env.last_read.take();
         rolled_back.map_err(|error| {
-            self.roll_back();
-            self.block.lost = true;
-            to_sql_error(error)
+            self.fail_whole_transaction();
+            self.block.lost.insert(to_sql_error(error)).clone()
         })
+    }
+
+    fn fail_whole_transaction(&mut self) {
+        if self.block.status != Idle && self.block.open.is_some() {
+            self.block.failed_modes = Some(self.state.modes());
+        }
+        self.roll_back();
     }
 
     /// Undoes a failed statement, with all since the last savepoint, and frees their locks.
     pub(super) async fn abort_statement(&mut self) {
         match self.block.open.as_ref().and_then(|open| open.savepoints.len().checked_sub(1)) {
             Some(last) => drop(self.roll_back_to(last).await),
-            None => self.roll_back(),
+            None => self.fail_whole_transaction(),
         }
-        match self.block.status {
-            Idle => self.block.lost = false,
-            _ => self.block.status = Failed,
+        if self.block.status != Idle {
+            self.block.status = Failed;
         }
     }
 
@@ -300,9 +300,9 @@ impl Conversation<'_> {
     pub(super) fn forget_transaction(&mut self) {
         self.portals.clear();
         self.cursors.retain(|_, cursor| cursor.is_held());
-        let (Some(open), Some(env)) = (self.block.open.take(), &self.env) else { return };
-        env.transaction().rollback();
-        env.end();
+        let Some(open) = self.block.open.take() else { return };
+        self.env.transaction().rollback();
+        self.env.end();
         self.state.settings.replace(open.settings);
         self.state.settings.borrow_mut().end_transaction();
     }
@@ -326,7 +326,7 @@ impl Conversation<'_> {
 
     async fn try_commit(&mut self) -> Outcome {
         self.require_life()?;
-        let (Some(env), Some(_)) = (self.env.clone(), &self.block.open) else { return Ok(()) };
+        let Some(env) = self.block.open.as_ref().map(|_| self.env.clone()) else { return Ok(()) };
         self.portals.clear();
         // Such a commit would only wait for the same round trip, and no timeout could end that wait.
         if env.transaction().xid_if_assigned().is_none() {
@@ -334,7 +334,7 @@ impl Conversation<'_> {
         }
         env.start_clock();
         if !self.cursors.is_empty() || !env.deferred.is_empty() {
-            self.expect_data(&env);
+            self.expect_data();
             Box::pin(self.finish_deferred_work(&env)).await?;
         }
         self.savepoints().drain(..).rev().for_each(drop);
@@ -354,6 +354,7 @@ impl Conversation<'_> {
             // A client would read any error as an abort.
             Err(CommitError::Unknown(_)) => {
                 baton_host::rare!("sql: outcome unknown");
+                self.last_commit = LastCommit::Unanswered;
                 return Err(Stop::Close);
             }
         }

@@ -18,7 +18,6 @@ use super::Conversation;
 use super::cursor::Cursor;
 use super::portal::Prepared;
 use crate::TransactionStatus;
-use crate::environment::Environment;
 
 /// How much longer a round trip is awaited after a cancel or the statement's timeout. While storage
 /// is well, that lets the error stand in its own place, behind the replies that came before it.
@@ -26,7 +25,6 @@ const GRACE: Duration = Duration::from_millis(250);
 
 /// How things stood before the first reply that awaits its round trip.
 pub(super) struct Unconfirmed {
-    connection: Connection,
     buffered: usize,
     status: TransactionStatus,
     held_advisory_locks: bool,
@@ -44,13 +42,12 @@ pub(super) enum Undo {
 
 impl Conversation<'_> {
     /// Notes that the replies from here on show data.
-    pub(super) fn expect_data(&mut self, env: &Environment) {
+    pub(super) fn expect_data(&mut self) {
         if self.unconfirmed.is_none() {
             self.unconfirmed = Some(Unconfirmed {
-                connection: env.connection.clone(),
                 buffered: self.client.buffered(),
                 status: self.block.status,
-                held_advisory_locks: env.connection.holds_advisory_locks(),
+                held_advisory_locks: self.env.connection.holds_advisory_locks(),
                 has_completion: false,
                 undo: Vec::new(),
             });
@@ -70,17 +67,14 @@ impl Conversation<'_> {
         }
     }
 
-    pub(super) fn is_unconfirmed_by_dead_life(&self) -> bool {
-        let is_dead = |it: &Unconfirmed| matches!(it.connection.check(), Err(Error::Evicted));
-        self.unconfirmed.as_ref().is_some_and(is_dead)
-    }
-
     /// Makes the buffered replies fit to be sent, or takes them back.
     pub(super) async fn confirm(&mut self) -> Result<(), SqlError> {
-        let Some(unconfirmed) = &self.unconfirmed else { return Ok(()) };
+        if self.unconfirmed.is_none() {
+            return Ok(());
+        }
         let confirmed = match baton_host::planted!("rule-17-reply-unconfirmed") {
             true => Ok(()),
-            false => round_trip(&unconfirmed.connection).await.or_sql(),
+            false => round_trip(&self.env.connection).await.or_sql(),
         };
         match confirmed {
             Ok(()) => self.unconfirmed = None,
@@ -93,15 +87,18 @@ impl Conversation<'_> {
     }
 
     pub(super) fn retract(&mut self) {
-        let is_dead = self.is_unconfirmed_by_dead_life();
         let Some(unconfirmed) = self.unconfirmed.take() else { return };
         self.client.retract(unconfirmed.buffered);
         self.state.notices.take();
-        self.block.status = unconfirmed.status;
+        // A block stays even if its `BEGIN` is taken back, or what the client has already sent
+        // behind the next `Sync` would commit without the rest.
+        if unconfirmed.status != TransactionStatus::Idle {
+            self.block.status = unconfirmed.status;
+        }
         // Neither taking an advisory lock nor letting it go can be undone, nor reading from a portal.
-        if is_dead || unconfirmed.has_completion {
+        if unconfirmed.has_completion {
             self.lost_locks |=
-                unconfirmed.held_advisory_locks || unconfirmed.connection.holds_advisory_locks();
+                unconfirmed.held_advisory_locks || self.env.connection.holds_advisory_locks();
             self.portals.clear();
             self.cursors.retain(|_, cursor| cursor.is_held());
         }

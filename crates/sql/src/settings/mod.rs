@@ -265,6 +265,7 @@ impl Settings {
             Some(value) => Some(role_named(directory, value)?),
             None => Some(self.initial.session_role),
         };
+        let resets_role = value.is_none() && session_role.is_some();
         let value = match (value, known) {
             (Some(value), Some(known)) => known.normalize(value)?,
             (Some(value), None) => value.to_owned(),
@@ -293,6 +294,9 @@ impl Settings {
             SettingScope::Session if alike => self.lasting = self.current.clone(),
             SettingScope::Session => put(&mut self.lasting)?,
             SettingScope::Transaction => {}
+        }
+        if resets_role {
+            return self.set("role", None, scope, directory);
         }
         Ok(())
     }

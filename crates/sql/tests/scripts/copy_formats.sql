@@ -106,3 +106,16 @@ COPY t TO STDOUT (COLOUR 'red');
 -- => ERROR:  42601
 COPY (DELETE FROM t) TO STDOUT;
 -- => ERROR:  0A000
+
+-- Text is read by its column's interval fields.
+CREATE TABLE terms (grace interval day, lap interval minute to second);
+COPY terms FROM STDIN (FORMAT csv, HEADER 'MATCH');
+grace,lap
+30,1:30
+\.
+-- => COPY 1
+INSERT INTO terms SELECT * FROM json_to_record('{"grace": 30, "lap": "1:30"}') AS x (grace interval day, lap interval minute to second);
+-- => INSERT 0 1
+SELECT * FROM terms;
+-- => 30 days|00:01:30
+-- => 30 days|00:01:30

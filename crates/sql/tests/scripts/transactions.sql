@@ -167,3 +167,15 @@ DISCARD ALL;
 SELECT pg_advisory_unlock(1);
 -- => WARNING:  01000
 -- => f
+
+-- A chain keeps its modes through an error.
+BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY;
+COMMIT AND CHAIN;
+SELECT 1 / 0;
+-- => ERROR:  22012
+ROLLBACK AND CHAIN;
+SELECT current_setting('transaction_isolation'), current_setting('transaction_read_only');
+-- => serializable|on
+ROLLBACK;
+SELECT current_setting('transaction_isolation'), current_setting('transaction_read_only');
+-- => read committed|off

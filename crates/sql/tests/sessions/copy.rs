@@ -86,3 +86,16 @@ fn the_largest_value_that_a_function_makes_loads_again() {
         assert_eq!(load(session, &condition, &data, 1 << 16).await, "COPY 1");
     });
 }
+
+#[test]
+fn an_end_marker_needs_its_line_end() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (v text)").await;
+        for piece in [1, 100] {
+            assert_eq!(load(session, "CSV", b"a\n\\.\n", piece).await, "COPY 1");
+            assert_eq!(load(session, "CSV", b"a\n\\.", piece).await, "COPY 2");
+            let refusal = load(session, "", b"a\n\\.", piece).await;
+            assert_eq!(refusal, "ERROR:  22P04 <COPY t, line 2>");
+        }
+    });
+}

@@ -234,3 +234,18 @@ fn a_pipeline_that_waits_for_its_leaves_goes_to_a_home_that_one_gets_meanwhile()
     // The plan comes within two of its periods, and so during one of these waits.
     assert!((0..12).any(|step| leaves_while_waiting(step * Duration::from_millis(50))));
 }
+
+#[test]
+fn the_clock_moves_on_between_an_errands_statements() {
+    story(async |mut stage| {
+        let later = "SELECT statement_timestamp() - now() > '0.2 s'";
+        stage.origin.exchange([parse("", later), Request::Sync]).await;
+        stage.home.run("BEGIN; UPDATE account SET balance = balance").await;
+        let before = errands_committed();
+        stage.origin.send(call("pay", &["0"]).into_iter().chain(pipeline(&[later])));
+        baton_host::sleep(Duration::from_millis(300)).await;
+        stage.home.run("COMMIT").await;
+        assert_eq!(stage.origin.answer().await, "1|100, UPDATE 1, t, SELECT 1");
+        assert_eq!(errands_committed(), before + 1);
+    });
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_host::sleep;
-use baton_sql::Request::{Flush, Sync};
+use baton_sql::Request::{self, Flush, Sync};
 
 use crate::harness::*;
 
@@ -27,59 +27,94 @@ fn cut_off(cluster: &Cluster, nodes: &[Node]) {
 }
 
 #[test]
-fn an_idle_session_goes_on_in_the_next_life_with_its_statements_and_settings() {
-    with_nodes(async |_, nodes| {
-        let mut session = nodes[0].connect().await;
-        session.run("SET application_name = kept").await;
-        session.exchange([parse("add", "UPDATE t SET v = v + 1 RETURNING v"), Sync]).await;
-        nodes[0].end_life().await;
-        session.send([bind("", "add", &[]), execute("", 0), Sync]);
-        assert_eq!(session.answer().await, "1, UPDATE 1");
-        assert_eq!(session.ask("SHOW application_name").await, "kept, SHOW");
-    });
+fn a_session_outside_a_block_ends_with_its_life_and_without_a_word() {
+    let reset = "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL";
+    let before =
+        ["UPDATE t SET v = 1", "SELECT pg_advisory_lock(1)", "SELECT baton_next_xact_id()"];
+    for (before, next) in
+        before.into_iter().flat_map(|it| ["", reset, "DISCARD ALL"].map(|next| (it, next)))
+    {
+        with_nodes(async move |cluster, nodes| {
+            let mut session = nodes[0].connect().await;
+            session.run(before).await;
+            if !next.is_empty() {
+                cut_off(cluster, nodes);
+                session.send([query(next)]);
+                sleep(Duration::from_millis(10)).await;
+            }
+            nodes[0].end_life().await;
+            assert_eq!(session.answer().await, "<closed>", "{before}; {next}");
+        });
+    }
 }
 
 #[test]
-fn an_open_transaction_gets_40001_whatever_it_tries_next() {
-    for (next, then) in [
-        ("SELECT 1", "ROLLBACK"),
-        ("COMMIT", "WARNING:  25P01, COMMIT"),
-        ("ROLLBACK TO s", "ROLLBACK"),
-    ] {
+fn an_open_block_is_told_that_its_session_ends_whatever_it_tries_next() {
+    for next in ["SELECT 1", "COMMIT", "ROLLBACK TO s", "RELEASE s", "CLOSE ALL"] {
         with_nodes(async move |_, nodes| {
             let mut session = nodes[0].connect().await;
             session.run("BEGIN; UPDATE t SET v = 1; SAVEPOINT s").await;
             nodes[0].end_life().await;
             sleep(Duration::from_secs(2)).await;
-            assert_eq!(session.ask(next).await, "ERROR:  40001");
-            assert_eq!(session.ask("COMMIT").await, then);
-            assert_eq!(session.ask("SELECT v FROM t").await, "0, SELECT 1");
+            assert_eq!(session.ask(next).await, "FATAL:  57P01, <closed>");
+            assert_eq!(nodes[0].connect().await.ask("SELECT v FROM t").await, "0, SELECT 1");
         });
     }
 }
 
 #[test]
-fn an_implicit_transaction_that_was_lost_fails_its_sync() {
+fn an_implicit_transaction_that_was_lost_gets_no_answer_to_its_sync() {
     with_nodes(async |_, nodes| {
         let mut session = nodes[0].connect().await;
         session.send([parse("", "UPDATE t SET v = 1"), bind("", "", &[]), execute("", 0), Flush]);
         while session.next_reply().await != "UPDATE 1" {}
         nodes[0].end_life().await;
-        assert_eq!(session.exchange([Sync]).await, ["ERROR:  40001", "<ready>"]);
-        assert_eq!(session.ask("SELECT v FROM t").await, "0, SELECT 1");
+        assert_eq!(session.exchange([Sync]).await, ["<closed>"]);
+        assert_eq!(nodes[1].connect().await.ask("SELECT v FROM t").await, "0, SELECT 1");
     });
 }
 
 #[test]
-fn a_session_that_is_tied_to_its_life_is_closed_with_it() {
-    for tie in ["SELECT pg_advisory_lock(1)", "SELECT baton_next_xact_id()"] {
+fn a_fault_behind_a_commit_is_not_told_as_an_error() {
+    for behind in ["SELECT pg_sleep(1)", "BEGIN; SELECT pg_sleep(1)"] {
         with_nodes(async move |_, nodes| {
             let mut session = nodes[0].connect().await;
-            session.run(tie).await;
+            session.send([query(&format!("BEGIN; UPDATE t SET v = 1; COMMIT; {behind}"))]);
+            sleep(Duration::from_millis(100)).await;
             nodes[0].end_life().await;
-            assert_eq!(session.answer().await, "FATAL:  57P01, <closed>");
+            let answer = session.answer().await;
+            assert_eq!(answer.replace(", BEGIN", ""), "BEGIN, UPDATE 1, COMMIT, <closed>");
         });
     }
+}
+
+#[test]
+fn a_block_that_is_sent_over_two_syncs_commits_whole_or_not_at_all() {
+    with_nodes(async |_, nodes| {
+        let mut other = nodes[1].connect().await;
+        other.run("CREATE TABLE record (n int); INSERT INTO t VALUES (2, 0)").await;
+        let add = ["UPDATE t SET v = v + 1 WHERE k = 1", "UPDATE t SET v = v + 1 WHERE k = 2"];
+        // Somewhere among these delays, the life ends while the blocks are being fetched.
+        for micros in (0..1500).step_by(100) {
+            let mut session = nodes[0].connect().await;
+            let (first, second) = ([parse("a", add[0]), parse("b", add[1])], [Sync]);
+            session.exchange(first.into_iter().chain(second)).await;
+            other.run("UPDATE t SET v = v").await;
+            let mut requests = pipeline(&["BEGIN"]);
+            requests.splice(
+                3..3,
+                ["a", "b"].into_iter().flat_map(|it| [bind("", it, &[]), execute("", 0)]),
+            );
+            session.send(
+                requests.into_iter().chain(pipeline(&["INSERT INTO record VALUES (1)", "COMMIT"])),
+            );
+            sleep(Duration::from_micros(micros)).await;
+            nodes[0].end_life().await;
+            sleep(Duration::from_secs(3)).await;
+            let is_whole = "SELECT min(v) = (SELECT count(*) FROM record) FROM t";
+            assert_eq!(other.ask(is_whole).await, "t, SELECT 1", "{micros}");
+        }
+    });
 }
 
 #[test]
@@ -96,10 +131,7 @@ fn a_node_that_is_cut_off_shows_nothing_of_its_cache() {
             cut_off(cluster, nodes);
             session.send(pipeline(&[statement]));
             let answer = session.answer().await;
-            assert!(
-                answer.starts_with("ERROR:  40001") || answer.starts_with("FATAL:  57P01"),
-                "{statement}: {answer}"
-            );
+            assert_eq!(answer, "FATAL:  57P01, <closed>", "{statement}");
         });
     }
 }
@@ -121,7 +153,7 @@ fn a_commit_of_unknown_outcome_closes_the_connection_without_a_word() {
             let outcome = other.ask(&format!("SELECT baton_outcome('{xid}')")).await;
             match &*answer {
                 "COMMIT" => assert_eq!(outcome, "committed, SELECT 1"),
-                "ERROR:  40001" => assert_eq!(outcome, "aborted, SELECT 1"),
+                "FATAL:  57P01, <closed>" => assert_eq!(outcome, "aborted, SELECT 1"),
                 _ => assert_eq!(answer, "<closed>"),
             }
             unknown += u32::from(answer == "<closed>");
@@ -137,7 +169,7 @@ fn a_node_that_stays_out_closes_its_sessions_and_refuses_new_ones() {
     with_nodes(async |cluster, nodes| {
         let mut session = nodes[0].connect().await;
         cut_off(cluster, nodes);
-        assert_eq!(session.answer().await, "FATAL:  57P01, <closed>");
+        assert_eq!(session.answer().await, "<closed>");
         let refusal = nodes[0].connect_with(&[("user", "baton")]).await.err().unwrap();
         assert_eq!(refusal.state.code(), "57P03");
     });
@@ -155,9 +187,33 @@ fn a_drain_lets_an_open_transaction_commit() {
             assert_eq!(busy.ask("COMMIT").await, "COMMIT");
             let pause = std::time::Duration::from_millis(100);
             assert!(baton_host::timeout(pause, busy.answer()).await.is_err(), "it is too soon");
+            assert_eq!(busy.ask("UPDATE t SET v = 2").await, "FATAL:  57P01");
             assert_eq!(busy.ask("UPDATE t SET v = 2").await, "FATAL:  57P01, <closed>");
         };
         futures::future::join(drained, clients).await;
+    });
+}
+
+#[test]
+fn a_drain_lets_the_rest_of_a_call_through_and_ends_its_refusal_with_ready_for_query() {
+    with_nodes(async |_, nodes| {
+        let mut session = nodes[0].connect().await;
+        session.run("BEGIN; UPDATE t SET v = 1").await;
+        let engine = nodes[0].engine.clone();
+        let drained = nodes[0].machine.call(async move { engine.drain().await });
+        let client = async {
+            sleep(Duration::from_millis(100)).await;
+            session.send(pipeline(&["COMMIT", "SELECT v FROM t"]));
+            assert_eq!(session.answer().await, "COMMIT, 1, SELECT 1");
+            session.run("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL").await;
+            session.send(pipeline(&["DISCARD ALL"]));
+            assert_eq!(session.answer().await, "DISCARD ALL");
+            let refusal = session.exchange(pipeline(&["UPDATE t SET v = 2", "SELECT 1"])).await;
+            assert_eq!(refusal, ["FATAL:  57P01", "<ready>"]);
+            assert_eq!(session.answer().await, "FATAL:  57P01, <closed>");
+        };
+        futures::future::join(drained, client).await;
+        assert_eq!(nodes[1].connect().await.ask("SELECT v FROM t").await, "1, SELECT 1");
     });
 }
 
@@ -189,32 +245,55 @@ fn a_stored_commit_is_never_answered_with_an_error() {
 #[test]
 fn replies_that_are_taken_back_take_their_effects_back() {
     let cursor = "DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 9); MOVE 2 IN c";
-    // The life ends while the last statement sleeps, before any reply has left the node.
     for first in ["FETCH 3 FROM c", "CLOSE c", "CLOSE ALL", "DEALLOCATE ALL", "SELECT 1"] {
-        with_nodes(async move |_, nodes| {
+        with_nodes(async move |cluster, nodes| {
             let mut session = nodes[0].connect().await;
             session.run(cursor).await;
             session.exchange([parse("kept", "SELECT 7"), Sync]).await;
             let mut requests = pipeline(&[first, "SELECT pg_sleep(1)"]);
-            requests.insert(3, baton_sql::Request::CloseStatement(bytes("kept")));
-            session.send(requests);
-            sleep(Duration::from_millis(100)).await;
-            nodes[0].end_life().await;
-            assert_eq!(session.answer().await, "ERROR:  40001", "{first}");
+            requests.insert(3, Request::CloseStatement(bytes("kept")));
+            assert_eq!(time_out(cluster, &mut session, requests).await, "ERROR:  57014", "{first}");
             assert_eq!(session.ask("FETCH c; EXECUTE kept").await, "3, FETCH 1, 7, SELECT 1");
         });
     }
 }
 
+/// Has the requests time out while storage is silent, so that their replies can't be confirmed.
+async fn time_out(cluster: &Cluster, session: &mut Connection, requests: Vec<Request>) -> String {
+    session.run("SET statement_timeout = 100").await;
+    cluster.storage().pause();
+    session.send(requests);
+    let answer = session.answer().await;
+    cluster.storage().resume();
+    sleep(Duration::from_secs(1)).await;
+    answer
+}
+
 #[test]
 fn a_session_whose_unlock_is_taken_back_is_closed() {
-    with_nodes(async |_, nodes| {
+    with_nodes(async |cluster, nodes| {
         let mut session = nodes[0].connect().await;
         session.run("SELECT pg_advisory_lock(1)").await;
-        session.send(pipeline(&["SELECT 1", "SELECT pg_advisory_unlock(1), pg_sleep(1)"]));
-        sleep(Duration::from_millis(100)).await;
-        nodes[0].end_life().await;
-        assert_eq!(session.answer().await, "FATAL:  57P01, <closed>");
+        let requests = pipeline(&["SELECT 1", "SELECT pg_advisory_unlock(1), pg_sleep(1)"]);
+        assert_eq!(time_out(cluster, &mut session, requests).await, "FATAL:  57P01, <closed>");
+    });
+}
+
+#[test]
+fn a_block_whose_begin_is_taken_back_has_failed() {
+    with_nodes(async |cluster, nodes| {
+        let mut session = nodes[0].connect().await;
+        let requests = pipeline(&["SELECT 1", "BEGIN", "SELECT pg_sleep(1)"]);
+        assert_eq!(time_out(cluster, &mut session, requests).await, "ERROR:  57014");
+        assert_eq!(session.ask("UPDATE t SET v = 1").await, "ERROR:  25P02");
+    });
+}
+
+#[test]
+fn a_session_whose_discard_all_fails_is_closed() {
+    with_nodes(async |cluster, nodes| {
+        let mut session = nodes[0].connect().await;
+        assert_eq!(time_out(cluster, &mut session, vec![query("DISCARD ALL")]).await, "<closed>");
     });
 }
 

@@ -52,7 +52,7 @@ fn the_next_id_goes_to_the_next_writer_unless_it_is_asked_about_first() {
         let xid = a.connection.next_xid();
         assert_eq!(a.get(1).await, Ok(Some(10)));
         a.commit().await.unwrap();
-        assert!(a.connection.is_tied_to_life());
+        assert_eq!(a.connection.next_xid(), xid);
         let (used, commit) = start_commit(&a).await;
         assert_eq!((used, commit.await), (xid, Ok(())));
         assert_eq!(b.outcome(xid).await, Ok(Status::Committed));

@@ -303,7 +303,7 @@ fn an_advisory_lock_outlasts_transactions_and_counts_its_takes() {
             assert_eq!(advise(&a, mode, Wait::Block).await, Ok(true));
         }
         a.rollback();
-        assert!(a.connection.is_tied_to_life());
+        assert!(a.connection.holds_advisory_locks());
         assert_eq!(advise(&b, Shared, Wait::NoWait).await, Ok(false));
         assert!(a.connection.advisory_unlock(AdvisoryKey::One(5), Exclusive));
         let waiting = advise(&b, Shared, Wait::Block).blocks().await;

@@ -7,7 +7,10 @@ use crate::array::json_index;
 use crate::json::containment::contains;
 use crate::json::parse::{Outline, outline};
 use crate::registry::{Call, Registry};
-use crate::{Context, Jsonb, Result, SqlError, Type, Value, parse_text, sql_error};
+use crate::{
+    CastContext, Context, Jsonb, Result, SqlError, Type, Value, parse_literal, parse_text,
+    sql_error,
+};
 
 const JSONB: Type = Type::Jsonb;
 
@@ -81,7 +84,7 @@ impl<'a> Node<'a> {
     }
 
     /// As a column of `json_to_record`.
-    fn into_column(self, cx: &dyn Context, ty: Type) -> Result<Value> {
+    fn into_column(self, cx: &dyn Context, ty: Type, typmod: i32) -> Result<Value> {
         let text = self.into_value(Text)?;
         match (self.items()?, self, ty) {
             _ if text.is_null() => Ok(text),
@@ -90,12 +93,12 @@ impl<'a> Node<'a> {
                 if items.first().map_or(Ok(None), |first| first.items())?.is_some() {
                     return Err(crate::array::multidimensional());
                 }
-                let items = items.into_iter().map(|item| item.into_column(cx, element));
+                let items = items.into_iter().map(|item| item.into_column(cx, element, typmod));
                 Value::array(items.collect::<Result<_>>()?).checked()
             }
             (_, Node::Tree(json), Json | JSONB) => parse_text(cx, ty, &json.to_text()),
             (_, Node::Written(json), Json | JSONB) => parse_text(cx, ty, json),
-            _ => parse_text(cx, ty, text.as_str()),
+            _ => parse_literal(cx, ty, typmod, text.as_str(), CastContext::Assignment),
         }
     }
 
@@ -231,10 +234,11 @@ pub fn register(r: &mut Registry) {
         r.add_set(name("object_keys"), &[ty], Text, |c| {
             Ok(members(c)?.into_iter().map(|member| Ok(member.0.into())).collect::<Vec<_>>())
         });
-        r.add(crate::RECORD_FIELD, &[ty, Text, Type::AnyElement], Type::AnyElement, |c| {
+        r.add(crate::RECORD_FIELD, &[ty, Text, Type::AnyElement, Int4], Type::AnyElement, |c| {
             let Some(key) = c.optional(0).and(c.optional(1)) else { return Ok(None) };
             let found = members(c)?.into_iter().rfind(|member| member.0 == key.as_str());
-            found.map(|member| member.1.into_column(c.cx, c.result)).transpose()
+            let typmod = c.args[3].as_int() as i32;
+            found.map(|member| member.1.into_column(c.cx, c.result, typmod)).transpose()
         })
         .takes_nulls()
         .stable();

@@ -1,0 +1,147 @@
+//! What a reset, an error or a look-up ends, and what must not outlast it.
+
+use baton_sql::Request::Sync;
+
+use crate::across_nodes::with_two;
+use crate::harness::*;
+
+/// The first value of a query's first row.
+async fn value(session: &mut Connection, sql: &str) -> String {
+    session.ask(sql).await.split(", ").next().unwrap().to_owned()
+}
+
+#[test]
+fn discard_all_aborts_an_unused_next_id() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (k int)").await;
+        let id = value(session, "SELECT baton_next_xact_id()").await;
+        session.run("DISCARD ALL").await;
+        session.run("INSERT INTO t VALUES (1)").await;
+        assert_eq!(value(session, &format!("SELECT baton_outcome('{id}')")).await, "aborted");
+    });
+}
+
+#[test]
+fn a_reset_returns_to_the_role_that_the_session_began_with() {
+    with_two(1, async |nodes, admin, _| {
+        admin.run("CREATE ROLE reader").await;
+        let parameters = [("user", "baton"), ("options", "-c role=reader")];
+        let mut session = nodes[0].connect_with(&parameters).await.unwrap();
+        for reset in ["DISCARD ALL", "RESET SESSION AUTHORIZATION"] {
+            session.run("SET ROLE NONE").await;
+            session.run(reset).await;
+            assert_eq!(value(&mut session, "SELECT current_user").await, "reader", "{reset}");
+        }
+    });
+}
+
+#[test]
+fn a_statement_that_stands_alone_is_refused_behind_any_other() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (k int); INSERT INTO t VALUES (1)").await;
+        for alone in ["CREATE INDEX CONCURRENTLY ON t (k)", "VACUUM FULL t", "DISCARD ALL"] {
+            session.send(pipeline(&["TRUNCATE t", alone]));
+            assert_eq!(session.answer().await, "TRUNCATE TABLE, ERROR:  25001", "{alone}");
+            assert_eq!(value(session, "SELECT count(*) FROM t").await, "1", "{alone}");
+        }
+    });
+}
+
+#[test]
+fn a_statement_that_stands_alone_outlasts_a_later_error_in_its_pipeline() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (k int); SET app.tenant = acme").await;
+        for alone in ["DISCARD ALL", "CREATE INDEX CONCURRENTLY ON t (k)"] {
+            session.send(pipeline(&[alone, "SELECT 1 / 0"]));
+            assert!(session.answer().await.ends_with(", ERROR:  22012"));
+        }
+        assert_eq!(value(session, "SHOW app.tenant").await, "");
+        assert_eq!(value(session, "SELECT indisvalid FROM pg_index").await, "t");
+    });
+}
+
+#[test]
+fn a_transaction_whose_id_was_called_aborted_fails_its_commit_even_after_a_savepoint() {
+    for name in ["pg_current_xact_id"] {
+        with_two(1, async move |_, worker, other| {
+            worker.run("CREATE TABLE t (k int)").await;
+            worker.run("BEGIN").await;
+            let id = value(worker, &format!("SELECT {name}()")).await;
+            worker.run("SAVEPOINT s").await;
+            assert_eq!(value(other, &format!("SELECT baton_outcome('{id}')")).await, "aborted");
+            assert_eq!(worker.ask("INSERT INTO t VALUES (1)").await, "ERROR:  40001");
+            assert_eq!(worker.ask("ROLLBACK TO s").await, "ERROR:  40001", "{name}");
+            assert_eq!(worker.exchange([query("COMMIT")]).await, ["ERROR:  40001", "<ready>"]);
+            assert_eq!(value(worker, "SELECT count(*) FROM t").await, "0");
+        });
+    }
+}
+
+#[test]
+fn a_portal_that_has_failed_gives_no_more_rows_and_does_not_seem_finished() {
+    with_session(async |session| {
+        let sql = "SELECT 6 / (3 - n) FROM generate_series(1, 9) n";
+        for next in [vec![execute("p", 1), Sync], vec![query("FETCH p")]] {
+            session.run("BEGIN").await;
+            session.exchange([parse("", sql), bind("p", "", &[]), execute("p", 1), Sync]).await;
+            // A portal that is only refused in a failed block stays sound.
+            session.ask("SAVEPOINT s; SELECT 1 / 0").await;
+            session.send([execute("p", 1), Sync]);
+            assert_eq!(session.answer().await, "ERROR:  25P02");
+            session.run("ROLLBACK TO s").await;
+            session.send([execute("p", 2), Sync]);
+            assert_eq!(session.answer().await, "6, ERROR:  22012");
+            session.run("ROLLBACK TO s").await;
+            session.send(next);
+            assert_eq!(session.answer().await, "ERROR:  55000");
+            session.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn a_bind_that_fails_ends_the_unnamed_portal() {
+    with_session(async |session| {
+        let run = |name| [bind(name, name, &[]), execute(name, 0), Sync];
+        session.exchange([parse("s", "SAVEPOINT s"), parse("r", "ROLLBACK TO s"), Sync]).await;
+        session.run("BEGIN").await;
+        session.exchange([parse("", "SELECT $1::int"), bind("", "", &["1"]), Sync]).await;
+        session.exchange(run("s")).await;
+        session.exchange([bind("", "", &["two"]), Sync]).await;
+        session.exchange(run("r")).await;
+        assert_eq!(session.exchange([execute("", 0), Sync]).await[0], "ERROR:  34000");
+    });
+}
+
+#[test]
+fn a_portal_has_its_snapshot_though_its_first_rows_read_no_table() {
+    with_two(1, async |_, reader, writer| {
+        writer.run("CREATE TABLE t (k int); INSERT INTO t VALUES (1)").await;
+        reader.run("BEGIN").await;
+        let sql = "SELECT 0 UNION ALL SELECT k FROM t";
+        reader.exchange([parse("", sql), bind("p", "", &[]), execute("p", 1), Sync]).await;
+        writer.run("UPDATE t SET k = 2").await;
+        reader.send([execute("p", 0), Sync]);
+        assert_eq!(reader.answer().await, "1, SELECT 1");
+    });
+}
+
+#[test]
+fn a_cursor_that_has_failed_can_only_be_closed() {
+    with_session(async |session| {
+        let declare = "DECLARE c CURSOR FOR SELECT 1 / (2 - n) FROM generate_series(1, 5) n";
+        session.run(&format!("BEGIN; {declare}; SAVEPOINT s")).await;
+        assert_eq!(session.ask("FETCH 3 FROM c").await, "1, ERROR:  22012");
+        assert_eq!(session.ask("ROLLBACK TO s; FETCH c").await, "ROLLBACK, ERROR:  55000");
+        session.run("ROLLBACK TO s; CLOSE c").await;
+    });
+}
+
+#[test]
+fn a_cursor_may_not_change_rows() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (k int); BEGIN").await;
+        let declare = "DECLARE c CURSOR FOR WITH gone AS (DELETE FROM t RETURNING k) TABLE gone";
+        assert_eq!(session.ask(declare).await, "ERROR:  0A000");
+    });
+}
