@@ -21,7 +21,7 @@ declare_functions! {
     current_schemas(Bool) -> Array(Name.oid()), Stable;
     current_setting(Text) -> Text, Stable;
     current_setting(Text, Bool) -> Text, Stable;
-    set_config(Text, Text, Bool) -> Text, Volatile;
+    set_config(Text, Text, Bool) -> Text, Volatile, strict: false;
     pg_client_encoding() -> Name, Stable;
     getdatabaseencoding() -> Name, Stable;
     pg_is_in_recovery() -> Bool, Volatile;
@@ -107,10 +107,14 @@ impl Environment {
                 Err(_) if args.get(1).is_some_and(Value::is_true) => Value::Null,
                 found => found?.1.into(),
             },
+            "set_config" if args[0].is_null() => {
+                return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"));
+            }
             "set_config" => {
-                let local = args[2].as_bool();
+                let local = args[2].is_true();
                 let scope = if local { SettingScope::Transaction } else { SettingScope::Session };
-                self.set(args[0].as_str(), Some(args[1].as_str()), scope)?;
+                let value = (!args[1].is_null()).then(|| args[1].as_str());
+                self.set(args[0].as_str(), value, scope)?;
                 self.session.settings.borrow().get(args[0].as_str())?.1.into()
             }
             "pg_client_encoding" => self.session.settings.borrow().get("client_encoding")?.1.into(),

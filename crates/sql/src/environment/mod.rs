@@ -25,7 +25,7 @@ use crate::engine::{Engine, Handle, Service, Stopwatch};
 use crate::settings::{Modes, Settings, Values};
 use crate::system::{self, Listing, Names};
 
-/// The part of a session that outlasts the node's lives.
+/// The part of a session that needs no connection to the database.
 pub(crate) struct SessionState {
     pub engine: Arc<Engine>,
     pub handle: Arc<Handle>,
@@ -419,10 +419,10 @@ impl baton_query::Environment for Environment {
     }
 }
 
-/// Lists functions for the binder: `name(parameter types) -> result, volatility;`. They are all
-/// strict.
+/// Lists functions for the binder: `name(parameter types) -> result, volatility;`. They are
+/// strict unless `, strict: false` follows.
 macro_rules! declare_functions {
-    ($($name:ident($($param:ident),*) -> $result:expr, $volatility:ident;)+) => {
+    ($($name:ident($($param:ident),*) -> $result:expr, $volatility:ident $(, strict: $strict:literal)?;)+) => {
         pub(crate) static FUNCTIONS: &[baton_query::SessionFunction] = {
             use baton_values::Type::*;
             &[$(baton_query::SessionFunction {
@@ -430,7 +430,7 @@ macro_rules! declare_functions {
                 params: &[$($param),*],
                 result: $result,
                 volatility: baton_values::Volatility::$volatility,
-                strict: true,
+                strict: true $(&& $strict)?,
             }),+]
         };
     };

@@ -78,3 +78,15 @@ SHOW app.tenant;
 -- =>
 SELECT current_user, session_user, pg_is_in_recovery();
 -- => baton|baton|f
+
+-- A NULL value resets a setting, and a NULL third argument is false.
+SELECT set_config('app.tenant', 'acme', NULL);
+-- => acme
+SELECT current_setting('app.tenant');
+-- => acme
+SELECT set_config('app.tenant', NULL, false) = '';
+-- => t
+SELECT current_setting('app.tenant') = '';
+-- => t
+SELECT set_config(NULL, 'acme', false);
+-- => ERROR:  22004

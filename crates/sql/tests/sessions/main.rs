@@ -5,6 +5,7 @@ mod catalogs;
 mod concurrent_ddl;
 mod copy;
 mod defaults;
+mod endings;
 mod erasing;
 mod errands;
 mod errands_agree;
