@@ -35,8 +35,12 @@ pub trait FileOps: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;
     fn set_size(&self, size: u64) -> io::Result<()>;
-    /// Reserves disk space for the range, and grows the file to cover it.
+    /// Reserves disk space for the range, and grows the file to cover it. It fails with `Unsupported`
+    /// on a file system that can't.
     fn allocate(&self, offset: u64, length: u64) -> io::Result<()>;
+    /// Has later reads come from the disk, unless a write of that part is still due. After a failed
+    /// sync, the page cache keeps bytes that it will never write.
+    fn drop_cache(&self) -> io::Result<()>;
     /// Locks the file until it is closed. False if someone else holds the lock.
     fn try_lock(&self) -> io::Result<bool>;
 }

@@ -1,6 +1,7 @@
 //! The machines of the nodes and of storage, and what the clients have recorded so far.
 
 use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::rc::Rc;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use baton_cache::Cache;
 use baton_host::sleep;
 use baton_membership::Life;
-use baton_model::{NodeId, View};
+use baton_model::{LifeId, NodeId, View};
 use baton_simhost::{Link, Machine};
 use baton_storage::Storage;
 use tokio::sync::{Notify, SetOnce};
@@ -51,7 +52,9 @@ pub struct Cluster {
     /// The machines that run a copy of the database.
     pub(crate) copies: RefCell<Vec<Machine>>,
     /// A disaster has taken logs and blocks back against the rules.
-    pub(crate) data_is_lost: Cell<bool>,
+    pub data_is_lost: Cell<bool>,
+    /// The last life that each storage machine has saved as admitted.
+    pub(crate) saved_lives: RefCell<BTreeMap<Machine, LifeId>>,
     /// The options of storage's next start.
     pub(crate) sole_survivor: Cell<bool>,
     pub(crate) accept_older: Cell<bool>,
@@ -96,6 +99,7 @@ impl Cluster {
             may_be_rotten: Cell::new(false),
             lacks_files: Cell::new(None),
             rolled_back: Cell::new(None),
+            saved_lives: RefCell::default(),
             nodes: (1..=scenario.nodes).map(|id| NodeMachine::new(&format!("node{id}"))).collect(),
             twin: NodeMachine::new("twin"),
             scenario,

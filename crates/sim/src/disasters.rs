@@ -12,6 +12,7 @@ use baton_model::LifeId;
 use baton_simhost::random::{below, millis, one_in, pick};
 use baton_simhost::{DiskImage, Machine};
 use baton_storage::MirrorState;
+use baton_transactions::Xid;
 
 use crate::checks::{Checker, Verdict, losses, require};
 use crate::cluster::{Cluster, POLL};
@@ -39,6 +40,8 @@ pub enum Lag {
     BlocksOfARetiredLog,
     /// The first node's appends, which those of the others build on.
     OneLog,
+    /// The first node's blocks, and all news from the other mirrors. The other nodes' trims arrive.
+    OneNodesBlocks,
     /// All that some of the nodes and mirrors send.
     SomeLinks,
 }
@@ -111,11 +114,16 @@ impl<'a> Load<'a> {
                 Lag::BlocksOfARetiredLog => link.hold_large_writes(cluster.scenario.block_size / 2),
                 Lag::OneLog if machine == first || mirrors.contains(&machine) => link.hold(),
                 Lag::SomeLinks if one_in(2) => link.hold(),
-                Lag::OneLog | Lag::SomeLinks => {}
+                Lag::OneNodesBlocks if mirrors.contains(&machine) => link.hold(),
+                Lag::OneNodesBlocks if machine == first => {
+                    link.hold_large_writes(cluster.scenario.block_size * 2);
+                }
+                Lag::OneLog | Lag::OneNodesBlocks | Lag::SomeLinks => {}
             }
         }
         match lag {
             Lag::OneLog => self.run(millis(20..200)).await,
+            Lag::OneNodesBlocks => self.run(millis(100..600)).await,
             Lag::BlocksOfARetiredLog => {
                 self.restart_a_node().await?;
                 step("retiring a log", cluster.whole()).await?;
@@ -152,6 +160,15 @@ impl<'a> Load<'a> {
         baton_simhost::heal_network();
     }
 
+    /// Gives up the IDs of the lives after `known`. No folder has heard of those, so nothing can keep
+    /// their IDs from being issued again. Their transactions are still judged by the data.
+    fn forget_lives_after(&mut self, known: LifeId) {
+        self.last_life = self.last_life.min(known);
+        for attempt in &mut self.cluster.history().attempts {
+            attempt.xid.take_if(|&mut xid| Xid(xid).life() > known);
+        }
+    }
+
     /// Settles the history by the data. Commits that were acknowledged before `safe` must be there.
     async fn survey_damage(self, safe: Instant) -> Verdict {
         let cluster = self.cluster;
@@ -179,7 +196,12 @@ pub async fn sole_survivor(cluster: &Rc<Cluster>) -> Verdict {
     load.run(millis(0..200)).await;
     load.let_lag(survivor, Lag::any()).await?;
     load.cut_power().await;
+    go_on_alone(load, survivor).await
+}
 
+/// The operator's way on from one folder, while no mirror runs.
+async fn go_on_alone(load: Load<'_>, survivor: Machine) -> Verdict {
+    let cluster = load.cluster;
     cluster.data_is_lost.set(true);
     let set = cluster.mirrors.replace(vec![survivor]);
     cluster.sole_survivor.set(true);
@@ -195,6 +217,42 @@ pub async fn sole_survivor(cluster: &Rc<Cluster>) -> Verdict {
         now()
     };
     load.survey_damage(safe).await
+}
+
+/// All three folders are put back from snapshots, and the newest is of a mirror that was lagging.
+pub async fn skewed_snapshots(cluster: &Rc<Cluster>, lag: Lag) -> Verdict {
+    let (mut load, mut mirrors) = (Load::begin(cluster).await?, cluster.mirrors());
+    mirrors.rotate_left(below(3));
+    let [oldest, older, newest] = mirrors[..] else { panic!("the cluster has no mirrors") };
+    load.run(millis(0..200)).await;
+    let first = oldest.disk().image();
+    if one_in(2) {
+        load.run(pick(&[millis(0..20), millis(0..400)])).await;
+    }
+    let (second, taken) = (older.disk().image(), now());
+    let known_to_older = cluster.saved_lives.borrow()[&older].max(load.last_life);
+    load.let_lag(newest, lag).await?;
+    load.cut_power().await;
+    let known = cluster.saved_lives.borrow()[&newest].max(known_to_older);
+    cluster.data_is_lost.set(true);
+    let latest = [oldest, older].map(|mirror| (mirror, mirror.disk().image()));
+    oldest.disk().restore(first);
+    older.disk().restore(second);
+    cluster.heal();
+    step("finding storage", cluster.connect_observer()).await?;
+    if timeout(A_WHILE * 3, cluster.view()).await.is_ok() {
+        rare!("disaster: snapshots of different instants serve");
+        load.forget_lives_after(known);
+        return load.survey_damage(taken).await;
+    }
+    rare!("disaster: snapshots of different instants are refused");
+    cluster.servers().into_iter().for_each(Machine::kill);
+    cluster.disconnect_observer();
+    // These come back only if the survivor is refused.
+    for (mirror, disk) in latest {
+        mirror.disk().restore(disk);
+    }
+    go_on_alone(load, newest).await
 }
 
 /// One mirror is down, and then the power fails. It comes back first, beside one whose disk may have

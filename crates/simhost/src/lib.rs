@@ -36,7 +36,7 @@ mod timeline;
 mod world;
 
 pub use config::{Config, Delay};
-pub use disk::{DiskControl, DiskImage};
+pub use disk::{DiskControl, DiskImage, Quirk};
 pub use executor::{Report, panic_message, run, run_with};
 pub use machine::{Machine, Stuck};
 pub use marks::{on_mark, on_observation, times_reached};

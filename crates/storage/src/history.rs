@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::seats::Incarnation;
+use crate::seats::{Incarnation, MAX_MIRRORS};
 
 /// Counts the durable writes to each part of the folder. No count ever goes back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +44,9 @@ pub struct Witness {
     pub progress: Progress,
 }
 
+/// What one process has seen of each seat.
+pub type Witnesses = [Option<Witness>; MAX_MIRRORS];
+
 impl Witness {
     /// Keeps the later of the two. A greeting from an earlier run can arrive late.
     pub fn update(&mut self, other: &Self) {
@@ -66,6 +69,8 @@ pub enum WrongFolder {
         "storage has lost writes that it confirmed: it was started on an older copy of its folder"
     )]
     Older,
+    #[error("this process has seen an older copy of storage's folder, and must be restarted")]
+    SawOlder,
 }
 
 /// A folder's identity, and its latest runs.
@@ -105,6 +110,18 @@ impl History {
 
     pub fn has_run(&self, witness: &Witness) -> bool {
         witness.folder == self.folder && self.runs.contains(&witness.run)
+    }
+
+    /// Whether `witness` saw only an older copy of this folder, in a run that had stored nothing.
+    pub fn is_ahead_of(&self, witness: &Witness) -> bool {
+        let stored = |progress: Progress| (progress.journal, progress.blocks);
+        let (theirs, ours) = (witness.run.began_at, self.last_start());
+        witness.folder == self.folder
+            && !self.has_run(witness)
+            && theirs.control > self.runs[0].began_at.control
+            && stored(witness.progress) == stored(theirs)
+            && ours.furthest(theirs) == ours
+            && stored(ours) != stored(theirs)
     }
 
     /// Whether another copy of this folder, which has reached `progress`, may hold appends or blocks

@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Acceptor, Ballot, Decree, Extents, Objection, Promise};
 use crate::epoch::Epoch;
-use crate::history::{History, Progress, Witness, WrongFolder};
+use crate::history::{History, Progress, Witness, Witnesses, WrongFolder};
 use crate::hold::{Account, Wanted};
 use crate::holdings::Holdings;
 use crate::origin::Origin;
-use crate::seats::{MAX_MIRRORS, Seats};
+use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
 use crate::{Contact, DiskUse, Error, Frontier, Joiner, MirrorState};
 
 pub const PROTOCOL: Protocol = Protocol { name: "storage", version: 4 };
@@ -129,7 +129,11 @@ pub struct Report {
     pub witness: Witness,
     pub history: History,
     /// What it has seen of each of the others.
-    pub witnesses: [Option<Witness>; MAX_MIRRORS],
+    pub witnesses: Witnesses,
+    /// Its history need not contain what anyone saw of an incarnation before this one.
+    pub rebuilt_in: Incarnation,
+    /// Whether its disk has stopped saving, so that it can help no other mirror to a seat.
+    pub is_stuck: bool,
     /// Whether, for all it knows, it holds everything that its seat has confirmed.
     pub is_whole: bool,
     pub votes: bool,
@@ -212,6 +216,9 @@ pub enum Request {
     FetchBlocks(Vec<BlockId>),
 
     Backup(ForBackup),
+    /// A request that relies on writes which the receiver may lack, with how far the folders had got
+    /// by then. The receiver saves the two together, and so can later show up older folders.
+    Witnessed(Box<(Witnesses, Self)>),
 }
 
 /// A backup names its hold by a random number, and each of its pauses by another.

@@ -31,6 +31,8 @@ pub enum MirrorState {
     Unproven,
     /// It holds writes that the others went on without, and stays out.
     Forked,
+    /// The three folders together lack writes that one of them depends on.
+    Inconsistent,
     Unreachable,
 }
 
@@ -53,6 +55,7 @@ impl fmt::Display for MirrorState {
             Self::Waiting => "waiting for the others",
             Self::Unproven => "waiting for the third mirror",
             Self::Forked => "forked",
+            Self::Inconsistent => "inconsistent",
             Self::Unreachable => "unreachable",
         })
     }

@@ -6,8 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
-use rustix::fs::{FallocateFlags, OFlags};
-use rustix::io::Errno;
+use rustix::fs::{Advice, FallocateFlags, OFlags};
 
 use crate::disk::{ALIGNMENT, Disk, File, FileOps, OpenOptions};
 
@@ -105,10 +104,11 @@ impl FileOps for OsFile {
     }
 
     fn allocate(&self, offset: u64, length: u64) -> io::Result<()> {
-        match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length) {
-            Err(Errno::OPNOTSUPP) => self.set_size(self.size()?.max(offset + length)),
-            result => Ok(result?),
-        }
+        Ok(rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length)?)
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 
     fn try_lock(&self) -> io::Result<bool> {

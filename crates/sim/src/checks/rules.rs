@@ -6,10 +6,12 @@
 //! | `view-member` | life | Part of the `view` that follows. |
 //! | `view-unretired` | life, log end | The same. |
 //! | `view` | decree, last life | A mirror shows a view. |
+//! | `view-saved` | last life | A mirror's folder has a view. |
 //! | `life-served` | life, folder | A mirror has let a life tick, read or write. |
 //! | `log-durable` | life, position, folder | A mirror has synced a log. |
 //! | `log-confirmed`, `log-trimmed` | life, position | A life was told so, or a mirror has trimmed. |
 //! | `block-stored` | block, version, folder, run | A mirror has replaced a block. |
+//! | `block-lost` | block, folder | No other mirror has the version of a damaged block. |
 //! | `lock` | life, block, mode | A node's lock is now none (0), shared (1) or exclusive (2). |
 //! | `change` | life, block, version, log end | A node has logged a change. |
 //! | `block-leaves` | life, block, version | A node has sent a block to another. |
@@ -17,7 +19,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
-use baton_model::HashMap;
+use baton_model::{HashMap, LifeId};
 use baton_simhost::Machine;
 
 use super::{Checker, Verdict, require};
@@ -106,6 +108,10 @@ pub(crate) fn watch(cluster: &Rc<Cluster>) {
     let (cluster, mut rules) = (cluster.clone(), Rules::default());
     baton_simhost::on_observation(move |name, numbers| {
         tracing::trace!(name, ?numbers);
+        if let ("view-saved", &[last_life]) = (name, numbers) {
+            cluster.saved_lives.borrow_mut().insert(Machine::current(), LifeId(last_life as u32));
+            return;
+        }
         if cluster.data_is_lost.get() || cluster.copies.borrow().contains(&Machine::current()) {
             return;
         }
@@ -133,6 +139,7 @@ impl Rules {
             ("block-stored", &[block, version, folder, run]) => {
                 self.store(block, version, folder, run)?
             }
+            ("block-lost", &[block, folder]) => self.lose(block, folder),
             // What a fenced life does in its own memory harms nobody.
             ("lock" | "change" | "block-leaves", &[life, ..]) if self.view.fences(life) => {}
             ("lock", &[life, block, mode]) => self.lock(life, block, mode)?,
@@ -246,6 +253,14 @@ impl Rules {
         let durable = change.is_some_and(|change| self.is_durable(change));
         require!(Checker::Rule(8), durable, "v{version} of block {id} left before {change:?}");
         Ok(())
+    }
+
+    /// A version that never reached a majority may go with its only copy. No other may.
+    fn lose(&mut self, id: u64, folder: u64) {
+        let block = self.blocks.entry(id).or_default();
+        if let Some((_, version)) = block.last_write.get_mut(&folder) {
+            *version = block.stored.on_majority.min(*version);
+        }
     }
 
     fn store(&mut self, id: u64, version: u64, folder: u64, run: u64) -> Verdict {

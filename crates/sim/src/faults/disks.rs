@@ -91,7 +91,10 @@ impl Injector {
             self.cluster.may_be_rotten.set(true);
             for _ in 0..blocks.len().min(1 + below(16)) {
                 let (file, start) = pick(&blocks);
-                disk.flip_bit(&file, start + within(0..=block_size - 1), below(8) as u8);
+                // A power cut can leave a file that ends in the middle of a block.
+                let (_, size) = disk.files().into_iter().find(|(it, _)| *it == file).unwrap();
+                let offset = (start + within(0..=block_size - 1)).min(size - 1);
+                disk.flip_bit(&file, offset, below(8) as u8);
             }
             tracing::info!(machine = mirror.name(), "rots");
         };

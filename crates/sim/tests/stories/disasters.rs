@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use baton_host::timeout;
 use baton_sim::checks::Verdict;
-use baton_sim::disasters::{Lag, WayOn, cold_start_of_two, older_lone_folder, sole_survivor};
+use baton_sim::disasters::{
+    Lag, WayOn, cold_start_of_two, older_lone_folder, skewed_snapshots, sole_survivor,
+};
 use baton_sim::{Scenario, Stack, simulate};
+use baton_simhost::{DiskImage, Link, Machine};
 
-use crate::stage::Stage;
+use crate::stage::*;
 
 /// Blocks are stored and logs are trimmed while a disaster unfolds.
 fn busy(stack: Stack, storage_servers: usize, seed: u64) -> Scenario {
@@ -16,6 +20,10 @@ fn busy(stack: Stack, storage_servers: usize, seed: u64) -> Scenario {
         checkpoint_horizon: Duration::from_millis([40, 400, 40_000][seed as usize % 3]),
         ..Scenario::story(stack, 3, seed)
     }
+}
+
+fn mirrored(seed: u64) -> Scenario {
+    Scenario { storage_servers: 3, ..Scenario::story(Stack::Blocks, 3, seed) }
 }
 
 /// The disaster must be survived with the first seeds, and each bug must spoil that with some seed.
@@ -92,11 +100,66 @@ fn two_mirrors_drop_the_appends_that_built_on_what_a_rollback_lost() {
 }
 
 #[test]
-fn two_mirrors_bring_back_a_retired_log_whose_blocks_a_rollback_lost() {
+fn two_mirrors_serve_no_retired_log_without_the_blocks_that_a_rollback_lost() {
     for way_on in [WayOn::AbandonIt, WayOn::ReplaceIt] {
         let lag = Some(Lag::BlocksOfARetiredLog);
         let disaster = async move |stage: &Stage| cold_start_of_two(stage, true, lag, way_on).await;
-        suffer((Stack::Blocks, 3), 6, &["epochs-revive-no-log"], disaster);
+        suffer((Stack::Blocks, 3), 6, &[], disaster);
+    }
+}
+
+const KEY: u64 = 7;
+
+/// A node writes a register and dies, and the block that is replayed from its log reaches no mirror.
+/// Returns the links that keep it from the `majority`.
+async fn hold_a_replay(stage: &Stage, majority: [Machine; 2]) -> Vec<Link> {
+    stage.mirrors_whole().await;
+    put(stage, 0, KEY).await;
+    let links_to = |mirror| [1, 2].map(|node| stage.machine(node).link_to(mirror));
+    let all = stage.mirrors().into_iter().flat_map(links_to);
+    all.for_each(|link| link.hold_large_writes(SMALLEST_BLOCK));
+    stage.machine(0).kill();
+    evicted(stage, 0).await;
+    millis(50).await;
+    majority.into_iter().flat_map(links_to).collect()
+}
+
+/// Lets the block through, and stops everything before the third mirror has copied it.
+async fn retire_and_stop(stage: &Stage, delayed: Vec<Link>) {
+    delayed.into_iter().for_each(Link::heal);
+    within(200, stage.whole()).await;
+    millis(20).await;
+    stage.servers().into_iter().for_each(Machine::kill);
+    stage.disconnect_observer();
+    stage.data_is_lost.set(true);
+}
+
+/// The stale mirror learns of the retirement, and not of how far the older one had got by then.
+#[test]
+fn two_mirrors_bring_back_a_retired_log_whose_blocks_a_rollback_lost() {
+    let story = async |stage: &Stage, is_replaced: bool| {
+        let [stale, older, third] = stage.mirrors().try_into().unwrap();
+        let delayed = hold_a_replay(stage, [older, third]).await;
+        let snapshot = older.disk().image();
+        [stale, third].into_iter().for_each(|other| older.link_to(other).hold());
+        retire_and_stop(stage, delayed).await;
+        older.disk().restore(snapshot);
+        stage.heal();
+        third.kill();
+        stage.connect_observer().await;
+        third.disk().restore(DiskImage::default());
+        if is_replaced {
+            stage.start_mirror(third);
+        } else {
+            assert!(within(5000, stage.abandon(third)).await, "the two refuse to go on");
+        }
+        within(5000, stage.whole()).await;
+        assert_eq!(get(stage, 1, KEY).await, 1);
+    };
+    for is_replaced in [false, true] {
+        let story = async move |stage: &Stage| story(stage, is_replaced).await;
+        (0..3).for_each(|seed| tell_once(mirrored(seed), story));
+        expose_in("epochs-revive-no-log", mirrored, story);
     }
 }
 
@@ -107,5 +170,46 @@ fn two_mirrors_drop_nothing_after_a_plain_power_loss_however_one_lagged() {
         let disaster =
             async move |stage: &Stage| cold_start_of_two(stage, false, lag, way_on).await;
         suffer((Stack::Blocks, 3), 3, &[], disaster);
+    }
+}
+
+#[test]
+fn snapshots_of_different_instants_serve_no_append_without_those_that_it_built_on() {
+    let disaster = async |stage: &Stage| skewed_snapshots(stage, Lag::OneLog).await;
+    suffer((Stack::Blocks, 3), 12, &["mirrors-merge-folders-of-any-age"], disaster);
+}
+
+/// The newest snapshot knows that a log is retired, and none has the block that was replayed from it.
+#[test]
+fn snapshots_of_different_instants_serve_no_retired_log_without_its_blocks() {
+    let story = async |stage: &Stage| {
+        let [oldest, older, newest] = stage.mirrors().try_into().unwrap();
+        let delayed = hold_a_replay(stage, [oldest, older]).await;
+        let images = || [oldest, older].map(|mirror| (mirror, mirror.disk().image()));
+        let snapshots = images();
+        [oldest, older].into_iter().for_each(|other| newest.link_to(other).hold());
+        retire_and_stop(stage, delayed).await;
+        let latest = images();
+        snapshots.into_iter().for_each(|(mirror, disk)| mirror.disk().restore(disk));
+        stage.heal();
+        stage.connect_observer().await;
+        // If both older folders are found out, nothing serves. If one is, the log is brought back.
+        if timeout(Duration::from_secs(5), stage.view()).await.is_err() {
+            stage.mirrors().into_iter().for_each(Machine::kill);
+            latest.into_iter().for_each(|(mirror, disk)| mirror.disk().restore(disk));
+            stage.heal();
+        }
+        within(5000, stage.whole()).await;
+        assert_eq!(get(stage, 1, KEY).await, 1);
+    };
+    (0..3).for_each(|seed| tell_once(mirrored(seed), story));
+    expose_in("mirrors-ignore-the-witnesses-in-a-request", mirrored, story);
+}
+
+#[test]
+fn snapshots_of_different_instants_give_sql_no_wrong_answer() {
+    for lag in [Lag::Blocks, Lag::BlocksOfARetiredLog, Lag::OneLog, Lag::OneNodesBlocks] {
+        let disaster = async move |stage: &Stage| skewed_snapshots(stage, lag).await;
+        suffer((Stack::Sql, 3), 3, &[], disaster);
     }
 }

@@ -18,6 +18,9 @@ pub struct Contents {
     synced_size: u64,
     /// The offset of each write since the last sync, and the bytes that it replaced.
     unsynced: Vec<(u64, Vec<u8>)>,
+    /// The same for the writes that are only in the page cache, and that no sync will make durable.
+    stranded: Vec<(u64, Vec<u8>)>,
+    pub unreadable: Vec<u64>,
     pub locked_by: Option<ProcessId>,
 }
 
@@ -62,6 +65,9 @@ impl Contents {
     }
 
     pub fn write(&mut self, bytes: &[u8], offset: u64) {
+        let written = offset..offset + bytes.len() as u64;
+        self.unreadable.retain(|at| !written.contains(at));
+        self.stranded.retain(|(at, _)| !written.contains(at));
         let mut replaced = bytes.to_vec();
         self.swap(&mut replaced, offset);
         self.unsynced.push((offset, replaced));
@@ -111,6 +117,16 @@ impl Contents {
         self.synced_size = self.size;
     }
 
+    pub fn strand_unsynced(&mut self) {
+        self.stranded.append(&mut self.unsynced);
+    }
+
+    pub fn drop_cache(&mut self) {
+        while let Some((offset, mut bytes)) = self.stranded.pop() {
+            self.swap(&mut bytes, offset);
+        }
+    }
+
     /// Where each aligned piece starts that is not all zeros. `size` divides a page.
     pub fn written_pieces(&self, size: usize) -> Vec<u64> {
         let pieces = self.pages.iter().flat_map(|(number, page)| {
@@ -142,6 +158,7 @@ impl Contents {
 
     /// Keeps none, some or all of the unsynced sectors, in any combination.
     pub fn lose_power(&mut self, sector: usize, rng: &mut Rng) {
+        self.drop_cache();
         let kept_of_8 = [0, 1, 4, 7, 8][rng.u8(..5) as usize];
         let mut writes = std::mem::take(&mut self.unsynced);
         for (offset, bytes) in writes.iter_mut().rev() {

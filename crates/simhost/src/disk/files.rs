@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use baton_host::disk::{ALIGNMENT, Disk, File, FileOps, OpenOptions};
 
-use super::{DiskState, Inode, NameChange};
+use super::{DiskState, Inode, NameChange, Quirk};
 use crate::machine::Machine;
 use crate::world;
 
@@ -145,7 +145,9 @@ impl OpenFile {
 impl FileOps for OpenFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         self.require_alignment(buffer, offset)?;
-        Ok(self.inode.lock().read(buffer, offset))
+        let (contents, range) = (self.inode.lock(), offset..offset + buffer.len() as u64);
+        require(!contents.unreadable.iter().any(|at| range.contains(at)), ErrorKind::Other)?;
+        Ok(contents.read(buffer, offset))
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -163,7 +165,11 @@ impl FileOps for OpenFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        sync(|_| self.inode.lock().sync())
+        sync(|_| self.inode.lock().sync()).inspect_err(|_| {
+            if look(|disk| disk.quirk == Some(Quirk::Buffered)) {
+                self.inode.lock().strand_unsynced();
+            }
+        })
     }
 
     fn size(&self) -> io::Result<u64> {
@@ -182,12 +188,20 @@ impl FileOps for OpenFile {
     fn allocate(&self, offset: u64, length: u64) -> io::Result<()> {
         change(|disk| {
             let mut contents = self.inode.lock();
+            require(disk.quirk != Some(Quirk::NoReservations), ErrorKind::Unsupported)?;
+            let refuses = disk.quirk == Some(Quirk::RefusesHeldRoom) && disk.room == Some(0);
+            require(!refuses, ErrorKind::StorageFull)?;
             let fits = disk.take_room(&contents, offset..offset + length)
                 || contents.space_held(offset, length as usize) as u64 == length;
             require(fits, ErrorKind::StorageFull)?;
             contents.reserve(offset..offset + length);
             Ok(())
         })
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        self.inode.lock().drop_cache();
+        Ok(())
     }
 
     fn try_lock(&self) -> io::Result<bool> {

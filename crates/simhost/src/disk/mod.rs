@@ -41,8 +41,20 @@ impl NameChange {
     }
 }
 
+/// How a file system differs from the usual.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quirk {
+    /// It can't reserve room, as on ext3.
+    NoReservations,
+    /// While it is full, it refuses to reserve even the room that a file has, as XFS does.
+    RefusesHeldRoom,
+    /// It has no direct I/O, so the writes that a sync failed on stay in the page cache.
+    Buffered,
+}
+
 #[derive(Default)]
 pub struct DiskState {
+    quirk: Option<Quirk>,
     directories: BTreeSet<PathBuf>,
     names: Names,
     synced_names: Names,
@@ -122,6 +134,15 @@ impl DiskControl {
     /// Leaves this many more bytes. Unlike a disk that is kept full, it regains what files give up.
     pub fn set_room(self, bytes: Option<u64>) {
         self.with(|disk| disk.room = bytes.map(|bytes| bytes / contents::PAGE as u64));
+    }
+
+    pub fn set_quirk(self, quirk: Quirk) {
+        self.with(|disk| disk.quirk = Some(quirk));
+    }
+
+    /// Fails every read of this byte, until it is written.
+    pub fn spoil_sector(self, path: &Path, offset: u64) {
+        self.with(|disk| disk.names[path].lock().unreadable.push(offset));
     }
 
     pub fn set_syncs_fail(self, fail: bool) {

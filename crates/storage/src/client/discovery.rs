@@ -29,8 +29,7 @@ impl Fingerprint {
 }
 
 fn has_seat(report: &Report) -> bool {
-    report.seat.is_some()
-        && !report.seats.is_empty()
+    report.seat.is_some_and(|seat| seat < report.seats.len())
         && !report.is_displaced
         && !report.is_undecided
 }
@@ -42,9 +41,23 @@ fn is_same_database(one: &Report, other: &Report) -> bool {
     one.database == other.database && (!are_alone || one.witness.run == other.witness.run)
 }
 
+/// Whether the server at `address` has the place of a mirror in a set that does without it, and a
+/// folder of another database. One from before a `--sole-survivor` does.
+fn is_stray(address: &str, report: &Report, all: &[(&String, Report)]) -> bool {
+    let claims_it = |other: &&Report| {
+        other.database != report.database && other.seats.iter().any(|seat| seat.address == address)
+    };
+    let claimants = Vec::from_iter(all.iter().map(|(_, other)| other).filter(claims_it));
+    let is_backed =
+        |one: &Report| all.iter().any(|(_, it)| it.database == one.database && it.seat != one.seat);
+    !report.votes && !is_backed(report) && claimants.iter().any(|it| it.votes || is_backed(it))
+}
+
 /// Binds `link` to the one database that its addresses lead to.
 pub(super) async fn find_database(link: &Link) -> Result<(), ConnectError> {
     let mut reports = reports(link).await?;
+    let all = reports.clone();
+    reports.retain(|(address, report)| !is_stray(address, report, &all));
     let (first_address, first) = &reports[0];
     if let Some((address, _)) = reports.iter().find(|(_, other)| !is_same_database(first, other)) {
         if !planted!("nodes-take-the-first-answer") {

@@ -177,7 +177,7 @@ impl Driver {
 
     async fn stay_connected(&self) {
         let Self { link, seat, purpose, .. } = self;
-        until_true(&link.seats_changed, || link.mirrors() > *seat).await;
+        until_true(&link.seats_changed, || link.mirrors() > *seat && !link.known().is_muted).await;
         let mut failures = 0;
         loop {
             let (addresses, expected) = (link.addresses(*seat), link.incarnation(*seat));

@@ -15,8 +15,10 @@ use tokio::sync::Notify;
 
 use crate::agreement::Decree;
 use crate::epoch::Epoch;
-use crate::history::Witness;
-use crate::protocol::{Greeting, Hello, Opening, PROTOCOL, Purpose, Refusal, Report, Voucher};
+use crate::history::{Witness, Witnesses};
+use crate::protocol::{
+    Greeting, Hello, Opening, PROTOCOL, Purpose, Refusal, Report, Request, Voucher,
+};
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats, quorum};
 use crate::{Joiner, Roster, VectorClock};
 
@@ -81,6 +83,9 @@ pub struct Known {
     pub first_database: u64,
     /// On a mirror, the digest of its epochs.
     pub epochs: u64,
+    /// A mirror opens no connection until it has found that its folder is of the others' history,
+    /// since its witnesses would otherwise have sound folders doubted.
+    pub is_muted: bool,
     pub block_size: usize,
     pub seats: Seats,
     pub mirrors: [KnownMirror; MAX_MIRRORS],
@@ -262,6 +267,22 @@ impl Link {
 
     pub fn saw(&self, seat: usize, witness: &Witness) {
         self.known().mirrors[seat].witness.get_or_insert(*witness).update(witness);
+    }
+
+    pub fn witnesses(&self) -> Witnesses {
+        self.known().mirrors.each_ref().map(|mirror| mirror.witness)
+    }
+
+    /// Takes on what another process, or this one's last run, has seen.
+    pub fn learn_witnesses(&self, witnesses: &Witnesses) {
+        for (seat, witness) in witnesses.iter().enumerate() {
+            witness.inspect(|witness| self.saw(seat, witness));
+        }
+    }
+
+    /// See [`Request::Witnessed`].
+    pub fn witnessed(&self, request: Request) -> Request {
+        Request::Witnessed(Box::new((self.witnesses(), request)))
     }
 
     pub fn learn_seats(&self, seats: &Seats) {

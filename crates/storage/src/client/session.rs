@@ -145,7 +145,12 @@ impl Session {
 
     /// Drops the durable appends that end at or before `before`.
     pub async fn trim(&self, before: Lsn) -> Result<(), Error> {
-        self.0.writes.on_majority(Request::Trim(before)).await.map(drop)
+        let Fans { link, life, writes, .. } = &*self.0;
+        if link.mirrors() > 1 {
+            // Other nodes may have stored the blocks, so it takes fresh answers to witness those writes.
+            writes.on_majority(Request::LogExtent(*life)).await?;
+        }
+        writes.on_majority(link.witnessed(Request::Trim(before))).await.map(drop)
     }
 
     /// The durable part of a log. Once its life is fenced, this never changes. Until then it holds

@@ -85,7 +85,9 @@ impl Service {
     /// Ends the holds that are due to lapse, and frees what they kept.
     pub fn review_holds(self: &Arc<Self>, limit: u64) {
         let is_too_much = self.health.is_disk_full() || self.logs.held_bytes() > limit;
-        let has_dropped_own = is_too_much && self.holds.lock().drop_unstored();
+        // A mirror that is called in sync must be fit to go on, and its next pass frees the logs anyway.
+        let has_dropped_own =
+            is_too_much && self.has_fallen_behind() && self.holds.lock().drop_unstored();
         let has_lapsed = self.holds.lock().lapse(is_too_much);
         if has_lapsed {
             baton_host::observe!("hold-lapsed", self.health.folder);

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use baton_host::disk::ALIGNMENT;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use super::ServerError;
 use super::file::File;
@@ -28,12 +28,16 @@ pub struct Ballast {
 impl Ballast {
     pub fn open(folder: &Path, least_size: u64) -> Result<Self, ServerError> {
         let (file, piece) = (File::open(folder.join("ballast"), ALIGNMENT)?, least_size / LEAST);
-        let wanted = LEAST.max(file.size()? / piece).into();
+        let held = file.size()? / piece;
+        let wanted = LEAST.max(held).into();
         let ballast = Self { file: Mutex::new(file), piece, pieces: AtomicU64::new(0), wanted };
         match ballast.restore() {
-            Err(error) if !error.is_disk_full() => Err(error),
-            _ => Ok(ballast),
+            Err(error) if !error.is_disk_full() => return Err(error),
+            // A full XFS refuses even the room that the file has already.
+            Err(_) => drop(ballast.pieces.fetch_max(held, SeqCst)),
+            Ok(()) => {}
         }
+        Ok(ballast)
     }
 
     /// Has it also keep the room that another file is known to grow into.
@@ -57,7 +61,7 @@ impl Ballast {
             file.cut_to(wanted * self.piece)?;
         }
         for number in self.pieces.load(SeqCst)..wanted {
-            file.allocate(number * self.piece, self.piece)?;
+            file.allocate(number * self.piece, self.piece, &RwLock::default())?;
             self.pieces.store(number + 1, SeqCst);
         }
         Ok(())

@@ -38,6 +38,7 @@ impl Connection {
                 ToServer::Join(joiner) => service.clients.lock().asks_to_join(client.id, joiner),
                 ToServer::Vouch(voucher) => service.take_voucher(voucher),
                 ToServer::Call(call, request) => {
+                    let request = self.take_witnesses(request);
                     let replier = Replier::Client { client: client.clone(), call };
                     match client.purpose.life() {
                         _ if !self.is_within_limits(&request) => {
@@ -56,6 +57,14 @@ impl Connection {
                 let _ = client.sender.drained(MAX_BACKLOG / 2).await;
             }
         }
+    }
+
+    fn take_witnesses(&self, request: Request) -> Request {
+        let Request::Witnessed(both) = request else { return request };
+        if !baton_host::planted!("mirrors-ignore-the-witnesses-in-a-request") {
+            self.service.link.learn_witnesses(&both.0);
+        }
+        both.1
     }
 
     fn is_within_limits(&self, request: &Request) -> bool {

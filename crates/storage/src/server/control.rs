@@ -25,9 +25,10 @@ use super::health::Health;
 use super::holds::Holds;
 use super::mirror::{Copied, Lineage, Place};
 use crate::agreement::Acceptor;
-use crate::history::{History, Progress, Witness};
+use crate::history::{History, Progress, Witness, Witnesses};
+use crate::hold::Positions;
 use crate::origin::Origin;
-use crate::seats::MAX_MIRRORS;
+use crate::seats::{Incarnation, MAX_MIRRORS};
 
 /// The format of the whole folder.
 const FORMAT: u32 = 4;
@@ -56,6 +57,14 @@ pub struct Record {
     pub copied: Copied,
     /// None if the database has never had mirrors, or has had them since format 3.
     pub origin: Option<Origin>,
+    /// How far the folders had got, when this one learned of its decree and its trims.
+    pub witnesses: Witnesses,
+    /// The last incarnation that began on an empty or older folder, or after an epoch.
+    pub rebuilt_in: Incarnation,
+    /// How far each log has been trimmed. A hold may keep more of it.
+    pub trims: Positions,
+    /// Whether `copied` is a guess. A mirror of format 2 dropped logs before it had their blocks.
+    pub is_unchecked: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -85,6 +94,10 @@ impl Record {
             lineage: Lineage::default(),
             copied: Copied::default(),
             origin: None,
+            witnesses: Witnesses::default(),
+            rebuilt_in: Incarnation::default(),
+            trims: Positions::new(),
+            is_unchecked: false,
         }
     }
 
@@ -178,12 +191,15 @@ fn decode(path: &Path, payload: &[u8]) -> Result<Record, ServerError> {
     let damaged = |error| ServerError::damaged(path, error);
     match postcard::take_from_bytes(payload).map_err(damaged)? {
         (FORMAT, record) => postcard::from_bytes(record).map_err(damaged),
-        (3, record) => {
-            // Format 3 is the same, but for the fields at the end.
-            let added = postcard::to_stdvec(&None::<Origin>).expect("they can be encoded");
-            postcard::from_bytes(&[record, &added].concat()).map_err(damaged)
-        }
+        (3, record) => upgrade_format_3(record).map_err(damaged),
         (2, record) => postcard::from_bytes(record).map(format_2::Record::upgrade).map_err(damaged),
         (found, _) => Err(ServerError::Format { found, known: FORMAT }),
     }
+}
+
+/// Format 3 is the same, but for the fields from `origin` on.
+fn upgrade_format_3(record: &[u8]) -> postcard::Result<Record> {
+    let blank = <(Option<Origin>, Witnesses, Incarnation, Positions, bool)>::default();
+    let record: Record = postcard::from_bytes(&postcard::to_extend(&blank, record.to_vec())?)?;
+    Ok(Record { witnesses: record.cursors, rebuilt_in: record.place.restored_in, ..record })
 }

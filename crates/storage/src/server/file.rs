@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use baton_host::disk::{self, ALIGNMENT, AlignedBuffer, OpenOptions};
+use parking_lot::RwLock;
 
 use super::ServerError;
 
@@ -24,6 +25,8 @@ impl File {
         let direct = unit.is_multiple_of(ALIGNMENT);
         let options = OpenOptions { create: true, direct, sync_writes: false };
         let file = disk::open(&path, options).map_err(ServerError::io(&path))?;
+        // What a failed sync left in the page cache would pass for durable.
+        file.drop_cache().map_err(ServerError::io(&path))?;
         Ok(Self { path: Arc::new(path), file })
     }
 
@@ -84,9 +87,26 @@ impl File {
         self.file.set_size(size).map_err(ServerError::io(&self.path))
     }
 
-    /// Reserves room for a range, without writing it.
-    pub fn allocate(&self, offset: u64, length: u64) -> Result<(), ServerError> {
-        self.file.allocate(offset, length).map_err(ServerError::io(&self.path))
+    /// Reserves room for a range. Some file systems give room only to what is written, so there the
+    /// range is written with what it holds, while the file's other `writers` are locked out.
+    pub fn allocate(
+        &self,
+        offset: u64,
+        length: u64,
+        writers: &RwLock<()>,
+    ) -> Result<(), ServerError> {
+        match self.file.allocate(offset, length) {
+            Err(error) if error.kind() == std::io::ErrorKind::Unsupported => {}
+            result => return result.map_err(ServerError::io(&self.path)),
+        }
+        let end = offset + length;
+        for start in (offset..end).step_by(PIECE) {
+            let mut bytes = AlignedBuffer::zeroed(PIECE.min((end - start) as usize));
+            let _alone = writers.write();
+            self.read(&mut bytes, start)?;
+            self.write(&bytes, start)?;
+        }
+        Ok(())
     }
 }
 

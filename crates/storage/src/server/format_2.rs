@@ -38,6 +38,10 @@ impl Record {
         let unstored = Wanted { from: self.log_starts.clone(), last_life: view.last_life };
         let copied = Copied { view: view.number, unstored, departed: 0 };
         control::Record {
+            witnesses: self.cursors,
+            rebuilt_in: self.place.restored_in,
+            trims: BTreeMap::new(),
+            is_unchecked: self.place.needs_others(),
             history: self.history,
             progress: self.progress,
             block_size: self.block_size,

@@ -79,6 +79,8 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
         return Err(refuse_other_id(service, &opening, ours));
     } else if is_apart || place.seat != Some(seat) || !place.is_whole && !is_seated {
         return Err(Refusal::NotSeated);
+    } else if !place.needs_others() && witness.is_some_and(|it| service.history.is_ahead_of(&it)) {
+        return Err(WrongFolder::SawOlder.into());
     } else if witness.is_some_and(|witness| !service.check_witness(&witness)) {
         baton_host::rare!("storage-wrong-folder");
         return Err(WrongFolder::Older.into());

@@ -53,6 +53,16 @@ pub enum ServerError {
          bring back another mirror, or restore a backup"
     )]
     Incomplete,
+    #[error(
+        "this is not a mirror's folder, or it has gone on alone already: leave out --sole-survivor"
+    )]
+    NotAMirror,
+    #[error(
+        "this mirror has not copied from the others since release 0.1.0, which kept no proof that one \
+         folder is a database by itself: bring back another mirror, or restore a backup, or run \
+         --sole-survivor with 0.1.0 before you upgrade"
+    )]
+    Unchecked,
     #[error(transparent)]
     Log(crate::Error),
     #[error("{} is not empty; choose another --dir", .0.display())]

@@ -4,7 +4,8 @@
 //! lapses when its backup falls silent, when it keeps too much, or when the disk is full. The backup
 //! then finds a gap and fails, and the database loses nothing.
 //!
-//! A mirror also has a hold of its own, on the logs that its blocks may still be behind on.
+//! A mirror also has a hold of its own, on the logs that its blocks may still be behind on. That
+//! lapses for lack of room too, but only once the mirror is no longer in sync.
 
 use std::collections::BTreeMap;
 

@@ -173,8 +173,7 @@ impl Server {
         let opening = config.clone();
         let service = baton_host::blocking(move || Service::open(&opening, own_address)).await?;
         let service = Arc::new(service);
-        let is_mirror = service.record.lock().place.needs_others();
-        if config.sole_survivor && is_mirror || config.accept_older {
+        if config.sole_survivor || config.accept_older {
             service.secede().await?;
         }
         let begin = async {
@@ -231,5 +230,6 @@ async fn beat(service: Arc<Service>, hold_bytes: u64) {
         service.clients.lock().beat(service.health.is_disk_full());
         service.health.restore_ballast();
         service.review_holds(hold_bytes);
+        service.save_after_blocks();
     }
 }

@@ -10,7 +10,7 @@ use baton_host::disk::{self, ALIGNMENT};
 use baton_model::{LifeId, Page, Timestamp, View};
 
 use super::ServerError;
-use super::blocks::{BlockFiles, Table};
+use super::blocks::{BlockFiles, Table, end_of_file};
 use super::control::{ControlFiles, Record};
 use super::file::{File, sync_folder};
 use super::mirror::Place;
@@ -53,10 +53,13 @@ impl Seed {
     /// Durably. The pages are in order of ID.
     pub fn write(&self, pages: &[Page]) -> Result<(), ServerError> {
         self.table.apply(0, &Vec::from_iter(pages.iter().map(|page| (page.id, page.version))));
-        let extents = self.files.extents(pages)?;
-        extents.iter().try_for_each(|extent| self.files.write(extent))?;
-        let mut by_file = extents.chunk_by(|a, b| a.file.path() == b.file.path());
-        by_file.try_for_each(|extents| extents[0].file.sync())
+        // Each life has a file of its own, so there may be more than can be open at once.
+        for pages in pages.chunk_by(|a, b| end_of_file(a.id) == end_of_file(b.id)) {
+            let extents = self.files.extents(pages)?;
+            extents.iter().try_for_each(|extent| self.files.write(extent))?;
+            extents[0].file.sync()?;
+        }
+        Ok(())
     }
 
     /// Frees the room of what was written. The folder stays marked as unfinished.

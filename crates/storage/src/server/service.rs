@@ -3,6 +3,7 @@
 use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use baton_host::disk;
 use baton_model::LifeId;
@@ -30,6 +31,8 @@ use crate::protocol::Purpose;
 
 /// The size of the ballast, in segments of the journal.
 const BALLAST_SEGMENTS: u64 = 4;
+/// A save that has lasted this long is not waited for by the other mirrors.
+const STUCK: Duration = Duration::from_secs(3);
 
 /// Says which lives are served. It changes before anyone is shown a view or sent a promise.
 pub type Fence = Arc<RwLock<Acceptor>>;
@@ -56,6 +59,9 @@ pub struct Service {
     pub started: baton_host::Instant,
     raising_ceiling: AtomicBool,
     saves_begun: AtomicU64,
+    saving_since: Mutex<Option<baton_host::Instant>>,
+    /// The last batch of blocks that a save has followed.
+    saved_batch: AtomicU64,
     files: tokio::sync::Mutex<ControlFiles>,
     _folder_lock: disk::File,
 }
@@ -77,6 +83,10 @@ impl Service {
         let is_new = saved.is_none();
         let mut record =
             saved.unwrap_or_else(|| Record::new(config.block_size, config.segment_size));
+        if config.sole_survivor && record.is_unchecked {
+            // The folder is left as it is, for the release that wrote it.
+            return Err(ServerError::Unchecked);
+        }
         let ballast = Ballast::open(folder, BALLAST_SEGMENTS * record.segment_size)?;
         let health =
             Arc::new(Health::new(record.history.folder(), record.progress.control, ballast));
@@ -99,9 +109,8 @@ impl Service {
         let link = Arc::new(Link::new(seeds, &config.secret));
         link.known().epochs = Epoch::digest(&record.lineage.epochs);
         link.known().database = record.place.database.unwrap_or_default();
-        for (mirror, cursor) in link.known().mirrors.iter_mut().zip(record.cursors) {
-            mirror.witness = cursor;
-        }
+        link.known().is_muted = config.is_mirrored() && record.place.needs_others();
+        link.learn_witnesses(&record.witnesses);
         Ok(Self {
             health,
             history: record.history.clone(),
@@ -121,6 +130,8 @@ impl Service {
             started: baton_host::now(),
             raising_ceiling: AtomicBool::new(false),
             saves_begun: AtomicU64::new(0),
+            saving_since: Mutex::default(),
+            saved_batch: AtomicU64::new(0),
             files: tokio::sync::Mutex::new(files),
             _folder_lock: lock,
         })
@@ -228,11 +239,18 @@ impl Service {
         record.holds = holds;
         record.holds.finals.extend(self.holds.lock().finals.clone());
         record.log_starts = self.logs.starts_to_save(&record.acceptor.decree.view, &record.holds);
+        record.trims = self.logs.extents().into_iter().map(|(life, it)| (life, it.start)).collect();
+        // These come last, so that they are as recent as whatever else is saved.
+        record.witnesses = self.link.witnesses();
         record.block_files = self.blocks.file_count();
         record.progress = self.health.progress();
         record.versions = Some(self.blocks.root());
         record.progress.control += 1;
+        *self.saving_since.lock() = Some(baton_host::now());
         files.save(&record, &self.health).await;
+        *self.saving_since.lock() = None;
+        self.saved_batch.store(record.progress.blocks, SeqCst);
+        baton_host::observe!("view-saved", record.acceptor.decree.view.last_life.0.into());
         self.health.control.store(record.progress.control, SeqCst);
         self.clock.lock().saved(record.ceiling);
         self.logs.saved(&record.log_starts);
@@ -252,6 +270,19 @@ impl Service {
         }
     }
 
+    pub fn is_stuck(&self) -> bool {
+        self.saving_since.lock().is_some_and(|since| since.elapsed() >= STUCK)
+    }
+
+    /// Keeps a mirror's saved witnesses about as new as its blocks. They are what gives a snapshot
+    /// away, if the whole set is rolled back to before it.
+    pub fn save_after_blocks(self: &Arc<Self>) {
+        let has_more = self.health.blocks.load(SeqCst) > self.saved_batch.load(SeqCst);
+        if has_more && self.link.mirrors() > 1 && self.saving_since.lock().is_none() {
+            self.save_soon();
+        }
+    }
+
     /// Starts a save, and does not wait for it.
     pub fn save_soon(self: &Arc<Self>) {
         let service = self.clone();
@@ -265,7 +296,10 @@ impl Service {
             service.save().await;
             let _ = done.send(());
         });
-        saved.await.expect("a save ends only with the process");
+        if saved.await.is_err() {
+            // The process is ending.
+            std::future::pending().await
+        }
     }
 }
 
@@ -279,6 +313,8 @@ fn check_options(config: &ServerConfig, record: &Record) -> Result<(), ServerErr
         Err(ServerError::Older)
     } else if config.accept_older && !is_older {
         Err(ServerError::NotOlder)
+    } else if config.sole_survivor && !is_mirror {
+        Err(ServerError::NotAMirror)
     } else if is_mirror && !config.is_mirrored() && !config.sole_survivor {
         Err(ServerError::NeedsMirrors(folder))
     } else if is_mirror && config.sole_survivor && !record.place.is_whole {

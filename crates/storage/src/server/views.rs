@@ -134,8 +134,8 @@ impl Service {
         ballot: Ballot,
         limit: Duration,
     ) -> Option<Objection> {
-        let mut round =
-            self.agreement.ask_all(Request::Prepare(ballot, last.clone(), next.clone()));
+        let ask_all = |request| self.agreement.ask_all(self.link.witnessed(request));
+        let mut round = ask_all(Request::Prepare(ballot, last.clone(), next.clone()));
         if let Some(objection) = poll(&mut round).await {
             rare!("storage-ballot-lost");
             return Some(objection);
@@ -145,11 +145,11 @@ impl Service {
             other => other.mismatched(),
         });
         let proposal = basis.follower(next, &promises.collect::<Vec<_>>());
-        let mut round = self.agreement.ask_all(Request::Accept(ballot, proposal.clone()));
+        let mut round = ask_all(Request::Accept(ballot, proposal.clone()));
         let objection = baton_host::timeout(limit, poll(&mut round)).await.ok()?;
         if objection.is_none() {
             self.vote(|votes| votes.learn(&proposal));
-            self.agreement.ask_all(Request::Learn(proposal));
+            ask_all(Request::Learn(proposal));
         }
         objection
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_host::timeout;
 use baton_model::{BlockId, Lsn};
 use baton_simhost::{DiskImage, Machine};
-use baton_storage::{AbandonError, ConnectError, MirrorState, Storage};
+use baton_storage::{AbandonError, ConnectError, Error, MirrorState, Storage};
 
 use crate::load::passes;
 use crate::rig::{BLOCK_SIZE, Rig, Set, admit, evict, in_sync, page, pause, secret, states};
@@ -85,18 +85,20 @@ fn members_cannot_vouch_for_what_a_former_member_was_told() {
         pause(1000).await;
         // Only a and c get the block, and nobody else hears from a meanwhile.
         let (older, life) = (a.machine.disk().image(), former.life());
-        [Machine::current(), b.machine].iter().for_each(|it| it.link_to(a.machine).cut_both_ways());
+        [Machine::current(), b.machine, c.machine]
+            .iter()
+            .for_each(|it| it.link_to(a.machine).cut_both_ways());
         writer.link_to(b.machine).cut();
         let write = async move { former.write_blocks(vec![page(1, 7)]).await };
         writer.call(write).await.unwrap().unwrap();
         writer.cut_power();
         evict(&storage, life).await;
         [a.machine, c.machine].into_iter().for_each(Machine::cut_power);
-        a.restart_on(older);
         // What a sent into the cut would otherwise arrive now, and tell how far its folder had got.
-        for other in [Machine::current(), b.machine] {
-            a.machine.link_to(other).reset_connections();
-        }
+        [Machine::current(), b.machine]
+            .iter()
+            .for_each(|&it| a.machine.link_to(it).reset_connections());
+        a.restart_on(older);
         baton_simhost::heal_network();
 
         // With some seeds, b has just had time to copy the block.
@@ -224,7 +226,7 @@ fn a_copy_from_any_moment_of_a_sets_growth_leaves_the_original_alone() {
 
 /// Mirror a misses a change, comes back after its log is gone everywhere, and never gets its block.
 /// Then c is lost, and b is rolled back to before the change if `rolls_back`.
-async fn lose_the_third_while_one_catches_up(rolls_back: bool) -> Set {
+async fn lose_the_third_while_one_catches_up(rolls_back: bool, hears_b: bool) -> Set {
     let (set, storage) = Set::start().await;
     let (session, [a, b, c]) = (admit(&storage).await, &set.0);
     pause(1000).await;
@@ -235,8 +237,13 @@ async fn lose_the_third_while_one_catches_up(rolls_back: bool) -> Set {
     session.trim(Lsn(8)).await.unwrap();
     pause(2000).await;
     Machine::all().for_each(|it| it.link_to(a.machine).hold_large_writes(BLOCK_SIZE));
+    if !hears_b {
+        // Otherwise a would know how far b had got.
+        a.machine.link_to(b.machine).cut_both_ways();
+    }
     a.restart();
-    pause(1000).await;
+    // It waits a second for a mirror that it can't hear, before it copies from the other.
+    pause(if hears_b { 1000 } else { 2000 }).await;
     drop((session, storage));
     [a, b, c].into_iter().for_each(|rig| rig.machine.cut_power());
     baton_simhost::heal_network();
@@ -253,7 +260,7 @@ async fn lose_the_third_while_one_catches_up(rolls_back: bool) -> Set {
 #[test]
 fn two_mirrors_that_lack_both_a_block_and_its_log_go_on_only_if_they_are_trusted() {
     let story = async || {
-        let Set([a, _, c]) = lose_the_third_while_one_catches_up(true).await;
+        let Set([a, _, c]) = lose_the_third_while_one_catches_up(true, false).await;
         c.restart_on(DiskImage::default());
         let storage = a.connect().await;
         assert!(timeout(A_WHILE, storage.view()).await.is_err());
@@ -266,12 +273,84 @@ fn two_mirrors_that_lack_both_a_block_and_its_log_go_on_only_if_they_are_trusted
 }
 
 #[test]
+fn two_mirrors_do_not_go_on_if_one_knows_that_the_other_had_more() {
+    baton_simhost::run(1, async {
+        let Set([a, _, c]) = lose_the_third_while_one_catches_up(true, true).await;
+        c.restart_on(DiskImage::default());
+        let storage = a.connect().await;
+        assert!(timeout(A_WHILE, storage.view()).await.is_err());
+        let refusal = storage.abandon(&c.address(), false).await;
+        assert!(matches!(refusal, Err(AbandonError::TooFew(_))), "{refusal:?}");
+    });
+}
+
+#[test]
+fn two_mirrors_whose_disks_were_full_for_a_moment_go_on_without_the_third() {
+    baton_simhost::run(1, async {
+        let (Set(rigs), storage) = Set::start().await;
+        let (session, [a, b, c]) = (admit(&storage).await, &rigs);
+        pause(1000).await;
+        session.append(Lsn(0), "a change".into()).await.unwrap();
+        session.write_blocks(vec![page(1, 7)]).await.unwrap();
+        session.trim(Lsn(8)).await.unwrap();
+        rigs.iter().for_each(|rig| rig.machine.disk().set_full(true));
+        assert_eq!(session.write_blocks(vec![page(1000, 1)]).await, Err(Error::DiskFull));
+        pause(1000).await;
+        assert_eq!(states(&storage).await, [MirrorState::InSync; 3]);
+        drop((session, storage));
+        for rig in &rigs {
+            rig.machine.cut_power();
+            rig.machine.disk().set_full(false);
+        }
+        [a, b].into_iter().for_each(Rig::restart);
+        c.restart_on(DiskImage::default());
+        let storage = a.connect().await;
+        assert!(timeout(A_WHILE, in_sync(&storage)).await.is_ok());
+        assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 7)));
+    });
+}
+
+#[test]
 fn a_mirror_that_was_catching_up_goes_on_beside_a_sound_one() {
     baton_simhost::run(1, async {
-        let Set([a, _, c]) = lose_the_third_while_one_catches_up(false).await;
+        let Set([a, _, c]) = lose_the_third_while_one_catches_up(false, true).await;
         c.restart_on(DiskImage::default());
         let storage = a.connect().await;
         in_sync(&storage).await;
         assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 7)));
     });
+}
+
+#[test]
+fn a_trim_shows_up_the_two_folders_that_are_older_than_its_blocks() {
+    let story = async || {
+        let (Set([a, b, mut c]), storage) = Set::start().await;
+        // It lets go of a trimmed log at once, as it would on a full disk.
+        c.hold_bytes = 0;
+        c.restart();
+        let session = admit(&storage).await;
+        let (writer, local) = (Machine::new("writer"), a.clone());
+        writer.start(1, std::future::pending());
+        let other = writer.call(async move { admit(&local.connect().await).await }).await.unwrap();
+        session.append(Lsn(0), "a change".into()).await.unwrap();
+        pause(2000).await;
+        let older = [&a, &b].map(|rig| (rig, rig.machine.disk().image()));
+        [a.machine, b.machine, writer].iter().for_each(|it| it.link_to(c.machine).cut_both_ways());
+        writer
+            .call(async move { other.write_blocks(vec![page(1, 7)]).await })
+            .await
+            .unwrap()
+            .unwrap();
+        c.machine.link_to(Machine::current()).hold();
+        session.trim(Lsn(8)).await.unwrap();
+        pause(1500).await;
+        drop((session, storage));
+        [writer, a.machine, b.machine, c.machine].into_iter().for_each(Machine::cut_power);
+        baton_simhost::heal_network();
+        older.into_iter().for_each(|(rig, disk)| rig.restart_on(disk));
+        c.restart();
+        assert!(timeout(A_WHILE * 2, c.connect().await.view()).await.is_err(), "they serve");
+    };
+    assert!(passes(1, None, story()));
+    assert!(!passes(1, Some("mirrors-ignore-the-witnesses-in-a-request"), story()));
 }

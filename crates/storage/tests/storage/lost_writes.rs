@@ -174,6 +174,37 @@ fn a_lost_table_of_versions_is_rebuilt_unless_a_block_is_lost_too() {
     assert!(!passes(2, Some("versions-trusted-unchecked"), lose_the_table()));
 }
 
+/// The table's file may get a batch before the block files do. One of these batches is the last in it.
+#[test]
+fn a_lost_table_of_versions_is_rebuilt_while_a_batch_is_not_yet_in_place() {
+    baton_simhost::run(6, async {
+        let (rig, _storage, session) = Rig::with_session().await;
+        session.append(Lsn(0), pattern(0, 200).into()).await.unwrap();
+        let (copy, life) = (Rig::new("copy"), session.life());
+        for id in 1..=140 {
+            session.write_blocks(vec![page(id, 1)]).await.unwrap();
+            pause(100).await;
+            // A trim saves the control record, which says how far the table's file has got.
+            session.trim(Lsn(id)).await.unwrap();
+            let disk = copy.machine.disk();
+            disk.restore(rig.machine.disk().image());
+            disk.roll_back(&first_blocks(), place(id), &DiskImage::default());
+            disk.lose(&file("versions"));
+            copy.restart();
+            pause(500).await;
+            assert_eq!(copy.stopped_by(), None, "after batch {id}");
+            let reader = Machine::new(&format!("reader{id}"));
+            reader.start(1, std::future::pending());
+            let server = copy.clone();
+            let read =
+                async move { server.connect().await.session(life).read_block(BlockId(id)).await };
+            assert_eq!(reader.call(read).await.unwrap(), Ok(page(id, 1)));
+            [reader, copy.machine].into_iter().for_each(Machine::kill);
+        }
+        assert!(baton_simhost::times_reached("storage-writes-out-versions") > 0);
+    });
+}
+
 #[test]
 fn a_block_that_outlives_its_batch_is_recorded_before_it_is_served() {
     baton_simhost::run(4, async {

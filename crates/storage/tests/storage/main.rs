@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod epochs;
+mod file_systems;
 mod folders;
 mod growth;
 mod histories;
@@ -11,6 +12,9 @@ mod lost_writes;
 mod mirror_crashes;
 mod mirrors;
 mod operations;
+mod overrides;
 mod real_disk;
 mod rig;
+mod rollbacks;
+mod stuck_mirrors;
 mod views;

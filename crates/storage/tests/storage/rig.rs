@@ -29,6 +29,7 @@ pub struct Rig {
     pub mirrors: Vec<String>,
     pub create: bool,
     pub sole_survivor: bool,
+    pub hold_bytes: u64,
     stopped_by: Rc<RefCell<Option<String>>>,
 }
 
@@ -39,6 +40,7 @@ impl Rig {
             mirrors: Vec::new(),
             create: true,
             sole_survivor: false,
+            hold_bytes: u64::MAX,
             stopped_by: Rc::default(),
         }
     }
@@ -63,6 +65,7 @@ impl Rig {
             mirrors: self.mirrors.clone(),
             create: self.create,
             sole_survivor: self.sole_survivor,
+            hold_bytes: self.hold_bytes,
             ..ServerConfig::tiny(FOLDER, self.address(), secret(), BLOCK_SIZE)
         };
         let stopped_by = self.stopped_by.clone();

@@ -47,9 +47,14 @@ impl ChangeList {
         let payload = postcard::to_stdvec(&(&change.written, digest)).expect("IDs can be encoded");
         let frame = frame::seal(Stamp { run, place: batch }, &payload);
         assert_eq!(frame.len(), ALIGNMENT, "a batch's list fills one place");
-        let places = (batch % self.places + 1).next_multiple_of(GROWTH).min(self.places);
-        self.file.grow_to(self.start + places * ALIGNMENT as u64)?;
+        self.make_room(batch)?;
         self.file.write(&frame, self.offset(batch))
+    }
+
+    /// Grows the file to hold this batch's place.
+    pub fn make_room(&self, batch: u64) -> Result<(), ServerError> {
+        let places = (batch % self.places + 1).next_multiple_of(GROWTH).min(self.places);
+        self.file.grow_to(self.start + places * ALIGNMENT as u64)
     }
 
     /// Some of the batches after `known` and up to `newest`, with `None` for any that is not listed.

@@ -9,7 +9,7 @@ use baton_host::disk::AlignedBuffer;
 use baton_model::{BlockId, DamagedBlock, Page};
 use foldhash::fast::FixedState;
 use lru::LruCache;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::server::ServerError;
 use crate::server::file::{File, list_numbered, numbered, sync_folder};
@@ -25,6 +25,8 @@ pub struct BlockFiles {
     /// The files whose creation is durable, and how many places each covers.
     existing: Mutex<BTreeMap<u64, u64>>,
     open: Mutex<LruCache<u64, File, FixedState>>,
+    /// Shared by the writes of blocks, which a reservation may have to lock out.
+    writers: RwLock<()>,
 }
 
 /// Blocks that lie next to each other in one file.
@@ -46,7 +48,13 @@ impl BlockFiles {
             return Err(ServerError::damaged(&folder, cause));
         }
         let open = LruCache::with_hasher(MAX_OPEN_FILES, FixedState::default());
-        Ok(Self { folder, block_size, existing: Mutex::new(existing), open: Mutex::new(open) })
+        Ok(Self {
+            folder,
+            block_size,
+            existing: Mutex::new(existing),
+            open: Mutex::new(open),
+            writers: RwLock::default(),
+        })
     }
 
     pub fn count(&self) -> usize {
@@ -87,7 +95,7 @@ impl BlockFiles {
         while start < end {
             let count = (end.0 - start.0).min(BLOCKS_PER_FILE - start.0 % BLOCKS_PER_FILE);
             let (file, offset) = self.locate(start)?;
-            file.allocate(offset, count * self.block_size as u64)?;
+            file.allocate(offset, count * self.block_size as u64, &self.writers)?;
             start.0 += count;
         }
         Ok(())
@@ -142,6 +150,7 @@ impl BlockFiles {
         for (page, block) in extent.pages.iter().zip(bytes.chunks_mut(self.block_size)) {
             page.encode(block);
         }
+        let _shared = self.writers.read();
         extent.file.write(&bytes, extent.offset)
     }
 }

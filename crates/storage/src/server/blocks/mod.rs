@@ -31,7 +31,7 @@ use super::{ServerConfig, ServerError};
 use crate::Error;
 use changes::{Change, Written};
 use damage::Damage;
-pub use files::BlockFiles;
+pub use files::{BlockFiles, end_of_file};
 use memory::Memory;
 use reader::Reader;
 use staging::{Batch, SLOTS, Staging};
@@ -258,7 +258,11 @@ impl Blocks {
     pub async fn store(&self, author: Author, pages: Vec<Page>) -> Result<(), Error> {
         let (done, result) = oneshot::channel();
         self.write(author, pages, Replier::Own(done)).await;
-        result.await.expect("only a life's write is dropped").map(drop)
+        match result.await {
+            Ok(result) => result.map(drop),
+            // The process is ending.
+            Err(_) => std::future::pending().await,
+        }
     }
 
     fn allows(&self, author: Author) -> bool {
@@ -285,6 +289,11 @@ impl Blocks {
             !waits
         })
         .await;
+    }
+
+    /// The last batch that the table has.
+    pub fn last_staged(&self) -> u64 {
+        self.table.root().tally.batch
     }
 
     /// Waits until every block that has been reported is in place, and returns the last batch.

@@ -52,11 +52,12 @@ impl Blocks {
         };
         let files = self.files.clone();
         let blocks = baton_host::blocking(move || files.read(first, last.0 - first.0 + 1)).await;
-        let blocks = blocks.map_err(|error| Error::ReadFailed(error.to_string()))?;
+        // One bad sector fails the whole read, so each block is then read by itself.
+        let blocks = blocks.unwrap_or_default();
         let mut found = Found::new();
         for (id, version) in written {
-            let page = match &blocks[(id.0 - first.0) as usize] {
-                Ok(Some(page)) if page.version == version => Ok(page.clone()),
+            let page = match blocks.get((id.0 - first.0) as usize) {
+                Some(Ok(Some(page))) if page.version == version => Ok(page.clone()),
                 // A write under way can look like damage, so a suspect is read again with care.
                 _ => self.read_place(id).await,
             };

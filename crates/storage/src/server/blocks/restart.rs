@@ -51,6 +51,12 @@ pub fn recover(
 
     rare!("storage-rebuilds-versions");
     tracing::warn!("the table of block versions is damaged, so every block is read to rebuild it");
+    // The file may have had a batch that is not yet in place, and then only its slot has it now.
+    for batch in staged.batches.values() {
+        let mut written = batch.written();
+        written.retain(|&(id, version)| version > table.version(id));
+        table.apply(expected.batch, &written);
+    }
     survey(&table, files, Version(0))?;
     if table.root().tally != expected {
         let cause = "the disk has lost writes to both `blocks` and `versions`, or to `staging`";

@@ -54,10 +54,14 @@ impl Blocks {
             let has_slot = || self.health.blocks.load(SeqCst) < self.placed.load(SeqCst) + SLOTS;
             let has_place = || self.batches_not_filed() < self.staging.changes.places;
             until_true(&self.changed, || has_slot() && has_place()).await;
-            match self.take_batch() {
-                writes if writes.is_empty() => self.work.notified().await,
-                writes => self.stage(writes).await,
+            if self.writes.lock().queue.is_empty() {
+                self.work.notified().await;
+                continue;
             }
+            // A fence waits for a batch that has been taken, so that batch must not wait for room.
+            let grow = async || self.staging.changes.make_room(self.last_staged() + 1);
+            self.health.persist(grow, || self.refuse_all(&mut Vec::new())).await;
+            self.stage(self.take_batch()).await;
         }
     }
 

@@ -110,6 +110,12 @@ impl Logs {
             pause: None,
         };
         state.match_intakes(&record.log_starts);
+        for (life, intake) in &mut state.intakes {
+            // An epoch's decree may have taken back a trim.
+            let decided = record.acceptor.decree.ended.get(life).map(|extent| extent.start);
+            let trim = record.trims.get(life).copied().unwrap_or_default();
+            intake.trim_to = decided.map_or(trim, |start| start.min(trim));
+        }
         Ok(Self {
             journal,
             max_queued: config.queued_append_bytes,
@@ -216,6 +222,15 @@ impl Logs {
         let state = self.state.lock();
         let extent = |&life| Some((life, state.index.log(life)?.extent()));
         state.intakes.keys().filter_map(extent).collect()
+    }
+
+    /// The last durable append of a log, unless none is kept.
+    pub async fn last_append(self: &Arc<Self>, life: LifeId) -> Result<Option<Bytes>, Error> {
+        let last = self.state.lock().index.log(life).map(|log| {
+            let end = log.extent().end;
+            log.first_after(Lsn(end.0.saturating_sub(1))).0..end
+        });
+        Ok(self.read(life, last.ok_or_else(|| self.missing(life))?).await?.1.pop())
     }
 
     /// Whether a log is durable up to `end`, or is no longer needed.

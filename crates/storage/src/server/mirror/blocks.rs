@@ -44,7 +44,9 @@ impl Service {
     /// Answers another mirror that has followed this one up to `cursor`.
     pub async fn changes(&self, cursor: Option<Witness>) -> Changes {
         let is_proven = self.is_proven();
-        let newest = self.blocks.all_placed().await;
+        // A disk that is full or hung places nothing, and what it has staged is in memory.
+        let placed = baton_host::timeout(PERIOD, self.blocks.all_placed()).await;
+        let newest = placed.unwrap_or_else(|_| self.blocks.last_staged());
         let mut through = self.witness();
         let cursor = cursor.filter(|cursor| self.history.contains(cursor, through.progress));
         let listed = match cursor {

@@ -16,7 +16,9 @@ use baton_host::{Instant, now, planted, rare, timeout, until_true};
 use baton_model::ViewNumber;
 use serde::{Deserialize, Serialize};
 
+use super::FRESH;
 use crate::hold::Wanted;
+use crate::server::control::Record;
 use crate::server::service::Service;
 use crate::{Error, Frontier};
 
@@ -61,14 +63,20 @@ impl Service {
             }
             *latest = began;
             // The record comes first, so that no save drops a log that it still calls unstored.
-            let copied = &mut self.record.lock().copied;
+            let Record { copied, is_unchecked, .. } = &mut *self.record.lock();
             let next = Copied { view: copied.view, ..due.clone() };
-            let is_news = std::mem::replace(copied, next) != *copied;
+            let is_news =
+                (std::mem::replace(copied, next) != *copied) | std::mem::take(is_unchecked);
             if !self.holds.lock().keep_unstored(due.unstored) && !is_news {
                 return;
             }
         }
         self.save_apart().await;
+    }
+
+    /// Whether it is too long since this run copied the blocks for the mirror to be in sync.
+    pub fn has_fallen_behind(&self) -> bool {
+        self.started.max(*self.mirroring.blocks_copied_at.lock()).elapsed() > FRESH
     }
 
     fn saved_view(&self) -> ViewNumber {

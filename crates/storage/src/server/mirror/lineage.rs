@@ -155,6 +155,7 @@ impl Service {
                 place.seats.offer(epoch.without, &epoch.vacancy);
                 place.claimed = place.claimed.max(epoch.vacancy.incarnation);
                 place.restored_in = place.restored_in.max(epoch.vacancy.incarnation);
+                record.rebuilt_in = record.rebuilt_in.max(epoch.vacancy.incarnation);
             }
         }
         if !is_past {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use baton_model::{LifeId, Lsn};
@@ -34,7 +35,9 @@ impl Service {
     }
 
     pub(super) async fn summary(&self, fan: &Fan, seat: usize) -> Result<Box<Summary>, Error> {
-        match fan.ask(seat, Request::Summarize(self.decree().number)).await? {
+        let answer = fan.ask(seat, Request::Summarize(self.decree().number)).await;
+        self.mirroring.refusing[seat].store(matches!(answer, Err(Error::Behind)), SeqCst);
+        match answer? {
             Answer::Summary(summary) => Ok(summary),
             other => other.mismatched(),
         }
@@ -73,7 +76,13 @@ impl Service {
             baton_host::rare!("storage-copies-appends");
             let part = from..extent.end.min(Lsn(from.0 + MAX_LOG_READ));
             match fan.ask(seat, Request::ReadLog(life, part)).await? {
-                Answer::Appends(at, appends) => self.logs.copy_in(life, at, appends).await,
+                Answer::Appends(at, appends) => {
+                    if at > from {
+                        // The skip relies on the other mirror's trim, so its witness is saved first.
+                        self.save_apart().await;
+                    }
+                    self.logs.copy_in(life, at, appends).await;
+                }
                 other => other.mismatched(),
             }
         }

@@ -8,8 +8,10 @@ mod growth;
 mod lineage;
 mod logs;
 mod repair;
+mod rivals;
 mod salvage;
 mod seating;
+mod skew;
 mod survey;
 mod survivor;
 mod vouching;
@@ -83,6 +85,10 @@ pub struct Mirroring {
     is_growing: AtomicBool,
     /// It has waited in vain for the members to vouch for its folder.
     is_unproven: AtomicBool,
+    /// The three folders together lack something that one of them depends on.
+    is_inconsistent: AtomicBool,
+    /// The other mirrors that are not whole, and so have nothing for this one to copy.
+    refusing: [AtomicBool; MAX_MIRRORS],
     vouchers: Mutex<vouching::Vouchers>,
     /// Counts the times that it had to give up its seat, and take it afresh.
     unseatings: AtomicU64,
@@ -207,7 +213,7 @@ impl Service {
             (place.clone(), lineage.clone(), copied.departed, origin.clone())
         };
         let accepted = self.fence.read().newest().number;
-        let witnesses = self.link.known().mirrors.each_ref().map(|mirror| mirror.witness);
+        let (witnesses, rebuilt_in) = (self.link.witnesses(), self.record.lock().rebuilt_in);
         let seats = self.clients.lock().seats().clone();
         Report {
             database: place.database,
@@ -228,6 +234,8 @@ impl Service {
             witness: self.witness(),
             history: self.history.clone(),
             witnesses,
+            rebuilt_in,
+            is_stuck: self.is_stuck(),
             is_whole: self.is_whole(),
             votes: self.mirroring.votes(),
             state: self.state(),
@@ -257,10 +265,12 @@ impl Service {
     }
 
     fn state(&self) -> MirrorState {
-        let Mirroring { logs, blocks, .. } = &self.mirroring;
+        let Mirroring { logs, blocks, refusing, .. } = &self.mirroring;
         let mut others = self.others();
         others.retain(|&seat| self.agreement.lanes()[seat].is_connected());
-        let is_fresh = |&seat: &usize| logs.is_fresh(seat) && blocks.is_fresh(seat);
+        let is_fresh = |&seat: &usize| {
+            logs.is_fresh(seat) && blocks.is_fresh(seat) || refusing[seat].load(SeqCst)
+        };
         let percent = |&seat: &usize| match blocks.from.lock()[seat] {
             Pass { percent: Some(percent), .. } => percent,
             Pass { began, .. } => u8::from(began.is_some()) * 99,
@@ -274,6 +284,8 @@ impl Service {
             MirrorState::InSync
         } else if self.mirroring.is_unproven.load(SeqCst) {
             MirrorState::Unproven
+        } else if self.mirroring.is_inconsistent.load(SeqCst) {
+            MirrorState::Inconsistent
         } else if self.is_whole() && is_seated {
             MirrorState::CatchingUp { percent }
         } else if !self.is_whole() && !others.is_empty() {

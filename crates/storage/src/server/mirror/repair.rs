@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_host::{rare, until_true};
+use baton_host::{observe, rare, until_true};
 use baton_model::{BlockId, Page};
 use futures::future::{join_all, try_join_all};
 
@@ -64,8 +64,10 @@ impl Service {
             return Ok(());
         }
         // A claim that must fail would only cost the clients their connections.
-        try_join_all(others.iter().map(|&other| self.summary(fan, other))).await?;
+        let summaries = try_join_all(others.iter().map(|&other| self.summary(fan, other)));
+        baton_host::timeout(REPAIR_PAUSE, summaries).await.map_err(|_| Obstacle::Silence)??;
         let damaged = self.blocks.damage.begin_repair(damaged);
+        damaged.iter().for_each(|id| observe!("block-lost", id.0, self.health.folder));
         self.claim(seat, &others).await?;
         for ids in damaged.chunks(MAX_WRITE) {
             let copies =

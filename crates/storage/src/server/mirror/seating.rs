@@ -42,7 +42,9 @@ pub enum Obstacle {
     NeedsMajority,
     #[error("another empty mirror goes first")]
     NotNext,
-    #[error("the server at {0} holds another database")]
+    #[error(
+        "the server at {0} holds another database: check --mirrors, or give this mirror an empty folder"
+    )]
     OtherDatabase(String),
     #[error(
         "a lone server's folder may be from before a growth, so both other mirrors must be running"
@@ -102,6 +104,7 @@ impl Service {
     fn step_down(&self) {
         self.mirroring.votes.store(false, SeqCst);
         self.mirroring.is_unproven.store(false, SeqCst);
+        self.mirroring.is_inconsistent.store(false, SeqCst);
         self.clients.lock().set_seated(false);
         self.changed.notify_waiters();
     }
@@ -221,11 +224,17 @@ impl Service {
                 let due = (!self.awaits_cut()).then(|| self.due_to_be_copied());
                 self.copy_from(&helpers).await;
                 if let Some(due) = due {
+                    if !survey.iter().any(|(_, report)| report.votes) {
+                        self.await_consistency(&helpers).await;
+                    }
                     self.blocks_copied(due).await;
                 }
             };
             let vouching = self.await_vouchers(&others, &survey, has_all);
-            if let Either::Right((vouched, _)) = select(pin!(copying), pin!(vouching)).await {
+            let (copying, vouching) = (pin!(copying), pin!(vouching));
+            let first = select(copying, vouching).await;
+            self.mirroring.is_inconsistent.store(false, SeqCst);
+            if let Either::Right((vouched, _)) = first {
                 self.mirroring.is_unproven.store(false, SeqCst);
                 return vouched;
             }
@@ -287,7 +296,8 @@ impl Service {
         let watch = async {
             while let Some(survey) = self.survey_again(others, &helpers).await {
                 departed.set(departed.get().max(departed_in(&survey)));
-                is_needed.set(survey.iter().filter(|(_, it)| it.votes).count() < others.len());
+                let voters = survey.iter().filter(|(_, it)| it.votes && !it.is_stuck);
+                is_needed.set(voters.count() < others.len());
                 self.changed.notify_waiters();
                 let is_unproven = !has_all && began.elapsed() >= VOUCH_TIME;
                 if is_unproven && !self.mirroring.is_unproven.swap(true, SeqCst) {
@@ -359,7 +369,7 @@ impl Service {
             if !place.is_whole {
                 rare!("storage-mirror-rebuilds");
                 tracing::info!("copying the database from the other mirrors");
-                place.restored_in = place.claimed;
+                (place.restored_in, record.rebuilt_in) = (place.claimed, place.claimed);
             }
         }
         self.save_apart().await;
@@ -379,14 +389,16 @@ impl Service {
         Ok(())
     }
 
-    async fn copy_from(&self, seats: &[usize]) {
+    pub(super) async fn copy_from(&self, seats: &[usize]) {
         join(self.mirroring.logs.complete(seats), self.mirroring.blocks.complete(seats)).await;
     }
 }
 
-/// Those of the `seats` whose holders have answered, and have complete folders.
+/// Those of the `seats` whose holders have answered, and have complete folders on disks that work.
 fn helpers_among(seats: &[usize], survey: &Survey) -> Vec<usize> {
-    let helps = |seat: usize, report: &Report| report.seat == Some(seat) && report.is_whole;
+    let helps = |seat: usize, report: &Report| {
+        report.seat == Some(seat) && report.is_whole && !report.is_stuck
+    };
     let has_helper = |&seat: &usize| survey.iter().any(|(_, report)| helps(seat, report));
     seats.iter().copied().filter(has_helper).collect()
 }

@@ -41,7 +41,15 @@ impl Service {
                 && !self.is_undecided()
                 && self.others().into_iter().all(has_answered)
         };
-        let mut survey = self.ask_around(addresses, is_complete).await;
+        let seen = self.link.witnesses();
+        let mut survey = self.ask_around(addresses.clone(), is_complete).await;
+        if place.own_seat().is_none() {
+            let moved = self.moved_mirrors(&survey, &addresses);
+            survey.extend(self.ask_around(moved, |_| false).await);
+        }
+        let ours = survey.iter().map(|(_, report)| report).filter(|report| is_ours(report));
+        let rivals = self.find_rivals(&Vec::from_iter(ours), &seen);
+        survey.retain(|(_, it)| !is_ours(it) || it.seat.is_none_or(|seat| !rivals.contains(&seat)));
         let ours = survey.iter().filter(|(_, report)| is_ours(report));
         ours.flat_map(|(_, report)| &report.epochs).for_each(|epoch| self.enter(epoch));
         let epochs = self.link.known().epochs;
@@ -49,6 +57,19 @@ impl Service {
             |report: &Report| is_ours(report) && Epoch::digest(&report.epochs) != epochs;
         survey.retain(|(_, report)| !is_apart(report) && !is_behind(report));
         survey
+    }
+
+    /// A new disk at a mirror's address may have options from before another mirror moved. These are
+    /// the addresses of that set which have not been `asked`.
+    fn moved_mirrors(&self, survey: &Survey, asked: &[String]) -> Vec<String> {
+        let has_our_seat = |report: &&Report| {
+            !report.is_displaced
+                && report.seats.iter().any(|it| it.address == self.mirroring.address)
+        };
+        let sets = survey.iter().map(|(_, report)| report).filter(has_our_seat);
+        let addresses =
+            sets.flat_map(|report| report.seats.iter().map(|seat| seat.address.clone()));
+        addresses.filter(|address| !asked.contains(address)).collect()
     }
 
     /// Asks those of `addresses` that are not this server's, until all have answered or it `is_complete`.
@@ -97,8 +118,9 @@ impl Service {
             report.database.is_some()
                 && (report.database != database || report.block_size != self.blocks.block_size())
         };
+        let is_outnumbered = survey.len() > 1 && survey.iter().all(is_foreign);
         match survey.iter().find(|one| is_foreign(one)) {
-            Some((address, _)) if place.seat.is_none() => {
+            Some((address, _)) if place.seat.is_none() || is_outnumbered => {
                 return Err(Obstacle::OtherDatabase(address.clone()));
             }
             _ => survey.retain(|one| !is_foreign(one)),

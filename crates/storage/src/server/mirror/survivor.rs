@@ -39,8 +39,11 @@ impl Service {
             unretired: ended.keys().copied().collect(),
             last_life: skipped.unwrap_or(last.view.last_life),
         });
-        self.fence.write().learn(&Arc::new(Decree { number: last.number + 1, view, ended }));
+        ended.iter().for_each(|(&life, extent)| self.logs.keep_from(life, extent.start));
+        let decree = Arc::new(Decree { number: last.number + 1, view, ended });
+        self.fence.write().learn(&decree);
         *self.holds.lock() = Default::default();
+        self.holds.lock().learn(&decree);
         let ahead = self.clock.lock().next() + CLOCK_LEAD;
         self.clock.lock().raise(ahead);
 
@@ -51,6 +54,7 @@ impl Service {
         record.place =
             Place { database, seat: Some(0), claimed, is_whole: true, ..Place::default() };
         (record.lineage, record.cursors, record.origin) = Default::default();
+        record.rebuilt_in = Default::default();
         tracing::warn!("going on from this folder alone: restart the nodes, and run `baton check`");
         Ok(())
     }

@@ -1,0 +1,66 @@
+//! A folder from a history that the set has left, by being rolled back as a whole.
+//!
+//! Within one history, the newer of two folders may have seen more of the older, but never the other
+//! way round too. So two folders that each saw what the other lacks are *rivals*. Merging them by block
+//! version would corrupt both, so they take no notice of each other, and one that is outnumbered is
+//! forked.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use baton_host::{planted, rare};
+
+use super::seating::Obstacle;
+use crate::history::Witnesses;
+use crate::protocol::Report;
+use crate::server::service::Service;
+
+/// Whether the folder that gave `report` lacks some of what was `seen` of it earlier, and has not been
+/// rebuilt since.
+fn lacks(report: &Report, seen: &Witnesses) -> bool {
+    report.seat.and_then(|seat| seen[seat]).is_some_and(|seen| {
+        seen.incarnation >= report.rebuilt_in
+            && !report.history.contains(&seen, report.witness.progress)
+    })
+}
+
+impl Service {
+    /// The seats of the rivals among the `others`. `seen` is from before they gave their reports.
+    pub(super) fn find_rivals(
+        self: &Arc<Self>,
+        others: &[&Report],
+        seen: &Witnesses,
+    ) -> BTreeSet<usize> {
+        let own = self.report();
+        let saw_more = |other: &Report| lacks(&own, &other.witnesses);
+        let is_rival = |other: &Report| {
+            saw_more(other) && lacks(other, seen) && !planted!("mirrors-merge-with-a-rival")
+        };
+        let seats_where = |chosen: &dyn Fn(&Report) -> bool| {
+            let seats = others.iter().filter(|other| chosen(other)).filter_map(|other| other.seat);
+            BTreeSet::from_iter(seats)
+        };
+        let is_outnumbered = seats_where(&|it| it.is_whole && saw_more(it)).len() > 1;
+        let must_yield = |other: &Report| other.votes || other.is_whole && is_outnumbered;
+        let serve_without_it = seats_where(&|it| it.votes && lacks(it, seen)).len() > 1
+            && !planted!("mirrors-merge-with-a-rival");
+        if !own.votes
+            && (serve_without_it || others.iter().any(|it| is_rival(it) && must_yield(it)))
+        {
+            if !std::mem::replace(&mut self.record.lock().lineage.is_forked, true) {
+                rare!("storage-mirror-is-of-another-history");
+                tracing::error!("{}", Obstacle::Forked);
+                self.unseat();
+            }
+            return seats_where(&|_| true);
+        }
+        let rivals = seats_where(&is_rival);
+        if rivals.is_empty()
+            && !others.is_empty()
+            && std::mem::take(&mut self.link.known().is_muted)
+        {
+            self.link.seats_changed.notify_waiters();
+        }
+        rivals
+    }
+}

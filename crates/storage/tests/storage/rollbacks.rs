@@ -1,0 +1,111 @@
+//! Storage is put back to snapshots, and a folder or a client from the abandoned history turns up.
+
+use std::time::Duration;
+
+use baton_host::timeout;
+use baton_model::BlockId;
+use baton_simhost::{DiskImage, Machine};
+use baton_storage::MirrorState::{Forked, InSync};
+
+use crate::load::passes;
+use crate::rig::{Rig, Set, admit, in_sync, page, pause, states};
+
+const A_WHILE: Duration = Duration::from_secs(5);
+
+async fn store(set: &Set, version: u64) {
+    let storage = set.0[0].connect().await;
+    in_sync(&storage).await;
+    admit(&storage).await.write_blocks(vec![page(1, version)]).await.unwrap();
+    pause(1000).await;
+}
+
+/// The set stores version 9 and is rolled back, and then stores version 2. Returns the third
+/// mirror's snapshot from before the rollback.
+async fn roll_back(set: &Set, restarts_before: bool, restarts_after: u64) -> DiskImage {
+    store(set, 1).await;
+    let monday = set.0.each_ref().map(|rig| rig.machine.disk().image());
+    if restarts_before {
+        set.0.iter().for_each(Rig::restart);
+    }
+    store(set, 9).await;
+    let tuesday = set.0[2].machine.disk().image();
+    set.0.iter().for_each(|rig| rig.machine.cut_power());
+    set.0.iter().zip(monday).for_each(|(rig, disk)| rig.restart_on(disk));
+    store(set, 2).await;
+    for _ in 0..restarts_after {
+        set.0.iter().for_each(Rig::restart);
+        store(set, 2).await;
+    }
+    tuesday
+}
+
+#[test]
+fn a_snapshot_from_before_a_rollback_stays_out_and_unseats_nobody() {
+    let story = async |seed: u64| {
+        let (set, _) = Set::start().await;
+        let tuesday = roll_back(&set, seed % 2 == 1, seed / 2).await;
+        let storage = set.0[0].connect().await;
+        let session = admit(&storage).await;
+        set.0[2].restart_on(tuesday);
+        pause(5000).await;
+        assert_eq!(states(&storage).await, [InSync, InSync, Forked]);
+        assert_eq!(
+            baton_simhost::times_reached("storage-mirror-rebuilds"),
+            2,
+            "only the first two"
+        );
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 2)));
+        set.0[2].restart_on(DiskImage::default());
+        in_sync(&storage).await;
+    };
+    for seed in 0..6 {
+        assert!(passes(seed, None, story(seed)), "seed {seed}");
+    }
+    assert!(!passes(1, Some("mirrors-merge-with-a-rival"), story(1)));
+}
+
+#[test]
+fn a_snapshot_from_before_a_rollback_is_outnumbered_at_a_cold_start() {
+    for seed in 0..6 {
+        baton_simhost::run(seed, async move {
+            let (set, _) = Set::start().await;
+            let tuesday = roll_back(&set, seed % 2 == 1, seed / 2).await;
+            let [a, b, c] = &set.0;
+            [a, b].into_iter().for_each(Rig::restart);
+            c.restart_on(tuesday);
+            pause(5000).await;
+            assert_eq!(states(&a.connect().await).await[2], Forked, "seed {seed}");
+            c.restart_on(DiskImage::default());
+            let storage = a.connect().await;
+            in_sync(&storage).await;
+            assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 2)));
+        });
+    }
+}
+
+#[test]
+fn a_client_that_has_seen_only_an_older_folder_does_not_have_the_right_one_refused() {
+    baton_simhost::run(1, async {
+        let (rig, _storage, session) = Rig::with_session().await;
+        let older = rig.machine.disk().image();
+        session.write_blocks(vec![page(1, 7)]).await.unwrap();
+        let (right, link) = (rig.machine.disk().image(), Machine::current().link_to(rig.machine));
+        link.cut();
+        rig.restart_on(older);
+        let (naive, server) = (Machine::new("naive"), rig.clone());
+        naive.start(1, async move {
+            let _storage = server.connect().await;
+            std::future::pending().await
+        });
+        pause(500).await;
+        link.heal();
+        pause(5000).await;
+        assert!(rig.stopped_by().unwrap().contains("older copy"));
+
+        let rig = rig.afresh();
+        rig.restart_on(right);
+        pause(5000).await;
+        assert_eq!(rig.stopped_by(), None);
+        assert_eq!(timeout(A_WHILE, session.read_block(BlockId(1))).await, Ok(Ok(page(1, 7))));
+    });
+}

@@ -1,0 +1,90 @@
+//! A mirror that answers, and can't write or help. It must cost no more than a dead one.
+
+use std::time::Duration;
+
+use baton_host::timeout;
+use baton_model::{BlockId, Lsn};
+use baton_simhost::{Delay, DiskImage, Machine};
+use baton_storage::{MirrorState, Session, Storage};
+
+use crate::rig::{BLOCK_SIZE, Rig, Set, admit, in_sync, page, pause, states};
+
+const A_WHILE: Duration = Duration::from_secs(5);
+
+/// The third mirror has staged block 1000 and has no room to place it. It lacks block 2000.
+async fn fill_the_third() -> (Set, Storage, Session) {
+    let (set, storage) = Set::start().await;
+    let session = admit(&storage).await;
+    session.write_blocks(vec![page(1, 1)]).await.unwrap();
+    pause(1000).await;
+    set.0[2].machine.disk().set_full(true);
+    for id in [1000, 1100, 1200, 1300, 1400, 1500, 2000] {
+        session.write_blocks(vec![page(id, 1)]).await.unwrap();
+        pause(200).await;
+    }
+    (set, storage, session)
+}
+
+#[test]
+fn a_full_mirror_holds_up_no_restart_of_another() {
+    baton_simhost::run(1, async {
+        let (Set([a, ..]), _storage, session) = fill_the_third().await;
+        a.restart();
+        assert_eq!(
+            timeout(A_WHILE, session.read_block(BlockId(2000))).await,
+            Ok(Ok(page(2000, 1)))
+        );
+    });
+}
+
+#[test]
+fn a_full_mirror_holds_up_no_cold_start() {
+    baton_simhost::run(2, async {
+        let (set, ..) = fill_the_third().await;
+        set.0.iter().for_each(Rig::restart);
+        let read = async { admit(&set.0[0].connect().await).await.read_block(BlockId(2000)).await };
+        assert_eq!(timeout(A_WHILE, read).await, Ok(Ok(page(2000, 1))));
+    });
+}
+
+#[test]
+fn a_mirror_whose_disk_hangs_holds_up_no_restart_of_another() {
+    baton_simhost::run(3, async {
+        let (Set([a, _, c]), storage) = Set::start().await;
+        let session = admit(&storage).await;
+        pause(1000).await;
+        c.machine.disk().set_delay(Some(Delay::micros(900_000_000, 900_000_000)));
+        session.append(Lsn(0), "first".into()).await.unwrap();
+        a.restart();
+        assert_eq!(timeout(A_WHILE, session.append(Lsn(5), "second".into())).await, Ok(Ok(())));
+    });
+}
+
+#[test]
+fn two_mirrors_are_in_sync_while_the_third_is_rebuilt() {
+    baton_simhost::run(4, async {
+        let (Set([_, _, c]), storage) = Set::start().await;
+        admit(&storage).await.write_blocks((0..64).map(|id| page(id, 1)).collect()).await.unwrap();
+        Machine::all().for_each(|it| it.link_to(c.machine).hold_large_writes(32 * BLOCK_SIZE));
+        c.restart_on(DiskImage::default());
+        pause(6000).await;
+        let states = states(&storage).await;
+        assert!(matches!(states[2], MirrorState::Rebuilding { .. }), "{states:?}");
+        assert_eq!(states[..2], [MirrorState::InSync; 2]);
+    });
+}
+
+#[test]
+fn a_new_disk_is_rebuilt_with_options_from_before_another_mirror_moved() {
+    baton_simhost::run(5, async {
+        let (Set([a, b, c]), storage) = Set::start().await;
+        admit(&storage).await.write_blocks(vec![page(1, 7)]).await.unwrap();
+        c.machine.kill();
+        let Set([.., moved]) = Set::of([a.clone(), b, Rig::new("moved")]);
+        moved.restart_on(c.machine.disk().image());
+        pause(1000).await;
+        in_sync(&storage).await;
+        a.restart_on(DiskImage::default());
+        assert!(timeout(A_WHILE, in_sync(&storage)).await.is_ok());
+    });
+}

@@ -1,0 +1,20 @@
+# A snapshot from before a rollback of the whole set was merged
+
+**Found by:** the testers of `disks`.
+
+**Cases:** `disks/snapshot-from-before-a-rollback-is-merged`
+
+**How it showed:** Its witnesses unseated healthy mirrors, and its blocks were merged by version: undone transfers came back, and half of an
+acknowledged one was gone.
+
+**Cause:** Any folder's witnesses were believed, and a rebuild keeps what the folder has.
+
+**Fix:** Within one history, two folders can't each have seen more of the other. A mirror now compares histories before it opens any connection
+(`mirror/rivals.rs`). Rivals ignore each other, and the one that faces a voter, or both others, is `forked`. A mirror saves its witnesses within half
+a second of a block write, so that a snapshot has them.
+
+**Test:** The two `a_snapshot_from_before_a_rollback` tests in `crates/storage/tests/storage/rollbacks.rs` failed without the fix.
+
+**Cost:** Up to two more saves of the control record a second. A restarted mirror starts to copy up to 1 s later if another is frozen. The evidence is
+gone if both other mirrors have been rebuilt since the rollback, or if the two snapshots were under a second apart. Only dropping a doubted folder's
+data would cover that, and would make every rebuild a full copy.
