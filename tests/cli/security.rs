@@ -183,3 +183,14 @@ fn the_secret_resets_a_lost_password() {
     log_in("new").unwrap();
     assert_eq!(log_in("lost").err().unwrap().code(), Some(&SqlState::INVALID_PASSWORD));
 }
+
+#[test]
+fn a_first_password_that_was_retired_stays_so_through_a_restart() {
+    let mut cluster = Cluster::start(2);
+    cluster.connect(0).batch_execute("ALTER ROLE baton PASSWORD NULL").unwrap();
+    cluster.stop_node(1, Signal::TERM);
+    cluster.start_node(1);
+    cluster.await_health(1, 200);
+    let refusal = cluster.try_connect(1).err().expect("the password is refused");
+    assert_eq!(refusal.code(), Some(&SqlState::INVALID_PASSWORD));
+}

@@ -116,20 +116,23 @@ impl Login {
             let message = "no PostgreSQL user name specified in startup packet";
             return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}").into());
         };
-        self.authenticate(connection, &user, tls.as_ref().and_then(|tls| tls.end_point())).await?;
+        let end_point = tls.as_ref().and_then(|tls| tls.end_point());
+        let proved = self.authenticate(connection, &user, end_point).await?;
         pass.take_seat()?;
-        let session = self.engine.connect(&user, Some(socket.peer_addr()), &parameters).await?;
+        let client = Some(socket.peer_addr());
+        let session = self.engine.connect(&user, Some(&proved), client, &parameters).await?;
         encode::authentication(&mut connection.output, Authentication::Ok, &[]);
         Ok(session)
     }
 
     /// An unknown user goes through the same steps as a wrong password, and gets the same error.
+    /// Returns the verifier that the client has matched.
     async fn authenticate(
         &self,
         connection: &mut Connection,
         user: &str,
         end_point: Option<&[u8]>,
-    ) -> Result<(), NoSession> {
+    ) -> Result<ScramVerifier, NoSession> {
         let verifier = self.engine.verifier(user).await?.unwrap_or_else(|| self.decoy(user));
         let mechanisms = scram::mechanisms(end_point.is_some());
         let mut first = ask(connection, Authentication::Sasl, mechanisms).await?;
@@ -146,7 +149,7 @@ impl Login {
             return Err(SqlError::new(SqlState::INVALID_PASSWORD, error).into());
         };
         encode::authentication(&mut connection.output, Authentication::SaslFinal, &signature);
-        Ok(())
+        Ok(verifier)
     }
 
     /// A verifier that no password matches, and whose salt is the same each time.

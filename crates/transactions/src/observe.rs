@@ -71,6 +71,10 @@ impl Lock {
         Self { on, mode }
     }
 
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.on == other.on && self.mode.conflicts_with(other.mode)
+    }
+
     /// As `pg_locks` spells it, where row modes and advisory ones borrow the names of table modes.
     pub fn mode(&self) -> &'static str {
         const ROW: [&str; 4] =

@@ -83,6 +83,32 @@ pub fn function_kind(name: &str) -> Option<FunctionKind> {
     }
 }
 
+/// One overload of a function or an operator, as the catalogs describe it.
+#[derive(Clone, Debug)]
+pub struct BuiltIn {
+    pub name: &'static str,
+    pub params: Vec<Type>,
+    pub result: Type,
+    /// Whether the last parameter may be repeated.
+    pub variadic: bool,
+    pub strict: bool,
+    pub volatility: Volatility,
+}
+
+impl BuiltIn {
+    pub fn functions(kind: FunctionKind) -> Vec<Self> {
+        match kind {
+            FunctionKind::Scalar => REGISTRY.scalars.list().collect(),
+            FunctionKind::Set => REGISTRY.sets.list().collect(),
+            FunctionKind::Aggregate => REGISTRY.aggregates.list().collect(),
+        }
+    }
+
+    pub fn operators() -> Vec<Self> {
+        REGISTRY.operators.list().collect()
+    }
+}
+
 /// The function behind `SET array[index] = item`, which takes those three.
 pub const SET_ELEMENT: &str = "set element";
 /// The name of `(timestamptz, is_upper)`, which gives a `timestamp` beyond which none is on the near

@@ -33,8 +33,8 @@ pub use codec::text::{check_utf8, parse_literal, parse_text, to_text, write_text
 pub use context::{Context, EnumType, NoSession};
 pub use error::{ErrorFields, Result, SqlError};
 pub use function::{
-    Accumulator, Aggregate, Comparison, Function, FunctionKind, LOCAL_TIME_BOUND, RECORD_FIELD,
-    Rows, SET_ELEMENT, SetFunction, Volatility, function_kind,
+    Accumulator, Aggregate, BuiltIn, Comparison, Function, FunctionKind, LOCAL_TIME_BOUND,
+    RECORD_FIELD, Rows, SET_ELEMENT, SetFunction, Volatility, function_kind,
 };
 pub use json::Jsonb;
 pub use limits::{MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE, check_room, check_row};

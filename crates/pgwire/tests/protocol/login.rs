@@ -47,6 +47,25 @@ fn a_session_is_for_the_user_whose_password_was_proved() {
 }
 
 #[test]
+fn a_password_that_is_retired_during_a_log_in_opens_nothing() {
+    for change in [
+        "DROP ROLE ops; CREATE USER ops SUPERUSER PASSWORD 'new'",
+        "ALTER ROLE ops RENAME TO former; CREATE USER ops SUPERUSER",
+        "ALTER ROLE ops PASSWORD 'new'",
+    ] {
+        with_server(Config::default(), async move |address| {
+            let mut admin = Raw::session(address).await;
+            admin.ask(&query("CREATE USER ops PASSWORD 'old'")).await;
+            let mut client = Raw::connect(address).await;
+            client.send(&startup("ops")).await;
+            baton_host::sleep(std::time::Duration::from_secs(1)).await;
+            assert!(!admin.ask(&query(change)).await.contains("E("));
+            assert_eq!(client.prove("old", None).await, "E(28P01)", "{change}");
+        });
+    }
+}
+
+#[test]
 fn nothing_runs_before_the_password() {
     with_server(Config::default(), async |address| {
         let eager = [startup("baton"), query("SELECT 1")].concat();

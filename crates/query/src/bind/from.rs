@@ -10,6 +10,7 @@ use baton_values::{FunctionKind, Oid, Result, Text, Type, function_kind, sql_err
 
 use super::call::function_name;
 use super::json::record_source;
+use super::lock::ViewUse;
 use super::scope::{Item, Source};
 use super::{Binder, Bound, Output, Place, refuse};
 use crate::plan::{Expr, Node, Op, Operator, Scan, Slot, TableSlots};
@@ -144,11 +145,12 @@ impl Binder<'_, '_> {
         Ok((node, self.stored_item(&relation, span, alias, item)?))
     }
 
-    fn view(&mut self, view: &View) -> Result<(Node, Item)> {
+    fn view(&mut self, view: &Arc<View>) -> Result<(Node, Item)> {
         let first = self.slots.len();
         let role = std::mem::replace(&mut self.role, view.owner);
         let bound = self.stored_query(&view.query);
         self.role = role;
+        self.views.push(ViewUse { view: view.clone(), role, slots: first..self.slots.len() });
         let (node, mut item) = self.expose(bound?, first)?;
         item.columns.truncate(view.columns.len());
         for (at, (output, column)) in item.columns.iter_mut().zip(&view.columns).enumerate() {

@@ -1,20 +1,28 @@
 //! FOR UPDATE and its kin, which reach into the subqueries and views in FROM.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use baton_catalog::{Privileges, Relation};
+use baton_catalog::{Privileges, Relation, View};
 use baton_syntax::ast;
 use baton_transactions::{RowLock, Wait};
-use baton_values::{Result, SqlError, Text, sql_error};
+use baton_values::{Oid, Result, SqlError, Text, sql_error};
 
 use super::{Binder, refuse};
-use crate::plan::{CombineKind, JoinKind, LockTarget, Node, Operator};
+use crate::plan::{CombineKind, JoinKind, LockTarget, Node, Operator, TableSlots};
 
 /// A clause, which applies to the tables whose slots are in `slots`.
 struct Clause {
     slots: Range<usize>,
     lock: RowLock,
     wait: Wait,
+}
+
+/// A view in `FROM`, with the role that reads it and the slots of its tables.
+pub(super) struct ViewUse {
+    pub view: Arc<View>,
+    pub role: Oid,
+    pub slots: Range<usize>,
 }
 
 impl Binder<'_, '_> {
@@ -51,6 +59,17 @@ impl Binder<'_, '_> {
         Ok(if targets.is_empty() { node } else { node.then(Operator::Lock(targets)) })
     }
 
+    /// Each view on the way to a table needs `UPDATE` from its reader, and the table needs it from
+    /// the owner of the last.
+    fn require_right_to_lock(&self, row: &TableSlots) -> Result<()> {
+        let mut role = self.role;
+        for used in self.views.iter().rev().filter(|used| used.slots.contains(&row.first.0)) {
+            self.require_of(used.role, Privileges::UPDATE, &Relation::View(used.view.clone()))?;
+            role = used.view.owner;
+        }
+        self.require_of(role, Privileges::UPDATE, &Relation::Table(row.table.clone()))
+    }
+
     fn find_targets(
         &self,
         node: &mut Node,
@@ -70,7 +89,7 @@ impl Binder<'_, '_> {
                         "FOR UPDATE on the nullable side of an outer join",
                     ));
                 }
-                self.require(Privileges::UPDATE, &Relation::Table(scan.row.table.clone()))?;
+                self.require_right_to_lock(&scan.row)?;
                 let mut waits = [Wait::NoWait, Wait::SkipLocked].into_iter();
                 let wait = waits.find(|wait| own().any(|clause| clause.wait == *wait));
                 targets.push(LockTarget {

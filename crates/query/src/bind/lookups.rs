@@ -108,9 +108,18 @@ impl Binder<'_, '_> {
     }
 
     pub(super) fn require(&self, privileges: Privileges, relation: &Relation) -> Result<()> {
+        self.require_of(self.role, privileges, relation)
+    }
+
+    pub(super) fn require_of(
+        &self,
+        role: Oid,
+        privileges: Privileges,
+        relation: &Relation,
+    ) -> Result<()> {
         if !self.lookups.checks_privileges {
             return Ok(());
         }
-        self.env.access().require(self.role, privileges, relation)
+        self.env.access().require(role, privileges, relation)
     }
 }

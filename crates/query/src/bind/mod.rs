@@ -60,6 +60,8 @@ pub(crate) struct Binder<'a, 'e> {
     /// The type modifier of a record is a position in this list.
     shapes: Vec<Shape>,
     relations: Vec<Relation>,
+    /// The views that have been bound, each after those within it.
+    views: Vec<lock::ViewUse>,
     ctes: usize,
     depth: usize,
     /// The lock that a table in FROM gets.
@@ -103,6 +105,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             subqueries: Vec::new(),
             shapes: Vec::new(),
             relations: Vec::new(),
+            views: Vec::new(),
             ctes: 0,
             depth: 0,
             table_lock: TableLock::AccessShare,

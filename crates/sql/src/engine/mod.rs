@@ -39,7 +39,7 @@ const QUERY_MEMORY: usize = 1 << 30;
 
 pub struct Config {
     pub node: NodeId,
-    /// Given to the first superuser, unless that has a password already.
+    /// Given to the first superuser, if the database is new.
     pub first_password: Option<String>,
 }
 
@@ -159,15 +159,25 @@ impl Engine {
     }
 
     /// Opens a session for a client that has proved to be `user`, given its other startup parameters.
+    /// `proved` is the verifier that it has matched, if it had to.
     pub async fn connect(
         self: &Arc<Self>,
         user: &str,
+        proved: Option<&ScramVerifier>,
         client: Option<SocketAddr>,
         parameters: &[(String, String)],
     ) -> Result<Session> {
         let (service, directory) = self.admit().await?;
         if !self.is_serving() {
             return Err(not_serving());
+        }
+        // During the log-in the password may have changed, or the name passed to another role.
+        let current = directory.role_named(user).and_then(|role| role.password.as_ref());
+        if proved.is_some() && proved != current {
+            return Err(sql_error!(
+                INVALID_PASSWORD,
+                "password authentication failed for user \"{user}\""
+            ));
         }
         Session::new(self, service, &directory, user, client, parameters)
     }
@@ -235,11 +245,7 @@ impl Service {
     async fn initialize(&self, first_password: Option<&str>) -> Result<()> {
         let access = self.begin();
         access.refresh().await?;
-        let done = |directory: &Directory| {
-            let superuser = directory.role(SUPERUSER);
-            superuser.is_some_and(|role| role.password.is_some() || first_password.is_none())
-        };
-        if done(&access.directory()) {
+        if !access.directory().roles.is_empty() {
             return Ok(());
         }
         let password = match first_password {
@@ -249,9 +255,8 @@ impl Service {
         let initialize = |directory: &mut Directory| {
             if directory.roles.is_empty() {
                 *directory = Directory::initial(FIRST_SUPERUSER);
+                directory.roles[0].password = password;
             }
-            let superuser = &mut directory.roles[0];
-            superuser.password = superuser.password.take().or(password);
             Ok(())
         };
         access.change_directory(initialize).await?;

@@ -1,5 +1,6 @@
 //! Functions of the session, of transactions and their outcomes, and of advisory locks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_catalog::{OrSqlError, PG_CATALOG, to_sql_error};
@@ -65,6 +66,17 @@ declare_functions! {
 /// Above what release 0.1 gave in its first 4,095 lives, and still exact in a double.
 const FIRST_TXID: i64 = 1 << 52;
 
+/// A number that no life could have issued is a caller's slip, and `aborted` would have it pay again.
+fn xid(value: &Value) -> Result<Xid> {
+    match Xid(value.as_xid8()) {
+        xid if xid.life() == baton_model::LifeId::default() => {
+            Err(sql_error!(INVALID_PARAMETER_VALUE, "{xid} is not a transaction's ID")
+                .with_hint("An ID comes from pg_current_xact_id() or baton_next_xact_id()."))
+        }
+        xid => Ok(xid),
+    }
+}
+
 impl Environment {
     pub(super) async fn call_session_function(&self, name: &str, args: &[Value]) -> Result<Value> {
         let (connection, directory) = (&self.connection, self.access.directory());
@@ -80,12 +92,17 @@ impl Environment {
                 Value::Int(FIRST_TXID + self.transaction().rank().await.or_sql()? as i64)
             }
             "baton_next_xact_id" => Value::Xid8(connection.next_xid().0),
-            "pg_xact_status" => spell(connection.status(Xid(args[0].as_xid8())).await.or_sql()?),
+            "pg_xact_status" => match args[0].as_xid8() {
+                // PostgreSQL's invalid ID, and those that stand for its bootstrap and for frozen rows.
+                0 => Value::Null,
+                1 | 2 => spell(Status::Committed),
+                _ => spell(connection.status(xid(&args[0])?).await.or_sql()?),
+            },
             "baton_outcome" if directory.is_superuser(self.access.role()) => {
-                spell(connection.outcome(Xid(args[0].as_xid8())).await.or_sql()?)
+                spell(connection.outcome(xid(&args[0])?).await.or_sql()?)
             }
             "baton_outcome" => {
-                spell(connection.outcome_sparing_others(Xid(args[0].as_xid8())).await.or_sql()?)
+                spell(connection.outcome_sparing_others(xid(&args[0])?).await.or_sql()?)
             }
             "version" => {
                 format!("PostgreSQL {SERVER_VERSION} on {}", std::env::consts::ARCH).into()
@@ -187,16 +204,22 @@ impl Environment {
         self.ask_all(Question::Interrupt { pid, terminate }).await.map(|_| true)
     }
 
-    /// The session that one waits for, which may itself be only ahead in a queue.
+    /// The session that one is directly behind, and its other rivals.
     async fn blocking_pids(&self, pid: i32) -> Result<Value> {
         let waiter = self.sessions(Which::Pid(pid)).await?.pop();
-        let mut blockers = Vec::new();
-        if let Some(wait) = waiter.as_ref().and_then(Activity::lock_wait)
-            && let Some(blocker) = self.connection.blocker(wait).await.or_sql()?
-        {
-            blockers = self.sessions(Which::Connection(blocker)).await?;
+        let mut pids = BTreeSet::new();
+        if let Some(wait) = waiter.as_ref().and_then(Activity::lock_wait) {
+            if let Some(next) = self.connection.blocker(wait).await.or_sql()? {
+                pids.extend(self.sessions(Which::Connection(next)).await?.iter().map(|it| it.pid));
+            }
+            pids.extend(crate::system::rivals(self, pid, wait).await?);
         }
-        Ok(Value::array(blockers.iter().map(|blocker| blocker.pid.into()).collect()))
+        Ok(Value::array(pids.into_iter().map(Value::from).collect()))
+    }
+
+    /// Every function that a session computes.
+    pub fn all_functions() -> impl Iterator<Item = &'static baton_query::SessionFunction> {
+        FUNCTIONS.iter().chain(super::sequences::FUNCTIONS).chain(crate::system::FUNCTIONS)
     }
 
     /// Those of every node.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use baton_catalog::{DIRECTORY_LOCK, OrSqlError, Privileges, Rows, Table, to_sql_error};
 use baton_model::HashMap;
-use baton_transactions::{AdvisoryKey, Error, Lock, LockWait, Lockable, Sight, TreeId};
+use baton_transactions::{AdvisoryKey, Error, Lock, LockWait, Lockable, Sight, TreeId, Xid};
 use baton_values::{Oid, Result, Value, to_text};
 use futures::future::try_join_all;
 
@@ -43,28 +43,68 @@ fn catalog_of(env: &Environment, oid: Oid) -> Option<&'static str> {
     catalogs.into_iter().find_map(|(name, lists)| lists.then_some(name))
 }
 
+/// A session, with its open transactions and the table and advisory locks that it holds.
+struct Holder {
+    session: Activity,
+    xids: Vec<Xid>,
+    held: Vec<Lock>,
+}
+
+async fn holders(env: &Environment) -> Result<Vec<Holder>> {
+    let mut stored: HashMap<_, Vec<_>> = HashMap::default();
+    for (xid, lock) in env.connection.stored_locks().await.or_sql()? {
+        stored.entry(xid).or_default().push(lock);
+    }
+    let mut xids: HashMap<_, Vec<_>> = HashMap::default();
+    for (_, answer) in env.ask_all(Question::OpenTransactions).await? {
+        let Answer::OpenTransactions(open) = answer else { continue };
+        open.into_iter().for_each(|(xid, by)| xids.entry(by).or_default().push(xid));
+    }
+    let holder = |session: Activity| {
+        let seen = session.locks.as_ref()?;
+        let xids = xids.remove(&seen.connection).unwrap_or_default();
+        let strong = xids.iter().filter_map(|xid| stored.get(xid)).flatten();
+        // A strong lock is in its cell before its owner has outwaited the table's users.
+        let is_held = |lock: &&Lock| seen.wait.as_ref().is_none_or(|it| it.lock != **lock);
+        let held = seen.weak.iter().chain(strong).filter(is_held).cloned().collect();
+        Some(Holder { session, xids, held })
+    };
+    Ok(env.sessions(Which::All).await?.into_iter().filter_map(holder).collect())
+}
+
+/// The sessions that hold what one waits for, or have waited longer for it, in a conflicting mode.
+pub(crate) async fn rivals(env: &Environment, pid: i32, wait: &LockWait) -> Result<Vec<i32>> {
+    let (own, others): (Vec<_>, Vec<_>) =
+        holders(env).await?.into_iter().partition(|it| it.session.pid == pid);
+    // Its wait is measured again, together with the others'.
+    let Some((own, wait)) = own
+        .first()
+        .and_then(|own| Some((own, own.session.lock_wait().filter(|now| now.lock == wait.lock)?)))
+    else {
+        return Ok(Vec::new());
+    };
+    let has_rival = |held: &[Lock], lock: &Lock| held.iter().any(|it| it.conflicts_with(lock));
+    // A session passes those that it is holding up.
+    let is_ahead = |other: &LockWait| {
+        other.waited > wait.waited
+            && other.lock.conflicts_with(&wait.lock)
+            && !has_rival(&own.held, &other.lock)
+            && other.row_holder().is_none_or(|xid| !own.xids.contains(&xid))
+    };
+    let blocks = |other: &&Holder| {
+        has_rival(&other.held, &wait.lock) || other.session.lock_wait().is_some_and(is_ahead)
+    };
+    Ok(others.iter().filter(blocks).map(|other| other.session.pid).collect())
+}
+
 impl Source<'_> {
     pub(super) async fn locks(&self, out: &mut Output) -> Result<()> {
-        let mut stored: HashMap<_, Vec<_>> = HashMap::default();
-        for (xid, lock) in self.env.connection.stored_locks().await.or_sql()? {
-            stored.entry(xid).or_default().push(lock);
-        }
-        let mut xids: HashMap<_, Vec<_>> = HashMap::default();
-        for (_, answer) in self.env.ask_all(Question::OpenTransactions).await? {
-            let Answer::OpenTransactions(open) = answer else { continue };
-            open.into_iter().for_each(|(xid, by)| xids.entry(by).or_default().push(xid));
-        }
-        for session in self.env.sessions(Which::All).await? {
-            let Some(seen) = &session.locks else { continue };
+        for Holder { session, xids, held } in holders(self.env).await? {
             let start = |out: &mut Output, granted: bool| {
                 row!(out, pid = session.pid, node_id = i32::from(session.node.0));
                 set!(out, granted = granted);
             };
-            let xids = xids.remove(&seen.connection).unwrap_or_default();
-            let strong = xids.iter().filter_map(|xid| stored.get(xid)).flatten();
-            // A strong lock is in its cell before its owner has outwaited the table's users.
-            let is_held = |lock: &&Lock| seen.wait.as_ref().is_none_or(|it| it.lock != **lock);
-            for lock in seen.weak.iter().chain(strong).filter(is_held) {
+            for lock in &held {
                 start(out, true);
                 self.describe_lock(out, lock);
             }
@@ -73,7 +113,7 @@ impl Source<'_> {
                 set!(out, locktype = "transactionid", transactionid = Value::Xid8(xid.0));
                 set!(out, mode = "ExclusiveLock");
             }
-            let Some(wait) = &seen.wait else { continue };
+            let Some(wait) = session.lock_wait() else { continue };
             start(out, false);
             set!(out, waitstart = Value::Timestamp(wall_clock() - wait.waited.as_micros() as i64));
             match wait.row_holder() {

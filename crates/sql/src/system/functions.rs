@@ -9,7 +9,7 @@ use baton_transactions::Tree;
 use baton_values::{Oid, Result, Type, Value, parse_type};
 
 use super::privileges::column_given;
-use super::{Source, definitions, types};
+use super::{Source, built_ins, definitions};
 use crate::environment::{Environment, declare_functions};
 
 /// The number that PostgreSQL has for its UTF8 encoding.
@@ -176,7 +176,7 @@ impl Source<'_> {
                     built_in => built_in.map(|_| true).into(),
                 }
             }
-            "pg_function_is_visible" => types::procedure_name(oid()).map(|_| true).into(),
+            "pg_function_is_visible" => built_ins::procedure(oid()).map(|_| true).into(),
             "pg_collation_is_visible" => true.into(),
             "pg_my_temp_schema" => 0.into(),
             "pg_is_other_temp_schema" | "pg_relation_is_publishable" => false.into(),
@@ -212,7 +212,8 @@ impl Source<'_> {
                     return Ok(Value::Null);
                 };
                 let column = column_given(table, &args[1])?.map(|at| (table.oid, at));
-                let owned = self.each_sequence().find(|sequence| sequence.owned_by == column);
+                let owned = self.each_sequence().filter(|sequence| sequence.owned_by == column);
+                let owned = owned.min_by_key(|sequence| !self.is_identity(sequence));
                 owned.map(|sequence| names.qualify(sequence.schema, &sequence.name)).into()
             }
             "obj_description" | "col_description" => {

@@ -10,7 +10,7 @@ use baton_model::HashMap;
 use baton_syntax::{Name, read_name};
 use baton_values::{Oid, Result, SqlError, Type, Value, quote_ident, sql_error};
 
-use super::{Source, types};
+use super::{Source, built_ins};
 
 /// Every relation, the system tables included.
 pub(crate) struct Listing {
@@ -278,8 +278,8 @@ impl Names {
                 self.directory.schema(oid).map(|schema| quote_ident(&schema.name))
             }
             Type::RegRole => self.role(oid).map(quote_ident),
-            Type::RegProc => types::procedure_name(oid).map(str::to_owned),
-            Type::RegProcedure => types::procedure_signature(oid),
+            Type::RegProc => built_ins::procedure(oid).map(|it| it.name.clone()),
+            Type::RegProcedure => built_ins::procedure(oid).map(|it| it.signature()),
             _ => {
                 let (found, visible) =
                     self.directory.enum_type(oid).zip(self.is_enum_visible(oid))?;
@@ -291,6 +291,9 @@ impl Names {
 
     /// Reads an OID alias other than `regclass`.
     pub fn read(&self, alias: Type, text: &str) -> Result<Oid> {
+        if alias == Type::RegProc && built_ins::is_overloaded(&read_name(text)?.name) {
+            return Err(sql_error!(AMBIGUOUS_FUNCTION, "more than one function named \"{text}\""));
+        }
         self.look_up(alias, text)?.ok_or_else(|| missing(alias, text))
     }
 
@@ -300,8 +303,9 @@ impl Names {
             let (name, arguments) = parts.ok_or_else(|| {
                 sql_error!(INVALID_TEXT_REPRESENTATION, "expected a name, and types in parentheses")
             })?;
-            let found = self.look_up(Type::RegProc, name)?;
-            return Ok(found.filter(|&oid| types::procedure_takes(oid, arguments)));
+            let Name { schema, name } = read_name(name)?;
+            let found = built_ins::procedure_taking(&name, arguments);
+            return Ok(found.filter(|_| schema.is_none_or(|it| it == "pg_catalog")));
         }
         let element = text.trim_end().strip_suffix("[]").filter(|_| alias == Type::RegType);
         let Name { schema, name } = read_name(element.unwrap_or(text))?;
@@ -309,7 +313,9 @@ impl Names {
         Ok(match (alias, schema.as_deref()) {
             (Type::RegNamespace, None) => directory.schema_named(&name).map(|schema| schema.oid),
             (Type::RegRole, None) => directory.role_named(&name).map(|role| role.oid),
-            (Type::RegProc, None | Some("pg_catalog")) => types::procedure_named(&name),
+            (Type::RegProc, None | Some("pg_catalog")) if !built_ins::is_overloaded(&name) => {
+                built_ins::first_procedure_named(&name)
+            }
             (Type::RegType, schema) => {
                 let named = schema.map(|name| directory.schema_named(name).map(|found| found.oid));
                 let schemas = named.as_ref().map_or(&self.path[..], Option::as_slice);

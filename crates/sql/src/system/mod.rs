@@ -3,6 +3,7 @@
 //! Nothing here is stored. A table's rows are computed from the statement's [`Listing`] of the
 //! catalog, and the ordinary executor queries them. `tables.txt` declares the tables.
 
+mod built_ins;
 mod cluster;
 mod contention;
 mod definitions;
@@ -19,6 +20,7 @@ mod views;
 
 use baton_catalog::Relation;
 use baton_values::{Oid, Result, Value};
+pub(crate) use contention::rivals;
 pub(crate) use functions::{FUNCTIONS, call};
 pub(crate) use listing::{Listing, Names};
 pub use page::{HotRow, hot_rows};
@@ -83,7 +85,10 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
 
         "pg_type" => source.types(out),
         "pg_enum" => source.enum_labels(out),
-        "pg_proc" => types::procedures(out),
+        "pg_proc" => built_ins::procedures(out),
+        "pg_operator" => built_ins::operators(out),
+        "pg_cast" => built_ins::casts(out),
+        "pg_language" => built_ins::languages(out),
         "pg_collation" => types::collations(out),
 
         "pg_namespace" => source.namespaces(out),

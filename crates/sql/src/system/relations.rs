@@ -1,5 +1,7 @@
 //! The catalogs of relations and their parts.
 
+use std::collections::BTreeSet;
+
 use baton_catalog::{
     Column, ColumnDefault, Deferral, Header, Identity, Index, IndexKind, IndexState, Key,
     Privileges, ReferentialAction, Relation, Sequence, StoredSql, Table,
@@ -238,8 +240,11 @@ impl Source<'_> {
     }
 
     pub(super) fn is_identity(&self, sequence: &Sequence) -> bool {
-        let column = |(table, at): (Oid, usize)| self.listing.table(table)?.columns[at].identity();
-        sequence.owned_by.and_then(column).is_some()
+        // An identity column may own another sequence too, from when it was a serial.
+        let default =
+            |(table, at): (Oid, usize)| self.listing.table(table)?.columns[at].default.as_ref();
+        matches!(sequence.owned_by.and_then(default),
+            Some(ColumnDefault::Sequence { sequence: own, identity: Some(_) }) if *own == sequence.oid)
     }
 
     /// `pg_dump` orders its output by these.
@@ -324,7 +329,12 @@ impl Source<'_> {
             depends(rule, whole(view.oid), "i");
             objects(&view.query).into_iter().for_each(|used| depends(rule, used, "n"));
             for &source in &view.sources {
-                depends(rule, whole(source), "n");
+                let named = view.query.sources().filter(|it| it.oid == source);
+                let read = named.flat_map(|it| &it.columns).filter(|column| column.is_read);
+                let mut numbers: BTreeSet<_> = read.map(|column| column.position + 1).collect();
+                // As in PostgreSQL, the whole relation is listed only if none of its columns is.
+                numbers.extend(numbers.is_empty().then_some(0));
+                numbers.into_iter().for_each(|it| depends(rule, ("pg_class", source, it), "n"));
                 // A query that groups by a primary key may select the table's other columns.
                 let key = self.listing.table(source).and_then(Table::primary_key);
                 if let Some(key) =

@@ -1,17 +1,15 @@
-//! The catalogs of types, and of the functions and collations that `pg_type` refers to.
-
-use std::sync::LazyLock;
+//! The catalogs of types, and of the collations that `pg_type` refers to.
 
 use baton_catalog::{PG_CATALOG, SUPERUSER};
 use baton_values::{Category, Oid, Type};
 
 use super::Source;
+use super::built_ins::{codec_names, first_procedure_named};
 use super::relations::has_row_type;
 use super::table::{Output, row, set};
 
 const DEFAULT_COLLATION: Oid = 100;
 const C_COLLATION: Oid = 950;
-const FIRST_PROCEDURE: Oid = 8000;
 /// Enums' labels have no OIDs of their own, so they are numbered from here as they are listed.
 const FIRST_LABEL: Oid = 3 << 30;
 
@@ -51,70 +49,6 @@ pub fn collation(ty: Type) -> Oid {
     }
 }
 
-/// The names of a type's input, output, receive and send functions, by which some drivers choose
-/// their codecs.
-fn codec_names(ty: Type) -> [String; 4] {
-    use Type::*;
-    let separated = matches!(ty.category(), Category::DateTime | Category::Pseudo)
-        || matches!(ty, Array(_) | Enum(_) | Interval | Numeric | Uuid | Json | Jsonb | NodeTree);
-    let separator = if separated { "_" } else { "" };
-    ["in", "out", "recv", "send"].map(|verb| format!("{}{separator}{verb}", ty.name()))
-}
-
-/// The types of those functions' arguments, as `regprocedure` lists them.
-fn codec_arguments(ty: Type) -> [String; 4] {
-    use Type::*;
-    let more = match ty {
-        Array(_) | Bpchar | Varchar | Numeric | Time | Timestamp | Timestamptz | Interval
-        | Record => ",oid,integer",
-        Enum(_) => ",oid",
-        _ => "",
-    };
-    let own = match ty {
-        Array(_) => AnyArray,
-        Enum(_) => AnyEnum,
-        _ => ty,
-    };
-    [format!("cstring{more}"), own.to_string(), format!("internal{more}"), own.to_string()]
-}
-
-/// Each function's name and arguments.
-static PROCEDURES: LazyLock<Vec<(String, String)>> = LazyLock::new(|| {
-    let types = Type::BUILT_IN.iter().copied().chain([Type::TEXT_ARRAY, Type::Enum(0)]);
-    types.flat_map(|ty| codec_names(ty).into_iter().zip(codec_arguments(ty))).collect()
-});
-
-fn procedure(oid: Oid) -> Option<&'static (String, String)> {
-    PROCEDURES.get(oid.checked_sub(FIRST_PROCEDURE)? as usize)
-}
-
-pub fn procedure_signature(oid: Oid) -> Option<String> {
-    procedure(oid).map(|(name, arguments)| format!("{name}({arguments})"))
-}
-
-/// Whether a list such as `cstring, oid, int4` gives the types of a function's arguments.
-pub fn procedure_takes(oid: Oid, arguments: &str) -> bool {
-    let spell = |name: &str| match baton_values::parse_type(name) {
-        Ok(Some((ty, _))) => ty.to_string(),
-        _ => name.trim().to_lowercase(),
-    };
-    procedure(oid).is_some_and(|(_, own)| arguments.split(',').map(spell).eq(own.split(',')))
-}
-
-pub fn procedure_name(oid: Oid) -> Option<&'static str> {
-    procedure(oid).map(|(name, _)| name.as_str())
-}
-
-pub fn procedure_named(name: &str) -> Option<Oid> {
-    (FIRST_PROCEDURE..).zip(&*PROCEDURES).find(|(_, (known, _))| known == name).map(|(oid, _)| oid)
-}
-
-pub fn procedures(out: &mut Output) {
-    for (oid, (name, _)) in (FIRST_PROCEDURE..).zip(&*PROCEDURES) {
-        row!(out, oid = oid, proname = name, pronamespace = PG_CATALOG, proowner = SUPERUSER);
-    }
-}
-
 /// All of them compare bytes.
 pub fn collations(out: &mut Output) {
     for (oid, name) in [(DEFAULT_COLLATION, "default"), (C_COLLATION, "C"), (951, "POSIX")] {
@@ -150,7 +84,8 @@ impl Source<'_> {
         for (scalar, owner) in built_in.chain(enums) {
             for ty in [scalar].into_iter().chain(scalar.array()) {
                 let ((schema, name), layout) = (self.type_name(ty), Layout::of(ty));
-                let [input, output, receive, send] = codec_names(ty).map(|it| procedure_named(&it));
+                let [input, output, receive, send] =
+                    codec_names(ty).map(|it| first_procedure_named(&it));
                 let kind = match ty.category() {
                     Category::Enum => "e",
                     Category::Pseudo | Category::Unknown => "p",

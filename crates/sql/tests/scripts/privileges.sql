@@ -339,3 +339,37 @@ SELECT has_table_privilege('first_owner', 'public.handed', 'INSERT'), has_schema
 -- => f|f
 DROP SCHEMA handed;
 DROP ROLE first_owner;
+-- Locking through a view takes UPDATE on the view, and its owner's UPDATE on what it reads.
+RESET ROLE;
+CREATE ROLE view_locker;
+CREATE ROLE view_maker;
+CREATE SCHEMA locking AUTHORIZATION view_maker;
+GRANT USAGE ON SCHEMA locking TO view_locker;
+SET search_path = locking;
+CREATE TABLE base AS SELECT 1 AS id;
+-- => SELECT 1
+CREATE VIEW may_lock AS TABLE base;
+CREATE VIEW may_read AS TABLE base;
+GRANT SELECT, UPDATE ON may_lock TO view_locker, view_maker;
+GRANT SELECT ON may_read TO view_locker, view_maker;
+SET ROLE view_maker;
+CREATE VIEW over_lock AS TABLE may_lock;
+CREATE VIEW over_read AS TABLE may_read;
+GRANT SELECT, UPDATE ON over_lock, over_read TO view_locker;
+SET ROLE view_locker;
+SELECT * FROM may_lock FOR UPDATE;
+-- => 1
+SELECT * FROM (TABLE over_lock) s FOR SHARE;
+-- => 1
+SELECT * FROM may_lock a, may_read b FOR UPDATE OF a;
+-- => 1|1
+RESET ROLE;
+GRANT UPDATE ON base TO view_locker;
+SET ROLE view_locker;
+SELECT * FROM may_read FOR UPDATE;
+-- => ERROR:  42501
+SELECT * FROM over_read FOR UPDATE;
+-- => ERROR:  42501
+RESET ROLE;
+DROP SCHEMA locking CASCADE;
+DROP ROLE view_locker, view_maker;

@@ -139,7 +139,7 @@ impl Node {
         let keepalive = Arc::<Mutex<_>>::default();
         let given = keepalive.clone();
         let connected = self.machine.call(async move {
-            let session = engine.connect(&user, None, &parameters).await?;
+            let session = engine.connect(&user, None, None, &parameters).await?;
             let mut client = Pipe { incoming, outgoing, buffer: Vec::new(), keepalive: given };
             baton_host::spawn(async move { session.serve(&mut client).await });
             Ok(())

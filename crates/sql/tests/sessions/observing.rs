@@ -132,3 +132,38 @@ fn a_slow_transaction_is_counted_with_what_it_waited_for() {
         assert_eq!(shown, "1|512|1|client, 2|512|1|lock, SELECT 2");
     });
 }
+
+#[test]
+fn a_waiter_is_shown_with_all_that_block_it() {
+    for (shared, exclusive) in [
+        ("TABLE t", "LOCK t"),
+        ("LOCK t IN SHARE MODE", "LOCK t IN EXCLUSIVE MODE"),
+        ("SELECT pg_advisory_xact_lock_shared(1)", "SELECT pg_advisory_xact_lock(1)"),
+    ] {
+        with_two(1, async move |nodes, a, b| {
+            let (mut first, mut second) = (nodes[2].connect().await, nodes[0].connect().await);
+            let mut operator = nodes[1].connect().await;
+            a.run("CREATE TABLE t (k int)").await;
+            for (name, session) in [("a", &mut *a), ("b", &mut *b)] {
+                session.run(&format!("BEGIN; SET application_name = {name}; {shared}")).await;
+            }
+            for (name, session) in [("c", &mut first), ("d", &mut second)] {
+                session.run(&format!("BEGIN; SET application_name = {name}")).await;
+                session.start_waiting(exclusive).await;
+            }
+            let blockers = "SELECT w.application_name, string_agg(h.application_name, '' \
+                ORDER BY h.application_name) FROM pg_stat_activity w \
+                JOIN pg_stat_activity h ON h.pid = ANY (pg_blocking_pids(w.pid)) GROUP BY 1 ORDER BY 1";
+            assert_eq!(operator.ask(blockers).await, "c|ab, d|abc, SELECT 2", "{exclusive}");
+        });
+    }
+}
+
+#[test]
+fn a_number_that_is_no_transactions_id_has_no_outcome() {
+    with_session(async |session| {
+        for function in ["pg_xact_status", "baton_outcome"] {
+            assert_eq!(session.ask(&format!("SELECT {function}('4711')")).await, "ERROR:  22023");
+        }
+    });
+}

@@ -133,6 +133,7 @@ scripts!(
     alter_table,
     alter_together,
     bulk_inserts,
+    catalog_contents,
     constraints,
     copy_formats,
     create_table,

@@ -12,8 +12,8 @@ use baton_model::HashMap;
 
 use crate::overload::{self, Syntax};
 use crate::{
-    Accumulator, Aggregate, Array, Cast, Comparison, Context, Interval, Jsonb, Numeric, Overload,
-    Result, Rows, Signature, SqlError, Type, Value, Volatility, functions,
+    Accumulator, Aggregate, Array, BuiltIn, Cast, Comparison, Context, Interval, Jsonb, Numeric,
+    Overload, Result, Rows, Signature, SqlError, Type, Value, Volatility, functions,
 };
 
 pub static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
@@ -76,6 +76,8 @@ pub struct Definition<B> {
     volatility: Volatility,
     /// Whether the body casts its arguments to text, which makes it as volatile as those casts.
     prints: bool,
+    /// It is there only to be refused.
+    is_lacking: bool,
     pub comparison: Option<Comparison>,
     pub columns: Vec<(&'static str, Type)>,
     pub body: B,
@@ -161,9 +163,29 @@ impl<B> Table<B> {
             strict: true,
             volatility: Volatility::Immutable,
             prints: false,
+            is_lacking: false,
             comparison: None,
             columns: Vec::new(),
             body,
+        })
+    }
+
+    /// The overloads that can be called by a name that PostgreSQL has too, in no order.
+    pub fn list(&self) -> impl Iterator<Item = BuiltIn> {
+        let all = self.by_name.values().flatten();
+        all.filter(|it| !it.is_lacking && crate::Postgres::Function.has(it.name)).map(|it| {
+            BuiltIn {
+                name: it.name,
+                params: it.params.clone(),
+                result: it.result,
+                variadic: it.variadic,
+                strict: it.strict,
+                volatility: if it.prints {
+                    it.volatility.max(Volatility::Stable)
+                } else {
+                    it.volatility
+                },
+            }
         })
     }
 
@@ -216,7 +238,7 @@ impl Registry {
         let refuse = move |c: &Call<'_>| -> Result<Value> {
             Err(SqlError::unsupported(format!("{name} of {}", c.types[0])))
         };
-        self.add(name, params, params[0], refuse).takes_nulls();
+        self.add(name, params, params[0], refuse).takes_nulls().is_lacking = true;
     }
 
     pub fn add_set<I: IntoIterator<Item = Result<Value>, IntoIter: 'static>>(

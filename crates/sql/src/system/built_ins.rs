@@ -1,0 +1,213 @@
+//! The catalogs of functions, operators and casts. They list what Baton has, under OIDs of its own.
+
+use std::sync::LazyLock;
+
+use baton_catalog::{PG_CATALOG, SUPERUSER};
+use baton_values::{BuiltIn, Cast, CastContext, Category, FunctionKind, Oid, Type, Volatility};
+
+use super::table::{Output, row, set, vector};
+
+/// These lie below the first OID of a user's object, by which `pg_dump` knows to leave them out.
+const FIRST_PROCEDURE: Oid = 8000;
+const FIRST_OPERATOR: Oid = 12000;
+const FIRST_CAST: Oid = 14000;
+/// The language that they are written in.
+const INTERNAL: Oid = 12;
+
+/// A type's OID and name. Codecs take two types that no SQL value can have.
+type TypeName = (Oid, String);
+
+fn named(ty: Type) -> TypeName {
+    (ty.oid(), ty.to_string())
+}
+
+pub struct Procedure {
+    pub name: String,
+    params: Vec<TypeName>,
+    result: TypeName,
+    kind: &'static str,
+    returns_set: bool,
+    variadic: bool,
+    strict: bool,
+    volatility: Volatility,
+}
+
+impl Procedure {
+    fn new(name: &str, kind: &'static str, params: &[Type], result: Type) -> Self {
+        Self {
+            name: name.to_owned(),
+            params: params.iter().copied().map(named).collect(),
+            result: named(result),
+            kind,
+            returns_set: false,
+            variadic: false,
+            strict: kind != "a",
+            volatility: Volatility::Immutable,
+        }
+    }
+
+    /// As `regprocedure` shows it.
+    pub fn signature(&self) -> String {
+        let types: Vec<_> = self.params.iter().map(|(_, name)| name.as_str()).collect();
+        format!("{}({})", self.name, types.join(","))
+    }
+}
+
+/// The names of a type's input, output, receive and send functions, by which some drivers choose
+/// their codecs.
+pub fn codec_names(ty: Type) -> [String; 4] {
+    use Type::*;
+    let separated = matches!(ty.category(), Category::DateTime | Category::Pseudo)
+        || matches!(ty, Array(_) | Enum(_) | Interval | Numeric | Uuid | Json | Jsonb | NodeTree);
+    let separator = if separated { "_" } else { "" };
+    ["in", "out", "recv", "send"].map(|verb| format!("{}{separator}{verb}", ty.name()))
+}
+
+fn codecs(ty: Type) -> impl Iterator<Item = Procedure> {
+    use Type::*;
+    let (more, own): (&[Type], _) = match ty {
+        Array(_) => (&[Oid, Int4], AnyArray),
+        Enum(_) => (&[Oid], AnyEnum),
+        Bpchar | Varchar | Numeric | Time | Timestamp | Timestamptz | Interval | Record => {
+            (&[Oid, Int4], ty)
+        }
+        _ => (&[], ty),
+    };
+    let (cstring, internal) = ((2275, "cstring".to_owned()), (2281, "internal".to_owned()));
+    let [input, output, receive, send] = codec_names(ty);
+    let reader = |name: &str, source| {
+        let mut reader = Procedure::new(name, "f", more, own);
+        reader.params.insert(0, source);
+        reader
+    };
+    let writer = |name: &str| Procedure::new(name, "f", &[own], Bytea);
+    let output = Procedure { result: cstring.clone(), ..writer(&output) };
+    [reader(&input, cstring), output, reader(&receive, internal), writer(&send)].into_iter()
+}
+
+fn window_functions() -> impl Iterator<Item = Procedure> {
+    use Type::*;
+    let all: [(&[&str], &[Type], Type); 6] = [
+        (&["row_number", "rank", "dense_rank"], &[], Int8),
+        (&["percent_rank", "cume_dist"], &[], Float8),
+        (&["ntile"], &[Int4], Int4),
+        (&["lag", "lead", "first_value", "last_value"], &[AnyElement], AnyElement),
+        (&["lag", "lead", "nth_value"], &[AnyElement, Int4], AnyElement),
+        (&["lag", "lead"], &[AnyCompatible, Int4, AnyCompatible], AnyCompatible),
+    ];
+    all.into_iter().flat_map(|(names, params, result)| {
+        names.iter().map(move |name| Procedure::new(name, "w", params, result))
+    })
+}
+
+/// The codecs come first, under the OIDs that stored `regproc` values know. The others follow in
+/// order of name and arguments, so that every node gives them the same OIDs.
+static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
+    let types = Type::BUILT_IN.iter().copied().chain([Type::TEXT_ARRAY, Type::Enum(0)]);
+    let codecs: Vec<_> = types.flat_map(codecs).collect();
+    let mut all: Vec<_> = window_functions().collect();
+    for kind in [FunctionKind::Scalar, FunctionKind::Set, FunctionKind::Aggregate] {
+        let letter = if kind == FunctionKind::Aggregate { "a" } else { "f" };
+        all.extend(BuiltIn::functions(kind).into_iter().map(|it| Procedure {
+            returns_set: kind == FunctionKind::Set,
+            variadic: it.variadic,
+            strict: it.strict && kind != FunctionKind::Aggregate,
+            volatility: it.volatility,
+            ..Procedure::new(it.name, letter, &it.params, it.result)
+        }));
+    }
+    all.extend(crate::environment::Environment::all_functions().map(|it| Procedure {
+        strict: it.strict,
+        volatility: it.volatility,
+        ..Procedure::new(it.name, "f", it.params, it.result)
+    }));
+
+    all.sort_by(|a, b| (&a.name, &a.params).cmp(&(&b.name, &b.params)));
+    all.dedup_by(|a, b| (&a.name, &a.params) == (&b.name, &b.params));
+    // Some of the codecs are functions that can be called too.
+    all.retain(|it| codecs.iter().all(|codec| codec.name != it.name));
+    all.splice(..0, codecs);
+    assert!(all.len() <= (FIRST_OPERATOR - FIRST_PROCEDURE) as usize, "the OIDs run out");
+    all
+});
+
+pub fn procedure(oid: Oid) -> Option<&'static Procedure> {
+    PROCEDURES.get(oid.checked_sub(FIRST_PROCEDURE)? as usize)
+}
+
+fn overloads(name: &str) -> impl Iterator<Item = (Oid, &'static Procedure)> {
+    (FIRST_PROCEDURE..).zip(&*PROCEDURES).filter(move |(_, it)| it.name == name)
+}
+
+/// The first function of this name, which for a codec is the only one.
+pub fn first_procedure_named(name: &str) -> Option<Oid> {
+    overloads(name).next().map(|(oid, _)| oid)
+}
+
+pub fn is_overloaded(name: &str) -> bool {
+    overloads(name).nth(1).is_some()
+}
+
+/// The overload whose arguments are given by a list such as `cstring, oid, int4`.
+pub fn procedure_taking(name: &str, arguments: &str) -> Option<Oid> {
+    let spell = |name: &str| match baton_values::parse_type(name) {
+        Ok(Some((ty, _))) => ty.to_string(),
+        _ => name.trim().to_lowercase(),
+    };
+    let wanted = arguments.trim().split_terminator(',').map(spell).collect::<Vec<_>>();
+    overloads(name).find(|(_, it)| it.params.iter().map(|it| &it.1).eq(&wanted)).map(|it| it.0)
+}
+
+pub fn procedures(out: &mut Output) {
+    for (oid, it) in (FIRST_PROCEDURE..).zip(&*PROCEDURES) {
+        let volatility = match it.volatility {
+            Volatility::Immutable => "i",
+            Volatility::Stable => "s",
+            Volatility::Volatile => "v",
+        };
+        row!(out, oid = oid, proname = &it.name, pronamespace = PG_CATALOG, proowner = SUPERUSER);
+        set!(out, prolang = INTERNAL, prosrc = &it.name, prokind = it.kind);
+        set!(out, proisstrict = it.strict, proretset = it.returns_set, provolatile = volatility);
+        set!(out, pronargs = it.params.len(), prorettype = it.result.0);
+        set!(out, proargtypes = vector(it.params.iter().map(|(oid, _)| *oid)));
+        set!(out, provariadic = it.params.last().filter(|_| it.variadic).map_or(0, |it| it.0));
+    }
+}
+
+pub fn languages(out: &mut Output) {
+    row!(out, oid = INTERNAL, lanname = "internal", lanowner = SUPERUSER);
+}
+
+pub fn operators(out: &mut Output) {
+    let mut all = BuiltIn::operators();
+    all.sort_by_cached_key(|it| (it.name, it.params.iter().map(|ty| ty.oid()).collect::<Vec<_>>()));
+    for (oid, BuiltIn { name, params, result, .. }) in (FIRST_OPERATOR..).zip(all) {
+        let (kind, left, right) = match params[..] {
+            [left, right] => ("b", left.oid(), right.oid()),
+            _ => ("l", 0, params[0].oid()),
+        };
+        row!(out, oid = oid, oprname = name, oprnamespace = PG_CATALOG, oprowner = SUPERUSER);
+        set!(out, oprkind = kind, oprleft = left, oprright = right, oprresult = result.oid());
+    }
+}
+
+/// As in PostgreSQL, the casts that every type has to and from text are not listed.
+pub fn casts(out: &mut Output) {
+    use CastContext::*;
+    let is_real = |ty: &&Type| !matches!(ty.category(), Category::Pseudo | Category::Unknown);
+    let types = Type::BUILT_IN.iter().filter(is_real).copied();
+    let (mut oids, is_string) = (FIRST_CAST.., |ty: Type| ty.category() == Category::String);
+    let pairs = types.clone().flat_map(|from| types.clone().map(move |to| (from, to)));
+    for (from, to) in pairs.filter(|(from, to)| from != to) {
+        let allows = |&(context, _): &(_, &str)| Cast::find(from, to, context).is_some();
+        match [(Implicit, "i"), (Assignment, "a"), (Explicit, "e")].into_iter().find(allows) {
+            Some((Assignment, _)) if is_string(to) => {}
+            Some((Explicit, _)) if is_string(from) => {}
+            Some((_, context)) => {
+                row!(out, oid = oids.next(), castsource = from.oid(), casttarget = to.oid());
+                set!(out, castcontext = context, castmethod = "f");
+            }
+            None => {}
+        }
+    }
+}
