@@ -12,6 +12,8 @@ use tokio::sync::Notify;
 pub struct Pace {
     /// Clients are to run only short transactions that lock their rows in order.
     pub orderly: Cell<bool>,
+    /// One client at a time runs a migration, which waits for a session on another node.
+    pub migrating: Cell<bool>,
     tickets: Cell<usize>,
     granted: Notify,
     stopped: Cell<bool>,

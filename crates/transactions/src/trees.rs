@@ -86,6 +86,9 @@ impl Transaction {
     /// now on, older ones on this node get `SnapshotTooOld` there. So a node must call this before
     /// it first reads a tree.
     pub async fn learn_birth(&self, tree: Tree) -> Result<Option<Timestamp>> {
+        if baton_host::planted!("rule-21-tree-read-before-its-birth") {
+            return Ok(None);
+        }
         let key = tree.id.0.to_be_bytes();
         loop {
             let row = self.statement().get(OWNED_TREES, &key, Sight::Latest).await?;

@@ -1,6 +1,7 @@
 //! The workload of the whole stack: applications that speak the PostgreSQL protocol.
 
 mod connection;
+mod migrations;
 mod program;
 mod scram;
 mod session;
@@ -69,7 +70,8 @@ async fn persist<T>(
 pub async fn set_up(cluster: &Rc<Cluster>) {
     let keys: Vec<_> = (0..cluster.scenario.registers).map(|key| format!("({key})")).collect();
     let fill = format!("INSERT INTO registers (key) VALUES {}", keys.join(", "));
-    for sql in SCHEMA.iter().copied().chain([fill.as_str()]) {
+    let migrated = migrations::SCHEMA.iter().filter(|_| cluster.scenario.changes_schema);
+    for sql in SCHEMA.iter().chain(migrated).copied().chain([fill.as_str()]) {
         // An earlier try may have committed after all.
         let done_already = ["42P07", "23505"];
         let run = async |session: &mut Session| {
@@ -103,6 +105,13 @@ pub async fn client(cluster: Rc<Cluster>) {
             let sql = "CREATE INDEX CONCURRENTLY IF NOT EXISTS by_version ON registers (version)";
             // Another client may make or drop it meanwhile.
             let _ = session.query(&Query::new(sql), &["42P07", "42704"]).await;
+            continue;
+        }
+        let may_migrate = cluster.scenario.changes_schema && !orderly && one_in(50);
+        if may_migrate && !cluster.pace.migrating.replace(true) {
+            // Each session has judged its own error, and hanging up rolls back the rest.
+            let _ = migrations::migrate(&cluster).await;
+            cluster.pace.migrating.set(false);
             continue;
         }
         let id = session.begin_attempt();
