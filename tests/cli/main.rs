@@ -7,6 +7,7 @@ mod bucket;
 mod day_to_day;
 mod errors;
 mod harness;
+mod long_jobs;
 mod monitoring;
 mod nodes;
 mod security;

@@ -79,3 +79,43 @@ fn their_backups_restore_whole() {
         assert_whole(&mut cluster);
     }
 }
+
+/// Restores one of the backups that `stale-index/make` describes.
+fn with_stale_index(backup: &str) -> (Cluster, Client) {
+    let (unpacked, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::plan(2));
+    let archive =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cli/stale-index/backups.tar.xz");
+    output(Command::new("tar").arg("-xJf").arg(archive).arg("-C").arg(unpacked.path()));
+    let backup = unpacked.path().join(backup);
+    output(baton("restore --from").arg(backup).arg("--dir").arg(cluster.folder()));
+    cluster.start_all();
+    cluster.operate("reset-password");
+    assert!(cluster.operate("check").ends_with("sound\n"));
+    let client = cluster.connect(1);
+    (cluster, client)
+}
+
+const FIRST_TRIP: &str = "SELECT id FROM trip WHERE at AT TIME ZONE 'MSK' = '2012-06-02 04:00'";
+const REPEAT_TRIP: &str = "INSERT INTO trip SELECT 1000, at FROM trip WHERE id = 50";
+
+#[test]
+fn an_index_whose_expression_has_changed_its_meaning_is_rebuilt() {
+    for backup in ["old", "upgraded"] {
+        let (_cluster, mut client) = with_stale_index(backup);
+        assert_eq!(answer(&mut client, FIRST_TRIP), "1\n", "{backup}");
+        assert_eq!(answer(&mut client, REPEAT_TRIP), "ERROR:  23505\n", "{backup}");
+    }
+}
+
+#[test]
+fn duplicates_that_such_an_index_let_in_are_all_shown_and_no_more_are_taken() {
+    let (cluster, mut client) = with_stale_index("with-duplicate");
+    assert_eq!(answer(&mut client, FIRST_TRIP), "1\n101\n");
+    assert_eq!(answer(&mut client, REPEAT_TRIP), "ERROR:  23505\n");
+    let invalid = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
+    assert_eq!(number(&mut client, invalid), 1);
+    client.batch_execute("DELETE FROM trip WHERE id = 1; REINDEX TABLE trip").unwrap();
+    assert_eq!(number(&mut client, invalid), 0);
+    assert_eq!(answer(&mut client, FIRST_TRIP), "101\n");
+    assert!(cluster.operate("check").ends_with("sound\n"));
+}

@@ -3,12 +3,17 @@
 //! The caller holds a lock on the relation that keeps out other DDL (`ShareUpdateExclusive` or a
 //! stronger one that conflicts with itself), and starts from the definition that it got under it.
 
+use std::fmt::Display;
+
 use baton_transactions::{Sequence, TableLock, Wait};
 use baton_values::{FIRST_USER_OID, Oid, Result, sql_error};
+use serde::Serialize;
 
 use crate::access::DIRECTORY_LOCK;
 use crate::store::{self, Store};
 use crate::{Access, DefaultPrivileges, Directory, Header, OrSqlError, Relation};
+
+const MAX_RECORD_BYTES: usize = 8 << 20;
 
 /// Each OID comes with the next, for an enum's array or an index's constraint. They are in order
 /// of creation across the cluster, since tools list objects that way.
@@ -28,10 +33,24 @@ impl Access {
         Ok(self.transaction().connection().next_value(&OIDS).await.or_sql()? as Oid)
     }
 
+    pub async fn needs_upgrade(&self) -> Result<bool> {
+        Ok(self.has_first_format().await? || self.has_unchecked_indexes().await?)
+    }
+
     /// Whether the definitions are still those of catalog format 1. Changing the directory says
     /// that they have been upgraded.
-    pub async fn needs_upgrade(&self) -> Result<bool> {
+    pub async fn has_first_format(&self) -> Result<bool> {
         self.store().is_outdated(store::DIRECTORY_KEY).await
+    }
+
+    /// Whether an earlier release made the database, and its indexes have not been checked since.
+    pub async fn has_unchecked_indexes(&self) -> Result<bool> {
+        Ok(self.store().get::<()>(store::INDEXES_CHECKED_KEY).await?.is_none()
+            && self.store().get::<()>(store::DIRECTORY_KEY).await?.is_some())
+    }
+
+    pub async fn note_indexes_checked(&self) -> Result<()> {
+        self.store().put(store::INDEXES_CHECKED_KEY, &()).await
     }
 
     /// Whether a relation or an index has this name. Takes no lock.
@@ -91,6 +110,8 @@ impl Access {
         store.stamp().await?;
         let key = store::relation_key(relation.oid);
         let old = store.get::<Relation>(&key).await?;
+        let what = format_args!("{} \"{}\"", relation.kind(), relation.name);
+        self.require_room(what, &old.as_ref(), &Some(&relation))?;
         let mut old_names = old.iter().flat_map(names).collect::<Vec<_>>();
         let mut new_names = Vec::new();
         for name in names(&relation) {
@@ -142,6 +163,11 @@ impl Access {
         self.lock_directory().await?;
         let mut directory = Directory::clone(&self.directory());
         let outcome = change(&mut directory)?;
+        self.require_room("roles, schemas and enums", &*self.directory(), &directory)?;
+        // A new database has no indexes of an earlier release.
+        if self.directory().roles.is_empty() {
+            self.note_indexes_checked().await?;
+        }
         let settings_changed = directory.settings != self.directory().settings;
         let records = self.begin_change(DIRECTORY_LOCK).await?;
         records.put(store::DIRECTORY_KEY, &directory).await?;
@@ -176,6 +202,23 @@ impl Access {
     pub async fn seize(&self, object: Oid) -> Result<()> {
         self.lock(object, TableLock::AccessExclusive, Wait::Block).await?;
         self.refresh().await
+    }
+
+    /// Every node must be able to hold and rewrite a record, above all when a superuser has to lock
+    /// out the role that filled it. One that is too large already may still shrink.
+    fn require_room<T: Serialize>(&self, what: impl Display, old: &T, new: &T) -> Result<()> {
+        let size = store::size(new);
+        if size <= MAX_RECORD_BYTES
+            || size <= store::size(old)
+            || self.directory().is_superuser(self.role())
+        {
+            return Ok(());
+        }
+        let most = MAX_RECORD_BYTES >> 20;
+        Err(sql_error!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "the definition of {what} may take at most {most} MiB, with comments and labels"
+        ))
     }
 
     async fn begin_change(&self, oid: Oid) -> Result<Store> {

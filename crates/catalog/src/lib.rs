@@ -9,6 +9,7 @@ mod access;
 mod cache;
 mod change;
 mod error;
+mod pace;
 mod plans;
 mod schema;
 mod store;
@@ -17,6 +18,7 @@ mod table;
 pub use access::{Access, DIRECTORY_LOCK, Named, Viewpoint};
 pub use cache::Catalog;
 pub use error::{OrSqlError, to_sql_error};
+pub use pace::Pace;
 pub use plans::Dependencies;
 pub use schema::*;
 pub use table::{

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `c`, transaction ID | that ID, as a *stamp*: see [`Store::stamp`] |
 //! | `d` | the [`Directory`] |
+//! | `i` | nothing: it is there once the indexes of earlier releases have been checked |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
 //! | `r`, OID | a [`crate::Relation`] |
@@ -30,6 +31,7 @@ const FORMAT: u8 = 2;
 
 pub(crate) const STAMP_PREFIX: u8 = b'c';
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
+pub(crate) const INDEXES_CHECKED_KEY: &[u8] = b"i";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
 pub(crate) const SETTINGS_KEY: &[u8] = b"s";
 pub(crate) const RELATION_PREFIX: u8 = b'r';
@@ -129,6 +131,12 @@ impl Store {
     pub async fn delete(&self, key: &[u8]) -> Result<()> {
         self.statement.delete(self.tree, key).await.or_sql().map(drop)
     }
+}
+
+/// How many bytes a record takes.
+pub(crate) fn size(record: &impl Serialize) -> usize {
+    let counted = postcard::serialize_with_flavor(record, postcard::ser_flavors::Size::default());
+    counted.expect("a definition always encodes")
 }
 
 fn encode(record: &impl Serialize) -> Vec<u8> {

@@ -12,7 +12,7 @@ use baton_transactions::{Loader, Sight, Tree};
 use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::{IndexExpressions, Rows, Wanted, layout};
-use crate::OrSqlError;
+use crate::{OrSqlError, Pace};
 
 /// How much is sorted in memory at a time.
 const RUN_BYTES: usize = 16 << 20;
@@ -26,6 +26,7 @@ pub struct TreeBuilder<'a> {
     index: Option<usize>,
     expressions: &'a dyn IndexExpressions,
     loader: Loader,
+    pace: Pace,
     /// Room for the entry in hand.
     entry: layout::Entry,
     /// Records, each a key and a value after their lengths.
@@ -84,6 +85,7 @@ impl<'a> TreeBuilder<'a> {
             index,
             expressions,
             loader,
+            pace: Pace::start(),
             entry,
             buffer,
             records,
@@ -95,6 +97,7 @@ impl<'a> TreeBuilder<'a> {
 
     /// Adds the row that has `key` in the table. A table's own tree chooses keys itself.
     pub async fn push(&mut self, key: &[u8], row: &[Value]) -> Result<()> {
+        self.pace.step(self.rows.statement.transaction().connection()).await?;
         let table = self.rows.table;
         let entry = &mut self.entry;
         match self.index {

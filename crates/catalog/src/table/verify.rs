@@ -7,7 +7,7 @@ use baton_transactions::{self as transactions, Direction, Sight, Tree};
 use baton_values::Result;
 
 use super::{IndexExpressions, Rows, Wanted, layout};
-use crate::{IndexState, OrSqlError};
+use crate::{IndexState, OrSqlError, Pace};
 
 /// Stands for a set of entries, whatever their order, so that no entry need be looked up.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -31,9 +31,10 @@ impl Rows<'_> {
         let table = self.table;
         let ready = table.secondary_indexes().filter(|(_, index)| index.state == IndexState::Ready);
         let mut expected: Vec<_> = ready.map(|(at, _)| (at, Digest::default())).collect();
-        let mut misplaced = 0u64;
+        let (mut misplaced, mut pace) = (0u64, Pace::start());
         let mut rows = self.whole_tree(table.tree, Sight::Snapshot);
         while let Some(stored) = rows.next().await.or_sql()? {
+            pace.step(self.statement.transaction().connection()).await?;
             let row = layout::decode(table, stored.value, Wanted::ALL)?;
             misplaced +=
                 u64::from(layout::row_key(table, &row).is_some_and(|key| key != stored.key));
@@ -68,7 +69,9 @@ impl Rows<'_> {
 
     async fn digest(&self, tree: Tree, sight: Sight) -> Result<Digest> {
         let (mut entries, mut digest) = (self.whole_tree(tree, sight), Digest::default());
+        let mut pace = Pace::start();
         while let Some(entry) = entries.next().await.or_sql()? {
+            pace.step(self.statement.transaction().connection()).await?;
             digest.add(entry.key, entry.value);
         }
         Ok(digest)

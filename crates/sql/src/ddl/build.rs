@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use baton_catalog::{
-    Check, ForeignKey, IndexKind, IndexState, OrSqlError, Rows, Scan, Table, TreeBuilder, Wanted,
-    to_sql_error,
+    Check, ForeignKey, IndexKind, IndexState, OrSqlError, Pace, Rows, Scan, Table, TreeBuilder,
+    Wanted, to_sql_error,
 };
 use baton_model::Timestamp;
 use baton_query::{Purpose, TableExpressions, validate_foreign_key};
@@ -160,8 +160,9 @@ impl Draft<'_> {
         let mut rows =
             Scan::new(&table, &statement, None, Direction::Forward, Sight::Snapshot, Wanted::ALL);
         let mut row = vec![Value::Null; table.columns.len()];
+        let mut pace = Pace::start();
         while rows.next_into(&mut row).await? {
-            self.env.connection.pace().await.or_sql()?;
+            pace.step(&self.env.connection).await?;
             self.check_not_null(&row)?;
             for (Check { name, .. }, condition) in checks.iter().zip(&conditions) {
                 if condition.eval(&**self.env, &row).await? == Value::Bool(false) {

@@ -1,8 +1,10 @@
-//! Upgrades catalog format 1, which kept expressions and views' queries as text alone.
+//! Upgrades the definitions of earlier releases, in one transaction and before any node serves.
 //!
-//! The first node to start binds every such text, in one transaction and before it serves. Format 1
+//! Catalog format 1 kept expressions and views' queries as text alone, so each is bound. That format
 //! qualified nearly every name and spelled out nearly every time. What it missed is read in UTC,
 //! and looked for in the schemas of the relations that the view was made from.
+
+mod indexes;
 
 use std::sync::Arc;
 
@@ -18,9 +20,17 @@ use super::{Draft, Env, stored, view};
 pub(crate) async fn run(env: &Env) -> Result<()> {
     env.access.set_viewpoint(Arc::new(Viewpoint::default()));
     env.access.lock_directory().await?;
-    if !env.access.needs_upgrade().await? {
-        return Ok(());
+    if env.access.has_first_format().await? {
+        bind_texts(env).await?;
     }
+    if env.access.has_unchecked_indexes().await? {
+        Box::pin(indexes::mend(env)).await?;
+        env.access.note_indexes_checked().await?;
+    }
+    Ok(())
+}
+
+async fn bind_texts(env: &Env) -> Result<()> {
     let mut views = Vec::new();
     for relation in env.access.all_relations(Sight::Latest).await?.iter() {
         match env.access.by_oid(relation.oid, TableLock::AccessExclusive, Wait::Block).await? {

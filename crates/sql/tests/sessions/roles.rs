@@ -190,3 +190,23 @@ fn a_verifier_with_a_huge_salt_is_refused() {
         }
     });
 }
+
+#[test]
+fn a_role_cannot_grow_a_record_past_its_limit_and_a_superuser_can_still_lock_it_out() {
+    baton_simhost::run(1, async {
+        let node = Cluster::with_large_journal().start_node(1).await;
+        let mut admin = node.connect().await;
+        admin.run("CREATE USER app; CREATE SCHEMA AUTHORIZATION app").await;
+        let mut app = node.connect_with(&[("user", "app"), ("database", "baton")]).await.unwrap();
+        app.run("CREATE TYPE a AS ENUM (); CREATE TYPE b AS ENUM (); CREATE TABLE t (c int)").await;
+        let text = "x".repeat(4 << 20);
+        for (first, second) in [("TYPE a", "TYPE b"), ("TABLE t", "COLUMN t.c")] {
+            app.run(&format!("COMMENT ON {first} IS '{text}'")).await;
+            let answer = app.ask(&format!("COMMENT ON {second} IS '{text}'")).await;
+            assert_eq!(answer, "ERROR:  54000", "{second}");
+        }
+        admin.run(&format!("COMMENT ON TYPE app.b IS '{text}'")).await;
+        app.run("ALTER TYPE a RENAME TO z").await;
+        admin.run("ALTER ROLE app NOLOGIN PASSWORD 'another'").await;
+    });
+}

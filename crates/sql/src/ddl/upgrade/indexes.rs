@@ -1,0 +1,112 @@
+//! Mends the indexes whose expressions may give other values than when an earlier release filled
+//! them: the meaning of some time zones and of `ROW(t.*)` has changed, and those releases kept an
+//! index's entries when its table got a column, or a column became `timestamptz`.
+
+use baton_catalog::{
+    Index, IndexState, Meaning, OrSqlError, Relation, Rows, Scan, StoredSql, Table, Wanted,
+};
+use baton_query::TableExpressions;
+use baton_transactions::{Direction, Sight, TableLock, Wait};
+use baton_values::{Result, SqlError, SqlState, Type};
+
+use super::require_fault_of_text;
+use crate::ddl::{Draft, Env};
+
+pub(super) async fn mend(env: &Env) -> Result<()> {
+    for listed in env.access.all_relations(Sight::Latest).await?.iter() {
+        if !matches!(listed, Relation::Table(table) if !suspects(table).is_empty()) {
+            continue;
+        }
+        let locked = env.access.by_oid(listed.oid, TableLock::AccessExclusive, Wait::Block).await?;
+        let Some(Relation::Table(table)) = locked else { continue };
+        // A table with a text that no longer binds can't be written, and has been warned of.
+        if let Err(error) = TableExpressions::bind(&**env, &table).await {
+            require_fault_of_text(error)?;
+            continue;
+        }
+        let mut draft = Draft::of(env, &table);
+        for at in suspects(&table) {
+            tracing::info!(index = table.indexes[at].name, "checking an earlier release's index");
+            if !draft.index_agrees(at).await? {
+                Box::pin(draft.mend_index(at)).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Checking an index reads its table before any node serves, so those that can't differ are spared.
+fn suspects(table: &Table) -> Vec<usize> {
+    let is_suspect = |index: &Index, sql: &StoredSql| {
+        let has = |kind: fn(&Meaning) -> bool| sql.marks().iter().any(|mark| kind(&mark.meaning));
+        let text = sql.text.to_lowercase();
+        let is_moment = |at: &usize| table.columns[*at].ty == Type::Timestamptz;
+        let columns = sql.marks().iter().filter(|it| matches!(it.meaning, Meaning::OwnColumn(_)));
+        let combines = columns.count() > 1 || has(|it| matches!(it, Meaning::Constant { .. }));
+        ["zone", "timestamptz", "msk", "sgt"].iter().any(|word| text.contains(word))
+            || has(|it| matches!(it, Meaning::OwnTable | Meaning::Star(_)))
+            || combines && index.columns_used.iter().any(is_moment)
+    };
+    let suspects = table.secondary_indexes().filter(|(_, index)| {
+        index.state == IndexState::Ready && index.expressions().any(|sql| is_suspect(index, sql))
+    });
+    suspects.map(|(at, _)| at).collect()
+}
+
+/// Whether it is a row's values that keep it out of an index.
+fn is_fault_of_row(error: &SqlError) -> bool {
+    [SqlState::UNIQUE_VIOLATION, SqlState::PROGRAM_LIMIT_EXCEEDED].contains(&error.state)
+        || error.state.code().starts_with("22")
+}
+
+impl Draft<'_> {
+    async fn index_agrees(&self, at: usize) -> Result<bool> {
+        let mut alone = self.table.clone();
+        for (other, _) in self.table.secondary_indexes().filter(|(other, _)| *other != at) {
+            alone.indexes[other].state = IndexState::Abandoned;
+        }
+        let expressions = TableExpressions::bind(&**self.env, &self.snapshot()).await?;
+        match Rows::new(&alone, &self.env.statement()).verify(&expressions).await {
+            Err(error) if is_fault_of_row(&error) => Ok(false),
+            problems => Ok(problems?.is_empty()),
+        }
+    }
+
+    async fn mend_index(&mut self, at: usize) -> Result<()> {
+        let index = self.table.indexes[at].name.clone();
+        match self.rebuild_index(at).await {
+            Ok(()) => tracing::warn!(index, "an index disagreed with its table, and was rebuilt"),
+            Err(error) if is_fault_of_row(&error) => {
+                self.fill_as_far_as_possible(at).await?;
+                tracing::warn!(
+                    index,
+                    cause = error.message,
+                    "an index does not fit its table's rows, and no query will use it: \
+                     mend those rows and run REINDEX"
+                );
+            }
+            Err(error) => return Err(error),
+        }
+        self.save().await
+    }
+
+    /// The wrong index has let in rows that the right one refuses. They stay, since only their owner
+    /// can choose among them, and the index goes on refusing any more.
+    async fn fill_as_far_as_possible(&mut self, at: usize) -> Result<()> {
+        let (index, transaction) = (&mut self.table.indexes[at], self.env.transaction());
+        transaction.drop_tree(index.tree).await.or_sql()?;
+        index.tree = transaction.create_tree().await.or_sql()?;
+        index.state = IndexState::Building;
+        let (table, statement) = (self.snapshot(), self.env.statement());
+        let expressions = TableExpressions::bind(&**self.env, &table).await?;
+        let mut scan =
+            Scan::new(&table, &statement, None, Direction::Forward, Sight::Latest, Wanted::ALL);
+        while let Some(row) = scan.next().await? {
+            match Rows::new(&table, &statement).backfill(at, scan.key(), &row, &expressions).await {
+                Err(error) if !is_fault_of_row(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
