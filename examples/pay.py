@@ -29,6 +29,8 @@ def session() -> Iterator[psycopg.Connection[TupleRow]]:
         try:
             yield db
         finally:
+            # Otherwise psycopg would send ROLLBACK, and wait for its answer with no deadline.
+            db.close()
             watchdog.cancel()
 
 

@@ -177,7 +177,7 @@ def test_haproxy_keeps_the_clients_of_a_node_that_answers_but_cannot_commit(
         try:
             eventually(lambda: all(node.http_status("/ready") == 404 for node in nodes))
             time.sleep(3)
-            with pytest.raises(psycopg.OperationalError, match="closed the connection"):
+            with pytest.raises(psycopg.OperationalError, match="not serving"):
                 psycopg.connect(front.url(), sslmode="disable")
         finally:
             os.kill(storage, signal.SIGCONT)

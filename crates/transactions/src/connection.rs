@@ -11,9 +11,10 @@ use std::task::Poll;
 use std::time::Duration;
 
 use baton_host::Instant;
+use tokio::sync::oneshot;
 
 use crate::commit::pipeline::{Dependency, Snapshot};
-use crate::commit::writers::{Phase, Writer};
+use crate::commit::writers::Writer;
 use crate::database::NodeState;
 use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
@@ -66,7 +67,11 @@ pub struct State {
     /// How many values the present request has drawn from ordered sequences.
     pub draws: Cell<u32>,
     pub coming_range: Cell<Option<ComingRange>>,
+    /// A `setval` that is still under way, though its statement has been stopped.
+    pub setting: RefCell<Option<oneshot::Receiver<Result<()>>>>,
     deadline: Cell<Option<Instant>>,
+    /// The work that is being polled is stopped by nothing but an eviction.
+    is_shielded: Cell<bool>,
     proof: Cell<Proof>,
     dependency: Cell<Dependency>,
     operations: Cell<u32>,
@@ -103,7 +108,9 @@ impl Connection {
             serial: Cell::new(0),
             draws: Cell::new(0),
             coming_range: Cell::new(None),
+            setting: RefCell::default(),
             deadline: Cell::new(None),
+            is_shielded: Cell::new(false),
             proof: Cell::default(),
             dependency: Cell::default(),
             operations: Cell::new(0),
@@ -129,12 +136,30 @@ impl Connection {
         Transaction::new(self.clone(), isolation)
     }
 
-    /// Call this as each client statement starts. It forgets an earlier cancel.
+    /// Call this as each client statement starts.
     pub fn start_request(&self, statement_timeout: Option<Duration>) {
-        self.0.session.canceled.store(false, Ordering::Release);
         self.0.draws.set(0);
         self.0.deadline.set(statement_timeout.map(|limit| baton_host::now() + limit));
         self.require_new_proof();
+    }
+
+    /// A cancel stands until this is called, so that one between two statements stops the second.
+    pub fn forget_cancel(&self) {
+        self.0.session.canceled.store(false, Ordering::Release);
+    }
+
+    /// Runs work that neither a cancel nor the statement's timeout may stop. They still stand for
+    /// whatever else the connection does, meanwhile or afterwards.
+    pub async fn shielded<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        poll_fn(|cx| {
+            let (before, deadline) = (self.0.is_shielded.replace(true), self.0.deadline.take());
+            let polled = work.as_mut().poll(cx);
+            self.0.is_shielded.set(before);
+            self.0.deadline.set(deadline);
+            polled
+        })
+        .await
     }
 
     pub fn set_timeouts(&self, timeouts: Timeouts) {
@@ -205,6 +230,8 @@ impl Connection {
     pub fn check(&self) -> Result<()> {
         if self.node().life.is_ended() {
             Err(Error::Evicted)
+        } else if self.0.is_shielded.get() {
+            Ok(())
         } else if self.0.session.canceled.load(Ordering::Acquire) {
             Err(Error::Canceled)
         } else if self.0.deadline.get().is_some_and(|deadline| baton_host::now() >= deadline) {
@@ -261,12 +288,9 @@ impl Connection {
         !self.0.advisory.borrow().is_empty()
     }
 
-    /// The ID for a transaction that is about to write.
+    /// The ID for a transaction that is about to write. One that was promised may have been
+    /// aborted, and the transaction that it names must then stay so.
     pub(crate) fn take_writer(&self) -> Result<Arc<Writer>> {
-        match self.0.reserved.take() {
-            None => Ok(self.node().writers.begin(self.0.session.id)),
-            Some(writer) if writer.phase() == Phase::Running => Ok(writer),
-            Some(_) => Err(Error::AbortedByQuestion),
-        }
+        Ok(self.0.reserved.take().unwrap_or_else(|| self.node().writers.begin(self.0.session.id)))
     }
 }

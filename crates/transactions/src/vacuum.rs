@@ -56,8 +56,9 @@ impl Transaction {
         value: &[u8],
     ) -> Result<OverflowId> {
         let (node, note) = (self.node(), [&self.xid()?.0.to_le_bytes(), key].concat());
-        let stored = node.life.until_ended(node.forest().put_overflow(tree, &note, value)).await?;
-        Ok(stored.inspect_err(|_| node.vacuum.ask())?)
+        let storing =
+            self.connection().interruptible(node.forest().put_overflow(tree, &note, value));
+        storing.await.and_then(|stored| Ok(stored?)).inspect_err(|_| node.vacuum.ask())
     }
 }
 

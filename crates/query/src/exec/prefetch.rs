@@ -2,7 +2,7 @@
 //! not held while its later statements wait for blocks.
 
 use baton_catalog::{Index, Rows, Table, key_prefix};
-use baton_transactions::{Route, Statement};
+use baton_transactions::{Route, Statement, Wait};
 use baton_values::Value;
 use smallvec::SmallVec;
 
@@ -23,10 +23,13 @@ pub async fn prefetch(
     parameters: &[Value],
     statement: &Statement,
 ) {
+    // Gathering a row waits for its holder.
+    let skips_waits = |operator: &Operator| matches!(operator, Operator::Lock(targets) if targets.iter().any(|it| it.wait != Wait::Block));
+    let is_gathered = prepared.writes() && !prepared.plan.has(skips_waits);
     let places = places(env, prepared, parameters);
     let is_insert = matches!(prepared.plan.root.operator, Operator::Insert(_));
     let fetch = async |Place(table, index, prefix): &Place| {
-        let is_written = is_insert || prepared.writes() && table.indexes[*index].tree == table.tree;
+        let is_written = is_insert || is_gathered && table.indexes[*index].tree == table.tree;
         Rows::new(table, statement).prefetch(*index, prefix, is_written).await;
     };
     match &places[..] {

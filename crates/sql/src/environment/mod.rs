@@ -176,7 +176,7 @@ impl Environment {
         self.access.start_statement().await
     }
 
-    /// Starts the statement timeout anew, and forgets a cancel that came too late for its target.
+    /// Starts the statement timeout anew.
     pub fn start_clock(&self) {
         self.connection.start_request(self.session.settings.borrow().current.statement_timeout);
     }

@@ -265,6 +265,8 @@ impl Conversation<'_> {
             (cursor.failed, cursor.execution) = (true, None);
         } else if cursor.held {
             self.note_undo(name, Undo::CursorPosition(cursor.start));
+        } else {
+            self.note_undo(name, Undo::Read);
         }
         self.cursors.insert(name.into(), cursor);
         moved

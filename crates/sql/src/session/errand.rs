@@ -247,6 +247,7 @@ impl Conversation<'_> {
         let writes = plans().any(|(_, plan)| plan.prepared.writes());
         plans().next_back().inspect(|(last, _)| self.show_activity(&last.prepared.source.text));
         env.start_clock();
+        let sent = baton_host::now();
         match env.connection.send_errand(home, order, writes).await {
             Ok(Delivery::Committed(reply)) => {
                 self.last_commit = LastCommit::Unanswered;
@@ -262,7 +263,8 @@ impl Conversation<'_> {
                 if let &[step] = &reason[..] {
                     pipeline[usize::from(step)].prepared.source.ground();
                 }
-                // A cancel or a timeout that came meanwhile would be forgotten as the first statement starts.
+                self.take_errand_back(sent.elapsed())?;
+                // The first statement would get its time anew.
                 match env.connection.check() {
                     Err(error @ (Error::Canceled | Error::StatementTimeout)) => {
                         if pipeline[0].control().is_some() {

@@ -77,8 +77,7 @@ impl Conversation<'_> {
         let env = self.enter()?;
         self.expect_data();
         env.start_statement().await?;
-        // Starting the clock forgets a cancel, and so the one that came with a signal too.
-        self.check_signal()?;
+        env.connection.check().or_sql()?;
         Ok(env)
     }
 
@@ -154,7 +153,11 @@ impl Conversation<'_> {
         let statement = self.env.last_read.take()?;
         let (env, plan) = (self.env.clone(), prepared.last_plan()?);
         let timed = self.state.settings.borrow().current.statement_timeout.is_some();
-        if timed || plan.prepared.writes() || !plan.holds(&env).now_or_never()?.ok()? {
+        if timed
+            || env.connection.check().is_err()
+            || plan.prepared.writes()
+            || !plan.holds(&env).now_or_never()?.ok()?
+        {
             return None;
         }
         baton_host::rare!("sql: reads share a snapshot");

@@ -101,6 +101,7 @@ async fn run(guest: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand
     guest.session.settings.replace(settings);
     guest.session.statement_time.set(order.time);
     guest.session.drawn.take();
+    guest.connection.forget_cancel();
     errand.run_on(&guest.connection);
 
     let written = RefCell::new(Vec::with_capacity(256));

@@ -241,6 +241,7 @@ impl<'c> Conversation<'c> {
             LastCommit::Unanswered => LastCommit::AnsweredAt(baton_host::now()),
             _ => LastCommit::Settled,
         };
+        self.env.connection.forget_cancel();
         self.report_settings();
         self.client.reply(Reply::ReadyForQuery(self.block.status));
         {
@@ -262,11 +263,14 @@ impl<'c> Conversation<'c> {
     async fn fail(&mut self, mut error: SqlError) -> Outcome {
         self.check_eviction(&error)?;
         self.check_signal()?;
-        self.abort_statement().await;
         // An error is data too: that a key is taken, or that a table is missing.
-        if let Err(unconfirmed) = self.confirm().await {
+        let confirmed = match self.abort_statement().await {
+            Ok(()) => self.confirm().await,
+            stopped => stopped.inspect_err(|_| self.retract()),
+        };
+        if let Err(unconfirmed) = confirmed {
             error = unconfirmed;
-            self.abort_statement().await;
+            self.fail_block();
         }
         self.check_eviction(&error)?;
         if self.lost_locks {
@@ -377,6 +381,11 @@ impl<'c> Conversation<'c> {
             }
         });
         Cause::Client.during(arrival).await?;
+        // A cancel that came while the client had all its replies was too late for its target.
+        if self.client.buffered() == 0 {
+            self.env.connection.forget_cancel();
+            self.check_signal()?;
+        }
         if self.block.is_idle() {
             self.state.stopwatch.take();
             self.state.engine.worker().turnstile.pass().await;

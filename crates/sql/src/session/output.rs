@@ -156,6 +156,8 @@ impl Conversation<'_> {
             return;
         }
         let before = self.reported.replace(current.clone());
+        let application = current.get("application_name").unwrap_or_default();
+        application.clone_into(&mut self.state.handle.activity.lock().application);
         for name in KNOWN.iter().filter(|known| known.reported).map(|known| known.name) {
             if let Some(value) = current.get(name)
                 && before.as_ref().is_none_or(|before| before.get(name) != Some(value))

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
 use baton_query::{Column, Execution};
-use baton_syntax::{Control, Statement};
+use baton_syntax::{Control, Ddl, Statement};
 use baton_values::{
     FIRST_USER_OID, Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, sql_error,
 };
@@ -179,6 +179,14 @@ impl Conversation<'_> {
         } else {
             self.require_free_portal_name(&bind.portal)?;
         }
+        if let Some(Statement::Ddl(ddl)) = statement.source.statement.as_deref()
+            && matches!(&**ddl, Ddl::CreateTable(create) if create.from_query.is_some())
+            && !bind.params.is_empty()
+        {
+            return Err(
+                SqlError::unsupported("a parameter in CREATE TABLE AS or SELECT INTO").into()
+            );
+        }
         if bind.params.len() != statement.types.len() {
             return Err(Into::into(sql_error!(
                 PROTOCOL_VIOLATION,
@@ -325,6 +333,9 @@ impl Conversation<'_> {
         };
         if let Some(portal) = self.portals.get_mut(name) {
             portal.progress = progress;
+            if !name.is_empty() {
+                self.note_undo(name, Undo::Read);
+            }
         }
         Ok(())
     }

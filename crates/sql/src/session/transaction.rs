@@ -6,13 +6,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_catalog::to_sql_error;
+use baton_catalog::{OrSqlError, to_sql_error};
 use baton_host::{Instant, Task};
 use baton_syntax::Control;
-use baton_transactions::{CommitError, Error};
+use baton_transactions::{CommitError, Error, Transaction};
 use baton_values::{Result, SqlError, sql_error};
 use futures::FutureExt;
 
+use super::unconfirmed::with_grace;
 use super::{Conversation, LastCommit, Outcome, Stop};
 use crate::TransactionStatus::{self, Failed, Idle, InTransaction};
 use crate::engine::Signal;
@@ -24,8 +25,8 @@ const MAX_SAVEPOINTS: usize = 100_000;
 pub(super) struct Block {
     pub status: TransactionStatus,
     open: Option<Open>,
-    /// Why the whole transaction was rolled back when only a savepoint should have been. Drivers
-    /// swallow the failure of such a clean-up, so the block's `COMMIT` fails too.
+    /// Why the last rollback to a savepoint failed. Drivers swallow the failure of such a clean-up,
+    /// so the block's `COMMIT` fails too.
     lost: Option<SqlError>,
     /// Those of the transaction that has failed, for `AND CHAIN`.
     failed_modes: Option<Modes>,
@@ -37,6 +38,8 @@ struct Open {
     began: Instant,
     has_run_statement: bool,
     settings: Settings,
+    /// A rollback to the last savepoint, which goes on after the client has heard of its timeout.
+    undo: Option<Task<Result<(), Error>>>,
     savepoints: Vec<Savepoint>,
     /// The `transaction_timeout` in force, and the task that ends the session once it has passed.
     watchdog: Option<(Duration, Task<()>)>,
@@ -44,7 +47,7 @@ struct Open {
 
 struct Savepoint {
     name: String,
-    mark: baton_transactions::Savepoint,
+    mark: Rc<baton_transactions::Savepoint>,
     deferred: baton_query::DeferredMark,
     settings: Settings,
     epoch: u64,
@@ -96,6 +99,7 @@ impl Conversation<'_> {
                 began,
                 has_run_statement: false,
                 settings,
+                undo: None,
                 savepoints: Vec::new(),
                 watchdog: None,
             });
@@ -106,13 +110,28 @@ impl Conversation<'_> {
 
     /// Follows `transaction_timeout`. One that is set within a transaction counts from then.
     pub(super) fn watch_transaction(&mut self) {
+        self.watch_transaction_for(Duration::ZERO);
+    }
+
+    /// Opens a transaction that has already `spent` some of its time as an errand.
+    pub(super) fn take_errand_back(&mut self, spent: Duration) -> Outcome {
+        self.enter()?;
+        self.block.open.as_mut().expect("a transaction is open").watchdog = None;
+        self.watch_transaction_for(spent);
+        Ok(())
+    }
+
+    fn watch_transaction_for(&mut self, spent: Duration) {
         let limit = self.state.settings.borrow().current.transaction_timeout;
         if let Some(Open { watchdog, .. }) = &mut self.block.open
             && watchdog.as_ref().map(|(limit, _)| *limit) != limit
         {
             *watchdog = limit.map(|limit| {
-                let (handle, timer) = (self.state.handle.clone(), baton_host::sleep(limit));
-                let expire = timer.map(move |()| handle.send(Signal::Expire));
+                let handle = self.state.handle.clone();
+                // A guest only declines its errand.
+                let expire = baton_host::sleep(limit.saturating_sub(spent)).map(move |()| {
+                    if handle.is_listed() { handle.send(Signal::Expire) } else { handle.cancel() }
+                });
                 (limit, baton_host::spawn_task(expire))
             });
         }
@@ -120,7 +139,9 @@ impl Conversation<'_> {
 
     /// Whether other sessions may have to wait for this one to write a row or take an advisory lock.
     pub(super) fn may_block_others(&self) -> bool {
-        self.block.open.is_some() && self.env.transaction().xid_if_assigned().is_some()
+        let holds_locks =
+            |it: Transaction| it.xid_if_assigned().is_some() || it.holds_advisory_locks();
+        self.block.open.is_some() && holds_locks(self.env.transaction())
             || self.env.connection.holds_advisory_locks()
     }
 
@@ -169,9 +190,13 @@ impl Conversation<'_> {
             Control::RollbackTo(ref name) => {
                 self.require_block("ROLLBACK TO SAVEPOINT")?;
                 self.confirm().await?;
-                self.block.lost.clone().map_or(Ok(()), Err)?;
+                if let (None, Some(lost)) = (&self.block.open, &self.block.lost) {
+                    return Err(lost.clone().into());
+                }
                 let at = self.find_savepoint(name)?;
-                Box::pin(self.roll_back_to(at)).await?;
+                self.env.start_clock();
+                self.block.lost = Box::pin(self.roll_back_to(at)).await.err();
+                self.block.lost.clone().map_or(Ok(()), Err)?;
                 self.block.status = InTransaction;
                 Ok("ROLLBACK")
             }
@@ -228,10 +253,12 @@ impl Conversation<'_> {
             let message = format!("a transaction may have at most {MAX_SAVEPOINTS} savepoints");
             return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}").into());
         }
+        // Each may come to keep a copy of the settings.
+        baton_values::check_room(self.savepoints().len().min(128) << 13)?;
         self.block.epoch += 1;
         let savepoint = Savepoint {
             name: name.to_owned(),
-            mark: env.transaction().savepoint(),
+            mark: Rc::new(env.transaction().savepoint()),
             deferred: env.deferred.mark(),
             settings: self.state.settings.borrow().clone(),
             epoch: self.block.epoch,
@@ -251,8 +278,10 @@ impl Conversation<'_> {
         })
     }
 
-    /// If this fails, the whole transaction is rolled back.
+    /// After a cancel or a timeout the undo goes on. If it fails otherwise, the whole transaction
+    /// is rolled back.
     async fn roll_back_to(&mut self, at: usize) -> Result<()> {
+        self.finish_undo().await?;
         let env = self.env.clone();
         let savepoints = &mut self.block.open.as_mut().expect("a transaction is open").savepoints;
         savepoints.drain(at + 1..).rev().for_each(drop);
@@ -260,14 +289,33 @@ impl Conversation<'_> {
         self.portals.retain(|_, portal| portal.epoch < *epoch);
         self.cursors.retain(|_, cursor| cursor.epoch < *epoch);
         self.state.settings.replace(settings.clone());
-        let rolled_back = env.transaction().rollback_to(mark).await;
-        env.access.rolled_back();
         env.deferred.roll_back_to(deferred);
         env.last_read.take();
-        rolled_back.map_err(|error| {
-            self.fail_whole_transaction();
-            self.block.lost.insert(to_sql_error(error)).clone()
-        })
+        let (transaction, mark) = (env.transaction(), mark.clone());
+        let mut undo = Box::pin(async move {
+            let undone = env.connection.shielded(transaction.rollback_to(&mark)).await;
+            env.access.rolled_back();
+            undone
+        });
+        if let Some(undone) = undo.as_mut().now_or_never() {
+            return undone.map_err(|error| self.lose_transaction(error));
+        }
+        let open = self.block.open.as_mut().expect("a transaction is open");
+        open.undo = Some(baton_host::spawn_task(undo));
+        self.finish_undo().await
+    }
+
+    async fn finish_undo(&mut self) -> Result<()> {
+        let Some(Open { undo: slot, .. }) = &mut self.block.open else { return Ok(()) };
+        let Some(undo) = slot else { return Ok(()) };
+        let undone = with_grace(&self.env.connection, undo).await.or_sql()?;
+        *slot = None;
+        undone.map_err(|error| self.lose_transaction(error))
+    }
+
+    fn lose_transaction(&mut self, error: Error) -> SqlError {
+        self.fail_whole_transaction();
+        self.block.lost.insert(to_sql_error(error)).clone()
     }
 
     fn fail_whole_transaction(&mut self) {
@@ -277,12 +325,22 @@ impl Conversation<'_> {
         self.roll_back();
     }
 
-    /// Undoes a failed statement, with all since the last savepoint, and frees their locks.
-    pub(super) async fn abort_statement(&mut self) {
-        match self.block.open.as_ref().and_then(|open| open.savepoints.len().checked_sub(1)) {
-            Some(last) => drop(self.roll_back_to(last).await),
-            None => self.fail_whole_transaction(),
+    /// Undoes a failed statement, with all since the last savepoint, and frees their locks. Fails
+    /// if a cancel or a timeout comes while that takes long.
+    pub(super) async fn abort_statement(&mut self) -> Result<()> {
+        let mut undone = Ok(());
+        match &self.block.open {
+            Some(Open { undo: Some(_), .. }) => {}
+            Some(Open { savepoints, .. }) if !savepoints.is_empty() => {
+                undone = self.roll_back_to(savepoints.len() - 1).await;
+            }
+            _ => self.fail_whole_transaction(),
         }
+        self.fail_block();
+        if self.block.open.is_some() { undone } else { Ok(()) }
+    }
+
+    pub(super) fn fail_block(&mut self) {
         if self.block.status != Idle {
             self.block.status = Failed;
         }
@@ -333,9 +391,13 @@ impl Conversation<'_> {
             self.confirm().await?;
         }
         env.start_clock();
+        env.connection.check().or_sql()?;
         if !self.cursors.is_empty() || !env.deferred.is_empty() {
             self.expect_data();
             Box::pin(self.finish_deferred_work(&env)).await?;
+            if env.transaction().xid_if_assigned().is_none() {
+                self.confirm().await?;
+            }
         }
         self.savepoints().drain(..).rev().for_each(drop);
         self.block.open.as_mut().expect("a transaction is open").watchdog = None;

@@ -19,7 +19,7 @@ use super::cursor::Cursor;
 use super::portal::Prepared;
 use crate::TransactionStatus;
 
-/// How much longer a round trip is awaited after a cancel or the statement's timeout. While storage
+/// How much longer a round trip or an undo is awaited after a cancel or the statement's timeout. While storage
 /// is well, that lets the error stand in its own place, behind the replies that came before it.
 const GRACE: Duration = Duration::from_millis(250);
 
@@ -38,6 +38,8 @@ pub(super) enum Undo {
     Statement(Option<Rc<Prepared>>),
     Cursor(Box<Cursor>),
     CursorPosition(i64),
+    /// A portal, or a cursor that is not held, has been read from and can't go back.
+    Read,
 }
 
 impl Conversation<'_> {
@@ -74,7 +76,10 @@ impl Conversation<'_> {
         }
         let confirmed = match baton_host::planted!("rule-17-reply-unconfirmed") {
             true => Ok(()),
-            false => round_trip(&self.env.connection).await.or_sql(),
+            false => with_grace(&self.env.connection, self.env.connection.confirm())
+                .await
+                .flatten()
+                .or_sql(),
         };
         match confirmed {
             Ok(()) => self.unconfirmed = None,
@@ -95,18 +100,21 @@ impl Conversation<'_> {
         if unconfirmed.status != TransactionStatus::Idle {
             self.block.status = unconfirmed.status;
         }
-        // Neither taking an advisory lock nor letting it go can be undone, nor reading from a portal.
+        // Neither taking an advisory lock nor letting it go can be undone.
         if unconfirmed.has_completion {
             self.lost_locks |=
                 unconfirmed.held_advisory_locks || self.env.connection.holds_advisory_locks();
-            self.portals.clear();
-            self.cursors.retain(|_, cursor| cursor.is_held());
+            self.portals.remove(&b""[..]);
         }
         for (name, undo) in unconfirmed.undo.into_iter().rev() {
             match undo {
                 Undo::Statement(Some(prepared)) => self.statements.insert(&name, prepared),
                 Undo::Statement(None) => drop(self.statements.remove(&name)),
                 Undo::Cursor(cursor) => drop(self.cursors.insert(name, *cursor)),
+                Undo::Read => {
+                    self.portals.remove(&name);
+                    self.cursors.remove(&name);
+                }
                 Undo::CursorPosition(position) => {
                     self.cursors.entry(name).and_modify(|cursor| cursor.return_to(position));
                 }
@@ -116,10 +124,13 @@ impl Conversation<'_> {
 }
 
 /// That a statement was stopped shows no data, so the client can be told while storage is silent.
-async fn round_trip(connection: &Connection) -> Result<(), Error> {
-    let mut confirming = pin!(connection.confirm());
-    match connection.interruptible(confirming.as_mut()).await {
-        Ok(confirmed) => confirmed,
-        Err(stopped) => baton_host::timeout(GRACE, confirming).await.unwrap_or(Err(stopped)),
+pub(super) async fn with_grace<T>(
+    connection: &Connection,
+    wait: impl Future<Output = T>,
+) -> Result<T, Error> {
+    let mut wait = pin!(wait);
+    match connection.interruptible(wait.as_mut()).await {
+        Err(stopped) => baton_host::timeout(GRACE, wait).await.or(Err(stopped)),
+        done => done,
     }
 }

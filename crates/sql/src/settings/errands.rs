@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{Settings, Values};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// A guest may use up this part of the session's own timeouts, which then start again.
+/// A guest may use up this part of the session's own timeouts. Those of statements then start again.
 const SHARE_OF_TIMEOUTS: u32 = 8;
 /// A session with a shorter timeout would have most of its errands declined.
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(200);
@@ -64,7 +64,8 @@ impl Settings {
             values.put(name, value, &Directory::default()).ok()?;
         }
         let share = values.shortest_timeout().map_or(TIMEOUT, |own| own / SHARE_OF_TIMEOUTS);
-        (values.statement_timeout, values.transaction_timeout) = (Some(share.min(TIMEOUT)), None);
+        values.statement_timeout = Some(share.min(TIMEOUT));
+        values.transaction_timeout = values.transaction_timeout.map(|own| own / SHARE_OF_TIMEOUTS);
         Some(Self::from(Rc::new(values)))
     }
 }

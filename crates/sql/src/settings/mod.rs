@@ -22,6 +22,8 @@ pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration, join_values
 
 /// Bounds what a session can keep in settings of its own invention.
 const MAX_SETTINGS: usize = 1000;
+/// As in PostgreSQL.
+const MAX_APPLICATION_BYTES: usize = 63;
 
 #[derive(Clone)]
 pub(crate) struct Values {
@@ -265,8 +267,14 @@ impl Settings {
             Some(value) => Some(role_named(directory, value)?),
             None => Some(self.initial.session_role),
         };
+        // It is copied a few times, and kept.
+        baton_values::check_room(4 * (name.len() + value.map_or(0, str::len)))?;
         let resets_role = value.is_none() && session_role.is_some();
         let value = match (value, known) {
+            // Other nodes are sent it whenever they list the sessions.
+            (Some(value), _) if name == "application_name" => {
+                value[..value.floor_char_boundary(MAX_APPLICATION_BYTES)].to_owned()
+            }
             (Some(value), Some(known)) => known.normalize(value)?,
             (Some(value), None) => value.to_owned(),
             (None, _) => self.initial.get(&name).unwrap_or_default().to_owned(),

@@ -62,8 +62,7 @@ fn a_statement_that_stands_alone_outlasts_a_later_error_in_its_pipeline() {
 
 #[test]
 fn a_transaction_whose_id_was_called_aborted_fails_its_commit_even_after_a_savepoint() {
-    let names = ["pg_current_xact_id"].into_iter();
-    for name in names {
+    for name in ["pg_current_xact_id", "baton_next_xact_id"] {
         with_two(1, async move |_, worker, other| {
             worker.run("CREATE TABLE t (k int)").await;
             worker.run("BEGIN").await;
@@ -144,5 +143,25 @@ fn a_cursor_may_not_change_rows() {
         session.run("CREATE TABLE t (k int); BEGIN").await;
         let declare = "DECLARE c CURSOR FOR WITH gone AS (DELETE FROM t RETURNING k) TABLE gone";
         assert_eq!(session.ask(declare).await, "ERROR:  0A000");
+    });
+}
+
+#[test]
+fn an_application_name_is_cut_short_and_shown_only_while_it_stands() {
+    with_session(async |session| {
+        let shown = "SELECT length(application_name) FROM pg_stat_activity";
+        session.run("SELECT set_config('application_name', repeat('x', 1000), false)").await;
+        assert_eq!(value(session, shown).await, "63");
+        session.run("RESET ALL").await;
+        assert_eq!(value(session, shown).await, "0");
+    });
+}
+
+#[test]
+fn create_table_as_refuses_a_parameter_as_unsupported() {
+    with_session(async |session| {
+        let sql = "CREATE TABLE t AS SELECT $1::int";
+        session.send([parse("", sql), bind("", "", &["1"]), execute("", 0), Sync]);
+        assert_eq!(session.answer().await, "ERROR:  0A000");
     });
 }

@@ -14,6 +14,7 @@ struct Stage {
     origin_node: Node,
     /// A superuser's session at the row's home.
     home: Connection,
+    storage: baton_simhost::Machine,
 }
 
 fn call(statement: &str, params: &[&str]) -> [Request; 3] {
@@ -48,7 +49,7 @@ impl Stage {
         let origin_node = nodes[origin].clone();
         sessions.swap(0, origin);
         let [origin, home] = sessions;
-        Self { origin, origin_node, home }
+        Self { origin, origin_node, home, storage: cluster.storage() }
     }
 
     /// Runs unnamed statements after a payment of nothing, and checks that an errand was sent.
@@ -247,5 +248,50 @@ fn the_clock_moves_on_between_an_errands_statements() {
         stage.home.run("COMMIT").await;
         assert_eq!(stage.origin.answer().await, "1|100, UPDATE 1, t, SELECT 1");
         assert_eq!(errands_committed(), before + 1);
+    });
+}
+
+#[test]
+fn an_errand_times_out_while_storage_is_silent() {
+    story(async |mut stage| {
+        let read = "SELECT balance FROM account WHERE id = 1";
+        stage.origin.exchange([parse("read", read), Request::Sync]).await;
+        stage.origin.run("SET statement_timeout = 400").await;
+        let before = stage.origin_node.errands();
+        stage.storage.pause();
+        stage
+            .origin
+            .send(call("read", &[]).into_iter().chain(call("pay", &["1"])).chain([Request::Sync]));
+        let answer = baton_host::timeout(Duration::from_secs(2), stage.origin.answer()).await;
+        assert_eq!(answer.as_deref(), Ok("ERROR:  57014"));
+        assert_eq!(stage.origin_node.errands(), before + 1);
+    });
+}
+
+#[test]
+fn an_errand_has_only_its_share_of_the_transactions_time() {
+    story(async |mut stage| {
+        let rows = 2..14;
+        stage.home.run("INSERT INTO account SELECT generate_series(2, 13), 0").await;
+        let mut holders = Vec::new();
+        for id in rows.clone() {
+            holders.push(stage.origin_node.connect().await);
+            holders[id - 2]
+                .run(&format!("BEGIN; UPDATE account SET balance = 0 WHERE id = {id}"))
+                .await;
+        }
+        let add = "UPDATE account SET balance = balance + 1 WHERE id = $1";
+        stage.origin.exchange([parse("add", add), Request::Sync]).await;
+        stage.origin.run("SET transaction_timeout = '2s'").await;
+        let before = stage.origin_node.errands();
+        let adds = rows.flat_map(|id| call("add", &[&id.to_string()]));
+        stage.origin.send(call("pay", &["0"]).into_iter().chain(adds).chain([Request::Sync]));
+        for holder in &mut holders {
+            baton_host::sleep(Duration::from_millis(200)).await;
+            holder.run("ROLLBACK").await;
+        }
+        let answer = stage.origin.answer().await;
+        assert!(answer.ends_with("FATAL:  25P04, <closed>"), "{answer}");
+        assert_eq!(stage.origin_node.errands(), before + 1);
     });
 }

@@ -13,6 +13,7 @@ mod fresh_definitions;
 mod full_disk;
 mod harness;
 mod index_builds;
+mod interruptions;
 mod lives;
 mod migrations;
 mod observing;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use baton_model::waits::Cause;
 use baton_model::{HashMap, LifeId};
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{Either, select};
 
 use super::{Delivery, Dispatch, Stub};
 use crate::commit::writers::{Phase, Writer};
@@ -21,7 +21,7 @@ use crate::spans::Writes;
 use crate::watched::Watched;
 use crate::{Connection, Error, Result};
 
-/// A cancel is lost if it comes between two of an errand's statements, or before the first.
+/// A cancel is lost if it comes before a guest has begun on the errand.
 const CANCEL_AGAIN: Duration = Duration::from_millis(50);
 
 /// The places for receipts that this life has at each home.
@@ -137,9 +137,21 @@ impl Connection {
             };
             // The home's round trip makes the reply true. This one keeps a node that can't reach
             // storage from serving through the others, and costs no time.
-            let confirmed = Cause::Errand.during(try_join(delivering, node.pipeline.snapshot()));
-            let (delivery, _) = node.life.until_ended(confirmed).await??;
-            Ok::<_, Error>(delivery)
+            let confirmed = async {
+                let (delivering, tick) = (pin!(delivering), pin!(node.pipeline.snapshot()));
+                match select(tick, delivering).await {
+                    Either::Left((ticked, delivering)) => ticked.and(Ok(delivering))?.await,
+                    Either::Right((delivery, tick)) => {
+                        match delivery.as_ref().map_err(Error::clone)? {
+                            Delivery::Declined(_) => {}
+                            Delivery::Read(_) => drop(self.interruptible(tick).await??),
+                            Delivery::Committed(_) => drop(tick.await?),
+                        }
+                        delivery
+                    }
+                }
+            };
+            node.life.until_ended(Cause::Errand.during(confirmed)).await?
         };
         if !writes {
             return Ok(deliver(None).await.unwrap_or(declined));

@@ -77,6 +77,11 @@ impl Transaction {
         Ok(true)
     }
 
+    /// Those that it took after it had written go with its ID.
+    pub fn holds_advisory_locks(&self) -> bool {
+        !self.0.advisory.borrow().is_empty()
+    }
+
     async fn lock_key(&self, key: AdvisoryKey, mode: AdvisoryMode, wait: Wait) -> Result<bool> {
         let lock = match mode {
             AdvisoryMode::Shared => RowLock::Share,

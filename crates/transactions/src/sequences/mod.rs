@@ -17,6 +17,8 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use self::portions::Range;
+use tokio::sync::oneshot;
+
 use crate::database::NodeState;
 use crate::database::system::SEQUENCES;
 use crate::{Connection, Error, Result};
@@ -162,6 +164,7 @@ impl NodeState {
 impl Connection {
     pub async fn next_value(&self, sequence: &Sequence) -> Result<i64> {
         self.note_data();
+        self.finish_setting().await?;
         match sequence.ordered {
             true => self.next_ordered_value(sequence).await,
             false => self.next_cached_value(sequence).await,
@@ -170,21 +173,37 @@ impl Connection {
 
     /// `setval()`. No node has values from before it once this returns.
     pub async fn set_value(&self, sequence: &Sequence, state: SequenceState) -> Result<()> {
-        let node = self.node();
         self.note_data();
-        let setting = async {
-            match sequence.ordered {
-                true => node.set_ordered(sequence, state).await,
-                false => node.set_cached(sequence, state).await,
+        self.finish_setting().await?;
+        // Dropped halfway, it would leave old ranges on other nodes.
+        let (node, sequence, (sender, done)) = (self.node().clone(), *sequence, oneshot::channel());
+        self.node().life.spawn(async move {
+            let _abandoned = sender.send(match sequence.ordered {
+                true => node.set_ordered(&sequence, state).await,
+                false => node.set_cached(&sequence, state).await,
+            });
+        });
+        self.0.setting.replace(Some(done));
+        self.finish_setting().await
+    }
+
+    /// Waits for this connection's last `setval`, which must not overtake its later calls.
+    async fn finish_setting(&self) -> Result<()> {
+        let Some(mut setting) = self.0.setting.take() else { return Ok(()) };
+        match Box::pin(self.interruptible(&mut setting)).await {
+            Ok(done) => done.or(Err(Error::Evicted))?,
+            Err(stopped) => {
+                self.0.setting.replace(Some(setting));
+                Err(stopped)
             }
-        };
-        node.life.until_ended(Box::pin(setting)).await?
+        }
     }
 
     /// The last value that was handed out, or for a cached sequence the end of the last range.
     pub async fn sequence_state(&self, sequence: &Sequence) -> Result<SequenceState> {
         let node = self.node();
         self.note_data();
+        self.finish_setting().await?;
         match sequence.ordered {
             true => self.interruptible(Box::pin(node.ordered_state(sequence))).await?,
             false => self.interruptible(Box::pin(node.stored_state(sequence))).await?,

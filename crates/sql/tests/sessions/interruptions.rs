@@ -1,0 +1,167 @@
+//! A cancel or a timeout stops whatever is not a commit being stored, even while storage is silent.
+
+use std::time::Duration;
+
+use baton_host::{sleep, timeout};
+use baton_sql::Request::{self, Sync};
+
+use crate::across_nodes::with_two;
+use crate::harness::*;
+
+const PROMPT: Duration = Duration::from_secs(1);
+
+/// Runs a test on one node, with a table whose rows are `(1, '')` and `(2, '')`.
+fn with_table(test: impl AsyncFnOnce(&Cluster, &Node, &mut Connection) + 'static) {
+    baton_simhost::run(1, async move {
+        let cluster = Cluster::new();
+        let node = cluster.start_node(1).await;
+        let mut session = node.connect().await;
+        let schema = "CREATE TABLE t (k int PRIMARY KEY, v text); CREATE SEQUENCE n CACHE 10";
+        session.run(&format!("{schema}; INSERT INTO t VALUES (1, ''), (2, '')")).await;
+        test(&cluster, &node, &mut session).await;
+    });
+}
+
+async fn cancel(node: &Node, session: &Connection) {
+    let (engine, key) = (node.engine.clone(), session.key);
+    node.machine.call(async move { engine.cancel(key).await }).await;
+}
+
+#[test]
+fn every_wait_for_silent_storage_ends_at_a_timeout_or_a_cancel() {
+    let big =
+        "INSERT INTO t SELECT 3, string_agg(md5(n::text), '') FROM generate_series(1, 30000) n";
+    let waits = [
+        ("BEGIN; INSERT INTO t VALUES (3, ''); SAVEPOINT s", "SELECT count(*) FROM t"),
+        ("BEGIN; SELECT FROM t", big),
+        ("BEGIN; SELECT currval('n') WHERE false", "SELECT setval('n', 5)"),
+        ("BEGIN; DECLARE c CURSOR WITH HOLD FOR TABLE t", "COMMIT"),
+    ];
+    for ((before, statement), cancels) in waits.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        with_table(async move |cluster, node, session| {
+            session
+                .run(&format!("SET statement_timeout = {}", if cancels { 0 } else { 200 }))
+                .await;
+            session.run(before).await;
+            cluster.storage().pause();
+            session.send([query(statement)]);
+            if cancels {
+                sleep(Duration::from_millis(200)).await;
+                cancel(node, session).await;
+            }
+            let answer = timeout(PROMPT, session.answer()).await;
+            assert_eq!(answer.as_deref(), Ok("ERROR:  57014"), "{statement}");
+            cluster.storage().resume();
+            session.run("ROLLBACK; RESET statement_timeout").await;
+            assert_eq!(session.ask("SELECT count(*) FROM t").await, "2, SELECT 1");
+        });
+    }
+}
+
+#[test]
+fn a_stopped_setval_does_not_overtake_the_sessions_next_draw() {
+    with_table(async |cluster, _, session| {
+        session.run("SET statement_timeout = 200; BEGIN; SELECT nextval('n'); SAVEPOINT s").await;
+        cluster.storage().pause();
+        assert_eq!(session.ask("SELECT setval('n', 500)").await, "ERROR:  57014");
+        session.run("ROLLBACK TO s; SET statement_timeout = 0").await;
+        session.start_waiting("SELECT nextval('n')").await;
+        cluster.storage().resume();
+        assert_eq!(session.answer().await, "501, SELECT 1");
+    });
+}
+
+#[test]
+fn a_rollback_to_a_savepoint_goes_on_after_its_timeout() {
+    for (next, answer, left) in
+        [("ROLLBACK TO s; COMMIT", "ROLLBACK, COMMIT", "a"), ("COMMIT", "ERROR:  57014", "")]
+    {
+        with_table(async move |cluster, _, session| {
+            let other = cluster.start_node(2).await;
+            let mut neighbour = other.connect().await;
+            session.run("SET statement_timeout = 200").await;
+            session.run("BEGIN; UPDATE t SET v = 'a' WHERE k = 1; SAVEPOINT s").await;
+            session.run("INSERT INTO t VALUES (3, 'b')").await;
+            // The undo needs the leaf, which its holder may pass on only once its log is stored.
+            neighbour.run("BEGIN; UPDATE t SET v = '' WHERE k = 2").await;
+            cluster.storage().pause();
+            neighbour.send([query("UPDATE t SET v = 'c' WHERE k = 2; COMMIT")]);
+            sleep(Duration::from_millis(50)).await;
+            let stopped = timeout(PROMPT, session.ask("ROLLBACK TO s")).await;
+            assert_eq!(stopped.as_deref(), Ok("ERROR:  57014"));
+            cluster.storage().resume();
+            neighbour.answer().await;
+            assert_eq!(session.ask(next).await, answer);
+            let rows = session.ask("SELECT v FROM t WHERE k <> 2").await;
+            assert_eq!(rows, format!("{left}, SELECT 1"));
+        });
+    }
+}
+
+#[test]
+fn a_cancel_that_comes_between_two_statements_stops_the_second() {
+    with_table(async |cluster, node, session| {
+        // A commit that is being stored takes no notice of it.
+        session.run("BEGIN; UPDATE t SET v = 'a'").await;
+        cluster.storage().pause();
+        session.start_waiting("COMMIT; UPDATE t SET v = 'b'").await;
+        cancel(node, session).await;
+        cluster.storage().resume();
+        assert_eq!(session.answer().await, "COMMIT, ERROR:  57014");
+        assert_eq!(session.ask("SELECT DISTINCT v FROM t").await, "a, SELECT 1");
+    });
+}
+
+#[test]
+fn a_cancel_that_comes_while_a_pipeline_fetches_its_blocks_stops_it() {
+    with_table(async |cluster, node, session| {
+        let mut neighbour = cluster.start_node(2).await.connect().await;
+        let change = |key| [bind("", "change", &[key]), execute("", 0)];
+        session.exchange([parse("change", "UPDATE t SET v = 'a' WHERE k = $1"), Sync]).await;
+        neighbour.run("BEGIN; INSERT INTO t VALUES (3, '')").await;
+        cluster.storage().pause();
+        neighbour.send([query("INSERT INTO t VALUES (4, ''); COMMIT")]);
+        sleep(Duration::from_millis(50)).await;
+        session.send(change("1").into_iter().chain(change("2")).chain([Sync]));
+        sleep(Duration::from_millis(100)).await;
+        cancel(node, session).await;
+        assert_eq!(timeout(PROMPT, session.answer()).await.as_deref(), Ok("ERROR:  57014"));
+    });
+}
+
+#[test]
+fn a_timeout_under_a_savepoint_spares_the_cursors_that_it_did_not_move() {
+    with_table(async |cluster, _, session| {
+        session.run("SET statement_timeout = 200; BEGIN").await;
+        session.run("DECLARE c CURSOR FOR SELECT k FROM t ORDER BY k; SAVEPOINT s").await;
+        cluster.storage().pause();
+        session.send(pipeline(&["SELECT 1", "SELECT count(*) FROM t"]));
+        assert!(session.answer().await.ends_with("ERROR:  57014"));
+        cluster.storage().resume();
+        assert_eq!(session.ask("ROLLBACK TO s; FETCH c").await, "ROLLBACK, 1, FETCH 1");
+    });
+}
+
+#[test]
+fn a_pipeline_does_not_wait_for_a_row_that_it_would_skip() {
+    with_two(1, async |_, holder, session| {
+        holder.run("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1), (2)").await;
+        let lock = |key| [bind("", "lock", &[key]), execute("", 0)];
+        let sql = "SELECT k FROM t WHERE k = $1 FOR UPDATE SKIP LOCKED";
+        session.exchange([parse("lock", sql), Sync]).await;
+        holder.run("BEGIN; SELECT FROM t WHERE k = 2 FOR UPDATE").await;
+        let requests: Vec<Request> = lock("1").into_iter().chain(lock("2")).chain([Sync]).collect();
+        session.send(requests);
+        let answer = timeout(Duration::from_millis(30), session.answer()).await;
+        assert_eq!(answer.as_deref(), Ok("1, SELECT 1, SELECT 0"));
+    });
+}
+
+#[test]
+fn a_transactions_advisory_lock_gives_its_replies_a_deadline() {
+    with_session(async |session| {
+        session.run("BEGIN; SELECT pg_advisory_xact_lock(1)").await;
+        assert_eq!(session.keepalive.lock().unwrap().user_timeout, Some(Duration::from_secs(30)));
+    });
+}
