@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod disk;
+mod names;
 mod net;
 mod progress;
 mod threads;
@@ -92,7 +93,7 @@ impl Platform for Os {
     }
 
     fn resolve(&self, address: &str) -> BoxFuture<'static, io::Result<Vec<SocketAddr>>> {
-        Box::pin(net::resolve(address.to_owned()))
+        Box::pin(names::resolve(address.to_owned()))
     }
 
     fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Listener>> {

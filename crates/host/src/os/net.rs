@@ -101,14 +101,6 @@ impl<S: AsRawFd> Readable<S> {
     }
 }
 
-pub async fn resolve(address: String) -> io::Result<Vec<SocketAddr>> {
-    let found: Vec<_> = tokio::net::lookup_host(&address).await?.collect();
-    if found.is_empty() {
-        return Err(io::Error::new(ErrorKind::NotFound, format!("{address} has no address")));
-    }
-    Ok(found)
-}
-
 /// Where BBR is the default, it paces bursts and nearly stops a connection for 200 ms in every ten
 /// seconds. Reno is the one algorithm that Linux lets every program choose instead. Some sandboxes
 /// refuse even that, and their default costs only time.
