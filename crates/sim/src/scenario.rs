@@ -50,6 +50,8 @@ pub struct Scenario {
     /// The longest filler in a row. Rows longer than a block overflow.
     pub longest_filler: u64,
     pub changes_schema: bool,
+    /// Clients send what drivers and pools add to a transaction.
+    pub has_drivers: bool,
     pub tiny_transaction_limits: bool,
     /// Older snapshots may lose their row versions.
     pub snapshot_lifetime: Duration,
@@ -104,6 +106,7 @@ impl Scenario {
             hot_registers: pick(&[1, 2, 4]),
             longest_filler: pick(&[1, 40, 40, 300, 3000]),
             changes_schema: pick(&[0, 0, 1]) == 1,
+            has_drivers: true,
             tiny_transaction_limits: !(seed / 2).is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
@@ -136,6 +139,7 @@ impl Scenario {
             hot_registers: 2,
             longest_filler: 1,
             changes_schema: false,
+            has_drivers: false,
             tiny_transaction_limits: false,
             weather: Weather::Storm,
             faults: 0,

@@ -87,6 +87,8 @@ pub struct Replies {
     /// The rows and the tag of each query that completed.
     pub completed: Vec<(Rows, String)>,
     pub error: Option<Failure>,
+    /// Whether any tag was `COMMIT`, even one behind the error.
+    pub has_commit_tag: bool,
     /// The server has said that it is ready for more.
     pub finished: bool,
     /// The server has closed the connection in good order, and not by a reset.
@@ -109,6 +111,8 @@ pub struct Connection {
     parsing: Vec<(String, String)>,
     names_made: u64,
     in_transaction: bool,
+    /// How many `ReadyForQuery`s the last batch has yet to get.
+    unanswered: u32,
 }
 
 impl Connection {
@@ -121,6 +125,7 @@ impl Connection {
             parsing: Vec::new(),
             names_made: 0,
             in_transaction: false,
+            unanswered: 0,
         };
         let mut output = BytesMut::new();
         let settings = [("user", "baton"), ("database", "baton"), ("deadlock_timeout", "20")];
@@ -159,15 +164,23 @@ impl Connection {
         }
     }
 
-    /// Sends the queries in one write, as one pipeline or one string.
-    pub async fn send(&mut self, queries: &[&Query]) -> io::Result<()> {
+    /// Sends the queries in one write, as one pipeline or one string. A pipeline gets another `Sync`
+    /// before the query at `split`.
+    pub async fn send(&mut self, queries: &[&Query], split: Option<usize>) -> io::Result<()> {
         let mut output = BytesMut::new();
         self.parsing.clear();
+        self.unanswered = 1;
         if self.protocol == Protocol::Simple {
             let texts: Vec<_> = queries.iter().map(|query| query.inlined()).collect();
             frontend::query(&texts.join("; "), &mut output)?;
         } else {
-            queries.iter().try_for_each(|query| self.encode(query, &mut output))?;
+            for (at, query) in queries.iter().enumerate() {
+                if split == Some(at) {
+                    frontend::sync(&mut output);
+                    self.unanswered += 1;
+                }
+                self.encode(query, &mut output)?;
+            }
             frontend::sync(&mut output);
         }
         self.stream.write_all(&output).await
@@ -205,14 +218,19 @@ impl Connection {
                     rows.push(row.ranges().map(|at| Ok(text(at.unwrap_or(0..0)))).collect()?);
                 }
                 Message::CommandComplete(done) => {
-                    replies.completed.push((std::mem::take(&mut rows), done.tag()?.to_owned()));
+                    replies.has_commit_tag |= done.tag()? == "COMMIT";
+                    if replies.error.is_none() {
+                        replies.completed.push((std::mem::take(&mut rows), done.tag()?.to_owned()));
+                    }
                 }
                 Message::ErrorResponse(body) => {
+                    self.parsing.clear();
                     replies.error.get_or_insert(Failure::refused(&body));
                 }
                 Message::ReadyForQuery(ready) => {
                     self.in_transaction = ready.status() != b'I';
-                    replies.finished = true;
+                    self.unanswered -= 1;
+                    replies.finished = self.unanswered == 0;
                 }
                 _ => {}
             }
@@ -223,7 +241,7 @@ impl Connection {
     /// Runs one query, and returns its rows.
     pub async fn query(&mut self, query: &Query) -> Result<Rows, Failure> {
         let mut replies = Replies::default();
-        self.send(&[query]).await?;
+        self.send(&[query], None).await?;
         let received = self.receive(&mut replies).await;
         replies.error.map_or(received.map_err(Failure::from), Err)?;
         Ok(replies.completed.pop().map(|(rows, _)| rows).unwrap_or_default())

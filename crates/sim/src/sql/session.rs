@@ -22,6 +22,17 @@ const RETRYABLE: [&str; 4] = ["40001", "40P01", "57P01", "57P03"];
 const DAMAGED: &str = "XX001";
 const DISK_FULL: &str = "53100";
 
+/// What a driver or a pool does around a transaction, within the application's one call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Habit {
+    Plain,
+    /// It resets the session once the commit has its answer.
+    Resets,
+    ReadsBehindCommit,
+    /// It sends a block over two `Sync`s, without waiting in between.
+    SyncsTwice,
+}
+
 pub struct Session {
     cluster: Rc<Cluster>,
     node: usize,
@@ -29,6 +40,7 @@ pub struct Session {
     connection: Option<Connection>,
     /// How long it waits for a reply before it hangs up.
     pub patience: Duration,
+    habit: Habit,
     /// How many writes the current attempt had made at its last savepoint, and readings.
     savepoint: (usize, usize),
     /// What an attempt was last told by a statement that must repeat.
@@ -49,11 +61,19 @@ impl Session {
             Weather::Storm => Duration::from_millis(pick(&[200, 1000, 8000])),
             Weather::Outages => LONGEST_STALL * 2,
         };
+        use Habit::*;
+        let habit = match cluster.scenario.has_drivers {
+            true => {
+                pick(&[Plain, Plain, Plain, Plain, Plain, Resets, ReadsBehindCommit, SyncsTwice])
+            }
+            false => Plain,
+        };
         let mut session = Self {
             cluster: cluster.clone(),
             node,
             connection: None,
             patience,
+            habit,
             savepoint: (0, 0),
             told: None,
         };
@@ -148,6 +168,11 @@ impl Session {
         if failed && self.connection.as_ref().is_some_and(Connection::in_transaction) {
             let _ = self.query(&Query::new("ROLLBACK"), &[]).await;
         }
+        if !failed && self.habit == Habit::Resets {
+            let reset = Query::new(pick(&["RESET ALL", "SELECT pg_advisory_unlock_all()"]));
+            let failure = self.query(&reset, &[]).await.err();
+            self.require_no_retry(id, failure.as_ref());
+        }
         let mut history = self.cluster.history();
         let attempt = history.attempt(id);
         if asks_next_xid && attempt.readings.is_empty() && self.is_open() {
@@ -155,6 +180,18 @@ impl Session {
             (attempt.xid, attempt.answers) = (None, Vec::new());
         }
         attempt.ending
+    }
+
+    /// The application would take such an error for its transaction's, and run that again.
+    fn require_no_retry(&self, id: AttemptId, failure: Option<&Failure>) {
+        // A leaving node tells a client that has seemed silent for long, whatever is on its way.
+        if let Some(Failure::Refused { code, message }) = failure
+            && RETRYABLE.contains(&code.as_str())
+            && !message.ends_with("this node is leaving the cluster")
+        {
+            let detail = format!("{id} had ended, and its call then got {failure:?}");
+            self.cluster.report(Checker::Interface.violation(detail));
+        }
     }
 
     async fn send_program(&mut self, id: AttemptId, program: Program) -> Result<(), Failure> {
@@ -195,16 +232,22 @@ impl Session {
         if commits {
             self.cluster.history().attempt(id).commit_sent = Some(sent);
         }
-        let queries: Vec<_> = batch.iter().map(|statement| &statement.query).collect();
+        let mut queries: Vec<_> = batch.iter().map(|statement| &statement.query).collect();
+        let ends_block = queries.last().is_some_and(|last| last.sql == "COMMIT");
+        let is_whole_block = ends_block && queries.len() > 1;
+        let split = (is_whole_block && self.habit == Habit::SyncsTwice)
+            .then(|| 1 + below(queries.len() - 1));
+        let behind = Query::new("SELECT pg_sleep(0.005)");
+        queries.extend((ends_block && self.habit == Habit::ReadsBehindCommit).then_some(&behind));
         let exchange = async {
-            connection.send(&queries).await?;
+            connection.send(&queries, split).await?;
             connection.receive(&mut replies).await
         };
         let _ = timeout(self.patience, exchange).await;
 
-        let Replies { completed, error, finished, closed } = replies;
-        let tag = completed.last().map(|(_, tag)| tag.as_str());
-        let committed = commits && (tag == Some("COMMIT") || finished && error.is_none());
+        let Replies { completed, error, has_commit_tag, finished, closed } = replies;
+        let tag = completed.get(batch.len() - 1).map(|(_, tag)| tag.as_str());
+        let committed = commits && (has_commit_tag || finished && error.is_none());
         let error = error.or((!finished).then_some(Failure::Lost));
         let (node, took) = (self.node + 1, sent.elapsed());
         tracing::debug!("{id} on node {node} took {took:?}: {queries:?} {completed:?} {error:?}");
@@ -220,6 +263,7 @@ impl Session {
         }
         if committed {
             self.cluster.history().attempt(id).ending = Ending::Acknowledged(now());
+            self.require_no_retry(id, error.as_ref());
             if tag == Some("ROLLBACK") {
                 self.cluster.report(Checker::Interface.violation("a COMMIT failed with no error"));
             }
