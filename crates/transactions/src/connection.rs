@@ -14,7 +14,7 @@ use baton_host::Instant;
 use tokio::sync::oneshot;
 
 use crate::commit::pipeline::{Dependency, Snapshot};
-use crate::commit::writers::Writer;
+use crate::commit::writers::{Phase, Writer};
 use crate::database::NodeState;
 use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
@@ -288,9 +288,12 @@ impl Connection {
         !self.0.advisory.borrow().is_empty()
     }
 
-    /// The ID for a transaction that is about to write. One that was promised may have been
-    /// aborted, and the transaction that it names must then stay so.
+    /// The ID for a transaction that is about to write.
     pub(crate) fn take_writer(&self) -> Result<Arc<Writer>> {
-        Ok(self.0.reserved.take().unwrap_or_else(|| self.node().writers.begin(self.0.session.id)))
+        match self.0.reserved.take() {
+            None => Ok(self.node().writers.begin(self.0.session.id)),
+            Some(writer) if writer.phase() == Phase::Running => Ok(writer),
+            Some(_) => Err(Error::AbortedByQuestion),
+        }
     }
 }

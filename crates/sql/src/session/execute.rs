@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
 use baton_query::{Command, Execution};
-use baton_syntax::{Query, Statement};
+use baton_syntax::{Control, Query, Statement};
 use baton_transactions as transactions;
 use baton_values::{Result, Text, Value, sql_error};
 use futures::FutureExt;
@@ -92,6 +92,7 @@ impl Conversation<'_> {
         if self.exchange == Exchange::Fresh {
             self.exchange = Exchange::Working;
         }
+        self.block.is_cleaning_up = cleans_up(statement);
         let ran = match statement {
             Statement::Control(control) => {
                 self.forget_last_read();
@@ -256,6 +257,17 @@ impl Conversation<'_> {
         };
         self.client.reply(Reply::PortalSuspended);
         left
+    }
+}
+
+fn cleans_up(statement: &Statement) -> bool {
+    use baton_syntax::Command::{Close, Deallocate};
+    match statement {
+        Statement::Control(control) => {
+            matches!(control, Control::Release(_) | Control::RollbackTo(_))
+        }
+        Statement::Command(command) => matches!(**command, Close(_) | Deallocate(_)),
+        _ => false,
     }
 }
 

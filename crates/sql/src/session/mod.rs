@@ -241,6 +241,7 @@ impl<'c> Conversation<'c> {
             LastCommit::Unanswered => LastCommit::AnsweredAt(baton_host::now()),
             _ => LastCommit::Settled,
         };
+        self.block.is_cleaning_up = false;
         self.env.connection.forget_cancel();
         self.report_settings();
         self.client.reply(Reply::ReadyForQuery(self.block.status));
@@ -273,6 +274,7 @@ impl<'c> Conversation<'c> {
             self.fail_block();
         }
         self.check_eviction(&error)?;
+        self.block.note_error(&error);
         if self.lost_locks {
             return Err(Stop::Fatal(terminated("a fault has left its advisory locks in doubt")));
         }

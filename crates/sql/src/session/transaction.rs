@@ -10,7 +10,7 @@ use baton_catalog::{OrSqlError, to_sql_error};
 use baton_host::{Instant, Task};
 use baton_syntax::Control;
 use baton_transactions::{CommitError, Error, Transaction};
-use baton_values::{Result, SqlError, sql_error};
+use baton_values::{Result, SqlError, SqlState, sql_error};
 use futures::FutureExt;
 
 use super::unconfirmed::with_grace;
@@ -25,9 +25,11 @@ const MAX_SAVEPOINTS: usize = 100_000;
 pub(super) struct Block {
     pub status: TransactionStatus,
     open: Option<Open>,
-    /// Why the last rollback to a savepoint failed. Drivers swallow the failure of such a clean-up,
-    /// so the block's `COMMIT` fails too.
+    /// Why a clean-up has failed that would not in PostgreSQL. Drivers swallow such a failure, so
+    /// the block's `COMMIT` fails too.
     lost: Option<SqlError>,
+    /// The last statement to start was a `CLOSE`, a `RELEASE` or the like.
+    pub is_cleaning_up: bool,
     /// Those of the transaction that has failed, for `AND CHAIN`.
     failed_modes: Option<Modes>,
     /// Counts savepoints, so that a portal knows which of them came before it.
@@ -55,7 +57,14 @@ struct Savepoint {
 
 impl Default for Block {
     fn default() -> Self {
-        Self { status: Idle, open: None, lost: None, failed_modes: None, epoch: 0 }
+        Self {
+            status: Idle,
+            open: None,
+            lost: None,
+            is_cleaning_up: false,
+            failed_modes: None,
+            epoch: 0,
+        }
     }
 }
 
@@ -68,6 +77,15 @@ impl Block {
     /// Preparing a statement or fetching its blocks opens a transaction, but does not count.
     pub fn has_run_statement(&self) -> bool {
         self.open.as_ref().is_some_and(|open| open.has_run_statement)
+    }
+
+    pub fn note_error(&mut self, error: &SqlError) {
+        if std::mem::take(&mut self.is_cleaning_up)
+            && self.status == Failed
+            && error.state == SqlState::QUERY_CANCELED
+        {
+            self.lost.get_or_insert_with(|| error.clone());
+        }
     }
 
     pub fn note_statement(&mut self) {

@@ -62,11 +62,11 @@ fn every_wait_for_silent_storage_ends_at_a_timeout_or_a_cancel() {
 #[test]
 fn a_stopped_setval_does_not_overtake_the_sessions_next_draw() {
     with_table(async |cluster, _, session| {
-        session.run("SET statement_timeout = 200; BEGIN; SELECT nextval('n'); SAVEPOINT s").await;
+        session.run("SELECT nextval('n'); SET statement_timeout = 200").await;
         cluster.storage().pause();
         assert_eq!(session.ask("SELECT setval('n', 500)").await, "ERROR:  57014");
-        session.run("ROLLBACK TO s; SET statement_timeout = 0").await;
-        session.start_waiting("SELECT nextval('n')").await;
+        session.send([query("SELECT nextval('n')")]);
+        sleep(Duration::from_millis(50)).await;
         cluster.storage().resume();
         assert_eq!(session.answer().await, "501, SELECT 1");
     });
@@ -97,6 +97,20 @@ fn a_rollback_to_a_savepoint_goes_on_after_its_timeout() {
             assert_eq!(rows, format!("{left}, SELECT 1"));
         });
     }
+}
+
+#[test]
+fn a_block_whose_clean_up_has_timed_out_does_not_end_silently() {
+    with_table(async |cluster, _, session| {
+        session.run("SET statement_timeout = 200; BEGIN; INSERT INTO t VALUES (3, '')").await;
+        session.run("DECLARE c CURSOR FOR TABLE t; SAVEPOINT s").await;
+        cluster.storage().pause();
+        assert_eq!(session.ask("SELECT setval('n', 5)").await, "ERROR:  57014");
+        session.run("ROLLBACK TO s").await;
+        assert_eq!(session.ask("CLOSE c").await, "ERROR:  57014");
+        cluster.storage().resume();
+        assert_eq!(session.ask("COMMIT").await, "ERROR:  57014");
+    });
 }
 
 #[test]

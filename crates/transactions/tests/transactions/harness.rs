@@ -210,6 +210,7 @@ impl Client {
     ) -> Step<Result<T>> {
         let (transaction, tree) = (self.transaction(), self.tree);
         self.call(async move |connection| {
+            connection.forget_cancel();
             connection.start_request(None);
             let result = work(&transaction.statement(), tree).await;
             connection.confirm().await.and(result)
