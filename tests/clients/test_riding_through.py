@@ -1,19 +1,23 @@
 """The examples pay exactly once when their node fails at the worst moments, also via HAProxy."""
 
+import ctypes
 import os
 import re
+import runpy
 import select
 import signal
 import socket
 import socketserver
+import struct
 import subprocess
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
+from unittest.mock import patch
 
 import psycopg
 import pytest
@@ -183,6 +187,65 @@ def test_haproxy_keeps_the_clients_of_a_node_that_answers_but_cannot_commit(
             os.kill(storage, signal.SIGCONT)
         eventually(lambda: all(node.http_status("/ready") == 200 for node in nodes))
         assert db.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_haproxy_passes_a_cancel_on_while_no_node_is_ready(tmp_path: Path) -> None:
+    with (
+        baton_up() as nodes,
+        haproxy(nodes, nodes, tmp_path) as front,
+        psycopg.connect(front.url(), autocommit=True) as db,
+    ):
+        storage = nodes[0].storage_pid(0)
+        os.kill(storage, signal.SIGSTOP)
+        try:
+            eventually(lambda: all(node.http_status("/ready") == 404 for node in nodes))
+            threading.Timer(3, db.cancel).start()
+            with pytest.raises(psycopg.errors.QueryCanceled, match="user request"):
+                db.execute("SET statement_timeout = '15s'; SELECT pg_sleep(20)")
+        finally:
+            os.kill(storage, signal.SIGCONT)
+
+
+def test_haproxy_frees_the_locks_of_a_client_that_vanishes(
+    bank: list[Node], tmp_path: Path
+) -> None:
+    lock = "SELECT FROM wallets WHERE id = 1 FOR UPDATE"
+    with (
+        haproxy(bank, bank, tmp_path) as front,
+        closing(psycopg.connect(front.url())) as gone,
+        socket.socket(fileno=os.dup(gone.fileno())) as line,
+        psycopg.connect(bank[0].url()) as other,
+    ):
+        gone.execute(lock)
+        # From here its socket drops every packet, as if its machine had lost power.
+        drop_all, attach_filter = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0)), 26
+        program = struct.pack("HP", 1, ctypes.addressof(drop_all))
+        line.setsockopt(socket.SOL_SOCKET, attach_filter, program)
+        other.execute("SET lock_timeout = '60s'")
+        assert other.execute(lock).rowcount == 1
+
+
+def test_the_python_example_leaves_a_node_that_freezes_after_an_error(bank: list[Node]) -> None:
+    session = runpy.run_path(str(EXAMPLES / "pay.py"))["session"]
+    node, victim = bank[0], bank[0].pid()
+    environment = {
+        "BATON_HOSTS": f"{node.host}:{node.port}",
+        "PGUSER": "teller",
+        "PGPASSWORD": "till",
+    }
+    waker = threading.Timer(10, os.kill, [victim, signal.SIGCONT])
+    waker.start()
+    try:
+        with patch.dict(os.environ, environment), suppress(TimeoutError), session() as db:
+            db.execute("BEGIN")
+            os.kill(victim, signal.SIGSTOP)
+            eventually(lambda: "stopped" in Path(f"/proc/{victim}/status").read_text())
+            raise TimeoutError
+        assert waker.is_alive()
+    finally:
+        waker.cancel()
+        os.kill(victim, signal.SIGCONT)
+    eventually(lambda: all(node.answers("SELECT count(*) FROM baton_nodes", "3") for node in bank))
 
 
 def test_haproxy_cuts_loose_a_frozen_nodes_clients_and_sends_it_no_more(
