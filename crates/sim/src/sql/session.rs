@@ -51,6 +51,11 @@ pub fn number(text: &str) -> u64 {
     text.parse().unwrap_or_else(|_| panic!("{text:?} is not a number"))
 }
 
+/// How long a call goes on behind its commit. Now and then that is long enough for an eviction.
+fn linger() -> Duration {
+    Duration::from_millis(pick(&[0, 0, 5, 50, 400]))
+}
+
 fn register(row: &[String]) -> Register {
     Register { key: number(&row[0]), version: number(&row[1]), writer: AttemptId(number(&row[2])) }
 }
@@ -169,6 +174,7 @@ impl Session {
             let _ = self.query(&Query::new("ROLLBACK"), &[]).await;
         }
         if !failed && self.habit == Habit::Resets {
+            sleep(linger()).await;
             let reset = Query::new(pick(&["RESET ALL", "SELECT pg_advisory_unlock_all()"]));
             let failure = self.query(&reset, &[]).await.err();
             self.require_no_retry(id, failure.as_ref());
@@ -237,8 +243,9 @@ impl Session {
         let is_whole_block = ends_block && queries.len() > 1;
         let split = (is_whole_block && self.habit == Habit::SyncsTwice)
             .then(|| 1 + below(queries.len() - 1));
-        let behind = Query::new("SELECT pg_sleep(0.005)");
-        queries.extend((ends_block && self.habit == Habit::ReadsBehindCommit).then_some(&behind));
+        let behind = (ends_block && self.habit == Habit::ReadsBehindCommit)
+            .then(|| Query::new("SELECT pg_sleep($1)").bind(linger().as_secs_f64()));
+        queries.extend(&behind);
         let exchange = async {
             connection.send(&queries, split).await?;
             connection.receive(&mut replies).await
