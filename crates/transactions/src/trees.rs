@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use baton_model::{HashMap, Timestamp};
 use baton_tree::{Run, Tree};
 use parking_lot::RwLock;
+use tokio::sync::oneshot;
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
@@ -65,8 +66,18 @@ impl Transaction {
     /// The tree is destroyed unless this transaction commits.
     pub async fn create_tree(&self) -> Result<Tree> {
         let (node, creator) = (self.node(), self.xid()?.0.to_le_bytes());
-        let tree = node.life.until_ended(Box::pin(node.forest().create_tree(&creator))).await??;
-        self.0.trees.borrow_mut().push(tree);
+        // It goes on if the statement is stopped, so that no tree is left that nobody knows of.
+        let ((sender, created), this) = (oneshot::channel(), self.clone());
+        node.life.spawn(async move {
+            let created = this.node().forest().create_tree(&creator).await;
+            match (&created, this.check_running()) {
+                (Ok(tree), Ok(())) => this.0.trees.borrow_mut().push(*tree),
+                (Ok(tree), Err(_)) => this.node().sweeper.check_tree(*tree),
+                (Err(_), _) => {}
+            }
+            let _abandoned = sender.send(created);
+        });
+        let tree = self.connection().interruptible(created).await?.or(Err(Error::Evicted))??;
         self.put(OWNED_TREES, &tree.id.0.to_be_bytes(), &[]).await?;
         Ok(tree)
     }
