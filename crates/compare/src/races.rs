@@ -4,7 +4,7 @@
 //! is the planner's choice. With two sessions no wait has a rival, so PostgreSQL's outcome is certain.
 //!
 //! One difference that `docs/sql.md` states is kept out: a parent's key is not freed and taken again
-//! while children are written.
+//! while children are written. Another, [`KEYS_STAY_TAKEN`], is taught to PostgreSQL.
 
 use std::cell::{Cell, RefCell};
 
@@ -59,6 +59,22 @@ const CONTROLS: &[&str] = &[
     "SELECT pg_advisory_xact_lock(SEED)",
     "SELECT pg_try_advisory_xact_lock_shared(SEED)",
 ];
+
+/// At repeatable read, a write that would leave two rows with one key in its snapshot gets `40001`.
+/// Triggers fire in the order of their names, and these go before those of the foreign key.
+const KEYS_STAY_TAKEN: &str = r#"
+    CREATE FUNCTION keep_keys() RETURNS trigger LANGUAGE plpgsql AS $$
+    DECLARE key text; rows int;
+    BEGIN
+        FOREACH key IN ARRAY TG_ARGV LOOP
+            EXECUTE format('SELECT count(*) FROM %s WHERE %s = $1.%2$s', TG_TABLE_NAME, key)
+                INTO rows USING NEW;
+            IF rows > 1 THEN RAISE serialization_failure; END IF;
+        END LOOP;
+        RETURN NULL;
+    END $$;
+    CREATE TRIGGER "A" AFTER INSERT OR UPDATE ON account FOR EACH ROW EXECUTE FUNCTION keep_keys(id, code);
+    CREATE TRIGGER "A" AFTER INSERT OR UPDATE ON entry FOR EACH ROW EXECUTE FUNCTION keep_keys(id)"#;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -123,13 +139,19 @@ fn race(seed: u64) -> Schedule {
         add(session, sql);
     }
     let first = random.usize(..2);
-    for session in [first, 1 - first, first] {
+    for (turn, session) in [first, 1 - first, first].into_iter().enumerate() {
+        // An index must still agree with its table once the other session has committed.
+        if turn == 1 {
+            add(session, "SELECT * FROM account WHERE code > 0 UNION ALL TABLE account".into());
+        }
         add(
             session,
             if is_serializable || random.u32(..5) > 0 { "COMMIT" } else { "ROLLBACK" }.into(),
         );
     }
-    Schedule { name: format!("seed {seed}: id {key}, {action}"), setup: vec![setup], steps }
+    let name = format!("seed {seed}: id {key}, {action}");
+    let postgres_setup = (level == "REPEATABLE READ").then_some(KEYS_STAY_TAKEN);
+    Schedule { name, setup: vec![setup], postgres_setup, steps }
 }
 
 pub async fn run(options: &Options) -> anyhow::Result<()> {

@@ -43,6 +43,8 @@ pub enum Pace {
 pub struct Schedule {
     pub name: String,
     pub setup: Vec<String>,
+    /// More of it for PostgreSQL alone, which makes that keep a rule of Baton's own.
+    pub postgres_setup: Option<&'static str>,
     pub steps: Vec<Step>,
 }
 
@@ -133,7 +135,8 @@ impl Stage {
         schedule: &Schedule,
         guide: Option<&Transcript>,
     ) -> anyhow::Result<Transcript> {
-        for sql in &schedule.setup {
+        let setup = schedule.setup.iter().map(String::as_str);
+        for sql in setup.chain(schedule.postgres_setup.filter(|_| guide.is_none())) {
             self.watcher.must(sql).await?;
         }
         let (mut transcript, mut pending) = (Transcript::default(), BTreeMap::<_, Pending>::new());

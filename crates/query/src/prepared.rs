@@ -39,6 +39,8 @@ pub struct Prepared {
     pub(crate) explain: Option<Explain>,
     pub(crate) changes_rows: bool,
     pub(crate) locks_rows: bool,
+    /// Whether it reads rows at a snapshot. A plain `INSERT` and a change by key don't.
+    pub(crate) reads_rows: bool,
     names_relations: bool,
     /// An error in a constant, such as `1/0`. As in PostgreSQL, it is raised by running the
     /// statement, even if no row is read, and not by preparing it.
@@ -70,6 +72,8 @@ pub(crate) async fn prepare_with(
     let locks_rows = runs && plan.has(|op| matches!(op, Operator::Lock(_)));
     let names_relations = plan.names_relations();
     let failure = baton_host::computing(|| planner::plan(env, &mut plan)).err();
+    let is_by_key = matches!(&plan.root.operator, Operator::Change(change) if change.by_key);
+    let reads_rows = !is_by_key && plan.has(|op| matches!(op, Operator::Scan(_)));
     let (command, columns) = match explain {
         Some(_) => (Command::Explain, Some(vec![explain::column()])),
         None => (command, columns),
@@ -83,6 +87,7 @@ pub(crate) async fn prepare_with(
         explain,
         changes_rows,
         locks_rows,
+        reads_rows,
         names_relations,
         failure,
     })

@@ -166,14 +166,18 @@ impl Connection {
         !node.standing(xid, LATEST).has_let_go() && !is_own()
     }
 
-    /// Returns once the pipeline should try for its first row lock again.
-    pub(crate) async fn clear_obstacles(&self) -> Result<()> {
+    /// Returns once the pipeline should try for its first row lock again. It calls
+    /// `before_long_wait` before it waits for a transaction that is not dashing.
+    pub(crate) async fn clear_obstacles(
+        &self,
+        mut before_long_wait: impl AsyncFnMut() -> Result<()>,
+    ) -> Result<()> {
         // The wait that led here may have let the leaves go.
         let mut obstacle = Some(Obstacle::MissingLeaf);
         while let Some(found) = obstacle {
             self.gathering(|gathering| gathering.obstacles += 1);
             if let Obstacle::Rival(xid) = found {
-                self.give_way_to(xid).await?;
+                self.give_way_to(xid, &mut before_long_wait).await?;
             }
             self.fetch_again().await?;
             obstacle = self.find_obstacle(None);
@@ -192,7 +196,11 @@ impl Connection {
     }
 
     /// Waits a while for a row's holder, with no lock taken.
-    async fn give_way_to(&self, xid: Xid) -> Result<()> {
+    async fn give_way_to(
+        &self,
+        xid: Xid,
+        before_long_wait: impl AsyncFnOnce() -> Result<()>,
+    ) -> Result<()> {
         let node = self.node();
         let report = match node.writers.get(xid) {
             Some(rival) if rival.outspin() => return Ok(()),
@@ -206,6 +214,9 @@ impl Connection {
         let is_dashing = matches!(report, Report::Open { is_dashing: true, .. });
         if !is_dashing || xid.life() != node.id {
             self.0.leaves.borrow_mut().loosen();
+        }
+        if !is_dashing {
+            before_long_wait().await?;
         }
         let limit = if is_dashing { GIVE_WAY_TO_DASH } else { GIVE_WAY };
         let limit = self.0.timeouts.get().lock.map_or(limit, |lock| lock.min(limit));

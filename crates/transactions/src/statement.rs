@@ -1,7 +1,7 @@
 //! A statement's point of view, and the reads and writes made from it.
 
 use std::borrow::Cow;
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use baton_model::Timestamp;
 use baton_tree::Tree;
 
 use crate::commit::pipeline::Snapshot;
+use crate::database::system;
 use crate::row::cell::{Kind, Step};
 use crate::row::read::{Reader, Viewpoint};
 use crate::row::write::{Base, Edit, Expects, Origin, Request};
@@ -29,6 +30,8 @@ struct State {
     snapshot: OnceCell<Arc<Snapshot>>,
     /// Its snapshot is its own, and above read committed may be newer than the transaction's.
     is_fresh: bool,
+    /// It has gone for a key at which there was a commit that its snapshot may not show.
+    has_met_newer: Cell<bool>,
 }
 
 impl Drop for State {
@@ -55,7 +58,8 @@ impl Transaction {
 
     fn open_statement(&self, snapshot: OnceCell<Arc<Snapshot>>, is_fresh: bool) -> Statement {
         let step = self.0.boundaries.borrow_mut().open();
-        Statement(Rc::new(State { transaction: self.clone(), step, snapshot, is_fresh }))
+        let (transaction, has_met_newer) = (self.clone(), Cell::new(false));
+        Statement(Rc::new(State { transaction, step, snapshot, is_fresh, has_met_newer }))
     }
 
     pub(crate) async fn put(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<()> {
@@ -79,6 +83,16 @@ impl Statement {
         &self.0.transaction
     }
 
+    /// The fresh statement that follows this fresh one. It saves a tick by keeping the snapshot,
+    /// unless this one has written over a later commit: the snapshot would then show that row's
+    /// old index entries beside the transaction's own version of the row.
+    pub async fn next_fresh(&self) -> Result<Statement> {
+        match self.0.has_met_newer.get() {
+            true => self.transaction().fresh_statement().await,
+            false => Ok(self.transaction().open_statement(self.0.snapshot.clone(), true)),
+        }
+    }
+
     /// Takes the snapshot now, unless it has been taken. Reads do this by themselves.
     pub async fn snapshot(&self) -> Result<Timestamp> {
         if let Some(snapshot) = self.0.snapshot.get() {
@@ -89,15 +103,16 @@ impl Statement {
     }
 
     pub(crate) fn note_read(&self, sight: Sight, span: impl FnOnce() -> Span) {
-        if !self.0.is_fresh {
-            self.transaction().note_read(sight, span);
+        match self.0.is_fresh {
+            true => self.transaction().note_fresh_read(span),
+            false => self.transaction().note_read(sight, span),
         }
     }
 
     /// The snapshot that a write is checked against, if it needs one.
     async fn snapshot_for_write(&self, sight: Sight) -> Result<Option<Timestamp>> {
         match (sight, self.transaction().isolation()) {
-            (Sight::Latest, _) => Ok(None),
+            (Sight::Latest, _) | (Sight::Occupant, Isolation::ReadCommitted) => Ok(None),
             (Sight::MovedAt(at), _) => Ok(Some(at)),
             (Sight::ByKey, Isolation::ReadCommitted) => {
                 Ok(self.0.snapshot.get().map(|taken| taken.0))
@@ -112,42 +127,66 @@ impl Statement {
             Sight::MovedAt(at) => Viewpoint::others_as_of(at),
             _ => Viewpoint { as_of: self.snapshot().await?, before: self.0.step },
         };
-        Ok(Reader::new(self.transaction(), viewpoint))
+        let mut reader = Reader::new(self.transaction(), viewpoint);
+        reader.may_take_snapshot = true;
+        Ok(reader)
     }
 
     pub async fn get(&self, tree: Tree, key: &[u8], sight: Sight) -> Result<Option<Row>> {
         self.transaction().connection().pace().await?;
         let mut reader = self.reader(sight).await?;
         self.note_read(sight, || Span::point(tree, key));
-        let leaf = reader.leaf_for(tree, key).await?;
-        reader.row_in(tree, &leaf, key).await
+        loop {
+            let leaf = reader.leaf_for(tree, key).await?;
+            match reader.row_in(tree, &leaf, key).await {
+                // With no snapshot to keep it, a big value may be freed as soon as it is replaced.
+                Err(Error::SnapshotTooOld) if reader.is_latest() => reader.take_snapshot().await?,
+                row => return row,
+            }
+        }
     }
 
-    /// Waits for a rival that has inserted, updated or deleted the key.
+    /// Waits for a rival that has inserted, updated or deleted the key. Above read committed, it
+    /// fails if the key has been freed since the snapshot, which shows another row there.
     pub async fn insert(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<Inserted> {
+        self.insert_or_probe(tree, key, Some(value)).await
+    }
+
+    /// With no value, it waits and answers as [`Self::insert`] would, but leaves a free key free.
+    pub async fn insert_or_probe(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<Inserted> {
         let transaction = self.transaction();
         let snapshot = match transaction.isolation() {
             Isolation::ReadCommitted => None,
-            _ => Some(self.snapshot().await?),
+            _ => Some(transaction.take_snapshot().await?.0),
         };
         let duplicate_of = |Base { value, origin, .. }: Base<'_>| Duplicate {
             value: value.to_vec(),
             already_written: matches!(origin, Origin::Own(step) if step >= self.0.step),
-            after_snapshot: matches!(origin, Origin::Committed(at) if snapshot.is_some_and(|taken| at > taken)),
+            after_snapshot: origin.is_after(snapshot),
         };
         let mut duplicate = None;
-        let request = Request::new(tree, key, Expects::NoRow, RowLock::Update);
-        let decide = |base: Option<Base<'_>>| {
+        let mut decide = |base: Option<Base<'_>>| {
             duplicate = base.map(duplicate_of);
-            Ok::<_, Error>(if base.is_some() {
-                Edit::Leave
-            } else {
-                Edit::Write(Kind::Insert, value.into())
-            })
+            let value = value.filter(|_| base.is_none());
+            Ok::<_, Error>(value.map_or(Edit::Leave, |it| Edit::Write(Kind::Insert, it.into())))
         };
-        transaction.write(request, decide).await?;
+        // The catalog is read at its latest, so a name that has just been freed may be taken.
+        let is_checked = value.is_some() && tree != system::ROOT;
+        let mut request = Request {
+            snapshot: snapshot.or(self.fresh_snapshot()).filter(|_| is_checked),
+            ..Request::new(tree, key, Expects::NoRow, RowLock::Update)
+        };
+        while transaction.write(request, &mut decide).await? == Found::Absent {
+            self.0.has_met_newer.set(true);
+            request.snapshot = None;
+        }
         let Some(duplicate) = duplicate else {
-            if !transaction.0.moves.borrow().is_empty() {
+            if value.is_some() && !transaction.0.moves.borrow().is_empty() {
                 Box::pin(transaction.note_arrival(tree, key)).await?;
             }
             return Ok(Inserted::Done);
@@ -160,14 +199,17 @@ impl Statement {
         Ok(Inserted::Duplicate(duplicate))
     }
 
+    fn fresh_snapshot(&self) -> Option<Timestamp> {
+        self.0.snapshot.get().filter(|_| self.0.is_fresh).map(|snapshot| snapshot.0)
+    }
+
     /// Waits until no open transaction has written the row, and neither locks nor reads it. Says
     /// whether it has been changed since the transaction's snapshot, if that has one.
     pub async fn outwait_writer(&self, tree: Tree, key: &[u8]) -> Result<bool> {
         let request = Request::new(tree, key, Expects::NoRow, RowLock::Update);
         let (snapshot, mut is_newer) = (self.transaction().snapshot_if_taken(), false);
         let decide = |base: Option<Base<'_>>| {
-            let origin = base.map(|base| base.origin).zip(snapshot);
-            is_newer = matches!(origin, Some((Origin::Committed(at), taken)) if at > taken);
+            is_newer = base.is_some_and(|base| base.origin.is_after(snapshot));
             Ok::<_, Error>(Edit::Leave)
         };
         self.transaction().write(request, decide).await?;
@@ -184,19 +226,50 @@ impl Statement {
         approach: Approach,
         mut decide: impl FnMut(Current<'_>) -> Result<Change, E>,
     ) -> Result<Found<()>, E> {
-        let Approach { sight, lock, wait } = approach;
+        let (mut at, mut reach) = (Cow::Borrowed(key), approach);
+        loop {
+            let (has_moved, is_away) = (reach != approach, *at != *key);
+            let decide_here = |Current { value, changed }: Current<'_>| match is_away {
+                true => Ok(Change::Leave),
+                false => decide(Current { value, changed: changed || has_moved }),
+            };
+            match self.change_at(tree, &at, reach, decide_here).await? {
+                // The caller asked for the row by its key, and wants it only if it ends up there.
+                Found::Moved(to, sight) if approach.sight == Sight::ByKey => {
+                    (at, reach.sight) = (to.into(), sight);
+                }
+                Found::Row(()) if is_away => return Ok(Found::Absent),
+                found => return Ok(found),
+            }
+        }
+    }
+
+    async fn change_at<E: From<Error>>(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        Approach { sight, lock, wait }: Approach,
+        mut decide: impl FnMut(Current<'_>) -> Result<Change, E>,
+    ) -> Result<Found<()>, E> {
         let request = Request {
             wait,
             snapshot: self.snapshot_for_write(sight).await?,
-            holds_to_row: sight == Sight::ByKey,
+            holds_to_row: (sight == Sight::ByKey).then_some(&self.0.snapshot),
             fresh_from: (sight != Sight::Latest).then_some(self.0.step),
             ..Request::new(tree, key, Expects::Row, lock)
         };
         self.note_read(sight, || Span::point(tree, key));
         let mut left_for = None;
         let edit = |base: Option<Base<'_>>| {
-            let Base { value, changed, .. } = base.expect("a row was expected");
+            let Base { value, changed, origin } = base.expect("a row was expected");
             let change = decide(Current { value, changed })?;
+            if self.0.is_fresh && !matches!(change, Change::Leave | Change::Lock) {
+                // It may find a row that is too new for its transaction, but not change it.
+                if origin.is_after(self.transaction().snapshot_if_taken()) {
+                    return Err(Error::ConcurrentUpdate.into());
+                }
+                self.0.has_met_newer.update(|has| has || origin.is_after(self.fresh_snapshot()));
+            }
             left_for = match &change {
                 Change::Move(to) => Some(to.clone()),
                 Change::Delete if !self.transaction().0.moves.borrow().is_empty() => Some(vec![]),
@@ -210,6 +283,10 @@ impl Statement {
                 }
                 Change::Put(value) => Edit::Write(Kind::Update, value.into()),
                 Change::Delete => Edit::Write(Kind::Delete, Cow::default()),
+                // The row may move again unrecorded, so this key could lead its waiters to another.
+                Change::Move(_) if self.transaction().0.moves.borrow().is_full() => {
+                    Edit::Write(Kind::MoveAndDelete, Cow::default())
+                }
                 Change::Move(key) => Edit::Write(Kind::Move, key.into()),
             })
         };
@@ -217,18 +294,14 @@ impl Statement {
         if let (Found::Row(()), Some(to)) = (&found, left_for) {
             Box::pin(self.transaction().note_departure(tree, key, &to)).await?;
         }
-        Ok(match found {
-            // The caller asked for the row by its key, and would not know to check that again.
-            Found::Moved(..) if sight == Sight::ByKey => Found::Absent,
-            // The transaction that moved the row here took it away too, and left no address.
-            Found::Absent
-                if matches!(sight, Sight::MovedAt(_))
-                    && Box::pin(self.get(tree, key, sight)).await?.is_none() =>
-            {
-                return Err(Error::ConcurrentUpdate.into());
-            }
-            found => found,
-        })
+        // The transaction that moved the row here took it away too, and left no address.
+        if found == Found::Absent
+            && matches!(sight, Sight::MovedAt(_))
+            && Box::pin(self.get(tree, key, sight)).await?.is_none()
+        {
+            return Err(Error::ConcurrentUpdate.into());
+        }
+        Ok(found)
     }
 
     pub async fn lock(&self, tree: Tree, key: &[u8], approach: Approach) -> Result<Found<Locked>> {

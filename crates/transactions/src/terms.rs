@@ -22,8 +22,11 @@ pub enum Sight {
     /// For a statement that locks or writes just one row, named by its key. Like `Snapshot`, but
     /// at read committed it starts from the newest version and takes no tick.
     ByKey,
+    /// For `ON CONFLICT`: whichever row has the key now. Like `Snapshot` above read committed.
+    Occupant,
     /// The newest committed version and all of this transaction's writes, at any isolation level:
-    /// for the catalog, index upkeep and constraint checks.
+    /// for the catalog, index upkeep and constraint checks. Beside writers a scan may miss a row
+    /// that moves, so it needs the snapshot of a fresh statement instead.
     Latest,
     /// For going on after [`Found::Moved`]: the row that came to the key at this commit.
     MovedAt(Timestamp),
@@ -85,7 +88,7 @@ pub enum Found<T> {
     /// There is no such row, or it was deleted since the snapshot.
     Absent,
     /// The row's key was updated since the snapshot. Go on at this key with this sight, and check
-    /// the condition again. Never with [`Sight::ByKey`] or [`Sight::Latest`].
+    /// the condition again. Only with [`Sight::Snapshot`] and [`Sight::MovedAt`].
     Moved(Vec<u8>, Sight),
     /// This statement, or a later one, has already written the row. Never with [`Sight::Latest`].
     AlreadyWritten,

@@ -45,6 +45,7 @@ pub struct State {
     writes: RefCell<Writes>,
     /// Kept at serializable only.
     reads: RefCell<Spans>,
+    fresh_reads: RefCell<Spans>,
     /// The trees that it has created or dropped, and those that it has loaded.
     pub trees: RefCell<Vec<Tree>>,
     pub loaded: RefCell<Vec<Tree>>,
@@ -126,6 +127,7 @@ impl Transaction {
             moves: RefCell::default(),
             writes: RefCell::default(),
             reads: RefCell::default(),
+            fresh_reads: RefCell::default(),
             trees: RefCell::default(),
             loaded: RefCell::default(),
             dropped_sequences: RefCell::default(),
@@ -255,6 +257,22 @@ impl Transaction {
         }
     }
 
+    /// What a constraint's check has read stays true while the check's locks are held, so it needs
+    /// certifying only if a rollback to a savepoint gives them up.
+    pub(crate) fn note_fresh_read(&self, span: impl FnOnce() -> Span) {
+        if self.isolation() == Isolation::Serializable && self.snapshot_if_taken().is_some() {
+            let step = self.0.boundaries.borrow().current();
+            let span = Span { steps: (step, step), ..span() };
+            self.0.fresh_reads.borrow_mut().add(span, self.node().config.max_spans);
+        }
+    }
+
+    fn keep_fresh_reads_since(&self, step: Step) {
+        for span in self.0.fresh_reads.borrow_mut().0.extract_if(.., |span| span.steps.1 >= step) {
+            self.note_read(Sight::Snapshot, || span);
+        }
+    }
+
     pub(crate) fn has_read(&self, tree: Tree, key: &[u8]) -> bool {
         self.0.reads.borrow().0.iter().any(|span| span.has(tree, key))
     }
@@ -327,6 +345,7 @@ impl Transaction {
             self.node().life.until_ended(Box::pin(self.remove_intents(writer.xid, step))).await??;
         }
         self.0.moves.borrow_mut().roll_back(step);
+        self.keep_fresh_reads_since(step);
         self.0.dropped_sequences.borrow_mut().retain(|&(dropped, _)| dropped < step);
         self.unlock_tables_since(savepoint.serial);
         self.0.unlock_keys_since(savepoint.serial);

@@ -8,13 +8,13 @@ use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::layout::{self, Entry};
 use super::{IndexExpressions, RowKey, Rows, Wanted, long};
-use crate::OrSqlError;
 use crate::error::Failure;
+use crate::{Key, OrSqlError};
 
 /// The row that an `INSERT ... ON CONFLICT` ran into. It is not locked.
 #[derive(Clone, Debug)]
 pub struct Conflict {
-    /// Reach it with [`Sight::ByKey`]. If it is gone by then, try the insert again.
+    /// Reach it with [`Sight::Occupant`]. If it is gone by then, try the insert again.
     pub key: RowKey,
     /// This very statement wrote it.
     pub already_written: bool,
@@ -75,39 +75,73 @@ impl Rows<'_> {
         expressions: &dyn IndexExpressions,
     ) -> Result<Result<Vec<u8>, Conflict>> {
         let (table, key) = (self.table, self.new_key(row)?);
-        let mut claimed = Vec::<(_, Entry)>::new();
+        let mut contested = Vec::new();
         for &at in arbiters {
             let tree = table.indexes[at].tree;
             let entry = match tree == table.tree {
                 true => Some(Entry { key: key.clone(), value: layout::encode(table, row) }),
+                false if self.has_distinct_null(at, row, expressions)? => None,
                 false => layout::entry(table, at, &key, row, expressions)?,
             };
-            let Some(entry) = entry else { continue };
-            let inserted = self.claim(tree, &entry.key, &entry.value).await?;
-            let Inserted::Duplicate(Duplicate { value, already_written, after_snapshot }) =
-                inserted
-            else {
-                claimed.push((tree, entry));
-                continue;
-            };
-            for (tree, entry) in claimed {
-                self.statement.delete(tree, &entry.key).await.or_sql()?;
-            }
-            let key = match tree == table.tree {
-                true => key.into(),
-                false => layout::read_entry(&entry.key, &value)?.0,
-            };
-            return Ok(Err(Conflict { key, already_written, after_snapshot }));
+            contested.extend(entry.map(|entry| (tree, entry)));
         }
-        if !claimed.iter().any(|(tree, _)| *tree == table.tree) {
+        // A key that is given back stays locked, so none is taken before all have been seen free.
+        for (tree, entry) in contested.iter().filter(|_| contested.len() > 1) {
+            if let Inserted::Duplicate(other) = self.contest(*tree, &entry.key, None).await? {
+                return self.conflict(*tree, entry, other).map(Err);
+            }
+        }
+        for (count, (tree, entry)) in contested.iter().enumerate() {
+            let inserted = self.claim(*tree, &entry.key, &entry.value).await?;
+            let Inserted::Duplicate(other) = inserted else { continue };
+            for (tree, entry) in &contested[..count] {
+                self.statement.delete(*tree, &entry.key).await.or_sql()?;
+            }
+            return self.conflict(*tree, entry, other).map(Err);
+        }
+        let is_claimed = |tree| contested.iter().any(|(claimed, _)| *claimed == tree);
+        if !is_claimed(table.tree) {
             self.insert_row(&key, row, expressions).await?;
         }
-        for (at, _) in table.secondary_indexes().filter(|(at, _)| !arbiters.contains(at)) {
+        for (at, _) in table.secondary_indexes().filter(|(_, index)| !is_claimed(index.tree)) {
             if let Some(entry) = layout::entry(table, at, &key, row, expressions)? {
                 self.insert_entry(at, &entry, row, expressions).await?;
             }
         }
         Ok(Ok(key))
+    }
+
+    /// Whether a NULL keeps the row from conflicting in a unique index. Its entry then ends in the
+    /// row's key, and so equals that of another row which has the same primary key.
+    fn has_distinct_null(
+        &self,
+        at: usize,
+        row: &[Value],
+        expressions: &dyn IndexExpressions,
+    ) -> Result<bool> {
+        let index = &self.table.indexes[at];
+        if !index.nulls_distinct || index.predicate.is_some() && !expressions.predicate(at, row)? {
+            return Ok(false);
+        }
+        for (number, part) in index.parts.iter().enumerate() {
+            let is_null = match part.key {
+                Key::Column(column) => row[column].is_null(),
+                Key::Expression { .. } => expressions.part(at, number, row)?.is_null(),
+            };
+            if is_null {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn conflict(&self, tree: Tree, entry: &Entry, other: Duplicate) -> Result<Conflict> {
+        let Duplicate { value, already_written, after_snapshot } = other;
+        let key = match tree == self.table.tree {
+            true => entry.key[..].into(),
+            false => layout::read_entry(&entry.key, &value)?.0,
+        };
+        Ok(Conflict { key, already_written, after_snapshot })
     }
 
     /// Waits for a row's lock and does what `decide` says, in one visit to its leaf. `decide` gets
@@ -284,17 +318,23 @@ impl Rows<'_> {
         }
     }
 
-    /// Inserts into one of the table's trees. The row that has the key in an index may be in the
-    /// middle of a transaction that will free it, so that is waited for, as in PostgreSQL.
+    /// Inserts into one of the table's trees.
     pub(super) async fn claim(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<Inserted> {
-        match self.statement.insert(tree, key, value).await.or_sql()? {
+        self.contest(tree, key, Some(value)).await
+    }
+
+    /// Finds out whether a key is free, and then inserts the value if there is one. The row that
+    /// has the key in an index may be in the middle of a transaction that will free it, so that is
+    /// waited for, as in PostgreSQL.
+    async fn contest(&self, tree: Tree, key: &[u8], value: Option<&[u8]>) -> Result<Inserted> {
+        match self.statement.insert_or_probe(tree, key, value).await.or_sql()? {
             Inserted::Duplicate(other) if tree != self.table.tree => {
                 let row = layout::read_entry(key, &other.value)?.0;
                 let is_newer = Box::pin(self.statement.outwait_writer(self.table.tree, &row))
                     .await
                     .or_sql()?;
                 let mut inserted =
-                    Box::pin(self.statement.insert(tree, key, value)).await.or_sql()?;
+                    Box::pin(self.statement.insert_or_probe(tree, key, value)).await.or_sql()?;
                 if let Inserted::Duplicate(other) = &mut inserted {
                     other.after_snapshot |= is_newer && !other.already_written;
                 }

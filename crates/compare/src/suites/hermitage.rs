@@ -16,6 +16,7 @@ pub fn read(text: &str) -> Vec<Schedule> {
     let setup: Vec<_> = blocks.next().map(String::from).into_iter().collect();
     let cases = blocks.filter(|block| block.contains("-- T")).enumerate();
     let case = |(at, block): (usize, &str)| Schedule {
+        postgres_setup: None,
         name: format!("Hermitage, case {}", at + 1),
         setup: setup.clone(),
         steps: block.lines().filter_map(step).collect(),

@@ -67,6 +67,7 @@ pub fn read(name: &str, text: &str) -> anyhow::Result<Vec<Schedule>> {
         permutations = interleavings(&steps.chunk_by(|a, b| a.session == b.session).collect_vec());
     }
     let schedule = |(at, steps): (usize, Vec<Step>)| Schedule {
+        postgres_setup: None,
         name: format!("{name}, permutation {}", at + 1),
         setup: setup.clone(),
         steps: [&openings[..], &steps, &closings].concat(),

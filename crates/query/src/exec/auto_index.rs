@@ -9,7 +9,6 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use baton_transactions::Sight;
 use baton_values::{Result, Value};
 
 use super::join::MAX_ADAPTIVE_SIZE;
@@ -53,9 +52,7 @@ impl<'a> Cx<'a> {
         let rows_read = state.rows_read.get();
         let is_due =
             state.has_ended.get() || rows_read >= FREE_ROWS.max(2 * state.rows_at_last_try.get());
-        // Without a snapshot, the input's rows may change from one run to the next.
-        let may_build = !state.is_too_large.get() && self.run.sight != Sight::Latest;
-        if is_due && may_build && state.index.borrow().is_none() {
+        if is_due && !state.is_too_large.get() && state.index.borrow().is_none() {
             state.rows_at_last_try.set(rows_read);
             let index = Box::pin(self.build_index(input, conditions, &state)).await?;
             state.index.replace(index.map(Rc::new));

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_catalog::OrSqlError;
 use baton_transactions::Statement;
 use baton_values::{Result, Value};
 use futures::FutureExt;
@@ -84,6 +85,10 @@ impl Outlet {
 
     async fn produce(&self, run: &Run<'_>, prepared: &Prepared, sends_rows: bool) -> Result<()> {
         let (cx, plan) = (run.context(), &prepared.plan);
+        // What commits while the statement waits before its first read must not show in that read.
+        if prepared.reads_rows {
+            cx.statement().snapshot().await.or_sql()?;
+        }
         let (mut rows, mut held, mut memory) =
             (cx.open(&plan.root), Vec::new(), Reservation::default());
         while rows.next().await? {

@@ -2,16 +2,16 @@
 //!
 //! A child that is written locks its parent `FOR KEY SHARE` at once, so that no other transaction
 //! can take the parent's key before the child commits. A parent that has lost its key looks for
-//! children among the latest rows, whatever the snapshot. Whatever can't be settled at once is
-//! queued for the end of the statement, or of the transaction, and is then settled in order. A
-//! child's queued check names its row, and judges the row as it is by then.
+//! children at a snapshot that is taken once it is locked, whatever the isolation level. Whatever
+//! can't be settled at once is queued for the end of the statement, or of the transaction, and is
+//! then settled in order. A child's queued check names its row, and judges the row as it is by then.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_catalog::{ForeignKey, ReferentialAction, Relation, RowKey, Rows, Scan, Table};
+use baton_catalog::{ForeignKey, OrSqlError, ReferentialAction, Relation, Rows, Scan, Table};
 use baton_model::HashSet;
-use baton_transactions::{Direction, Sight, TableLock, Wait};
+use baton_transactions::{Direction, Sight, Statement, TableLock, Wait};
 use baton_values::{Oid, Result, Value};
 
 use super::link::{Link, Side, pick};
@@ -33,15 +33,14 @@ pub async fn validate_foreign_key(
     child: &Arc<Table>,
     key: &ForeignKey,
 ) -> Result<()> {
-    let (link, statement) =
-        (Link::new(env, child, key).await?, env.access().transaction().statement());
+    let link = Link::new(env, child, key).await?;
+    let statement = env.access().transaction().fresh_statement().await.or_sql()?;
     let wanted = key.columns.iter().copied().collect();
-    let mut rows = Scan::new(child, &statement, None, Direction::Forward, Sight::Latest, wanted);
+    let mut rows = Scan::new(child, &statement, None, Direction::Forward, Sight::Snapshot, wanted);
     let (mut row, mut values) = (vec![Value::Null; child.columns.len()], Vec::new());
     let (mut found, mut found_bytes) = (HashSet::<Vec<Value>>::default(), 0);
     loop {
-        let place = rows.next_at_hand(&mut row)?.map(RowKey::from_slice);
-        if place.is_none() && !rows.next_into(&mut row).await? {
+        if rows.next_at_hand(&mut row)?.is_none() && !rows.next_into(&mut row).await? {
             return Ok(());
         }
         values.clear();
@@ -49,14 +48,8 @@ pub async fn validate_foreign_key(
         if found.contains(&values) {
             continue;
         }
-        let passes = match link.needs_parent(&values) {
-            Ok(true) => link.has_parent(&statement, &values).await?,
-            other => other.is_ok(),
-        };
-        if !passes {
-            // Beside writers, the row and its parent may have gone together since it was read.
-            link.check_row(&statement, place.as_ref().unwrap_or(rows.key())).await?;
-            continue;
+        if link.needs_parent(&values)? && !link.has_parent(&statement, &values).await? {
+            return Err(link.violation(&values, Side::Child));
         }
         found_bytes += row_size(&values);
         if found_bytes > FOUND_BYTES {
@@ -143,6 +136,10 @@ impl Cx<'_> {
         let references = self.run.references.take();
         let mut settler = Settler { references, ..Settler::new(self.run.env) };
         while let Some(event) = settler.references.pop() {
+            match settler.covered.checked_sub(1) {
+                Some(rest) => settler.covered = rest,
+                None => settler.search = None,
+            }
             settler.settle(event).await?;
             self.step().await?;
         }
@@ -153,18 +150,32 @@ impl Cx<'_> {
 pub(super) struct Settler<'a> {
     env: &'a dyn Environment,
     references: References,
-    /// By their constraint and the start of their text.
-    plans: Vec<((Oid, String), Rc<Prepared>)>,
+    plans: Vec<Planned>,
+    /// The last search for children. Its snapshot serves every parent that was locked before it.
+    search: Option<Statement>,
+    /// How many of the queued events that goes for.
+    covered: usize,
+}
+
+struct Planned {
+    /// The constraint, and the start of the statement's text.
+    purpose: (Oid, String),
+    child: Arc<Table>,
+    prepared: Rc<Prepared>,
 }
 
 impl<'a> Settler<'a> {
     pub fn new(env: &'a dyn Environment) -> Self {
-        Self { env, references: References::default(), plans: Vec::new() }
+        Self { env, references: References::default(), plans: Vec::new(), search: None, covered: 0 }
     }
 
     /// The child table and the constraint's position in it, unless either has been dropped.
-    async fn constraint(&self, event: &Event) -> Result<Option<(Arc<Table>, usize)>> {
-        let child = self.env.access().by_oid(event.child, TableLock::RowShare, Wait::Block).await?;
+    async fn constraint(
+        &self,
+        event: &Event,
+        lock: TableLock,
+    ) -> Result<Option<(Arc<Table>, usize)>> {
+        let child = self.env.access().by_oid(event.child, lock, Wait::Block).await?;
         let Some(Relation::Table(child)) = child else { return Ok(None) };
         let at = child.foreign_keys.iter().position(|key| key.oid == event.constraint);
         Ok(at.map(|at| (child, at)))
@@ -172,15 +183,23 @@ impl<'a> Settler<'a> {
 
     async fn settle(&mut self, event: Event) -> Result<()> {
         use ReferentialAction::*;
-        let Some((child, at)) = self.constraint(&event).await? else { return Ok(()) };
-        let (key, values) = (&child.foreign_keys[at], event.values()?);
-        let (link, width) = (Link::new(self.env, &child, key).await?, key.columns.len());
+        let mut found = self.constraint(&event, TableLock::RowShare).await?;
+        let Some((child, at)) = &found else { return Ok(()) };
+        let (key, values) = (&child.foreign_keys[*at], event.values()?);
+        let width = key.columns.len();
         let is_update = values.len() > width;
         let action = match event.side {
             Side::Child => NoAction,
             Side::Parent if is_update => key.on_update,
             Side::Parent => key.on_delete,
         };
+        // The weaker lock lets the table get indexes and constraints, which a write must obey.
+        if !matches!(action, NoAction | Restrict) {
+            found = self.constraint(&event, TableLock::RowExclusive).await?;
+        }
+        let Some((child, at)) = found else { return Ok(()) };
+        let key = &child.foreign_keys[at];
+        let link = Link::new(self.env, &child, key).await?;
         let set = |value: &dyn Fn(usize) -> String| {
             let columns = (0..width).filter(|at| action.sets(*at));
             let assignments =
@@ -198,7 +217,6 @@ impl<'a> Settler<'a> {
             SetNull | SetNullIn(_) => set(&|_| "NULL".to_owned()),
             SetDefault | SetDefaultIn(_) => set(&|_| "DEFAULT".to_owned()),
         };
-        self.env.access().table(child.oid, TableLock::RowExclusive).await?;
         let parameters = if action == Cascade { &values[..] } else { &values[..width] };
         self.on_children(&child, &link, parameters, [&change, ""]).await?;
         // The default may be the very key that was lost.
@@ -209,7 +227,9 @@ impl<'a> Settler<'a> {
     }
 
     pub async fn check_deferred(&mut self, event: &Event) -> Result<()> {
-        let Some((child, at)) = self.constraint(event).await? else { return Ok(()) };
+        let Some((child, at)) = self.constraint(event, TableLock::RowShare).await? else {
+            return Ok(());
+        };
         let link = Link::new(self.env, &child, &child.foreign_keys[at]).await?;
         self.check(&child, &link, event.side, &event.values()?).await
     }
@@ -247,7 +267,7 @@ impl<'a> Settler<'a> {
         Ok(())
     }
 
-    /// Runs a statement on the latest children of a parent's key, with the WHERE between the two
+    /// Runs a statement on the children of a parent's key, with the WHERE between the two
     /// parts of its text, and says whether there were any. A new key may follow the old one in
     /// its parameters.
     async fn on_children(
@@ -258,8 +278,9 @@ impl<'a> Settler<'a> {
         [head, tail]: [&str; 2],
     ) -> Result<bool> {
         let purpose = (link.key.oid, head.to_owned());
-        let prepared = match self.plans.iter().find(|(planned, _)| *planned == purpose) {
-            Some((_, prepared)) => prepared.clone(),
+        let serves = |it: &&Planned| it.purpose == purpose && Arc::ptr_eq(&it.child, child);
+        let prepared = match self.plans.iter().find(serves) {
+            Some(planned) => planned.prepared.clone(),
             None => {
                 let text = format!("{head} WHERE {} {tail}", link.child_conditions());
                 let statement = baton_syntax::query(&text)?.into();
@@ -267,14 +288,25 @@ impl<'a> Settler<'a> {
                 let types: Vec<_> = types.take(parameters.len()).collect();
                 let lookups = Lookups::as_owner(self.env, "child", Relation::Table(child.clone()));
                 let prepared = Rc::new(prepare_with(lookups, &statement, &types).await?);
-                self.plans.push((purpose, prepared.clone()));
+                self.plans.retain(|planned| planned.purpose != purpose);
+                let planned = Planned { purpose, child: child.clone(), prepared: prepared.clone() };
+                self.plans.push(planned);
+                // The table's trees may be newer than the last search's snapshot.
+                self.search = None;
                 prepared
             }
         };
         prepared.failure.clone().map_or(Ok(()), Err)?;
-        let statement = self.env.access().transaction().statement();
+        let statement = match self.search.take() {
+            Some(last) => last.next_fresh().await,
+            None => {
+                self.covered = self.references.count();
+                self.env.access().transaction().fresh_statement().await
+            }
+        };
+        let statement = self.search.insert(statement.or_sql()?).clone();
         let run = Run::new(self.env, &prepared.plan, parameters.to_vec(), statement);
-        let run = Run { sight: Sight::Latest, references: self.references.take(), ..run };
+        let run = Run { references: self.references.take(), ..run };
         let (mut rows, mut is_found) = (run.context().open(&prepared.plan.root), false);
         while rows.next().await? {
             is_found = true;

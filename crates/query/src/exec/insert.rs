@@ -110,20 +110,13 @@ impl<'a> Cx<'a> {
             } else {
                 RowLock::NoKeyUpdate
             };
-            let mut still_conflicts = false;
-            let mut take = |existing: &[Value], changed: bool| {
+            let take = |existing: &[Value], _| {
                 self.load(update.existing.all(), existing.iter().cloned());
-                still_conflicts = was_locked || is_by_key && !changed;
                 Ok(Edit::Lock)
             };
-            let mut found = writer.modify(&conflict.key, Sight::ByKey, lock, &mut take).await?;
-            // At read committed, the row may be newer than a snapshot that the statement has taken.
-            if let Modified::Absent = found {
-                found = writer.modify(&conflict.key, Sight::Latest, lock, &mut take).await?;
-            }
-            match found {
+            match writer.modify(&conflict.key, Sight::Occupant, lock, take).await? {
                 Modified::AlreadyWritten => return Err(twice()),
-                Modified::Kept if still_conflicts => {
+                Modified::Kept if was_locked || is_by_key => {
                     self.load(insert.rules.row.all(), row.drain(..));
                     if let Some(slot) = insert.xmax {
                         // An `xid` has only the ID's low bits, and zero would mean an insert.
@@ -155,7 +148,7 @@ impl<'a> Cx<'a> {
         let exprs = update.assignments.iter().map(|(_, value)| value).chain(&update.conditions);
         if exprs.into_iter().any(Expr::may_wait) {
             let look =
-                writer.modify(key, Sight::ByKey, RowLock::NoKeyUpdate, |_, _| Ok(Edit::Leave));
+                writer.modify(key, Sight::Occupant, RowLock::NoKeyUpdate, |_, _| Ok(Edit::Leave));
             if let Modified::AlreadyWritten = look.await? {
                 return Ok(false);
             }

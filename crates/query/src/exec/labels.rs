@@ -4,7 +4,6 @@
 //! label was committed before the row was written, so a refresh after reading the row brings it.
 
 use baton_catalog::{OrSqlError, Table};
-use baton_transactions::Sight;
 use baton_values::{EnumType, Result, Value};
 
 use super::Cx;
@@ -34,9 +33,7 @@ impl Cx<'_> {
 
     /// Learns the labels of every row that the snapshot shows, so that a scan need look at none.
     pub(super) async fn learn_snapshots_labels(self) -> Result<()> {
-        if self.run.sight != Sight::Latest {
-            self.statement().snapshot().await.or_sql()?;
-        }
+        self.statement().snapshot().await.or_sql()?;
         self.run.env.access().refresh().await
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, ForeignKey, KeyRange, RowKey, Rows, Scan, Table, Wanted};
+use baton_catalog::{Column, ForeignKey, KeyRange, OrSqlError, RowKey, Rows, Scan, Table, Wanted};
 use baton_transactions::{
     Approach, Direction, Isolation, RowLock, Sight, Statement, TableLock, Wait,
 };
@@ -158,14 +158,14 @@ impl<'a> Link<'a> {
         Ok(entries.next_into(&mut []).await?.then(|| entries.key().clone()))
     }
 
-    /// Whether a child with these values has a parent now, which is not locked.
+    /// Whether a child with these values has a parent at the snapshot, which is not locked.
     pub async fn has_parent(&self, statement: &Statement, values: &[Value]) -> Result<bool> {
         let Some((at, prefix)) = self.sought(values, Side::Child)? else { return Ok(false) };
         let range = KeyRange::with_prefix(at, &prefix);
-        Ok(self.look_up(statement, range, Sight::Latest).await?.is_some())
+        Ok(self.look_up(statement, range, Sight::Snapshot).await?.is_some())
     }
 
-    /// Locks the parent of the child that is at this key now, if there is such a child.
+    /// Locks the parent of the child that this transaction has at this key, if it still has one.
     pub async fn check_row(&self, statement: &Statement, row: &[u8]) -> Result<()> {
         let (rows, wanted) = (Rows::new(self.child, statement), self.key.columns.iter().copied());
         let wanted = wanted.collect();
@@ -175,11 +175,7 @@ impl<'a> Link<'a> {
         {
             return Ok(());
         }
-        // A row that another transaction wrote may have gone with its parent during a wait.
-        match rows.get(row, Sight::Latest, wanted).await? == Some(found) {
-            true => Err(self.violation(&values, Side::Child)),
-            false => Ok(()),
-        }
+        Err(self.violation(&values, Side::Child))
     }
 
     /// Locks the parent with this key, and says whether there is one.
@@ -190,26 +186,46 @@ impl<'a> Link<'a> {
         side: Side,
     ) -> Result<bool> {
         let Some((at, prefix)) = self.sought(values, side)? else { return Ok(false) };
-        let (parent, index) = (&self.parent, &self.parent.indexes[at]);
-        let is_fresh = statement.transaction().isolation() == Isolation::ReadCommitted;
-        let (rows, sight) =
-            (Rows::new(parent, statement), if is_fresh { Sight::Latest } else { Sight::Snapshot });
-        let key = if index.tree == parent.tree {
-            Some(rows.key(&prefix))
-        } else {
-            // An index that is newer than the snapshot can still say which row to try.
-            let is_newer = statement.transaction().snapshot_if_taken() < index.complete_since;
-            let sight = if is_newer { Sight::Latest } else { sight };
-            self.look_up(statement, KeyRange::with_prefix(at, &prefix), sight).await?
-        };
-        let Some(key) = key else { return Ok(false) };
+        let (range, transaction) = (KeyRange::with_prefix(at, &prefix), statement.transaction());
+        let index = &self.parent.indexes[at];
+        let is_fresh = transaction.isolation() == Isolation::ReadCommitted;
+        let sight = if is_fresh { Sight::Latest } else { Sight::Snapshot };
+        if index.tree == self.parent.tree {
+            let key = Rows::new(&self.parent, statement).key(&prefix);
+            return self.lock_if_in(statement, &key, range, sight).await;
+        }
+        // An index that is newer than the snapshot can still say which row to try.
+        let is_newer = transaction.snapshot_if_taken() < index.complete_since;
+        let found = self.look_up(statement, range, if is_newer { Sight::Latest } else { sight });
+        let Some(key) = found.await? else { return Ok(false) };
+        let is_locked = self.lock_if_in(statement, &key, range, sight).await?;
+        if is_locked || !is_fresh {
+            return Ok(is_locked);
+        }
+        // The parent may have got another primary key, and only a snapshot's row can be followed.
+        let statement = transaction.fresh_statement().await.or_sql()?;
+        match Box::pin(self.look_up(&statement, range, Sight::Snapshot)).await? {
+            Some(key) => Box::pin(self.lock_if_in(&statement, &key, range, Sight::Snapshot)).await,
+            None => Ok(false),
+        }
+    }
+
+    /// Locks a row of the parent, and says whether it is still there and has the range's values.
+    async fn lock_if_in(
+        &self,
+        statement: &Statement,
+        key: &[u8],
+        range: KeyRange<'_>,
+        sight: Sight,
+    ) -> Result<bool> {
+        let rows = Rows::new(&self.parent, statement);
         if baton_host::planted!("rule-22-parent-not-locked") {
-            return Ok(rows.get(&key, sight, Wanted::NONE).await?.is_some());
+            return Ok(rows.get(key, sight, Wanted::NONE).await?.is_some());
         }
         let locked =
-            rows.lock(&key, Approach { sight, lock: RowLock::KeyShare, wait: Wait::Block }).await?;
-        let columns = index.parts.iter().filter_map(|part| part.column());
-        Ok(locked.is_some_and(|locked| columns.map(|at| &locked.row[at]).eq(&prefix)))
+            rows.lock(key, Approach { sight, lock: RowLock::KeyShare, wait: Wait::Block }).await?;
+        let columns = self.parent.indexes[range.index].parts.iter().filter_map(|it| it.column());
+        Ok(locked.is_some_and(|locked| columns.map(|at| &locked.row[at]).eq(range.prefix)))
     }
 
     pub fn violation(&self, values: &[Value], side: Side) -> SqlError {

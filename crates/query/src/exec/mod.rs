@@ -38,7 +38,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::time::Duration;
 
 use baton_catalog::OrSqlError;
-use baton_transactions::{Sight, Statement};
+use baton_transactions::Statement;
 use baton_values::{Result, Value};
 use futures::FutureExt;
 
@@ -70,7 +70,6 @@ pub(crate) struct Run<'a> {
     env: &'a dyn Environment,
     /// `None` for an expression that reads no table.
     statement: Option<Statement>,
-    sight: Sight,
     parameters: Vec<Value>,
     subqueries: &'a [Subquery],
     frame: RefCell<Vec<Value>>,
@@ -107,7 +106,6 @@ impl<'a> Run<'a> {
         Self {
             env,
             statement: None,
-            sight: Sight::Snapshot,
             parameters: Vec::new(),
             subqueries: &[],
             frame: RefCell::default(),

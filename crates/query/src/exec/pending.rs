@@ -83,6 +83,10 @@ impl References {
         self.0.borrow().is_none()
     }
 
+    pub fn count(&self) -> usize {
+        self.0.borrow().as_ref().map_or(0, |queue| queue.events.len())
+    }
+
     pub fn push(&self, env: &dyn Environment, event: Event) -> Result<()> {
         self.0.borrow_mut().get_or_insert_default().push(env, event)
     }

@@ -6,7 +6,7 @@
 use std::ops::Bound;
 
 use baton_catalog::{self as catalog, KeyRange, RowKey, Rows, Wanted};
-use baton_transactions::Direction;
+use baton_transactions::{Direction, Sight};
 use baton_values::{Result, Value};
 use futures::FutureExt;
 use smallvec::SmallVec;
@@ -38,7 +38,7 @@ impl<'a> Cx<'a> {
     pub(super) async fn look_up(self, scan: &'a Scan) -> Result<()> {
         let Some(key) = self.named_key(scan).await? else { return Ok(()) };
         let rows = Rows::new(&scan.row.table, self.statement());
-        let Some(mut row) = rows.get(&key, self.run.sight, wanted_columns(scan).collect()).await?
+        let Some(mut row) = rows.get(&key, Sight::Snapshot, wanted_columns(scan).collect()).await?
         else {
             return Ok(());
         };
@@ -193,7 +193,7 @@ impl<'a> Cx<'a> {
             (&scan.row.table, wanted_columns(scan).collect::<SmallVec<[_; 8]>>());
         let wanted: Wanted = columns.iter().copied().collect();
         let mut rows =
-            catalog::Scan::new(table, self.statement(), range, direction, self.run.sight, wanted);
+            catalog::Scan::new(table, self.statement(), range, direction, Sight::Snapshot, wanted);
         if let Some(expected) = expected {
             rows.expect_rows(expected);
         }

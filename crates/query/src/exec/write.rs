@@ -4,8 +4,8 @@
 //! PostgreSQL, the newest version then takes its place if it still passes the statement's
 //! conditions, with the rows that it was joined to left as they are.
 
-use baton_catalog::{Edit, LockedRow, Modified, Rows, Wanted, to_sql_error};
-use baton_transactions::{Approach, Error, Isolation, RowLock, Sight, Wait};
+use baton_catalog::{Edit, LockedRow, Modified, Rows, Wanted};
+use baton_transactions::{Approach, Isolation, RowLock, Sight, Wait};
 use baton_values::{Result, Value};
 
 use super::Cx;
@@ -46,14 +46,13 @@ impl<'a> Cx<'a> {
         while rows.next().await? {
             let (mut displaced, mut is_locked) = (None, true);
             for LockTarget { row, lock, wait } in targets {
-                let approach = Approach { sight: self.run.sight, lock: *lock, wait: *wait };
+                let approach = Approach { sight: Sight::Snapshot, lock: *lock, wait: *wait };
                 let (table, key) = (Rows::new(&row.table, self.statement()), self.get(row.key()));
                 let Some(locked) = table.lock(key.as_bytes(), approach).await? else {
                     is_locked = false;
                     break;
                 };
-                // Without a snapshot, nothing says whether the row has changed since it was read.
-                if locked.changed || self.run.sight == Sight::Latest {
+                if locked.changed {
                     self.learn_labels(&row.table, &locked.row).await?;
                     displaced.get_or_insert_with(|| self.displace(&inputs[0]));
                     self.load_locked(row, locked);
@@ -88,8 +87,7 @@ impl<'a> Cx<'a> {
                 return Ok(());
             }
         }
-        let sight = if self.run.sight == Sight::Snapshot { Sight::ByKey } else { self.run.sight };
-        let modify = writer.modify(&key, sight, weakest_lock(change), |old, _| {
+        let modify = writer.modify(&key, Sight::ByKey, weakest_lock(change), |old, _| {
             if !passes(old)? {
                 return Ok(Edit::Lock);
             }
@@ -112,7 +110,7 @@ impl<'a> Cx<'a> {
     ) -> Result<Option<Vec<Value>>> {
         self.statement().prefetch(change.old.table.tree, key, true).await;
         let is_fresh = self.statement().transaction().isolation() == Isolation::ReadCommitted;
-        let sight = if is_fresh { Sight::Latest } else { self.run.sight };
+        let sight = if is_fresh { Sight::Latest } else { Sight::Snapshot };
         let row = writer.rows.get(key, sight, Wanted::ALL).await?;
         self.learn_labels(&change.old.table, row.as_deref().unwrap_or_default()).await?;
         Ok(row)
@@ -121,16 +119,10 @@ impl<'a> Cx<'a> {
     pub(super) async fn change(self, change: &'a Change, inputs: &'a [Node]) -> Result<()> {
         let (writer, mut rows) = (Writer::new(self, &change.rules), self.open(&inputs[0]));
         while rows.next().await? {
-            if self.run.sight != Sight::Latest {
-                match self.change_row(&writer, change, self.run.sight).await? {
-                    Modified::Kept => {}
-                    modified => {
-                        writer.emit(modified).await?;
-                        continue;
-                    }
-                }
+            match self.change_row(&writer, change, Sight::Snapshot).await? {
+                Modified::Kept => Box::pin(self.change_newest(&writer, change, inputs)).await?,
+                modified => writer.emit(modified).await?,
             }
-            Box::pin(self.change_newest(&writer, change, inputs)).await?;
         }
         Ok(())
     }
@@ -148,7 +140,7 @@ impl<'a> Cx<'a> {
         let key = self.get(change.old.key());
         let decide = |old: &[Value], changed: bool| {
             Ok(match &change.assignments {
-                _ if changed && sight != Sight::Latest => Edit::Lock,
+                _ if changed => Edit::Lock,
                 Some(assignments) => updated(old, assignments, &values),
                 None => Edit::Delete,
             })
@@ -163,7 +155,7 @@ impl<'a> Cx<'a> {
         inputs: &'a [Node],
     ) -> Result<()> {
         let approach =
-            Approach { sight: self.run.sight, lock: weakest_lock(change), wait: Wait::Block };
+            Approach { sight: Sight::Snapshot, lock: weakest_lock(change), wait: Wait::Block };
         let Some(locked) =
             writer.rows.lock(self.get(change.old.key()).as_bytes(), approach).await?
         else {
@@ -173,13 +165,6 @@ impl<'a> Cx<'a> {
         let Displaced(slots, values) = self.displace(&inputs[0]);
         self.load_locked(&change.old, locked);
         if self.recheck(&inputs[1]).await? {
-            // A foreign key's action sees the latest rows, and may not change one that is too new.
-            let (key, sight) = (self.get(change.old.key()), Sight::Snapshot);
-            if self.statement().transaction().isolation() != Isolation::ReadCommitted
-                && writer.rows.lock(key.as_bytes(), Approach { sight, ..approach }).await?.is_none()
-            {
-                return Err(to_sql_error(Error::ConcurrentUpdate));
-            }
             writer.emit(self.change_row(writer, change, Sight::Latest).await?).await?;
         }
         self.load(slots, values);

@@ -1,6 +1,27 @@
 //! Read committed's re-check: what a statement does with a row that changed while it waited.
 
+mod foreign_keys;
+mod moved_rows;
+mod taken_keys;
+
 use crate::harness::{Cluster, Connection};
+
+/// Tells a story with its three sessions on one node, and with each on its own.
+fn near_and_far(setup: &'static str, story: impl AsyncFn([Connection; 3]) + Copy + 'static) {
+    for count in [1, 3] {
+        baton_simhost::run(1, async move {
+            let (cluster, mut nodes) = (Cluster::new(), Vec::new());
+            for id in 1..=count {
+                nodes.push(cluster.start_node(id).await);
+            }
+            let connect = async |at: usize| nodes[at % nodes.len()].connect().await;
+            let mut sessions = [connect(0).await, connect(1).await, connect(2).await];
+            sessions[0].run(setup).await;
+            story(sessions).await;
+            assert_eq!(nodes[0].check_indexes().await, [""; 0]);
+        });
+    }
+}
 
 /// The second is on a node of its own.
 async fn sessions() -> [Connection; 3] {

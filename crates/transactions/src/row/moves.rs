@@ -17,7 +17,7 @@ use crate::spans::Key;
 use crate::{Error, Result, RowLock, Transaction};
 
 const FORWARDING: u8 = 0xFF;
-/// Past this, further rows are not tracked, and whoever loses their trail gets a retryable error.
+/// Past this, further rows are not tracked, and whoever waits for one gets a retryable error.
 const MAX_BYTES: usize = 16 << 20;
 const MOVE_OVERHEAD: usize = 256;
 
@@ -38,8 +38,10 @@ impl Moves {
         let from = (tree, Key::from_slice(from));
         let moved_from = self.first.get(&from).cloned();
         let is_worth_tracking =
-            || !to.is_empty() && self.bytes < MAX_BYTES && !self.last.contains_key(&from);
-        if moved_from.is_some() || is_worth_tracking() {
+            || !to.is_empty() && !self.is_full() && !self.last.contains_key(&from);
+        // A move onto another tracked row fails as a duplicate, and must leave that row's trail.
+        let is_taken = self.first.contains_key(&(tree, to.into()));
+        if !is_taken && (moved_from.is_some() || is_worth_tracking()) {
             let first = moved_from.clone().unwrap_or(from.1);
             self.bytes += MOVE_OVERHEAD + 3 * (first.len() + to.len());
             let replaced = self.set(tree, &first, Some(to.into()));
@@ -66,6 +68,10 @@ impl Moves {
         while let Some((_, tree, first, replaced)) = self.undo.pop_if(|(step, ..)| *step >= to) {
             self.set(tree, &first, replaced);
         }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= MAX_BYTES
     }
 
     pub fn is_empty(&self) -> bool {

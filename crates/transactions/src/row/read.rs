@@ -3,13 +3,14 @@
 use std::borrow::Cow;
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
 
 use baton_model::Timestamp;
 use baton_tree::{Leaf, Tree};
 use futures::FutureExt;
 
 use crate::commit::knowledge::{Knowledge, LATEST, Standing};
-use crate::commit::pipeline::Dependency;
+use crate::commit::pipeline::{Dependency, Snapshot};
 use crate::database::NodeState;
 use crate::row::cell::{Author, Body, Cell, Kind, Settled, Spill, Step};
 use crate::row::history::chunk_at;
@@ -73,6 +74,12 @@ pub struct Reader {
     pub saw_litter: bool,
     /// A leaf was not at hand.
     pub has_waited: bool,
+    /// It reads only versions, for which a new snapshot is as good as the latest. For locks it isn't.
+    pub may_take_snapshot: bool,
+    /// It has had to read a leaf again.
+    has_missed: bool,
+    /// The one that it took in place of the latest versions.
+    snapshot: Option<Arc<Snapshot>>,
 }
 
 impl Reader {
@@ -85,6 +92,9 @@ impl Reader {
             last_commit: None,
             saw_litter: false,
             has_waited: false,
+            may_take_snapshot: false,
+            has_missed: false,
+            snapshot: None,
         }
     }
 
@@ -119,12 +129,33 @@ impl Reader {
         self.transaction.check_running()?;
         self.transaction.connection().note_data();
         self.transaction.check_mark(tree, leaf.pruned(), self.viewpoint.as_of)?;
-        if self.viewpoint.as_of != LATEST {
+        if !self.is_latest() {
             return Ok(true);
         }
         let commits = self.knowledge.commits();
         self.study(leaf, entries).await?;
-        Ok(self.knowledge.commits() == commits || self.is_current(leaf))
+        if self.knowledge.commits() == commits || self.is_current(leaf) {
+            return Ok(true);
+        }
+        // Each copy of a busy leaf has new writers, so reading it again might never end.
+        if std::mem::replace(&mut self.has_missed, true) && self.may_take_snapshot {
+            self.take_snapshot().await?;
+        }
+        Ok(false)
+    }
+
+    pub fn is_latest(&self) -> bool {
+        self.viewpoint.as_of == LATEST
+    }
+
+    /// Has a reader of the latest versions go on at a snapshot, which shows every commit so far.
+    /// Leaves that it has read before must be read again.
+    pub async fn take_snapshot(&mut self) -> Result<()> {
+        baton_host::rare!("latest-reader-takes-snapshot");
+        let snapshot = Box::pin(self.transaction.connection().take_snapshot()).await?;
+        self.viewpoint.as_of = self.snapshot.insert(snapshot).0;
+        self.knowledge = Knowledge::new(self.viewpoint.as_of);
+        Ok(())
     }
 
     pub fn is_current(&self, leaf: &Leaf) -> bool {

@@ -7,7 +7,7 @@ use baton_tree::{Leaf, Tree};
 
 use crate::row::read::Reader;
 use crate::spans::{Key, Span, successor};
-use crate::{Direction, Result, Sight, Statement};
+use crate::{Direction, Error, Result, Sight, Statement};
 
 /// How many entries' writers are asked about along with the one in hand.
 const LOOK_AHEAD: usize = 32;
@@ -127,9 +127,19 @@ impl Scan {
         let picked = reader.pick(self.rest.tree, key, stored).await?;
         let Some(picked) = picked.filter(|picked| picked.kind.is_live()) else { return Ok(None) };
         let committed = picked.at;
-        let value = picked.value(self.statement.transaction().node(), self.rest.tree).await?;
-        value[..].clone_into(&mut self.value);
-        Ok(Some(committed))
+        match picked.value(self.statement.transaction().node(), self.rest.tree).await {
+            // The value has been replaced and freed since the leaf was copied.
+            Err(Error::SnapshotTooOld) if reader.is_latest() => {
+                let row = Box::pin(self.statement.get(self.rest.tree, key, self.sight)).await?;
+                let Some(row) = row else { return Ok(None) };
+                self.value = row.value;
+                Ok(Some(row.committed))
+            }
+            value => {
+                value?[..].clone_into(&mut self.value);
+                Ok(Some(committed))
+            }
+        }
     }
 
     async fn next_leaf(&mut self) -> Result<bool> {

@@ -11,6 +11,7 @@ use crate::row::write::{Attempt, Base, Edit, Expects, Next, Origin};
 use crate::{Error, Found, Isolation, Result, RowLock, Xid};
 
 /// How the newest committed version relates to the row that a snapshot shows.
+#[derive(PartialEq, Eq)]
 enum Since {
     Same,
     Updated,
@@ -57,7 +58,9 @@ impl Attempt<'_> {
         if cell.writers().fold(false, |any, xid| any | (self.look(xid) == Standing::Unknown)) {
             return Ok(self.meet_strangers(leaf, cell, &litter)?);
         }
-        if let Some(snapshot) = self.request.snapshot {
+        if let Some(snapshot) = self.request.snapshot
+            && self.request.expects != Expects::NoRow
+        {
             let pruned = leaf.pruned().max(litter.pruned);
             self.transaction.check_mark(self.request.tree, pruned, snapshot)?;
         }
@@ -69,7 +72,20 @@ impl Attempt<'_> {
             (_, Some(Origin::Own(step)))
                 if self.request.fresh_from.is_some_and(|from| step >= from) =>
             {
+                // What it wrote may be another row, which came here after the snapshot's had left.
+                let own = self.transaction.xid_if_assigned();
+                let below = cell.writers().take_while(|&xid| Some(xid) == own).count();
+                if below < cell.versions.len() && self.since_snapshot(&cell, below) == Since::Broken
+                {
+                    return Ok(self.committed_versions(cell, below));
+                }
                 return Ok(Next::Done(Found::AlreadyWritten));
+            }
+            (Some(index), Some(origin)) if self.request.expects == Expects::NoRow => {
+                if !cell.versions[index].kind.is_live() && origin.is_after(self.request.snapshot) {
+                    return Ok(self.committed_versions(cell, index));
+                }
+                false
             }
             (Some(index), Some(Origin::Committed(_))) => match self.since_snapshot(&cell, index) {
                 Since::Same => false,
@@ -142,12 +158,21 @@ impl Attempt<'_> {
         }
     }
 
-    /// A copy of the versions from `newest` down, all stamped.
+    /// A copy of the versions from `newest` down, all stamped. A row is followed by the timestamp
+    /// of the commit that first broke it, so if that has none yet, it is waited for.
     fn committed_versions(&mut self, mut cell: Cell<'_>, newest: usize) -> Next {
         (0..newest).for_each(|_| drop(cell.remove(0)));
+        let mut untimed_break = None;
         for version in &mut cell.versions {
-            let Origin::Committed(at) = self.origin(version) else { unreachable!("not its own") };
+            let origin = self.origin(version);
+            let Origin::Committed(at) = origin else { unreachable!("not its own") };
+            if version.kind.is_break() && origin.is_after(self.request.snapshot) {
+                untimed_break = version.intent().filter(|_| at == LATEST);
+            }
             version.author = Author::Stamp(at);
+        }
+        if let Some(xid) = untimed_break {
+            return Next::AwaitRecord(xid);
         }
         let mut encoded = Vec::new();
         cell.encode(&mut encoded);

@@ -4,6 +4,7 @@
 //! job, or says what it lacks. This module gets that, and visits again. Usually one visit does.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ const MAX_SPINS: u8 = 8;
 /// alone would make a whole queue urgent after a pause, and it would then never drain.
 const SETBACKS: u32 = 3;
 const URGENT_AFTER: Duration = Duration::from_millis(200);
+/// How long a dashing pipeline waits for a row before it spends a tick on a snapshot.
+const BRIEF_WAIT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Expects {
@@ -47,11 +50,13 @@ pub struct Request<'k> {
     pub expects: Expects,
     pub mode: Mode,
     pub wait: Wait,
-    /// If given, the row must be the one that this snapshot shows, or an update of it.
+    /// If given, the row must be the one that this snapshot shows, or an update of it. With
+    /// [`Expects::NoRow`], a key that has been freed since gives [`Found::Absent`], or above read
+    /// committed an error if the snapshot shows a row there.
     pub snapshot: Option<Timestamp>,
-    /// Without a snapshot, it takes one before it waits, and so won't mistake a row that gets the
-    /// key meanwhile for the one that it found.
-    pub holds_to_row: bool,
+    /// Without a snapshot, it takes one before it waits and keeps it here, and so won't mistake a
+    /// row that gets the key meanwhile for the one that it found.
+    pub holds_to_row: Option<&'k OnceCell<Arc<Snapshot>>>,
     /// If given, a row that the transaction wrote at this step or later is left alone.
     pub fresh_from: Option<Step>,
     /// Others' locks in these modes don't count, because they are waiting for this transaction.
@@ -91,6 +96,13 @@ pub enum Origin {
     Committed(Timestamp),
 }
 
+impl Origin {
+    /// Whether it is a commit that the snapshot, if there is one, doesn't show.
+    pub fn is_after(self, snapshot: Option<Timestamp>) -> bool {
+        matches!((self, snapshot), (Self::Committed(at), Some(taken)) if at > taken)
+    }
+}
+
 pub enum Edit<'v> {
     Leave,
     Lock,
@@ -112,7 +124,7 @@ pub enum Next {
     Spin(Xid),
     /// Wait for this transaction to let go.
     Await(Xid),
-    /// Wait until this local transaction can be stamped.
+    /// Wait until this local transaction has its timestamp, and can be stamped.
     AwaitRecord(Xid),
     Fetch(Body<'static>),
     /// Put this value in overflow. With `true`, it may share parts with the one that was fetched.
@@ -146,8 +158,6 @@ pub struct Attempt<'a> {
     /// Values that it has put in overflow, and that no cell refers to yet.
     pub stored: Vec<Stored>,
     awaited: Awaited,
-    /// The one that it took for [`Request::holds_to_row`].
-    snapshot: Option<Arc<Snapshot>>,
     /// When a visit first failed to finish, and how many have for reasons other than the queue.
     since: Option<Instant>,
     setbacks: u32,
@@ -197,7 +207,6 @@ impl Transaction {
             missing: None,
             stored: Vec::new(),
             awaited: Awaited::default(),
-            snapshot: None,
             since: None,
             setbacks: 0,
             is_urgent: false,
@@ -248,32 +257,14 @@ impl<'a> Attempt<'a> {
         {
             self.setbacks += 1;
         }
-        if matches!(next, Next::Queue | Next::Await(_)) {
-            self.leaves().loosen();
-            connection.announce_wait(tree, key, self.request.mode, since);
-        }
-        if matches!(next, Next::Queue | Next::Await(_))
-            && self.request.holds_to_row
-            && self.request.snapshot.is_none()
-            && !self.leaves().is_dashing()
-        {
-            let snapshot = self.snapshot.insert(connection.take_snapshot().await?);
-            self.request.snapshot = Some(snapshot.0);
-        }
         match next {
             Next::Done(found) => return self.withdraw().await.map(|()| Some(found)),
             Next::Trace(versions) => {
                 self.withdraw().await?;
                 return connection.interruptible(self.trace(&versions)).await?.map(Some);
             }
-            Next::Queue => {
-                let place = self.place.as_ref().expect("it has joined the gate");
-                let party = Party::Gate(node.id, place.gate());
-                connection.wait_for(party, since, place.turn().map(Ok)).await?;
-                if !place.is_first() {
-                    (self.place, self.let_through) = (None, true);
-                }
-            }
+            Next::Queue => self.wait(None, since).await?,
+            Next::Await(xid) => self.wait(Some(xid), since).await?,
             Next::Spin(xid) => {
                 let is_over = node.writers.get(xid).is_none_or(|rival| rival.outspin());
                 self.spins = if is_over { self.spins - 1 } else { 0 };
@@ -281,10 +272,6 @@ impl<'a> Attempt<'a> {
             Next::Learn => {
                 self.has_asked = true;
                 connection.interruptible(self.knowledge.learn(node)).await??;
-            }
-            Next::Await(xid) => {
-                let report = connection.await_release(xid, &mut self.awaited, since).await?;
-                self.knowledge.note(xid, report.into());
             }
             Next::AwaitRecord(xid) => {
                 baton_host::rare!("cell-full-of-queued-commits");
@@ -315,7 +302,7 @@ impl<'a> Attempt<'a> {
             Next::Gather => {
                 self.withdraw().await?;
                 // It is only a guess, and may be for an index that has been dropped.
-                if connection.clear_obstacles().await.is_err() {
+                if connection.clear_obstacles(async || self.hold_to_row().await).await.is_err() {
                     self.leaves().gathering = None;
                 }
             }
@@ -324,6 +311,45 @@ impl<'a> Attempt<'a> {
         self.knowledge.refresh(node);
         self.is_urgent = self.setbacks > SETBACKS && since.elapsed() > URGENT_AFTER;
         Ok(None)
+    }
+
+    /// Waits for a rival, or else for a turn at the gate.
+    async fn wait(&mut self, rival: Option<Xid>, since: Instant) -> Result<()> {
+        let Request { tree, key, mode, holds_to_row, snapshot, .. } = self.request;
+        self.leaves().loosen();
+        self.transaction.connection().announce_wait(tree, key, mode, since);
+        if holds_to_row.is_some() && snapshot.is_none() && self.leaves().is_dashing() {
+            let briefly = baton_host::timeout_at(since + BRIEF_WAIT, self.wait_for(rival, since));
+            if let Ok(outcome) = briefly.await {
+                return outcome;
+            }
+        }
+        self.hold_to_row().await?;
+        self.wait_for(rival, since).await
+    }
+
+    async fn wait_for(&mut self, rival: Option<Xid>, since: Instant) -> Result<()> {
+        let connection = self.transaction.connection();
+        if let Some(xid) = rival {
+            let report = connection.await_release(xid, &mut self.awaited, since).await?;
+            self.knowledge.note(xid, report.into());
+            return Ok(());
+        }
+        let place = self.place.as_ref().expect("it has joined the gate");
+        let party = Party::Gate(self.node.id, place.gate());
+        connection.wait_for(party, since, place.turn().map(Ok)).await?;
+        if !place.is_first() {
+            (self.place, self.let_through) = (None, true);
+        }
+        Ok(())
+    }
+
+    async fn hold_to_row(&mut self) -> Result<()> {
+        if let (Some(kept), None) = (self.request.holds_to_row, self.request.snapshot) {
+            let snapshot = self.transaction.connection().take_snapshot().await?;
+            self.request.snapshot = Some(kept.get_or_init(|| snapshot).0);
+        }
+        Ok(())
     }
 
     /// Gives up a claim that has led to no lock. After an error, the rollback does this.
@@ -362,11 +388,13 @@ impl<'a> Attempt<'a> {
             self.node.walk_history(cell.spill, is_last).await?;
         }
         let Some(first_break) = first_break.filter(|_| existed) else { return Ok(Found::Absent) };
-        let Request { tree, key, .. } = self.request;
+        let Request { tree, key, expects, .. } = self.request;
         let at = first_break.at.expect("traced versions are stamped");
         if self.transaction.isolation() != Isolation::ReadCommitted {
             return Err(Error::ConcurrentUpdate);
-        } else if matches!(first_break.kind, Kind::Delete | Kind::Insert) {
+        } else if expects == Expects::NoRow
+            || matches!(first_break.kind, Kind::Delete | Kind::Insert)
+        {
             return Ok(Found::Absent);
         }
         let last = match Box::pin(self.transaction.forwarded(tree, key, snapshot, at)).await? {

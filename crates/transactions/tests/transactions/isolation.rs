@@ -116,6 +116,27 @@ fn a_waiter_follows_its_row_and_not_its_key() {
 }
 
 #[test]
+fn a_write_by_key_waits_for_whoever_brings_its_row_back() {
+    near_and_far(async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        let shift = async |from, to| {
+            let leave = Change::Move(key(to).into());
+            assert_eq!(a.change(from, by_key(RowLock::Update), leave).await, WRITTEN);
+            assert_eq!(a.insert(to, 10).await, Ok(Inserted::Done));
+        };
+        let statement = b.run(async |it, _| it.snapshot().await.map(|_| it.clone())).await.unwrap();
+        shift(1, 7).await;
+        a.commit().await.unwrap();
+        shift(7, 1).await;
+        let waiting = b.run(async move |_, tree| add(&statement, tree, 1, Sight::ByKey, 1).await);
+        let waiting = waiting.blocks().await;
+        a.commit().await.unwrap();
+        assert_eq!(waiting.await, WRITTEN);
+        assert_eq!(b.get(1).await, Ok(Some(11)));
+    });
+}
+
+#[test]
 fn a_write_by_key_does_not_follow_a_row_to_another_key() {
     near_and_far(async |cluster| {
         let [a, b] = cluster.clients(ReadCommitted).await;
@@ -123,6 +144,7 @@ fn a_write_by_key_does_not_follow_a_row_to_another_key() {
             a.change(1, by_key(RowLock::Update), Change::Move(key(7).into())).await,
             WRITTEN
         );
+        assert_eq!(a.insert(7, 10).await, Ok(Inserted::Done));
         let waiting = b.run(async |statement, tree| {
             statement.snapshot().await?;
             add(statement, tree, 1, Sight::ByKey, 1).await

@@ -1,0 +1,165 @@
+//! A foreign key's checks and actions, beside transactions that move its children and parents.
+
+use std::time::Duration;
+
+use baton_host::sleep;
+
+use super::near_and_far;
+use crate::harness::{Connection, query};
+
+const FAMILY: &str = "CREATE TABLE parent (id int PRIMARY KEY, code int UNIQUE);
+                      CREATE TABLE child (id int PRIMARY KEY, parent int, state text);
+                      INSERT INTO parent VALUES (1, 1), (2, 2), (3, 3);
+                      INSERT INTO child VALUES (1, 1, 'open'), (2, 2, 'open')";
+
+async fn refer(session: &mut Connection, how: &str) {
+    let add = format!("ADD CONSTRAINT link FOREIGN KEY (parent) REFERENCES parent {how}");
+    session.run(&format!("ALTER TABLE child {add}")).await;
+}
+
+#[test]
+fn a_child_whose_key_moves_is_not_left_behind() {
+    for (action, expected) in [
+        ("NO ACTION", "ERROR:  23503"),
+        ("RESTRICT", "ERROR:  23503"),
+        ("CASCADE", "DELETE 1, 2|2, SELECT 1"),
+        ("SET NULL", "DELETE 1, 0|NULL, 2|2, SELECT 2"),
+    ] {
+        near_and_far(FAMILY, async move |[mut a, mut b, _]| {
+            refer(&mut a, &format!("ON DELETE {action}")).await;
+            a.run("BEGIN; UPDATE child SET id = 0 WHERE id = 1").await;
+            b.start_waiting("DELETE FROM parent WHERE id = 1; SELECT id, parent FROM child").await;
+            a.run("COMMIT").await;
+            assert_eq!(b.answer().await, expected, "{action}");
+        });
+    }
+}
+
+#[test]
+fn above_read_committed_a_child_that_moves_or_goes_during_a_wait_fails_the_delete() {
+    for change in ["UPDATE child SET id = 0 WHERE id = 1", "DELETE FROM child WHERE id = 1"] {
+        near_and_far(FAMILY, async move |[mut a, mut b, _]| {
+            refer(&mut a, "").await;
+            a.run(&format!("BEGIN; {change}")).await;
+            b.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+            b.start_waiting("DELETE FROM parent WHERE id = 1").await;
+            a.run("COMMIT").await;
+            assert_eq!(b.answer().await, "ERROR:  40001");
+        });
+    }
+}
+
+#[test]
+fn a_cascade_finds_a_child_whose_index_entry_moves_behind_it() {
+    near_and_far(FAMILY, async |[mut a, mut b, mut c]| {
+        refer(&mut a, "ON DELETE CASCADE").await;
+        a.run("CREATE INDEX ON child (parent, state)").await;
+        a.run("INSERT INTO child SELECT n, 1, 'open' FROM generate_series(3, 1500) n").await;
+        a.run("BEGIN; SELECT FROM child WHERE id = 1 FOR UPDATE").await;
+        b.start_waiting("DELETE FROM parent WHERE id = 1").await;
+        c.run("UPDATE child SET state = 'done' WHERE id = 1500").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "DELETE 1");
+        assert_eq!(b.ask("SELECT id FROM child").await, "2, SELECT 1");
+    });
+}
+
+#[test]
+fn a_later_action_does_not_meet_the_old_entry_of_a_row_that_an_earlier_one_followed() {
+    near_and_far(FAMILY, async |[mut a, mut b, _]| {
+        refer(&mut a, "ON DELETE CASCADE").await;
+        a.run("ALTER TABLE child ADD other int REFERENCES parent ON DELETE CASCADE").await;
+        a.run("CREATE INDEX ON child (other, state); UPDATE child SET other = 3 WHERE id = 2")
+            .await;
+        a.run("BEGIN; UPDATE child SET state = 'done' WHERE id = 2").await;
+        b.start_waiting("DELETE FROM parent").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "DELETE 3");
+        assert_eq!(b.ask("TABLE child").await, "SELECT 0");
+    });
+}
+
+#[test]
+fn a_cascade_by_key_fails_on_a_child_that_is_newer_than_the_snapshot() {
+    near_and_far(FAMILY, async |[mut a, mut b, _]| {
+        a.run("CREATE TABLE twin (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE)").await;
+        a.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE twin").await;
+        b.run("INSERT INTO twin VALUES (3)").await;
+        assert_eq!(a.ask("DELETE FROM parent WHERE id = 3").await, "ERROR:  40001");
+    });
+}
+
+#[test]
+fn a_cascade_that_waits_keeps_the_big_values_that_it_has_yet_to_read() {
+    near_and_far(FAMILY, async |[mut a, mut b, mut c]| {
+        refer(&mut a, "ON DELETE CASCADE").await;
+        let rewrite =
+            |with| format!("UPDATE child SET state = repeat('{with}', 9000) WHERE id = 2");
+        c.run(&rewrite('x')).await;
+        a.run("BEGIN; SELECT FROM child WHERE id = 1 FOR UPDATE").await;
+        b.start_waiting("DELETE FROM parent WHERE id = 1").await;
+        for with in ['y', 'z'] {
+            c.run(&rewrite(with)).await;
+            sleep(Duration::from_secs(2)).await;
+        }
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "DELETE 1");
+    });
+}
+
+#[test]
+fn validation_finds_an_orphan_that_keeps_moving() {
+    near_and_far(FAMILY, async |[mut a, mut b, _]| {
+        a.run("INSERT INTO child SELECT n, 1, repeat('x', 1000) FROM generate_series(3, 1500) n")
+            .await;
+        a.run("INSERT INTO child VALUES (9999, 99)").await;
+        refer(&mut a, "NOT VALID").await;
+        for micros in (0..40).map(|step| 50 * step) {
+            b.run("BEGIN; UPDATE child SET id = 0 WHERE id = 9999").await;
+            a.send([query("ALTER TABLE child VALIDATE CONSTRAINT link")]);
+            sleep(Duration::from_micros(micros)).await;
+            b.run("COMMIT").await;
+            assert_eq!(a.answer().await, "ERROR:  23503", "after {micros} microseconds");
+            b.run("UPDATE child SET id = 9999 WHERE id = 0").await;
+        }
+    });
+}
+
+#[test]
+fn a_check_follows_a_parent_whose_other_key_moves() {
+    near_and_far(FAMILY, async |[mut a, mut b, _]| {
+        refer(&mut a, "(code) INITIALLY DEFERRED").await;
+        a.run("BEGIN; UPDATE parent SET id = 7 WHERE code = 3").await;
+        b.start_waiting("INSERT INTO child VALUES (3, 3)").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "INSERT 0 1");
+    });
+}
+
+#[test]
+fn what_a_check_showed_under_a_savepoint_counts_as_read_at_serializable() {
+    for (parent, shown, change) in [
+        (1, "ERROR:  23503", "DELETE FROM child WHERE parent = 1"),
+        (3, "DELETE 1", "INSERT INTO child VALUES (3, 3)"),
+    ] {
+        near_and_far(FAMILY, async move |[mut a, mut b, _]| {
+            refer(&mut a, "; CREATE TABLE flag ()").await;
+            a.run("BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT s").await;
+            assert_eq!(a.ask(&format!("DELETE FROM parent WHERE id = {parent}")).await, shown);
+            a.run("ROLLBACK TO s; INSERT INTO flag DEFAULT VALUES").await;
+            b.run(&format!("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE flag; {change}; COMMIT"))
+                .await;
+            assert_eq!(a.ask("COMMIT").await, "ERROR:  40001");
+        });
+    }
+}
+
+#[test]
+fn a_check_that_keeps_its_locks_fails_no_serializable_commit() {
+    near_and_far(FAMILY, async |[mut a, mut b, _]| {
+        refer(&mut a, "").await;
+        a.run("BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM parent WHERE id = 3").await;
+        b.run("UPDATE child SET state = 'done'").await;
+        a.run("COMMIT").await;
+    });
+}
