@@ -50,6 +50,7 @@ else
     compare answers --statements 20000
     compare calls --each 10
     compare positions --nested 2000
+    compare migrations --count 100
     compare races --count 400
     compare fuzz --statements 10000 "$root"/crates/sql/tests/scripts/*.sql
     compare greed --sessions 8 --timeout 500

@@ -11,6 +11,7 @@ mod differences;
 mod fuzz;
 mod generate;
 mod greed;
+mod migrations;
 mod positions;
 mod races;
 mod regress;
@@ -30,6 +31,8 @@ enum Command {
     Calls(calls::Options),
     /// Puts every kind of expression in every position, whether or not it is allowed there.
     Positions(positions::Options),
+    /// Has two ordinary roles run random DDL, and compares what succeeds and what it leaves.
+    Migrations(migrations::Options),
     /// Interleaves generated transactions, and compares who waits and what each one gets.
     Races(races::Options),
     /// Runs Hermitage, PostgreSQL's isolation specs and sqllogictest from a folder.
@@ -50,6 +53,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Answers(options) => answers::run(&options).await,
         Command::Calls(options) => calls::run(&options).await,
         Command::Positions(options) => positions::run(&options).await,
+        Command::Migrations(options) => migrations::run(&options).await,
         Command::Races(options) => races::run(&options).await,
         Command::Suites(options) => suites::run(&options).await,
         Command::Regress(options) => regress::run(&options).await,

@@ -143,16 +143,16 @@ async fn require_free_type_name(env: &Env, schema: Oid, name: &str) -> Result<()
     Ok(())
 }
 
-/// Fails if the enum exists and the session's role doesn't own it.
-pub(super) fn find_enum(env: &Env, name: &Name) -> Result<Option<Oid>> {
-    let Some(Type::Enum(oid)) = env.access.enum_named(name.qualifier(), &name.name)? else {
-        return Ok(None);
-    };
-    require_owner(env, copy_of_enum(env, oid).owner, "type", &name.name).map(|()| Some(oid))
+pub(super) fn find_enum(env: &Env, name: &Name) -> Result<Option<Enum>> {
+    match env.access.enum_named(name.qualifier(), &name.name)? {
+        Some(Type::Enum(oid)) => Ok(Some(copy_of_enum(env, oid))),
+        _ => Ok(None),
+    }
 }
 
 pub(super) fn owned_enum(env: &Env, name: &Name) -> Result<Oid> {
-    find_enum(env, name)?.ok_or_else(|| no_type(name))
+    let found = find_enum(env, name)?.ok_or_else(|| no_type(name))?;
+    require_owner(env, found.owner, "type", &name.name).map(|()| found.oid)
 }
 
 pub(super) fn no_type(name: &Name) -> SqlError {

@@ -14,7 +14,7 @@ use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
 use super::{
-    Draft, Env, directory, find_owned, is_owned_by, is_view_of, no_schema, relations_where,
+    Draft, Env, directory, find_allowed, is_owned_by, is_view_of, no_schema, relations_where,
     require_kind, require_owner, resolve, role, skip_or_fail, stored,
 };
 
@@ -35,11 +35,11 @@ pub(super) async fn run(
         let outcome = match kind {
             Kind::Schema => dropping.schema(env, &name.name).await?,
             Kind::Role => role::drop(env, &name.name).await?,
-            Kind::Type => match resolve::seized(env, || directory::find_enum(env, name)).await? {
+            Kind::Type => match resolve::seized(env, || droppable_enum(env, name)).await? {
                 Some(oid) => Ok(dropping.enum_type(env, oid).await?),
                 None => Err(directory::no_type(name)),
             },
-            _ => match find_owned(env, name, LOCK).await? {
+            _ => match find_droppable(env, name, LOCK).await? {
                 Some(named) => {
                     require_kind(&named, kind, name)?;
                     found.push((named, dropping));
@@ -65,8 +65,28 @@ pub(super) async fn run(
     Ok(())
 }
 
+/// A schema's owner may drop whatever is in it.
+fn require_right_to_drop(env: &Env, schema: Oid, owner: Oid, kind: &str, name: &str) -> Result<()> {
+    let directory = env.access.directory();
+    match directory.schema(schema) {
+        Some(schema) if directory.acts_as(env.access.role(), schema.owner) => Ok(()),
+        _ => require_owner(env, owner, kind, name),
+    }
+}
+
+async fn find_droppable(env: &Env, name: &Name, lock: TableLock) -> Result<Option<Named>> {
+    let may = |it: &Relation| require_right_to_drop(env, it.schema, it.owner, it.kind(), &it.name);
+    find_allowed(env, name, lock, may).await
+}
+
+fn droppable_enum(env: &Env, name: &Name) -> Result<Option<Oid>> {
+    let Some(found) = directory::find_enum(env, name)? else { return Ok(None) };
+    require_right_to_drop(env, found.schema, found.owner, "type", &name.name)?;
+    Ok(Some(found.oid))
+}
+
 pub(super) async fn index_concurrently(env: &Env, name: &Name, if_exists: bool) -> Result<()> {
-    let Some(named) = find_owned(env, name, TableLock::ShareUpdateExclusive).await? else {
+    let Some(named) = find_droppable(env, name, TableLock::ShareUpdateExclusive).await? else {
         return skip_or_fail(env, if_exists, missing(env, Kind::Index, name));
     };
     let Named::Index(table, at) = named else { return Err(super::wrong_kind(name, Kind::Index)) };

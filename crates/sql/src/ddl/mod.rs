@@ -177,8 +177,16 @@ async fn commit_and_begin(env: &Env) -> Result<()> {
 
 /// Finds and locks a relation or an index that the session's role may change.
 async fn find_owned(env: &Env, name: &Name, lock: TableLock) -> Result<Option<Named>> {
-    let own =
-        |relation: &Relation| require_owner(env, relation.owner, relation.kind(), &relation.name);
+    find_allowed(env, name, lock, |it| require_owner(env, it.owner, it.kind(), &it.name)).await
+}
+
+/// Like [`find_owned`], with `own` to say whether the role may.
+async fn find_allowed(
+    env: &Env,
+    name: &Name,
+    lock: TableLock,
+    own: impl Fn(&Relation) -> Result<()>,
+) -> Result<Option<Named>> {
     if let Some(relation) = env.access.peek(name.qualifier(), &name.name).await? {
         own(&relation)?;
     }

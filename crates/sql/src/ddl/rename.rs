@@ -25,6 +25,9 @@ pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Resul
     }
     let mut relation = match (named, how) {
         (Named::Relation(relation), _) => relation,
+        (Named::Index(table, at), Alteration::Rename(name)) if table.indexes[at].name == *name => {
+            return Err(super::name_taken(name));
+        }
         (Named::Index(table, at), Alteration::Rename(name)) => {
             let mut draft = Draft::of(env, &table);
             let is_free = match table.indexes[at].is_constraint() {

@@ -55,6 +55,16 @@ ALTER TABLE t RENAME c TO d;
 REINDEX TABLE t;
 REINDEX TABLE CONCURRENTLY t;
 DROP INDEX by_v;
+-- A schema's owner may drop what others own in it, and may not change it.
+RESET ROLE;
+REVOKE names_guest FROM names_host;
+SET ROLE names_host;
+ALTER TABLE t ADD z int;
+-- => ERROR:  42501
+DROP TABLE t;
+DROP VIEW w;
+DROP SEQUENCE s;
+DROP TYPE u;
 RESET ROLE;
 DROP SCHEMA names_home CASCADE;
 DROP ROLE names_host, names_guest;
