@@ -58,6 +58,16 @@ impl Access {
         Ok(self.store().get::<Oid>(&store::name_key(schema, name)).await?.is_some())
     }
 
+    /// Makes whoever gives a relation this name wait until the transaction ends. False if a relation
+    /// has it, for which this waits in turn.
+    pub async fn hold_name(&self, schema: Oid, name: &str) -> Result<bool> {
+        let (store, key) = (self.store(), store::name_key(schema, name));
+        if !store.insert(&key, &DIRECTORY_LOCK).await? {
+            return Ok(false);
+        }
+        store.delete(&key).await.map(|()| true)
+    }
+
     pub async fn default_privileges(&self) -> Result<Vec<DefaultPrivileges>> {
         Ok(self.store().get(store::DEFAULT_PRIVILEGES_KEY).await?.unwrap_or_default())
     }

@@ -65,7 +65,7 @@ pub(super) fn require_collatable(ty: Type, has_collation: bool) -> Result<()> {
 fn serial_type(ty: &TypeName) -> Option<Type> {
     let BaseType::Named(name, _) = &ty.base else { return None };
     match name.name.as_str() {
-        _ if ty.is_array || !ty.modifiers.is_empty() => None,
+        _ if name.schema.is_some() || ty.is_array || !ty.modifiers.is_empty() => None,
         "smallserial" | "serial2" => Some(Type::Int2),
         "serial" | "serial4" => Some(Type::Int4),
         "bigserial" | "serial8" => Some(Type::Int8),

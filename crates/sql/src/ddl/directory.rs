@@ -136,7 +136,7 @@ pub(super) async fn create_enum(env: &Env, name: &Name, labels: &[String]) -> Re
 async fn require_free_type_name(env: &Env, schema: Oid, name: &str) -> Result<()> {
     env.access.lock_directory().await?;
     if env.access.directory().enum_named(schema, name).is_some()
-        || env.access.name_is_taken(schema, name).await?
+        || !env.access.hold_name(schema, name).await?
     {
         return Err(sql_error!(DUPLICATE_OBJECT, "type \"{name}\" already exists"));
     }

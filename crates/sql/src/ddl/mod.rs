@@ -348,6 +348,12 @@ fn require_no_enum_named(env: &Env, schema: Oid, name: &str) -> Result<()> {
     }
 }
 
+/// For a table or a view that has just got its name, perhaps after waiting for an enum of that name.
+async fn require_own_type_name(env: &Env, header: &Header) -> Result<()> {
+    env.access.refresh().await?;
+    require_no_enum_named(env, header.schema, &header.name)
+}
+
 /// The header of a new relation. `None` if it exists, and that is to be passed over.
 async fn new_header(
     env: &Env,

@@ -64,12 +64,11 @@ pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Resul
         return Err(SqlError::unsupported("separating a sequence from the table that owns it"));
     }
     // A sequence has no row type in PostgreSQL, so its name and a type's don't meet.
-    if (after.schema, &after.name) != (before.schema, &before.name)
-        && !matches!(relation, Relation::Sequence(_))
-    {
-        super::require_no_enum_named(env, after.schema, &after.name)?;
-    }
+    let has_type = !matches!(relation, Relation::Sequence(_));
     env.access.save(relation).await?;
+    if has_type && (after.schema, &after.name) != (before.schema, &before.name) {
+        super::require_own_type_name(env, &after).await?;
+    }
     if (after.schema, after.owner) != (before.schema, before.owner) {
         let owned = |relation: &Relation| is_owned_by(relation, after.oid);
         for mut sequence in owned_relations(env, LOCK, owned).await? {

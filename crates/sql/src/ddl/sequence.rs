@@ -43,7 +43,8 @@ pub(super) async fn alter(env: &Env, old: &Sequence, options: &[SequenceOption])
         }
     }
     let restarts = options.iter().any(|option| matches!(option, SequenceOption::Restart(_)));
-    if restarts || new.counter() != old.counter() {
+    // As in PostgreSQL, even an option that changes nothing lets a later `setval` roll back.
+    if options.iter().any(|option| !matches!(option, SequenceOption::OwnedBy(_))) {
         new.counter = env.access.new_oid().await?.into();
         if !restarts {
             let state = env.connection.sequence_state(&old.counter()).await.or_sql()?;

@@ -42,6 +42,7 @@ pub(super) async fn create(env: &Env, create: &CreateTable) -> Result<Option<u64
         disabled_as_parent,
     };
     env.access.create(table.clone()).await?;
+    super::require_own_type_name(env, &table).await?;
     let mut draft = Draft { env, table };
     if let (Some((names, _, with_data)), Some(plan)) = (&create.from_query, plan) {
         return draft.define_by(names, &plan, *with_data).await;

@@ -34,8 +34,11 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
             column.comment.clone_from(&old.comment);
         }
         require_no_cycle(env, &view).await?;
+        return env.access.save(view).await;
     }
-    env.access.save(view).await
+    let header = view.header.clone();
+    env.access.save(view).await?;
+    super::require_own_type_name(env, &header).await
 }
 
 /// That of the view that is being replaced, or else a new one.

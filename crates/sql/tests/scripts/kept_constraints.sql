@@ -87,3 +87,19 @@ CREATE VIEW documents AS SELECT to_jsonb(j) FROM (bill LEFT JOIN (SELECT 1 AS id
 ALTER TABLE bill DROP note;
 TABLE documents;
 -- => {"id": 1, "paid": null, "amount": 10}
+-- Any ALTER SEQUENCE lets a later setval roll back, so that no value comes twice.
+CREATE SEQUENCE tickets;
+SELECT setval('tickets', 50);
+-- => 50
+BEGIN;
+ALTER SEQUENCE tickets INCREMENT 1;
+SELECT setval('tickets', 1);
+-- => 1
+ROLLBACK;
+SELECT nextval('tickets');
+-- => 51
+-- Only the bare word makes a serial.
+CREATE TYPE serial AS ENUM ('a');
+CREATE TABLE named (s public.serial);
+INSERT INTO named VALUES ('a');
+-- => INSERT 0 1

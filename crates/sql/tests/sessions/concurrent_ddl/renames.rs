@@ -141,3 +141,13 @@ fn a_copied_default_goes_with_its_sequence() {
     let like = "CREATE TABLE copy (LIKE model INCLUDING DEFAULTS)";
     race(setup, like, "DROP SEQUENCE s CASCADE", answers);
 }
+
+#[test]
+fn a_table_and_an_enum_never_get_one_name() {
+    let (setup, query) = ("CREATE TABLE t ()", "SELECT count(*) FROM pg_type WHERE typname = 'x'");
+    let (new_enum, answers) = ("CREATE TYPE x AS ENUM ()", ["ERROR:  42710", query, "1, SELECT 1"]);
+    for other in ["CREATE TABLE x ()", "CREATE VIEW x AS SELECT 1", "ALTER TABLE t RENAME TO x"] {
+        race(setup, other, new_enum, answers);
+        race(setup, new_enum, other, answers);
+    }
+}

@@ -1,0 +1,16 @@
+# Leads in DDL that were ruled out, or left
+
+Ruled out:
+
+- **`drop_index` resolves before a wait.** The views that it drops are found under a lock on each, which keeps them from being replaced.
+- **`UNLOGGED` shows as permanent.** Such a table is logged and outlasts a crash, so `relpersistence` says what is true of it, and
+  [sql.md](../../docs/sql.md) says that the word is not kept. Keeping it would change the catalog's format, and a dump that was loaded into
+  PostgreSQL would then turn durable rows into ones that a crash erases.
+
+Left, since each gives an error or a name that differs, and neither loses data nor gives a wrong row:
+
+- Made-up index names differ for casts, `CASE` and `AT TIME ZONE`.
+- `SEQUENCE NAME other.s` ignores the schema.
+- A generated column with a stable assignment cast gets `42P17`, which PostgreSQL 15 accepts.
+- `pg_constraint.conkey` lists a check's columns in the table's order, and not in the order of the text.
+- Any role can hold the directory's lock, with `BEGIN; ALTER ROLE me SET ...`. Changes of roles then wait until its session is ended.
