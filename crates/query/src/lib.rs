@@ -17,8 +17,8 @@ mod prepared;
 pub use bind::resolve_type;
 pub use environment::{Environment, SessionFunction};
 pub use exec::{
-    DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, add_to_route, can_refer, prefetch,
-    taking_turns, validate_foreign_key,
+    DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, add_to_route, can_refer,
+    end_long_turn, prefetch, taking_turns, validate_foreign_key,
 };
 pub use expression::{Expression, Purpose, TableExpressions, define_query, query_types};
 pub use prepared::{Column, Command, Prepared, prepare};

@@ -14,7 +14,7 @@ use baton_host::Instant;
 use tokio::sync::oneshot;
 
 use crate::commit::pipeline::{Dependency, Snapshot};
-use crate::commit::writers::{Phase, Writer};
+use crate::commit::writers::Writer;
 use crate::database::NodeState;
 use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
@@ -150,7 +150,7 @@ impl Connection {
 
     /// Runs work that neither a cancel nor the statement's timeout may stop. They still stand for
     /// whatever else the connection does, meanwhile or afterwards.
-    pub async fn shielded<T>(&self, work: impl Future<Output = T>) -> T {
+    pub(crate) async fn shielded<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
         poll_fn(|cx| {
             let (before, deadline) = (self.0.is_shielded.replace(true), self.0.deadline.take());
@@ -288,12 +288,9 @@ impl Connection {
         !self.0.advisory.borrow().is_empty()
     }
 
-    /// The ID for a transaction that is about to write.
-    pub(crate) fn take_writer(&self) -> Result<Arc<Writer>> {
-        match self.0.reserved.take() {
-            None => Ok(self.node().writers.begin(self.0.session.id)),
-            Some(writer) if writer.phase() == Phase::Running => Ok(writer),
-            Some(_) => Err(Error::AbortedByQuestion),
-        }
+    /// The ID for a transaction that is about to write. One that was promised may have been
+    /// aborted, and the transaction that it names must then stay so.
+    pub(crate) fn take_writer(&self) -> Arc<Writer> {
+        self.0.reserved.take().unwrap_or_else(|| self.node().writers.begin(self.0.session.id))
     }
 }

@@ -190,11 +190,12 @@ impl Transaction {
         if self.node().life.storage().is_disk_full() {
             return Err(Error::DiskFull);
         }
-        let writer = self.connection().take_writer()?;
+        let writer = self.connection().take_writer();
         if self.connection().0.leaves.borrow().is_dashing() {
             writer.progress.lock().dashing_on = Some(baton_host::worker());
         }
-        Ok(self.0.writer.get_or_init(|| writer))
+        let writer = self.0.writer.get_or_init(|| writer);
+        self.check_running().map(|()| writer)
     }
 
     /// `pg_current_xact_id()`.
@@ -339,9 +340,8 @@ impl Transaction {
         };
         let unfinished = Unfinished(&self.0);
         // What failed the statement must not fail its rollback.
-        self.connection().start_request(None);
         if !baton_host::planted!("rule-22-savepoint-keeps-intents") {
-            Box::pin(self.restore_from_shelf(step)).await?;
+            Box::pin(self.connection().shielded(self.restore_from_shelf(step))).await?;
             self.node().life.until_ended(Box::pin(self.remove_intents(writer.xid, step))).await??;
         }
         self.0.moves.borrow_mut().roll_back(step);
@@ -418,7 +418,9 @@ impl Transaction {
     async fn try_commit(&self) -> Result<(), CommitError> {
         self.check_running()?;
         let (node, connection) = (self.node(), self.connection());
-        let Some(writer) = self.0.writer.get() else { return Ok(connection.confirm().await?) };
+        let Some(writer) = self.0.writer.get() else {
+            return Ok(connection.interruptible(connection.confirm()).await??);
+        };
         let reads = self.0.reads.take().0;
         if !reads.is_empty()
             && self.0.has_changed_rows.get()

@@ -50,7 +50,7 @@ pub use link::can_refer;
 pub use memory::MemoryPool;
 pub use pending::{DeferredChecks, DeferredMark};
 pub use prefetch::{add_to_route, prefetch};
-pub use turn::taking_turns;
+pub use turn::{end_long_turn, taking_turns};
 
 use crate::Environment;
 use crate::explain::Measurements;

@@ -14,6 +14,7 @@ use std::time::Duration;
 use baton_host::Instant;
 use baton_values::{Result, Value, sql_error};
 
+const FAIR: Duration = Duration::from_millis(2);
 const LONG: Duration = Duration::from_millis(20);
 const TOO_LONG: Duration = Duration::from_secs(1);
 /// A rest lasts for this many skipped polls, which is several looks at the sockets. One that went by
@@ -45,6 +46,13 @@ pub async fn taking_turns<T>(mut session: Pin<&mut impl Future<Output = T>>) -> 
         polled
     })
     .await
+}
+
+/// Call this between a session's requests and statements, which may be cheap but without end.
+pub async fn end_long_turn() {
+    if STARTED.get().is_some_and(|start| start.elapsed() > FAIR) {
+        baton_host::yield_now().await;
+    }
 }
 
 /// Whether this turn has met a bulky value, so that the clock is worth a look.

@@ -155,6 +155,7 @@ impl<'c> Conversation<'c> {
         self.send_notices();
         self.ready().await?;
         loop {
+            baton_query::end_long_turn().await;
             if let Err(stop) = self.wait_for_request().await {
                 Box::pin(self.let_commit_sink_in()).await;
                 return Err(stop);

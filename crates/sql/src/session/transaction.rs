@@ -311,7 +311,7 @@ impl Conversation<'_> {
         env.last_read.take();
         let (transaction, mark) = (env.transaction(), mark.clone());
         let mut undo = Box::pin(async move {
-            let undone = env.connection.shielded(transaction.rollback_to(&mark)).await;
+            let undone = transaction.rollback_to(&mark).await;
             env.access.rolled_back();
             undone
         });
@@ -404,7 +404,7 @@ impl Conversation<'_> {
         self.require_life()?;
         let Some(env) = self.block.open.as_ref().map(|_| self.env.clone()) else { return Ok(()) };
         self.portals.clear();
-        // Such a commit would only wait for the same round trip, and no timeout could end that wait.
+        // Such a commit would only wait for the same round trip, but with its time anew.
         if env.transaction().xid_if_assigned().is_none() {
             self.confirm().await?;
         }
@@ -413,9 +413,6 @@ impl Conversation<'_> {
         if !self.cursors.is_empty() || !env.deferred.is_empty() {
             self.expect_data();
             Box::pin(self.finish_deferred_work(&env)).await?;
-            if env.transaction().xid_if_assigned().is_none() {
-                self.confirm().await?;
-            }
         }
         self.savepoints().drain(..).rev().for_each(drop);
         self.block.open.as_mut().expect("a transaction is open").watchdog = None;

@@ -62,8 +62,7 @@ fn a_statement_that_stands_alone_outlasts_a_later_error_in_its_pipeline() {
 
 #[test]
 fn a_transaction_whose_id_was_called_aborted_fails_its_commit_even_after_a_savepoint() {
-    let names = ["pg_current_xact_id"].into_iter();
-    for name in names {
+    for name in ["pg_current_xact_id", "baton_next_xact_id"] {
         with_two(1, async move |_, worker, other| {
             worker.run("CREATE TABLE t (k int)").await;
             worker.run("BEGIN").await;
