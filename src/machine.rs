@@ -12,7 +12,7 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::options;
 
-/// Set for the processes that `baton up` starts, which must not outlive it.
+/// Set for the processes that `baton up` starts, which must not outlive it. It is its process ID.
 pub const SUPERVISED: &str = "BATON_SUPERVISED";
 
 /// Each client needs a file.
@@ -46,9 +46,11 @@ pub fn become_server() -> Result<()> {
         }
         _ => log.with_ansi(std::io::stderr().is_terminal()).init(),
     }
-    if options::variable(SUPERVISED).is_some() {
+    if let Some(supervisor) = options::variable(SUPERVISED) {
         let signal = Some(rustix::process::Signal::KILL);
         rustix::process::set_parent_process_death_signal(signal).expect("the signal is valid");
+        let parent = std::os::unix::process::parent_id().to_string();
+        ensure!(parent == supervisor, "the `baton up` that started this process has ended");
     }
     baton_bench::allow_many_connections();
     if let Some(limit) = getrlimit(Resource::Nofile).current.filter(|&n| n < ENOUGH_FILES) {

@@ -78,7 +78,7 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("baton: {error:#}");
+            commands::remark(format_args!("baton: {error:#}"));
             ExitCode::FAILURE
         }
     }

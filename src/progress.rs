@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 
+use crate::commands::remark;
+
 const TEMPLATE: &str = "{msg} {wide_bar} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
 /// Where there is no terminal to draw on, a line is printed this often.
 const LINE_INTERVAL: Duration = Duration::from_secs(10);
@@ -27,7 +29,12 @@ impl Bar {
         self.bar.set_position(done);
         if self.bar.is_hidden() && self.last_line.get().elapsed() >= LINE_INTERVAL {
             self.last_line.set(Instant::now());
-            eprintln!("{}: {} of {}", self.bar.message(), HumanBytes(done), HumanBytes(total));
+            remark(format_args!(
+                "{}: {} of {}",
+                self.bar.message(),
+                HumanBytes(done),
+                HumanBytes(total)
+            ));
         }
     }
 }

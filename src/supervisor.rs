@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
+use crate::commands::remark;
 use crate::machine::SUPERVISED;
 
 /// The wait before a restart doubles, between these, while a process keeps dying young.
@@ -36,7 +37,8 @@ impl Process {
         let output = File::options().create(true).append(true).open(&log);
         let output = output.with_context(|| format!("cannot write {}", log.display()))?;
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(arguments).envs(environment.iter().copied()).env(SUPERVISED, "1");
+        command.args(arguments).envs(environment.iter().copied());
+        command.env(SUPERVISED, std::process::id().to_string());
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
         // In a group of its own, it misses the terminal's Ctrl-C and can be stopped in its turn.
         let child = command.process_group(0).kill_on_drop(true).spawn();
@@ -59,7 +61,7 @@ impl Process {
         let mut wait = FIRST_WAIT;
         loop {
             let started = baton_host::now();
-            eprintln!("{}; restarting it", self.death().await);
+            remark(format_args!("{}; restarting it", self.death().await));
             if started.elapsed() > LONGEST_WAIT {
                 wait = FIRST_WAIT;
             }
@@ -67,7 +69,7 @@ impl Process {
             wait = LONGEST_WAIT.min(2 * wait);
             match self.command.spawn() {
                 Ok(child) => self.child = child,
-                Err(error) => eprintln!("cannot restart {}: {error}", self.name),
+                Err(error) => remark(format_args!("cannot restart {}: {error}", self.name)),
             }
         }
     }

@@ -2,6 +2,8 @@
 
 use clap::error::ErrorKind;
 
+use crate::commands::remark;
+
 pub fn exit(error: &clap::Error, program: &clap::Command) -> ! {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
         error.exit();
@@ -13,7 +15,7 @@ pub fn exit(error: &clap::Error, program: &clap::Command) -> ! {
         words.collect::<Vec<_>>().join(" ")
     });
     let points = points.collect::<Vec<_>>().join("; ");
-    eprintln!("baton: {points}; see `{} --help`", command_meant(program));
+    remark(format_args!("baton: {points}; see `{} --help`", command_meant(program)));
     std::process::exit(error.exit_code())
 }
 

@@ -29,5 +29,7 @@ async fn check(storage: &Storage, secret: &Secret) -> Result<()> {
 
     let count = stored.problems.len() + problems.len();
     ensure!(count == 0, "the check found problems: {count}");
+    let unchecked = stored.unreachable.join(" and ");
+    ensure!(unchecked.is_empty(), "the rest is sound, but {unchecked} could not be checked");
     say("sound")
 }

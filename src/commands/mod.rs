@@ -27,6 +27,11 @@ pub fn say(line: impl std::fmt::Display) -> Result<()> {
     }
 }
 
+/// Prints a line on standard error. Unlike `eprintln!`, it does not mind if the terminal has gone.
+pub fn remark(line: impl std::fmt::Display) {
+    let _ = writeln!(std::io::stderr(), "{line}");
+}
+
 /// Tries each member's peer port in turn, until one finishes.
 async fn ask_any_node<T>(
     storage: &Storage,

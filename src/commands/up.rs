@@ -12,7 +12,7 @@ use futures::future::{join_all, select_all};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::say;
+use super::{remark, say};
 use crate::folder::{DEFAULT_FOLDER, Folder};
 use crate::machine::{self, unless};
 use crate::memory;
@@ -208,7 +208,7 @@ impl Plan {
         let password = match &self.password {
             Some(password) => format!(":{}", utf8_percent_encode(password, NON_ALPHANUMERIC)),
             None => {
-                eprintln!("the database has a password already; put it in PGPASSWORD to connect");
+                remark("the database has a password already; put it in PGPASSWORD to connect");
                 String::new()
             }
         };

@@ -183,3 +183,12 @@ fn a_request_that_the_store_never_answers_is_sent_again() {
     output(bucket.offer_to(&mut backup(&cluster, "s3://ledger/monday")));
     output(bucket.offer_to(&mut baton("restore --verify-only --from s3://ledger/monday")));
 }
+
+#[test]
+fn a_backup_sends_an_upload_again_that_paused_or_was_damaged() {
+    let (cluster, bucket) = (Cluster::start(1), Bucket::start());
+    bucket.refuse_puts(&["RequestTimeout", "BadDigest"]);
+    let words = format!("backup --storage {} --to s3://ledger/monday", cluster.storage);
+    output(bucket.offer_to(&mut baton(&words)));
+    output(bucket.offer_to(&mut baton("restore --verify-only --from s3://ledger/monday")));
+}

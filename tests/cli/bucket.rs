@@ -21,6 +21,7 @@ struct State {
     objects: BTreeMap<String, Vec<u8>>,
     requests: usize,
     ignores_next: bool,
+    refusals: Vec<&'static str>,
 }
 
 /// Its name is `ledger`.
@@ -75,6 +76,11 @@ impl Bucket {
     /// Never answers the next request, and keeps its connection open.
     pub fn ignore_a_request(&self) {
         self.state.lock().ignores_next = true;
+    }
+
+    /// Answers the next puts with these codes, as bad requests.
+    pub fn refuse_puts(&self, codes: &[&'static str]) {
+        self.state.lock().refusals.extend(codes);
     }
 
     pub fn puts(&self) -> usize {
@@ -139,6 +145,9 @@ impl State {
             ("GET", _) if path == "/ledger" => self.list(query),
             ("GET", Some(name)) => self.get(name, headers.get("range")),
             ("PUT", Some(name)) => {
+                if let Some(code) = self.refusals.pop() {
+                    return failure(400, code);
+                }
                 // As in a bucket with Object Lock.
                 let checksum = BASE64_STANDARD.encode(digest(&SHA256, &body));
                 if headers.get("x-amz-checksum-sha256") != Some(&checksum) {

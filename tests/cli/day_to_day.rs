@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 
 use crate::bank::{self, Bank};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, baton};
 
 fn buckets(cluster: &Cluster) -> Vec<u64> {
     let status = cluster.status();
@@ -88,4 +88,18 @@ fn a_new_node_takes_over_from_nodes_that_are_all_gone() {
     cluster.operate("evict --nodes 0,1,2");
     cluster.await_health(3, 200);
     bank::check_nothing_is_lost_or_unknown(&mut cluster.connect(3), &transfers);
+}
+
+#[test]
+fn a_check_that_misses_a_mirror_fails() {
+    let mut cluster = Cluster::plan(1).with_three_mirrors();
+    cluster.start_all();
+    cluster.kill_mirror(2);
+    let check = baton(&format!("check --storage {}", cluster.storage)).output().unwrap();
+    let (absent, said) =
+        (cluster.storage.rsplit(',').next().unwrap(), String::from_utf8_lossy(&check.stderr));
+    assert!(
+        !check.status.success() && said.contains(&format!("{absent} could not be checked")),
+        "{check:?}"
+    );
 }

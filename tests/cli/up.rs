@@ -8,7 +8,9 @@ use std::process::{Command, Stdio};
 use postgres::{Client, NoTls};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 
-use crate::harness::{Process, assert_advises, baton, eventually, free_ports, number, output};
+use crate::harness::{
+    Process, assert_advises, baton, eventually, free_address, free_ports, number, output,
+};
 
 /// A command that has only the folder to go by.
 fn in_folder(words: &str, dir: &Path) -> Command {
@@ -138,4 +140,29 @@ fn a_command_for_a_copy_of_the_folder_does_not_reach_the_running_original() {
     let mut reset = in_folder("reset-password", copy.path());
     assert_advises(reset.env("BATON_PASSWORD", "for the copy"), "no `baton up` is running");
     assert!(Client::connect(&url, NoTls).is_ok());
+}
+
+#[test]
+fn up_restarts_a_process_when_nobody_reads_its_standard_error() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut command = baton(&format!("up --nodes 1 --port {} --cache 16MiB --dir", free_ports(3)));
+    command.arg(dir.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut up = Process::start(&mut command);
+    drop(up.0.stderr.take());
+    let mut lines = BufReader::new(up.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.starts_with("ready: ")));
+    let node = children(&up)[1];
+    kill_process(node, Signal::KILL).unwrap();
+    eventually("the node to be back", || {
+        assert_eq!(up.0.try_wait().unwrap(), None);
+        children(&up).get(1).filter(|&&other| other != node).copied()
+    });
+}
+
+#[test]
+fn a_process_whose_up_ended_before_it_started_does_not_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut storage = baton(&format!("storage --create --listen {} --dir", free_address()));
+    storage.arg(dir.path()).env("BATON_SUPERVISED", u32::MAX.to_string());
+    assert!(!Process::start(&mut storage).wait().success());
 }

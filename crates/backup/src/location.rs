@@ -22,7 +22,7 @@ const MAX_REQUESTS: usize = 64;
 const REQUEST_TIME: Duration = Duration::from_secs(300);
 /// How long a request is retried: hours of work should not be lost to a short outage. An attempt that
 /// stalls uses up all of its time first, so this must cover several.
-const OUTAGE: Duration = REQUEST_TIME.saturating_mul(3);
+pub(crate) const OUTAGE: Duration = REQUEST_TIME.saturating_mul(3);
 /// The first requests only read, so a short silence already shows that one has stalled.
 const FIRST_SILENCE: Duration = Duration::from_secs(8);
 const FIRST_OUTAGE: Duration = FIRST_SILENCE.saturating_add(Duration::from_secs(2));

@@ -2,13 +2,26 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 
+use crate::location::OUTAGE;
 use crate::{Error, Result};
+
+/// What a store answers when an upload has paused, been damaged or been delayed on its way. It gives
+/// these the status of a bad request, so `object_store` does not retry them.
+const SPOILED: [&str; 5] = [
+    "RequestTimeout",
+    "BadDigest",
+    "IncompleteBody",
+    "XAmzContentSHA256Mismatch",
+    "RequestTimeTooSkewed",
+];
+const RESEND_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Store {
@@ -46,9 +59,18 @@ impl Store {
 
     /// Returns the object's length, once it is durable.
     pub(crate) async fn put(&self, name: &str, object: Vec<u8>) -> Result<u64> {
-        let length = object.len() as u64;
-        let put = self.objects.put(&name.into(), object.into()).await;
-        put.map(|_| length).map_err(|error| self.failed(error))
+        let (length, began) = (object.len() as u64, baton_host::now());
+        let object = PutPayload::from(object);
+        loop {
+            let put = self.objects.put(&name.into(), object.clone()).await;
+            match put.map_err(|error| self.failed(error)) {
+                Err(Error::Store { cause, .. })
+                    if SPOILED.iter().any(|code| cause.ends_with(code))
+                        && began.elapsed() < OUTAGE => {}
+                result => return result.map(|_| length),
+            }
+            baton_host::sleep(RESEND_PAUSE).await;
+        }
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {

@@ -342,6 +342,8 @@ pub enum ToClient {
     Answer(u64, Result<Answer, Error>),
     Beat {
         disk_full: bool,
+        /// Whether the server has been listening since the last beat, and not a byte has come.
+        hears_nothing: bool,
     },
     /// Sent first, and ahead of any answer that follows a change.
     Seats(Seats),

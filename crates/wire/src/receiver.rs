@@ -70,7 +70,10 @@ impl Receiver {
         }
         match self.stream.read(&mut self.buffer[self.end..]).await? {
             0 => return Err(WireError::Closed),
-            count => self.end += count,
+            count => {
+                self.end += count;
+                self.sender.count_received(count);
+            }
         }
         Ok(())
     }

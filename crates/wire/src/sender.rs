@@ -5,6 +5,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_host::TcpStream;
@@ -26,6 +27,7 @@ struct Shared {
     stream: TcpStream,
     outbox: Mutex<Outbox>,
     written: Notify,
+    received: AtomicU64,
 }
 
 struct Outbox {
@@ -55,7 +57,12 @@ impl Sender {
             closed: false,
             pace: Duration::ZERO,
         };
-        Self(Arc::new(Shared { stream, outbox: Mutex::new(outbox), written: Notify::new() }))
+        Self(Arc::new(Shared {
+            stream,
+            outbox: Mutex::new(outbox),
+            written: Notify::new(),
+            received: AtomicU64::new(0),
+        }))
     }
 
     /// Call it on an event loop, not inside `blocking`. It never waits, so a mutex may be held.
@@ -87,6 +94,15 @@ impl Sender {
         if !self.0.stream.peer_addr().ip().is_loopback() {
             self.0.outbox.lock().pace = pace;
         }
+    }
+
+    /// How many bytes the connection's [`crate::Receiver`] has read, whole messages or not.
+    pub fn received(&self) -> u64 {
+        self.0.received.load(Relaxed)
+    }
+
+    pub(crate) fn count_received(&self, bytes: usize) {
+        self.0.received.fetch_add(bytes as u64, Relaxed);
     }
 
     pub fn is_closed(&self) -> bool {

@@ -40,11 +40,11 @@ impl<'a> Poll<'a> {
     }
 
     pub fn reaches_half(&self) -> bool {
-        self.is_half(self.opinions())
+        self.is_half(self.reached())
     }
 
     pub fn reaches_more_than_half(&self) -> bool {
-        2 * self.count(self.opinions()) > self.electorate.len()
+        2 * self.count(self.reached()) > self.electorate.len()
     }
 
     /// The change that has enough consent now, if any does. It hands over buckets with at most
@@ -106,6 +106,15 @@ impl<'a> Poll<'a> {
 
     fn opinions(&self) -> impl Iterator<Item = &Opinion> {
         self.voices.iter().map(|voice| &voice.opinion)
+    }
+
+    /// Heartbeats alone are not enough. A member that has lost only its connections would outlast
+    /// each of the others in turn, and then serve alone while they can't join it.
+    fn reached(&self) -> impl Iterator<Item = &Opinion> {
+        let own = self.voices[0].opinion.token;
+        self.opinions().filter(move |opinion| {
+            !opinion.unreachable.contains(&own) || planted!("heartbeats-alone-make-a-half")
+        })
     }
 
     fn consenting(&self, evict: &[LifeId]) -> impl Iterator<Item = &Opinion> {

@@ -49,6 +49,8 @@ pub(crate) struct Opinion {
     pub view: ViewNumber,
     /// The tokens of the processes that the sender can work with.
     pub reaches: Vec<u64>,
+    /// The tokens of the members that the sender, which asks to join, hears and can't connect to.
+    pub unreachable: Vec<u64>,
     /// The members that the sender itself has lost.
     pub lost: Vec<LifeId>,
     /// The members whose eviction the sender consents to.

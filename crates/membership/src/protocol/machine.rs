@@ -64,6 +64,11 @@ pub(crate) struct Machine {
     asking_contacts: bool,
     /// By token.
     probes: BTreeMap<u64, Probe>,
+    /// The tokens of the members whose last probe has failed.
+    unreachable: BTreeSet<u64>,
+    /// Until then, this process may just be slower than the others to get over an outage of storage
+    /// that they all had.
+    reconnecting_until: Duration,
     retire: BTreeSet<LifeId>,
     /// What this process has to say, which it may not have sent yet.
     own: Heartbeat,
@@ -100,6 +105,8 @@ impl Machine {
             storage: Pulse::new(now),
             asking_contacts: false,
             probes: BTreeMap::new(),
+            unreachable: BTreeSet::new(),
+            reconnecting_until: now,
             retire: BTreeSet::new(),
             own: Heartbeat::default(),
             has_news: false,
@@ -165,6 +172,10 @@ impl Machine {
             Event::Probed { token, path } => {
                 let probe = if path == Path::Works { Probe::Reached } else { Probe::Failed };
                 self.probes.insert(token, probe);
+                match probe {
+                    Probe::Failed => self.unreachable.insert(token),
+                    _ => self.unreachable.remove(&token),
+                };
                 if path == Path::LosesLargePackets {
                     self.test_paths(None, out);
                 }
@@ -226,15 +237,30 @@ impl Machine {
         self.next_beat = self.now + self.timing.beat();
         self.detector.forget_the_long_silent(self.now, &self.roster.view);
         self.probes.retain(|_, probe| *probe != Probe::Failed);
+        let is_joining = matches!(self.standing, Standing::Joining { .. });
+        let members = &self.roster.view.members;
+        self.unreachable.retain(|&token| is_joining && members.iter().any(|it| it.token == token));
+        self.note_shared_outage();
         if !std::mem::replace(&mut self.asking_contacts, true) {
             out.push(Effect::AskContacts);
         }
         // Storage forgets a request once it is granted, and a paused joiner can miss both its
         // admission and the eviction that follows.
-        if matches!(self.standing, Standing::Joining { .. })
-            && !self.roster.joiners.contains(&self.me)
-        {
+        if is_joining && !self.roster.joiners.contains(&self.me) {
             out.push(Effect::AskToJoin(Some(self.me.clone())));
+        }
+    }
+
+    /// When storage is back for all, one node may connect at once, and another a second later.
+    fn note_shared_outage(&mut self) {
+        let mut heard = self.detector.heard(self.now).peekable();
+        let is_shared = heard.peek().is_some() && heard.all(|peer| peer.storage_for.is_none());
+        if is_shared
+            && self.now - self.storage.last >= self.timing.silence
+            && !baton_host::planted!("first-to-reconnect-outlasts-the-rest")
+        {
+            self.reconnecting_until = self.now + self.timing.storage_reconnection();
+            self.health.storage_is_back(self.now);
         }
     }
 
@@ -353,7 +379,10 @@ impl Machine {
         } else if now - *with_half_at >= limit {
             rare!("membership-minority-gives-up");
             self.end_life(EndReason::Minority, out);
-        } else if now - self.storage.last >= limit && others_have_storage() {
+        } else if now - self.storage.last >= limit
+            && now >= self.reconnecting_until
+            && others_have_storage()
+        {
             rare!("membership-no-storage-gives-up");
             self.end_life(EndReason::NoStorage, out);
         }
@@ -375,6 +404,12 @@ impl Machine {
             peer: self.me.peer.clone(),
             view: view.number,
             reaches: heard().map(|other| other.token).filter(can_work_with).collect(),
+            unreachable: self
+                .unreachable
+                .iter()
+                .copied()
+                .filter(|_| self.life().is_none())
+                .collect(),
             ..Opinion::default()
         };
         self.detector.judge(self.now, view, &mut opinion);

@@ -1,8 +1,9 @@
-//! One node's path to storage loses large packets, while it has no append to make.
+//! Paths that carry some of a node's traffic and not the rest, or that come back unevenly.
 
 use baton_membership::{EndReason, Sickness, Timing};
 use baton_sim::{Ailment, Scenario, Stack};
-use futures::future::join;
+use baton_simhost::Link;
+use futures::future::{join, join_all};
 
 use crate::stage::*;
 
@@ -43,5 +44,55 @@ fn a_node_that_cannot_read_a_dead_log_holds_up_no_recovery() {
             stage.machine(2).kill();
             within(3000, stage.write_through(healthy, 7..8)).await;
         });
+    }
+}
+
+fn shipped(nodes: usize, seed: u64) -> Scenario {
+    Scenario { silence: Timing::default().silence, ..Scenario::story(Stack::Blocks, nodes, seed) }
+}
+
+#[test]
+fn nodes_that_are_slower_to_reconnect_after_an_outage_of_storage_keep_their_lives() {
+    let story = async |stage: &Stage| {
+        let before = stage.view().await;
+        let links = |node| {
+            [stage.machine(node).link_to(stage.storage), stage.storage.link_to(stage.machine(node))]
+        };
+        (0..4).flat_map(links).for_each(Link::cut);
+        let writes =
+            join_all((0..4).map(|node| stage.write_through(node, node as u64..node as u64 + 1)));
+        let network = async {
+            millis(2100).await;
+            (0..2).flat_map(links).for_each(Link::heal);
+            millis(1000).await;
+            (2..4).flat_map(links).for_each(Link::heal);
+        };
+        join(writes, network).await;
+        millis(3000).await;
+        assert_eq!(stage.view().await.members, before.members);
+    };
+    (0..3).for_each(|seed| tell_once(shipped(4, seed), story));
+    expose_in("first-to-reconnect-outlasts-the-rest", |seed| shipped(4, seed), story);
+}
+
+#[test]
+fn a_node_that_loses_its_connections_one_by_one_does_not_outlast_the_others() {
+    for nodes in [3, 5] {
+        let story = async move |stage: &Stage| {
+            // It is the oldest member, so every tie goes its way.
+            let order = Vec::from_iter(
+                stage.view().await.members.iter().map(|it| usize::from(it.node.0) - 1),
+            );
+            for &other in order[1..].iter().rev() {
+                let link = stage.machine(order[0]).link_to(stage.machine(other));
+                [link, link.reverse()].into_iter().for_each(|link| link.hold_large_writes(1));
+                millis(5000).await;
+            }
+            millis(10_000).await;
+            let serving = order.iter().filter(|&&node| stage.current(node).is_some());
+            assert_eq!(Vec::from_iter(serving.copied()), order[1..]);
+        };
+        (0..3).for_each(|seed| tell_once(shipped(nodes, seed), story));
+        expose_in("heartbeats-alone-make-a-half", |seed| shipped(nodes, seed), story);
     }
 }

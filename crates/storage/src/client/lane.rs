@@ -270,7 +270,14 @@ impl Driver {
     async fn read(&self, mut receiver: Receiver, mut seen: Witness, silence: &Cell<Duration>) {
         let Self { lane, link, seat, .. } = self;
         while let Ok((progress, message)) = receiver.recv::<Envelope>().await {
-            silence.set(Duration::ZERO);
+            // Heartbeats follow any unanswered request. If not even those arrive, TCP may be minutes
+            // from its next retransmission, and a new connection does better.
+            let is_unheard = matches!(message, ToClient::Beat { hears_nothing: true, .. })
+                && !lane.calls.lock().unanswered.is_empty()
+                && !baton_host::planted!("clients-keep-a-connection-that-carries-nothing");
+            if !is_unheard {
+                silence.set(Duration::ZERO);
+            }
             if progress != seen.progress {
                 seen.progress = progress;
                 link.saw(*seat, &seen);
@@ -285,7 +292,7 @@ impl Driver {
                         let _ = answer.send((seen.incarnation, result));
                     }
                 }
-                ToClient::Beat { disk_full } => {
+                ToClient::Beat { disk_full, .. } => {
                     lane.calls.lock().beat_at = baton_host::now();
                     link.set_disk_full(*seat, disk_full);
                 }

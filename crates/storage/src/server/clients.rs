@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use baton_host::Instant;
 use baton_host::observe;
@@ -23,6 +24,8 @@ pub struct Client {
     pub purpose: Purpose,
     pub sender: Sender,
     pub health: Arc<Health>,
+    /// Whether the server reads from it, and is not held up by a full queue.
+    pub is_listened_to: AtomicBool,
 }
 
 impl Client {
@@ -62,6 +65,8 @@ struct Connection {
     client: Arc<Client>,
     joiner: Option<Joiner>,
     silent_beats: u32,
+    /// The bytes that had come by the last beat.
+    received: u64,
 }
 
 struct Heard {
@@ -122,7 +127,8 @@ impl Clients {
             client.send(&ToClient::Roster(Some(self.decree.clone()), self.joiners.clone()));
         }
         client.tell_if_fenced(&self.decree);
-        let connection = Connection { client: client.clone(), joiner: None, silent_beats: 0 };
+        let connection =
+            Connection { client: client.clone(), joiner: None, silent_beats: 0, received: 0 };
         self.connections.insert(client.id, connection);
         true
     }
@@ -212,13 +218,16 @@ impl Clients {
     }
 
     pub fn announce(&self, disk_full: bool) {
-        self.connections.values().for_each(|any| any.client.send(&ToClient::Beat { disk_full }));
+        let beat = ToClient::Beat { disk_full, hears_nothing: false };
+        self.connections.values().for_each(|any| any.client.send(&beat));
     }
 
     /// Tells every client that the server is alive, and drops those whose heartbeats have stopped.
     pub fn beat(&mut self, disk_full: bool) {
-        self.announce(disk_full);
-        for Connection { client, silent_beats, .. } in self.connections.values_mut() {
+        for Connection { client, silent_beats, received, .. } in self.connections.values_mut() {
+            let before = std::mem::replace(received, client.sender.received());
+            let hears_nothing = before == *received && client.is_listened_to.load(Relaxed);
+            client.send(&ToClient::Beat { disk_full, hears_nothing });
             if client.purpose == Purpose::Membership {
                 *silent_beats += 1;
                 if *silent_beats > SILENT_BEATS {

@@ -1,6 +1,7 @@
 //! Serves one connection. A request that needs no disk is answered on the thread that read it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_model::LifeId;
@@ -33,6 +34,7 @@ impl Connection {
     pub async fn serve(&self, mut receiver: Receiver) {
         let Self { service, client } = self;
         while let Ok(message) = receiver.recv::<ToServer>().await {
+            client.is_listened_to.store(false, Relaxed);
             match message {
                 ToServer::Heartbeat(life) => service.clients.lock().heartbeat(client.id, life),
                 ToServer::Join(joiner) => service.clients.lock().asks_to_join(client.id, joiner),
@@ -56,6 +58,7 @@ impl Connection {
             if client.sender.backlog() > MAX_BACKLOG {
                 let _ = client.sender.drained(MAX_BACKLOG / 2).await;
             }
+            client.is_listened_to.store(true, Relaxed);
         }
     }
 

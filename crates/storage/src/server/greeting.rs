@@ -55,7 +55,13 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
         }
     };
 
-    let client = Arc::new(Client { id, purpose, sender, health: service.health.clone() });
+    let client = Arc::new(Client {
+        id,
+        purpose,
+        sender,
+        health: service.health.clone(),
+        is_listened_to: true.into(),
+    });
     baton_host::spawn_on(worker_for(purpose, id), move || async move {
         if service.clients.lock().welcome(&client, &service.history) {
             Connection { service: service.clone(), client }.serve(receiver).await;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Place;
 use super::seating::Obstacle;
+use super::survey::Survey;
 use crate::epoch::{CLOCK_LEAD, Epoch};
 use crate::history::Witness;
 use crate::hold::Positions;
@@ -99,7 +100,7 @@ impl Service {
             return Err(Obstacle::Displaced);
         } else {
             let folders = survey.iter().map(|(_, report)| report.witness);
-            self.rename(Some(random_u64()), folders.collect());
+            self.rename(Some(random_u64()), folders.chain([self.witness()]).collect());
         }
         {
             let record = &mut *self.record.lock();
@@ -112,6 +113,29 @@ impl Service {
         self.mirroring.is_displaced.store(false, SeqCst);
         self.save_apart().await;
         Ok(())
+    }
+
+    /// The set may have been stopped just as it took a new identity, and be back at its old addresses.
+    /// Only the very folders that were found together are named, and no copy of them from before.
+    pub(super) fn finish_renaming(self: &Arc<Self>, survey: &Survey) {
+        let own = self.report();
+        let named_at = |folders: &[Witness]| {
+            let runs = folders.iter().filter(|it| self.history.has_run(it) && self.has_been(it));
+            // A growth since then follows an override, which gave the old identities up.
+            let mut runs = runs
+                .filter(|it| own.origin.as_ref().is_none_or(|origin| !origin.history.has_run(it)));
+            runs.next().map(|it| it.run.began_at.control)
+        };
+        let is_ahead = |report: &&Report| {
+            report.database != own.database
+                && named_at(&report.moved_together) > named_at(&own.moved_together)
+        };
+        let may_follow = !own.votes && self.record.lock().place.needs_others();
+        if let Some(first) = survey.iter().map(|(_, it)| it).find(is_ahead).filter(|_| may_follow) {
+            self.rename(first.database, first.moved_together.clone());
+            self.unseat();
+            self.clients.lock().disconnect(|_| true);
+        }
     }
 
     fn rename(&self, database: Option<u64>, folders: Vec<Witness>) {

@@ -43,6 +43,10 @@ impl Service {
         };
         let seen = self.link.witnesses();
         let mut survey = self.ask_around(addresses.clone(), is_complete).await;
+        if !self.mirroring.is_displaced() && !baton_host::planted!("mirrors-at-home-miss-a-rename")
+        {
+            self.finish_renaming(&survey);
+        }
         if place.own_seat().is_none() {
             let moved = self.moved_mirrors(&survey, &addresses);
             survey.extend(self.ask_around(moved, |_| false).await);
