@@ -277,7 +277,7 @@ impl LocalCluster {
         };
         let log = File::options().create(true).append(true).open(self.log_path(process))?;
         // The process then dies with the thread that starts it, even if that is killed.
-        command.env("BATON_SUPERVISED", std::process::id().to_string());
+        command.env("BATON_SUPERVISED", "1");
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         command.spawn().with_context(|| format!("cannot start {}", self.program.display()))
     }
