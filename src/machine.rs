@@ -49,8 +49,12 @@ pub fn become_server() -> Result<()> {
     if let Some(supervisor) = options::variable(SUPERVISED) {
         let signal = Some(rustix::process::Signal::KILL);
         rustix::process::set_parent_process_death_signal(signal).expect("the signal is valid");
+        // Process 1 can't end before its children do.
         let parent = std::os::unix::process::parent_id().to_string();
-        ensure!(parent == supervisor, "the `baton up` that started this process has ended");
+        ensure!(
+            parent == supervisor || supervisor == "1",
+            "the `baton up` that started this process has ended"
+        );
     }
     baton_bench::allow_many_connections();
     if let Some(limit) = getrlimit(Resource::Nofile).current.filter(|&n| n < ENOUGH_FILES) {

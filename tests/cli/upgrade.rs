@@ -6,7 +6,10 @@ use std::process::Command;
 
 use postgres::{Client, NoTls, SimpleQueryMessage};
 
-use crate::harness::{Cluster, baton, eventually, number, open_to_others, output};
+use crate::harness::{
+    Cluster, Process, assert_advises, baton, eventually, free_address, number, open_to_others,
+    output,
+};
 
 const QUESTIONS: &str = include_str!("release-0.1.0/questions.sql");
 const ANSWERS: &str = include_str!("release-0.1.0/answers.txt");
@@ -65,6 +68,16 @@ fn the_folders_of_one_server_and_of_three_mirrors_open_whole() {
         assert_whole(&mut cluster);
         assert_eq!(open_to_others(&cluster.folder(), "f"), "");
     }
+}
+
+#[test]
+fn one_of_their_mirrors_does_not_go_on_alone_since_nothing_proves_it_whole() {
+    let unpacked = tempfile::tempdir().unwrap();
+    unpack(3, unpacked.path());
+    let mut storage = baton(&format!("storage --sole-survivor --listen {} --dir", free_address()));
+    storage.arg(unpacked.path().join("0"));
+    assert!(!Process::start(&mut storage).wait().success());
+    assert_advises(&mut storage, "since release 0.1.0");
 }
 
 #[test]

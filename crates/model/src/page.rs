@@ -10,6 +10,8 @@ use crate::{BlockId, Version};
 /// little-endian. The rest is the page's body.
 pub const BLOCK_HEADER: usize = 24;
 const FORMAT: u32 = 1;
+/// How the body of a lost page begins. No kind of block does.
+const LOST: &[u8] = b"\xFFthe contents of this block are lost";
 
 /// The CRC-32C that guards blocks, log appends and messages.
 pub fn checksum(bytes: &[u8]) -> u32 {
@@ -37,6 +39,18 @@ impl Page {
     /// A block that has never been changed.
     pub fn blank(id: BlockId, block_size: usize) -> Self {
         Self::new(id, Version(0), &vec![0; block_size - BLOCK_HEADER])
+    }
+
+    /// Stands for a version whose contents no disk has any more. Storage stores it like any other
+    /// page, and reads it as damaged, until a write of that version or a later one replaces it.
+    pub fn lost(id: BlockId, version: Version, block_size: usize) -> Self {
+        let mut page = Self { version, ..Self::blank(id, block_size) };
+        page.body_mut()[..LOST.len()].copy_from_slice(LOST);
+        page
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.body.starts_with(LOST)
     }
 
     pub fn new(id: BlockId, version: Version, body: &[u8]) -> Self {

@@ -143,6 +143,8 @@ struct Stock {
     /// Blocks whose locks have been asked for.
     ready: VecDeque<BlockId>,
     claimed: HashSet<BlockId>,
+    /// Free blocks and trunks that could not be read. They stay on their lists, and are passed over.
+    unreadable: HashSet<BlockId>,
     /// How many to keep ready. It doubles whenever they run out.
     target: usize,
 }
@@ -192,7 +194,8 @@ impl<const N: usize> Fresh<'_, N> {
 impl Space {
     pub fn new(cache: Cache, slot: Slot) -> Self {
         let target = list_capacity(cache.body_size()).div_ceil(64).max(2);
-        let stock = Stock { ready: VecDeque::new(), claimed: HashSet::default(), target };
+        let (ready, claimed, unreadable) = Default::default();
+        let stock = Stock { ready, claimed, unreadable, target };
         let (refilling, running_low) = Default::default();
         Self { cache, reserve: reserve_of(slot), stock: Mutex::new(stock), refilling, running_low }
     }
@@ -214,7 +217,14 @@ impl Space {
         }
         let free = claims.iter().map(|claim| claim.id);
         let all: Vec<_> = ids.into_iter().chain(free).chain([self.reserve]).collect();
-        let mut pinned = self.cache.write_all(&all).await?.into_iter();
+        let mut pinned = match self.cache.write_all(&all).await {
+            Ok(pinned) => pinned.into_iter(),
+            Err(error) => {
+                let id = self.pass_over(claims.iter().map(|claim| claim.id), error.into()).await?;
+                claims.iter_mut().for_each(|claim| claim.spent = claim.id == id);
+                return Ok(None);
+            }
+        };
         let mut next = |_| pinned.next().expect("a block for each ID");
         let (others, blocks) = (std::array::from_fn(&mut next), std::array::from_fn(&mut next));
         let reserve = List(next(0));
@@ -226,6 +236,34 @@ impl Space {
             return Ok(None);
         }
         Ok(Some((others, Fresh { reserve, blocks, claims })))
+    }
+
+    /// Notes and returns one of the `free` blocks that has caused `error`, or else returns the error.
+    /// If many have, the fault is more likely the whole disk's, and they are all tried again.
+    async fn pass_over(
+        &self,
+        free: impl IntoIterator<Item = BlockId>,
+        error: TreeError,
+    ) -> Result<BlockId> {
+        let is_damage = matches!(error, TreeError::Cache(CacheError::Damaged(_)))
+            && !baton_host::planted!("tree-insists-on-a-damaged-free-block");
+        for id in free.into_iter().filter(|_| is_damage) {
+            if matches!(self.cache.read(id).await, Err(CacheError::Damaged(_))) {
+                let unreadable = &mut self.stock.lock().unreadable;
+                if unreadable.len() >= list_capacity(self.cache.body_size()) / 8 {
+                    unreadable.clear();
+                    break;
+                }
+                baton_host::rare!("tree-passes-over-a-damaged-free-block");
+                unreadable.insert(id);
+                return Ok(id);
+            }
+        }
+        Err(error)
+    }
+
+    fn is_readable(&self, id: &BlockId) -> bool {
+        !self.stock.lock().unreadable.contains(id)
     }
 
     /// Pins `ids` together with the reserve, which has room for one more block.
@@ -303,7 +341,7 @@ impl Space {
         let mut stock = self.stock.lock();
         let ready: HashSet<_> = stock.ready.iter().copied().collect();
         let idle = reserve.ids().rev().filter(|id| !ready.contains(id));
-        let idle = idle.filter(|id| !stock.claimed.contains(id));
+        let idle = idle.filter(|id| !stock.claimed.contains(id) && !stock.unreadable.contains(id));
         let mut added: Vec<_> = idle.take(stock.target.saturating_sub(ready.len())).collect();
         // In order, so that a load lays its leaves out in order.
         added.sort_unstable();
@@ -316,10 +354,11 @@ impl Space {
 
     /// Moves a batch of blocks from the pool to the reserve, unless it is overtaken.
     async fn draw(&self, has_room_below: &mut u64, is_urgent: bool) -> Result<()> {
-        let (first, high_water) = {
+        let (listed, high_water) = {
             let pool = Pool(self.cache.write(POOL).await?);
             (pool.first_trunk(), pool.high_water())
         };
+        let first = listed.filter(|trunk| self.is_readable(trunk));
         if first.is_none() && high_water >= *has_room_below {
             let count = if is_urgent { OVERDRAFT } else { list_capacity(self.cache.body_size()) };
             let end = high_water + count as u64;
@@ -327,12 +366,15 @@ impl Space {
             *has_room_below = end;
         }
         let ids: Vec<_> = [POOL, self.reserve].into_iter().chain(first).collect();
-        let mut blocks = self.cache.write_all(&ids).await?;
+        let mut blocks = match self.cache.write_all(&ids).await {
+            Ok(blocks) => blocks,
+            Err(error) => return self.pass_over(first, error.into()).await.map(drop),
+        };
         let mut trunk = first.and_then(|_| blocks.pop()).map(List);
         let mut reserve = List(blocks.pop().expect("the reserve"));
         let mut pool = Pool(blocks.pop().expect("the pool"));
         let count = (2 * self.stock.lock().target).min(reserve.room());
-        if pool.first_trunk() != first || count == 0 {
+        if pool.first_trunk() != listed || count == 0 {
             return Ok(());
         }
         match &mut trunk {
@@ -360,13 +402,22 @@ impl Space {
     /// Moves all but `keep` blocks of a reserve to the pool, with the last of them as their trunk.
     async fn spill(&self, reserve: BlockId, keep: usize) -> Result<()> {
         loop {
-            let Some(last) = List(self.cache.read(reserve).await?).ids().skip(keep).next_back()
+            let Some(last) = List(self.cache.read(reserve).await?)
+                .ids()
+                .skip(keep)
+                .rfind(|id| self.is_readable(id))
             else {
                 return Ok(());
             };
-            let [pool, list, trunk] = pin_all(&self.cache, [POOL, reserve, last]).await?;
+            let [pool, list, trunk] = match pin_all(&self.cache, [POOL, reserve, last]).await {
+                Ok(blocks) => blocks,
+                Err(error) => {
+                    self.pass_over([last], error).await?;
+                    continue;
+                }
+            };
             let (mut pool, mut list, mut trunk) = (Pool(pool), List(list), List(trunk));
-            if list.ids().skip(keep).next_back() != Some(last) {
+            if list.ids().skip(keep).rfind(|id| self.is_readable(id)) != Some(last) {
                 continue;
             }
             assert!(Kind::Free.is(&trunk.0), "block {last} is on a free list and in use");

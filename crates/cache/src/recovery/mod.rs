@@ -3,6 +3,7 @@
 //! None of it blocks users. A request for a block waits only for its own bucket's rebuild and, if
 //! the block has no living holder, for the scan. Each view has one run, which the next view ends.
 
+mod damage;
 mod logs;
 mod replay;
 mod reports;
@@ -15,9 +16,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
-use baton_host::{planted, rare, until_true};
+use baton_host::{Instant, planted, rare, until_true};
 use baton_membership::Channel;
-use baton_model::{BucketId, Damage, HashMap, LifeId, View, ViewNumber};
+use baton_model::{BlockId, BucketId, Damage, HashMap, LifeId, View, ViewNumber};
 use baton_recovery::Message;
 use bytes::Bytes;
 use futures::future::{join, select};
@@ -55,6 +56,8 @@ struct Run {
     mailbox: mpsc::UnboundedSender<Message>,
     /// The last ticket, and where the changes for each open one go.
     tickets: Mutex<(u64, HashMap<u64, Changes>)>,
+    /// The blocks whose replay has failed, and when it first did.
+    failing: Mutex<HashMap<BlockId, Instant>>,
     is_over: AtomicBool,
     ended: Notify,
 }
@@ -102,9 +105,9 @@ impl Recovery {
 impl Cache {
     /// Ends the last view's run, opens the mailbox of this one's, and starts to read the logs.
     pub(crate) fn prepare_recovery(&self, view: &Arc<View>) -> Inbox {
-        let ((mailbox, messages), (tickets, is_over, ended)) =
+        let ((mailbox, messages), (tickets, failing, is_over, ended)) =
             (mpsc::unbounded_channel(), Default::default());
-        let run = Arc::new(Run { view: view.clone(), mailbox, tickets, is_over, ended });
+        let run = Arc::new(Run { view: view.clone(), mailbox, tickets, failing, is_over, ended });
         if let Some(last) = self.0.recovery.current.lock().replace(run.clone()) {
             last.is_over.store(true, SeqCst);
             last.ended.notify_waiters();
@@ -213,18 +216,15 @@ impl Cache {
         }
     }
 
-    /// Returns whether there are logs to replay, and they could be read.
+    /// Returns whether there are logs to replay, once they have been read.
     async fn scan_logs(&self, view: &View, inbox: &mut Inbox) -> bool {
         if view.unretired.is_empty() {
             return false;
         }
         rare!("recovery: the scan begins");
-        let scanned = self.scan(view, inbox).await;
-        match &scanned {
-            Ok(()) => self.0.recovery.reports.lock().end(view, Phase::Scan),
-            Err(cause) => tracing::error!(%cause, "a dead node's log cannot be read"),
-        }
-        scanned.is_ok()
+        self.scan(view, inbox).await;
+        self.0.recovery.reports.lock().end(view, Phase::Scan);
+        true
     }
 
     /// Everything is served by now, so this takes only a small part of a worker's time.

@@ -2,22 +2,39 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{BlockMap, Damage, LifeId, View};
+use baton_host::planted;
+use baton_model::{BlockMap, LifeId, View};
 use baton_recovery::{History, Message};
 
 use super::Inbox;
+use super::damage::RETRY;
 use crate::Cache;
 
 /// The most blocks in one message, which is about half a millisecond's work for its receiver.
 const LOT: usize = 8 << 10;
 
 impl Cache {
-    /// The reader's part, for one dead log.
+    /// The reader's part, for one dead log. While it can't be read, the masters refuse what needs it.
     pub(super) async fn announce(&self, view: &View, log: LifeId) {
         let followed = self.0.recovery.logs.get(log);
-        let index = self.whole_log(log, &followed).await;
+        let mut has_failed = false;
+        let index = loop {
+            match self.whole_log(log, &followed).await {
+                Ok(index) => break index,
+                Err(_) if std::mem::replace(&mut has_failed, true) => {}
+                Err(cause) => {
+                    for master in view.lives() {
+                        self.tell(master, view.number, Message::Scanned(Err(cause.clone())));
+                    }
+                }
+            }
+            baton_host::sleep(RETRY).await;
+            if planted!("recovery-never-reads-again") {
+                return;
+            }
+        };
         let mut lots: BTreeMap<_, _> = view.lives().map(|life| (life, Vec::new())).collect();
-        for (block, last) in index.iter().flat_map(|index| index.blocks()) {
+        for (block, last) in index.blocks() {
             let master = view.assignment(block.bucket(view.buckets.len())).master;
             let lot = lots.get_mut(&master).expect("a master is a member");
             lot.push((block, last));
@@ -28,14 +45,14 @@ impl Cache {
         }
         for (master, lot) in lots {
             self.tell(master, view.number, Message::Found(log, lot));
-            self.tell(master, view.number, Message::Scanned(index.clone().map(drop)));
+            self.tell(master, view.number, Message::Scanned(Ok(())));
         }
     }
 
     /// The master's part.
-    pub(super) async fn scan(&self, view: &View, inbox: &mut Inbox) -> Result<(), Damage> {
+    pub(super) async fn scan(&self, view: &View, inbox: &mut Inbox) {
         let mut found = vec![BlockMap::<History>::default(); view.buckets.len()];
-        let (mut awaited, mut result) = (view.unretired.len(), Ok(()));
+        let mut awaited = view.unretired.len();
         while awaited > 0 {
             match inbox.next().await {
                 Message::Found(log, blocks) => {
@@ -47,15 +64,22 @@ impl Cache {
                         }
                     }
                 }
-                Message::Scanned(read) => (awaited, result) = (awaited - 1, result.and(read)),
+                Message::Scanned(Ok(())) => awaited -= 1,
+                Message::Scanned(Err(cause)) => {
+                    tracing::error!(%cause, "a dead node's log cannot be read");
+                    for id in self.mastered(view) {
+                        self.latch(id, |shard| {
+                            shard.bucket.scanned(view.number, Err(cause.clone()))
+                        });
+                    }
+                }
                 _ => {}
             }
         }
         self.0.recovery.reports.lock().count_blocks(found.iter().map(|map| map.len()).sum());
         for id in self.mastered(view) {
-            let scan = result.clone().map(|()| std::mem::take(&mut found[usize::from(id.0)]));
+            let scan = Ok(std::mem::take(&mut found[usize::from(id.0)]));
             self.latch(id, |shard| shard.bucket.scanned(view.number, scan));
         }
-        result
     }
 }

@@ -3,6 +3,7 @@
 
 mod blocked_paths;
 mod copies;
+mod damage;
 mod disasters;
 mod disk;
 mod errands;

@@ -145,6 +145,10 @@ impl DiskControl {
         self.with(|disk| disk.names[path].lock().unreadable.push(offset));
     }
 
+    pub fn mend_sectors(self) {
+        self.with(|disk| disk.names.values().for_each(|inode| inode.lock().unreadable.clear()));
+    }
+
     pub fn set_syncs_fail(self, fail: bool) {
         self.with(|disk| disk.syncs_fail = fail);
     }

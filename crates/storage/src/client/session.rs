@@ -84,6 +84,11 @@ impl Session {
         self.0.close();
     }
 
+    /// Whether storage is one server, which has no other copy of a block.
+    pub fn is_alone(&self) -> bool {
+        self.0.link.mirrors() == 1
+    }
+
     /// Whether storage is out of room. New writing transactions should then be refused.
     pub fn is_disk_full(&self) -> bool {
         self.0.link.is_disk_full()

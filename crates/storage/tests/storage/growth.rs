@@ -5,9 +5,10 @@ use std::time::Duration;
 use baton_host::timeout;
 use baton_model::BlockId;
 use baton_simhost::{DiskImage, Machine};
-use baton_storage::{ConnectError, Storage};
+use baton_storage::{ConnectError, Error, Storage};
 
-use crate::rig::{Rig, Set, admit, in_sync, page, pause, secret};
+use crate::load::passes;
+use crate::rig::{Rig, Set, admit, flush_staging, in_sync, page, pause, secret};
 
 const A_WHILE: Duration = Duration::from_secs(5);
 
@@ -134,4 +135,24 @@ fn a_client_that_missed_the_growth_finds_the_set_through_any_of_its_mirrors() {
         assert_eq!(timeout(A_WHILE, session.read_block(BlockId(1))).await, Ok(Ok(page(1, 1))));
         assert_eq!(storage.database(), b.connect().await.database());
     });
+}
+
+#[test]
+fn a_server_with_a_damaged_block_grows_and_the_set_reports_that_block() {
+    let story = async || {
+        let (first, storage, session) = Rig::with_session().await;
+        session.write_blocks(vec![page(1, 7), page(2, 7)]).await.unwrap();
+        flush_staging(&session, 3).await;
+        first.flip_bit_in("blocks", page(1, 7).body());
+        let set = timeout(A_WHILE * 2, grow(&first, ["b", "c"])).await.expect("it grows");
+        assert_eq!(storage.verify().await.unwrap().problems.len(), 3);
+        set.0[0].machine.kill();
+        assert!(matches!(session.read_block(BlockId(1)).await, Err(Error::DamagedBlock(_))));
+        assert_eq!(session.read_block(BlockId(2)).await, Ok(page(2, 7)));
+
+        session.write_blocks(vec![page(1, 7)]).await.unwrap();
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 7)));
+    };
+    assert!(passes(1, None, story()));
+    assert!(!passes(1, Some("mirrors-wait-for-a-lost-block"), story()));
 }

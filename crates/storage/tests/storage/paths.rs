@@ -30,8 +30,15 @@ fn a_connection_that_is_stuck_behind_a_lost_packet_is_replaced() {
 fn a_connection_that_waits_for_a_slow_disk_is_kept() {
     baton_simhost::run(1, async {
         let (rig, _storage, session) = Rig::with_session().await;
-        rig.machine.disk().set_delay(Some(Delay::micros(4_000_000, 4_000_000)));
         session.write_blocks(vec![page(1, 1)]).await.unwrap();
+        pause(1000).await;
+        let began = baton_host::now();
+        baton_simhost::on_mark(move |mark| {
+            println!("{:?} {mark} {}", began.elapsed(), Machine::current().name())
+        });
+        rig.machine.disk().set_delay(Some(Delay::micros(4_000_000, 4_000_000)));
+        session.write_blocks(vec![page(1, 2)]).await.unwrap();
+        println!("{:?}", began.elapsed());
         assert_eq!(baton_simhost::times_reached("storage-silent"), 0);
     });
 }

@@ -171,7 +171,7 @@ impl Blocks {
     /// The block, if it can be had without the disk.
     pub fn remembered(&self, id: BlockId) -> Option<Page> {
         let mut memory = self.memory.lock();
-        if let Some(page) = memory.page(id) {
+        if let Some(page) = memory.page(id).filter(|page| !page.is_lost()) {
             return Some(page);
         }
         let is_blank = self.table.version(id) == Version(0);
@@ -199,10 +199,10 @@ impl Blocks {
             let mut memory = self.memory.lock();
             if let Some(newer) = memory.end_read(id) {
                 rare!("storage-read-overtaken");
-                return Ok(newer);
+                return refuse_lost(newer);
             }
             let recorded = self.recorded(id)?;
-            let page = read.and_then(|page| refuse_older(page, recorded));
+            let page = read.and_then(|page| refuse_older(page, recorded)).and_then(refuse_lost);
             let page = page.inspect_err(|error| self.note_damage(id, error))?;
             if page.version <= recorded {
                 self.damage.relied_on(id);
@@ -320,4 +320,13 @@ fn refuse_older(page: Page, recorded: Version) -> Result<Page, Error> {
         found => format!("the disk holds version {found} in place of {recorded}"),
     };
     Err(DamagedBlock { block: page.id, cause }.into())
+}
+
+fn refuse_lost(page: Page) -> Result<Page, Error> {
+    let cause = || format!("the contents of its version {} are lost", page.version);
+    if page.is_lost() {
+        Err(DamagedBlock { block: page.id, cause: cause() }.into())
+    } else {
+        Ok(page)
+    }
 }

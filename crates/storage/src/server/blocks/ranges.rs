@@ -57,7 +57,9 @@ impl Blocks {
         let mut found = Found::new();
         for (id, version) in written {
             let page = match blocks.get((id.0 - first.0) as usize) {
-                Some(Ok(Some(page))) if page.version == version => Ok(page.clone()),
+                Some(Ok(Some(page))) if page.version == version && !page.is_lost() => {
+                    Ok(page.clone())
+                }
                 // A write under way can look like damage, so a suspect is read again with care.
                 _ => self.read_place(id).await,
             };

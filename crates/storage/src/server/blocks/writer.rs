@@ -135,6 +135,11 @@ impl Blocks {
         self.health.blocks.store(number, SeqCst);
         self.table.apply(number, &change.written);
         self.damage.replaced(batch.pages.iter().map(|page| page.id));
+        batch
+            .pages
+            .iter()
+            .filter(|page| page.is_lost())
+            .for_each(|page| _ = self.damage.note(page.id));
         memory.make_room_for(self.table.size());
         memory.staged(&batch.pages);
         drop(memory);

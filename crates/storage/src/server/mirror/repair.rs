@@ -60,13 +60,21 @@ impl Service {
             self.replace(Author::Copy, cached.collect()).await?;
             join_all(others.iter().map(|&other| self.restore_from(fan, other, ids))).await;
         }
-        if !damaged.iter().any(|&id| self.blocks.damage.has(id)) {
+        // A claim that must fail, or can repair nothing, would only cost the clients their connections.
+        let mut mendable = Vec::new();
+        let left = Vec::from_iter(damaged.iter().copied().filter(|&id| self.blocks.damage.has(id)));
+        for ids in left.chunks(MAX_WRITE) {
+            let copies = try_join_all(others.iter().map(|&other| self.fetch(fan, other, ids)));
+            let copies = baton_host::timeout(REPAIR_PAUSE, copies)
+                .await
+                .map_err(|_| Obstacle::Silence)??;
+            let is_readable = |&index: &usize| copies.iter().all(|pages| pages[index].is_ok());
+            mendable.extend((0..ids.len()).filter(is_readable).map(|index| ids[index]));
+        }
+        if mendable.is_empty() {
             return Ok(());
         }
-        // A claim that must fail would only cost the clients their connections.
-        let summaries = try_join_all(others.iter().map(|&other| self.summary(fan, other)));
-        baton_host::timeout(REPAIR_PAUSE, summaries).await.map_err(|_| Obstacle::Silence)??;
-        let damaged = self.blocks.damage.begin_repair(damaged);
+        let damaged = self.blocks.damage.begin_repair(&mendable);
         damaged.iter().for_each(|id| observe!("block-lost", id.0, self.health.folder));
         self.claim(seat, &others).await?;
         for ids in damaged.chunks(MAX_WRITE) {

@@ -1,0 +1,145 @@
+//! A lone server's disk fails to read, or has a damaged block, and the rest must go on.
+
+use std::path::PathBuf;
+
+use baton_cache::CacheError;
+use baton_host::timeout;
+use baton_sim::Stack;
+use baton_sim::blocks::{self, block_of};
+use baton_sim::sql::{self, Query};
+use baton_simhost::{DiskImage, Machine};
+
+use crate::stage::*;
+
+const KEY: u64 = 7;
+
+/// Stores a spare block until the staging file has no other, so that a restart repairs none.
+async fn flush_staging(stage: &Stage) {
+    let change = async |_: &_, cache: &baton_cache::Cache, _: &_| {
+        for _ in 0..5 {
+            let mut block = cache.write(block_of(30_000)).await?;
+            let count = block[0] + 1;
+            block.put(0, &[count]);
+            baton_cache::BlockMut::finish_together([block]);
+            cache.checkpoint().await?;
+        }
+        Ok(())
+    };
+    blocks::on_node(stage, 0, change).await.expect("the node serves");
+}
+
+/// Everything stops while a log has a change to a stored register. Returns that block's place.
+async fn crash_with_a_change(stage: &Stage) -> (PathBuf, u64) {
+    put(stage, 0, KEY).await;
+    assert!(checkpoint(stage, 0).await);
+    flush_staging(stage).await;
+    put(stage, 0, KEY).await;
+    stage.servers().into_iter().for_each(Machine::cut_power);
+    ("/data/blocks/0000000000000000".into(), block_of(KEY).0 * stage.scenario.block_size as u64)
+}
+
+#[test]
+fn a_block_that_cannot_be_read_for_a_while_is_recovered_in_full() {
+    let story = async |stage: &Stage| {
+        let (file, offset) = crash_with_a_change(stage).await;
+        stage.storage.disk().spoil_sector(&file, offset);
+        stage.heal();
+        assert!(timeout(std::time::Duration::from_secs(20), stage.whole()).await.is_err());
+        stage.storage.disk().mend_sectors();
+        within(2000, stage.whole()).await;
+        assert_eq!(get(stage, 1, KEY).await, 2);
+    };
+    tell(Stack::Blocks, 2, story);
+    expose("recovery-never-reads-again", Stack::Blocks, 2, story);
+}
+
+#[test]
+fn a_dead_log_that_cannot_be_read_for_a_while_is_recovered_with_no_further_view() {
+    let story = async |stage: &Stage| {
+        // The log outgrows what storage keeps in memory.
+        for _ in 0..300 {
+            put(stage, 0, KEY).await;
+        }
+        stage.machines().into_iter().for_each(Machine::kill);
+        let disk = stage.storage.disk();
+        for (file, offset) in disk.written_pieces("/data/journal".as_ref(), 4096) {
+            disk.spoil_sector(&file, offset);
+        }
+        (0..2).for_each(|node| stage.start_node(node));
+        assert!(timeout(std::time::Duration::from_secs(3), stage.whole()).await.is_err());
+        disk.mend_sectors();
+        within(2000, stage.whole()).await;
+        assert_eq!(get(stage, 1, KEY).await, 300);
+    };
+    tell(Stack::Blocks, 2, story);
+    expose("recovery-never-reads-again", Stack::Blocks, 2, story);
+}
+
+#[test]
+fn a_block_that_stays_damaged_pins_no_log_and_is_never_served() {
+    let story = async |stage: &Stage| {
+        let (file, offset) = crash_with_a_change(stage).await;
+        let (disk, sound) = (stage.storage.disk(), stage.storage.disk().image());
+        disk.flip_bit(&file, offset + 100, 0);
+        stage.heal();
+        within(15_000, stage.whole()).await;
+        // Not even if the disk gives back the version that the log's change was made to.
+        for is_back in [false, true] {
+            let read = async |_: &_, cache: &baton_cache::Cache, _: &_| {
+                Ok(cache.read(block_of(KEY)).await.map(drop))
+            };
+            let result = blocks::on_node(stage, 1, read).await;
+            assert!(matches!(result, Some(Err(CacheError::Damaged(_)))), "{is_back}: {result:?}");
+            flush_staging(stage).await;
+            disk.roll_back(&file, offset..offset + stage.scenario.block_size as u64, &sound);
+            cold_start(stage).await;
+        }
+        // The checkers read every register, so the operator ends by bringing back the whole disk.
+        stage.servers().into_iter().for_each(Machine::cut_power);
+        stage.disconnect_observer();
+        stage.data_is_lost.set(true);
+        disk.restore(sound);
+        stage.heal();
+        stage.connect_observer().await;
+    };
+    tell(Stack::Blocks, 2, story);
+    expose("recovery-waits-for-a-lost-block", Stack::Blocks, 2, story);
+}
+
+#[test]
+fn free_blocks_that_are_damaged_stop_no_insert() {
+    let story = async |stage: &Stage| {
+        let run = async |text: &str| {
+            sql::connect(stage, Some(0)).await.query(&Query::new(text), &[]).await
+        };
+        let fill = "INSERT INTO t SELECT g, repeat('x', 150) FROM generate_series(1, 600) g";
+        let create = "CREATE TABLE t (k int PRIMARY KEY, s text)";
+        for text in [create, fill, "CHECKPOINT"] {
+            run(text).await.unwrap();
+        }
+        let (disk, size) = (stage.storage.disk(), stage.scenario.block_size as u64);
+        let mut places = disk.written_pieces("/data/blocks".as_ref(), size);
+        places.retain(|(file, at)| {
+            disk.read_part(file, *at..at + size).windows(150).any(|it| it == [b'x'; 150])
+        });
+        run("DROP TABLE t").await.unwrap();
+        millis(2000).await;
+        run("CHECKPOINT").await.unwrap();
+        flush_staging(stage).await;
+        stage.servers().into_iter().for_each(Machine::cut_power);
+        let (sound, harmed) =
+            (disk.image(), Vec::from_iter(places.iter().step_by(places.len() / 5)));
+        harmed
+            .iter()
+            .for_each(|(file, at)| disk.roll_back(file, *at..at + size, &DiskImage::default()));
+        stage.heal();
+        within(5000, stage.whole()).await;
+        for text in [create, fill] {
+            run(text).await.unwrap();
+        }
+        assert!(baton_simhost::times_reached("tree-passes-over-a-damaged-free-block") > 0);
+        harmed.iter().for_each(|(file, at)| disk.roll_back(file, *at..at + size, &sound));
+    };
+    tell(Stack::Sql, 1, story);
+    expose("tree-insists-on-a-damaged-free-block", Stack::Sql, 1, story);
+}
