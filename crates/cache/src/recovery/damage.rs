@@ -14,7 +14,7 @@ use super::Run;
 use crate::Cache;
 
 pub(super) const RETRY: Duration = Duration::from_secs(1);
-/// For how long a block must have failed its checks at every try, before it is given up.
+/// For how long a block's replay must have been failing, before the block may be given up.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 impl Cache {
@@ -34,19 +34,22 @@ impl Cache {
         }
     }
 
-    /// Call it before the master hears of the failure. `last` is the block's last change in the dead logs.
+    /// Call it before the master hears of the failure. If the replay has no base, `at_stake` is the
+    /// block's last change in the dead logs.
     pub(super) async fn replay_failed(
         &self,
         run: &Arc<Run>,
         block: BlockId,
-        last: Version,
+        at_stake: Option<Version>,
         cause: &Damage,
     ) {
         let first = run.failing.lock().get(&block).copied();
-        match first {
-            Some(first) if first.elapsed() >= PATIENCE => self.give_up_if_lost(block, last).await,
-            Some(_) => {}
-            None => {
+        match (first, at_stake) {
+            (Some(first), Some(last)) if first.elapsed() >= PATIENCE => {
+                self.give_up_if_lost(block, last).await
+            }
+            (Some(_), _) => {}
+            (None, _) => {
                 tracing::error!(%block, %cause, "a block cannot be recovered");
                 run.failing.lock().insert(block, now());
                 if !planted!("recovery-never-reads-again") {

@@ -22,8 +22,8 @@ impl Cache {
         self.spawn_in(&run.clone(), async move |cache: Self| {
             let Replay { block, view, image, history } = replay;
             let Some(stored) = cache.read_stored(block).await else { return };
-            let (last, stored) =
-                (history.last_version(), cache.or_stand_in(stored, image.as_ref()).await);
+            let stored = cache.or_stand_in(stored, image.as_ref()).await;
+            let at_stake = stored.is_err().then(|| history.last_version());
             let result = match stored {
                 Ok(stored) => {
                     cache.replay(&run, block, Replaying::new(stored, image, history)).await
@@ -32,7 +32,7 @@ impl Cache {
             };
             match &result {
                 Ok(replayed) => cache.0.recovery.note_replay(replayed),
-                Err(cause) => cache.replay_failed(&run, block, last, cause).await,
+                Err(cause) => cache.replay_failed(&run, block, at_stake, cause).await,
             }
             cache.latch_block(block, |shard| shard.bucket.replayed(block, view, result));
         });

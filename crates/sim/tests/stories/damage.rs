@@ -17,10 +17,12 @@ const KEY: u64 = 7;
 async fn flush_staging(stage: &Stage) {
     let change = async |_: &_, cache: &baton_cache::Cache, _: &_| {
         for _ in 0..5 {
-            let mut block = cache.write(block_of(30_000)).await?;
-            let count = block[0] + 1;
-            block.put(0, &[count]);
-            baton_cache::BlockMut::finish_together([block]);
+            {
+                let mut block = cache.write(block_of(30_000)).await?;
+                let count = block[0] + 1;
+                block.put(0, &[count]);
+                baton_cache::BlockMut::finish_together([block]);
+            }
             cache.checkpoint().await?;
         }
         Ok(())
