@@ -47,7 +47,14 @@ fn settle_block(round: &mut Round, id: BlockId, block_size: usize) -> Option<Pag
             found[seat].get_or_insert(Reading { value: version.0, seat });
         }
     }
-    let least = Version(Reading::choose(found.into_iter().flatten(), round.quorum())?.value);
+    let Some(least) = Reading::choose(found.into_iter().flatten(), round.quorum()) else {
+        if round.has_failure() {
+            // With a mirror away, only a second failure can end the wait for a damaged block.
+            fetch(round, id, held.map(|version| version.is_some()));
+        }
+        return None;
+    };
+    let least = Version(least.value);
     let pages = round.answers().filter_map(|(_, answer)| match answer {
         Answer::Block(page) if page.version >= least => Some(page),
         _ => None,

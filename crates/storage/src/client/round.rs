@@ -180,6 +180,10 @@ impl Round {
         })
     }
 
+    pub fn has_failure(&self) -> bool {
+        self.failure(1).is_some()
+    }
+
     /// Calls `decide` whenever there may be new answers, until it has a result. It may ask more.
     pub async fn until<T>(
         &mut self,
