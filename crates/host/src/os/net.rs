@@ -238,7 +238,12 @@ pub fn bind_udp(address: SocketAddr) -> io::Result<Box<dyn Datagrams>> {
 
 impl Datagrams for OsDatagrams {
     fn send_to(&self, bytes: &[u8], to: SocketAddr) {
-        let _ = self.readable.socket.send_to(bytes, to);
+        // Datagrams to machines that are off wait seconds for ARP, and fill this socket's buffer
+        // meanwhile. A fresh socket has a buffer of its own.
+        let _ = self.readable.socket.send_to(bytes, to).or_else(|_| {
+            let spare = net::UdpSocket::bind((self.local.ip(), 0))?;
+            spare.send_to(bytes, to)
+        });
     }
 
     fn poll_recv_from(
@@ -255,5 +260,25 @@ impl Datagrams for OsDatagrams {
 
     fn local_addr(&self) -> SocketAddr {
         self.local
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_datagram_that_its_socket_refuses_leaves_by_another() {
+        let bind = || net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (socket, receiver) = (bind(), bind());
+        // It then takes no datagram, as if its buffer were full, though the call reports no peer.
+        let _ = SockRef::from(&socket).shutdown(net::Shutdown::Write);
+        let (local, to) = (socket.local_addr().unwrap(), receiver.local_addr().unwrap());
+        assert!(socket.send_to(b"lost", to).is_err());
+        crate::run(1, async {
+            OsDatagrams { local, readable: Readable::new(socket) }.send_to(b"beat", to)
+        });
+        receiver.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
+        assert_eq!(receiver.recv(&mut [0; 8]).unwrap(), 4);
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_host::timeout;
-use baton_model::Lsn;
+use baton_model::{BlockId, Lsn};
 use baton_simhost::{Delay, Machine};
 
 use crate::load::passes;
@@ -30,15 +30,13 @@ fn a_connection_that_is_stuck_behind_a_lost_packet_is_replaced() {
 fn a_connection_that_waits_for_a_slow_disk_is_kept() {
     baton_simhost::run(1, async {
         let (rig, _storage, session) = Rig::with_session().await;
-        session.write_blocks(vec![page(1, 1)]).await.unwrap();
+        // The first has left the server's cache by the last.
+        session.write_blocks((1..60).map(|id| page(id, 1)).collect()).await.unwrap();
         pause(1000).await;
+        rig.machine.disk().set_delay(Some(Delay::micros(6_000_000, 6_000_000)));
         let began = baton_host::now();
-        baton_simhost::on_mark(move |mark| {
-            println!("{:?} {mark} {}", began.elapsed(), Machine::current().name())
-        });
-        rig.machine.disk().set_delay(Some(Delay::micros(4_000_000, 4_000_000)));
-        session.write_blocks(vec![page(1, 2)]).await.unwrap();
-        println!("{:?}", began.elapsed());
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 1)));
+        assert_eq!(began.elapsed().as_secs(), 6);
         assert_eq!(baton_simhost::times_reached("storage-silent"), 0);
     });
 }
