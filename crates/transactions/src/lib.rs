@@ -52,6 +52,7 @@ pub use locks::mode::{RowLock, TableLock};
 pub use locks::tables::SchemaVersion;
 pub use observe::{HotRow, Lock, LockWait, Lockable};
 pub use purge::Purge;
+pub use row::fit::HUGE_VALUE;
 pub use row::scan::{Entry, Scan};
 pub use sequences::cached::ComingRange;
 pub use sequences::{Sequence, SequenceState};

@@ -15,6 +15,7 @@ use crate::{Direction, Forest, Result, Tree, TreeError};
 const KEY: usize = 12;
 const LABEL: u32 = 0;
 const PIECES_PER_LEAF: usize = 4;
+const PIECES_PER_TURN: u32 = 512;
 const MAX_REMEMBERED: usize = 4096;
 
 /// A reference to an overflow value, to be kept in a cell of the tree that owns it.
@@ -51,6 +52,13 @@ impl OverflowId {
     }
 }
 
+/// A value's blocks may all be in the cache, and it must not hold its worker from first to last.
+async fn pace(piece: u32) {
+    if piece.is_multiple_of(PIECES_PER_TURN) {
+        baton_host::yield_now().await;
+    }
+}
+
 impl Forest {
     /// Stores a value outside `tree`'s leaves. It lasts until it is freed or the tree is dropped.
     pub async fn put_overflow(&self, tree: Tree, note: &[u8], value: &[u8]) -> Result<OverflowId> {
@@ -64,6 +72,7 @@ impl Forest {
         self.put(side, &id.key(LABEL), &[&len.to_be_bytes(), note].concat()).await?;
         for (piece, bytes) in self.pieces(id).zip(value.chunks(self.piece_len())) {
             self.put(side, &id.key(piece), bytes).await?;
+            pace(piece).await;
         }
         Ok(id)
     }
@@ -94,6 +103,7 @@ impl Forest {
                 let start = (piece as usize - 1) * len;
                 let end = bytes.len().min(range.end - start);
                 out.extend_from_slice(&bytes[range.start.saturating_sub(start)..end]);
+                pace(piece).await;
             }
         }
         Ok(())

@@ -3,7 +3,9 @@
 //! Defaults, NOT NULL, CHECK and foreign keys are the caller's business. After an error, part of
 //! a row may have been written, so the statement must be rolled back.
 
-use baton_transactions::{Approach, Change, ComingRange, Duplicate, Found, Inserted, Sight, Tree};
+use baton_transactions::{
+    Approach, Change, ComingRange, Duplicate, Found, HUGE_VALUE, Inserted, Sight, Tree,
+};
 use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::layout::{self, Entry};
@@ -297,7 +299,14 @@ impl Rows<'_> {
         row: &[Value],
         expressions: &dyn IndexExpressions,
     ) -> Result<()> {
+        let is_huge = row.iter().map(Value::memory_size).sum::<usize>() >= HUGE_VALUE;
+        if is_huge {
+            baton_host::yield_now().await;
+        }
         let value = layout::encode(self.table, row);
+        if is_huge {
+            baton_host::yield_now().await;
+        }
         match self.statement.insert(self.table.tree, key, &value).await.or_sql()? {
             Inserted::Done => Ok(()),
             Inserted::Duplicate(_) => Err(self.duplicate(self.clustered_at(), row, expressions)),

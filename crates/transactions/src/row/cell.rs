@@ -313,8 +313,8 @@ impl<'a> Cell<'a> {
 
     /// Stores a whole version as a delta, if that is shorter.
     fn shrink(&mut self, index: usize) {
-        let Body::Whole(above) = self.full_body(index - 1) else { return };
         let Body::Whole(value) = &self.versions[index].body else { return };
+        let Body::Whole(above) = self.full_body(index - 1) else { return };
         let prefix = shared(above.iter(), value.iter());
         let suffix = shared(above[prefix..].iter().rev(), value[prefix..].iter().rev());
         if prefix + suffix > 4 {

@@ -3,6 +3,8 @@
 //! The newest committed version and the intents above it never go to a version block, which may
 //! expire. If they are too big, their values go to overflow.
 
+use std::borrow::Cow;
+
 use baton_tree::{LeafMut, OverflowId};
 
 use crate::commit::knowledge::Standing;
@@ -14,6 +16,8 @@ use crate::{Error, Result};
 
 /// The largest value of a row.
 pub const MAX_VALUE: usize = 1 << 30;
+/// Each copy of a value of this size gets a turn of the worker to itself, as far as that can be.
+pub const HUGE_VALUE: usize = 16 << 20;
 /// Old versions may take this fraction of the largest cell before some are spilled.
 const HISTORY_SHARE: usize = 8;
 const LOCKER_LEN: usize = 10;
@@ -114,8 +118,15 @@ impl Attempt<'_> {
         }
     }
 
+    /// If something must happen first, the cell is left unfit to be stored.
     fn move_to_overflow(&self, cell: &mut Cell<'_>, index: usize, shares: bool) -> Option<Next> {
-        let Body::Whole(value) = cell.full_body(index) else { unreachable!("it is inline") };
+        // The value may have a gigabyte, so it is not copied.
+        cell.detach_below(index);
+        if !matches!(cell.versions[index].body, Body::Whole(_)) {
+            cell.versions[index].body = cell.full_body(index);
+        }
+        let inline = std::mem::replace(&mut cell.versions[index].body, Body::Whole(Cow::default()));
+        let Body::Whole(value) = inline else { unreachable!("it is inline") };
         let suits = |stored: &&Stored| {
             let is_used = stored.own.iter().any(|&id| cell.refers_to(id));
             (shares || !stored.shares) && !is_used && stored.value == *value

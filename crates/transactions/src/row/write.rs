@@ -21,6 +21,7 @@ use crate::locks::deadlock::{Awaited, Party};
 use crate::locks::gate::Place;
 use crate::locks::mode::{Mode, Modes};
 use crate::row::cell::{Body, Cell, Kind, Step, Version};
+use crate::row::fit::HUGE_VALUE;
 use crate::row::read::Picked;
 use crate::row::tidy::Litter;
 use crate::spans::Span;
@@ -307,6 +308,11 @@ impl<'a> Attempt<'a> {
                 }
             }
             Next::ReadyHistory => connection.interruptible(node.ready_history()).await??,
+        }
+        let values = self.stored.iter().map(|it| &it.value);
+        let is_huge = |value: &Vec<u8>| value.len() >= HUGE_VALUE;
+        if values.chain(self.fetched.iter().map(|(_, value)| value)).any(is_huge) {
+            baton_host::yield_now().await;
         }
         self.knowledge.refresh(node);
         self.is_urgent = self.setbacks > SETBACKS && since.elapsed() > URGENT_AFTER;

@@ -139,3 +139,17 @@ fn freeing_many_values_at_once_gives_back_their_leaves() {
         assert!(after < before * 2 / 3, "{after} of {before} leaves are left");
     });
 }
+
+#[test]
+fn a_long_value_that_is_cached_is_not_read_in_one_turn() {
+    with_tree(512, async |forest, tree| {
+        let id = forest.put_overflow(tree, b"note", &[1; 200_000]).await.unwrap();
+        let (mut reading, mut turns) = (std::pin::pin!(forest.read_overflow(tree, id)), 0);
+        let read = std::future::poll_fn(|cx| {
+            turns += 1;
+            reading.as_mut().poll(cx)
+        });
+        assert_eq!(read.await.unwrap(), Some(vec![1; 200_000]));
+        assert!(turns > 3, "{turns} turns");
+    });
+}
