@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::database::system::{ADVISORY_LOCKS, TABLE_LOCKS};
 use crate::locks::deadlock::Party;
-use crate::locks::mode::Mode;
+use crate::locks::mode::{Mode, Modes};
 use crate::peers::{Answer, Question};
 use crate::row::cell::Cell;
 use crate::{AdvisoryKey, Connection, ConnectionHandle, Database, Result, Transaction, Xid};
@@ -93,6 +93,7 @@ impl Lock {
         match self.on {
             Lockable::Advisory(_) if self.mode.conflicts_with(self.mode) => "ExclusiveLock",
             Lockable::Advisory(_) => "ShareLock",
+            _ if Modes::BACKFILL.has(self.mode) => "RowShareLock",
             _ if code < ROW.len() => ROW[code],
             _ => TABLE[code - ROW.len()],
         }

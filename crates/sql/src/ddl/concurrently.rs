@@ -173,7 +173,7 @@ impl Backfill<'_> {
             (Rows::new(table, &statement), TableExpressions::bind(&**self.env, table).await?);
         for key in keys {
             match rows
-                .lock(&key, Approach { sight: Sight::Latest, lock: RowLock::Share, wait })
+                .lock(&key, Approach { sight: Sight::Latest, lock: RowLock::Backfill, wait })
                 .await?
             {
                 Some(locked) => rows.backfill(at, &locked.key, &locked.row, &expressions).await?,

@@ -1,5 +1,8 @@
 //! What a build of an index leaves behind when it fails, and what it leaves alone while it runs.
 
+use std::time::Duration;
+
+use crate::across_nodes::with_two;
 use crate::harness::*;
 
 #[test]
@@ -35,5 +38,33 @@ fn an_index_is_not_rebuilt_under_the_sessions_own_cursor() {
         session.run("CREATE TABLE t (v int); CREATE INDEX by_v ON t (v)").await;
         session.run("BEGIN; DECLARE c CURSOR FOR SELECT FROM t WHERE v = 1").await;
         assert_eq!(session.ask("REINDEX INDEX by_v").await, "ERROR:  55006");
+    });
+}
+
+#[test]
+fn a_concurrent_build_makes_no_free_row_look_locked_and_still_holds_up_its_change() {
+    with_two(1, async |nodes, builder, worker| {
+        builder.run("CREATE TABLE job (id int PRIMARY KEY, code int)").await;
+        builder.run("INSERT INTO job VALUES (1, 1), (2, 2), (3, 3)").await;
+        let (mut first, mut second) = (nodes[2].connect().await, nodes[2].connect().await);
+        // Writers take the build through its stages, and the last one stops it at its third row.
+        let write = "BEGIN; LOCK job IN ROW EXCLUSIVE MODE";
+        first.run(write).await;
+        builder.start_waiting("CREATE UNIQUE INDEX CONCURRENTLY ON job (code)").await;
+        second.run(write).await;
+        first.run("COMMIT").await;
+        baton_host::sleep(Duration::from_millis(100)).await;
+        first.run("BEGIN; INSERT INTO job VALUES (4, 3)").await;
+        second.run("COMMIT").await;
+        baton_host::sleep(Duration::from_millis(100)).await;
+
+        let next = "SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+        assert_eq!(worker.ask(next).await, "1, SELECT 1");
+        worker.run("BEGIN; SELECT FROM job WHERE id = 2 FOR UPDATE NOWAIT").await;
+        worker.start_waiting("UPDATE job SET code = 9 WHERE id = 2; COMMIT").await;
+        first.run("ROLLBACK").await;
+        assert_eq!(worker.answer().await, "UPDATE 1, COMMIT");
+        assert_eq!(builder.answer().await, "CREATE INDEX");
+        assert_eq!(nodes[0].check_indexes().await, [""; 0]);
     });
 }

@@ -6,6 +6,9 @@ pub enum RowLock {
     Share,
     NoKeyUpdate,
     Update,
+    /// Keeps a row as it is for a moment, while an index is built. It conflicts as `Share` does, but
+    /// those who would not wait lock the row beside it, and wait only if they go on to change it.
+    Backfill,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,13 +31,15 @@ pub struct Mode(u8);
 pub struct Modes(u16);
 
 const ROW_MODES: u8 = 4;
+/// Codes are stored, so this row mode comes after the table modes.
+const BACKFILL: u8 = 12;
 
 /// For each mode, a bit for each mode that it conflicts with, the weakest rightmost.
-const CONFLICTS: [u16; 12] = [
+const CONFLICTS: [u16; 13] = [
     0b1000,
     0b1100,
-    0b1110,
-    0b1111,
+    0b1110 | Modes::BACKFILL.0,
+    0b1111 | Modes::BACKFILL.0,
     0b1000_0000 << ROW_MODES,
     0b1100_0000 << ROW_MODES,
     0b1111_0000 << ROW_MODES,
@@ -43,11 +48,12 @@ const CONFLICTS: [u16; 12] = [
     0b1111_1100 << ROW_MODES,
     0b1111_1110 << ROW_MODES,
     0b1111_1111 << ROW_MODES,
+    0b1100,
 ];
 
 impl From<RowLock> for Mode {
     fn from(lock: RowLock) -> Self {
-        Self(lock as u8)
+        Self(if lock == RowLock::Backfill { BACKFILL } else { lock as u8 })
     }
 }
 
@@ -81,6 +87,8 @@ impl Mode {
 }
 
 impl Modes {
+    pub const BACKFILL: Self = Self(1 << BACKFILL);
+
     pub fn has(self, mode: Mode) -> bool {
         self.0 >> mode.0 & 1 == 1
     }

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use crate::commit::knowledge::Standing;
 use crate::database::system;
 use crate::leaves::Leaves;
+use crate::locks::mode::Modes;
 use crate::row::cell::{Cell, Locker};
 use crate::row::tidy::Litter;
 use crate::row::write::{Attempt, Next};
@@ -94,7 +95,11 @@ impl Attempt<'_> {
         cell: &mut Cell<'_>,
         litter: &Litter,
     ) -> Result<Option<Next>> {
-        let (mode, overrides) = (self.request.mode, self.request.overrides);
+        let (mode, mut overrides) = (self.request.mode, self.request.overrides);
+        // In a table, only a request for a lock alone declines to wait.
+        if self.request.wait != Wait::Block {
+            overrides = overrides.union(Modes::BACKFILL);
+        }
         let writer = cell.versions.first().and_then(|new| Some((new.intent()?, new.kind.lock())));
         let writer = writer.filter(|&(xid, _)| self.look(xid) == Standing::Open);
         let holds = |locker: &&Locker| {
