@@ -24,6 +24,10 @@ pub trait Context {
         None
     }
 
+    /// Says that a value's label was needed and is gone, as no lock keeps an enum from being dropped
+    /// under a statement or a cursor. Whatever is computed from it must not be used.
+    fn note_missing_label(&self, _enum: Oid) {}
+
     /// Whether the label at this position was added by the transaction that is running.
     fn is_label_uncommitted(&self, _oid: Oid, _position: i64) -> bool {
         false

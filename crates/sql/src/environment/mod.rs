@@ -72,6 +72,8 @@ pub(crate) struct Environment {
     pub last_read: RefCell<Option<Statement>>,
     /// The enum and the position of each label that the transaction has added.
     pub new_labels: RefCell<Vec<(Oid, i64)>>,
+    /// An enum whose labels the statement has needed after it was dropped.
+    missing_label: Cell<Option<Oid>>,
     /// While DDL runs, the relations that the session's cursors and portals are reading.
     pub read_by_cursors: RefCell<Vec<Oid>>,
     applied: RefCell<Option<Rc<Values>>>,
@@ -136,6 +138,7 @@ impl Environment {
             listing,
             snapshots_listing: RefCell::default(),
             new_labels: RefCell::default(),
+            missing_label: Cell::new(None),
             read_by_cursors: RefCell::default(),
         })
     }
@@ -151,6 +154,7 @@ impl Environment {
         self.access.set_transaction(None);
         self.deferred.clear();
         self.new_labels.take();
+        self.missing_label.take();
         self.listing.take();
         self.snapshots_listing.take();
         self.last_read.take();
@@ -169,6 +173,7 @@ impl Environment {
         self.apply_settings();
         self.start_clock();
         self.last_read.take();
+        self.missing_label.take();
         self.listing.take();
         if self.access.has_changes() {
             self.snapshots_listing.take();
@@ -234,6 +239,14 @@ impl Environment {
         Ok(())
     }
 
+    /// Call it before anything that the statement has computed is sent or kept.
+    pub fn require_labels(&self) -> Result<()> {
+        match self.missing_label.take() {
+            Some(oid) => Err(sql_error!(UNDEFINED_OBJECT, "the enum with OID {oid} was dropped")),
+            None => Ok(()),
+        }
+    }
+
     pub fn require_superuser(&self, action: &str) -> Result<()> {
         if self.access.directory().is_superuser(self.access.role()) {
             return Ok(());
@@ -264,6 +277,8 @@ impl Environment {
             return Ok(listing);
         }
         let relations = self.access.all_relations(sight).await?;
+        // They may use schemas and labels that are newer than the statement.
+        self.access.refresh().await?;
         let known = self.service.listing.lock().clone().filter(|known| known.is_of(&relations));
         let listing = known.unwrap_or_else(|| Arc::new(Listing::new(&self.access, relations)));
         if !self.access.has_changes() {
@@ -315,6 +330,10 @@ impl Context for Environment {
 
     fn enum_type(&self, oid: Oid) -> Option<Arc<EnumType>> {
         Some(self.access.directory().enum_type(oid)?.definition.clone())
+    }
+
+    fn note_missing_label(&self, oid: Oid) {
+        self.missing_label.set(Some(oid));
     }
 
     fn is_label_uncommitted(&self, oid: Oid, position: i64) -> bool {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use baton_catalog::OrSqlError;
 use baton_query::{Column, Execution};
 use baton_syntax::{Declare, Movement};
-use baton_values::{Context, Oid, Result, SqlError, Type, Value, sql_error};
+use baton_values::{Oid, Result, SqlError, Value, sql_error};
 
 use super::execute::Ran;
 use super::output::{MAX_KEPT_BYTES, Sink, too_much_kept};
@@ -107,7 +107,7 @@ impl Cursor {
             env.listing().await?;
         }
         while self.read_one().await? {}
-        Ok(())
+        env.require_labels()
     }
 
     async fn read_one(&mut self) -> Result<bool> {
@@ -281,7 +281,6 @@ impl Conversation<'_> {
     ) -> Outcome<u64> {
         let plan = cursor.plan.clone();
         let columns = plan.prepared.columns().unwrap_or_default();
-        require_types(env, columns)?;
         if plan.names_relations {
             env.listing().await?;
         }
@@ -298,20 +297,9 @@ impl Conversation<'_> {
             }
             (target, visited) = (target + step, visited + 1);
         }
+        env.require_labels()?;
         Ok(visited)
     }
-}
-
-/// No lock keeps an enum from being dropped under a cursor, whose values then have no labels.
-pub(super) fn require_types(env: &Environment, columns: &[Column]) -> Result<()> {
-    for Column { name, ty, .. } in columns {
-        if let Type::Enum(oid) = ty.element().unwrap_or(*ty)
-            && env.enum_type(oid).is_none()
-        {
-            return Err(sql_error!(UNDEFINED_OBJECT, "the type of column \"{name}\" was dropped"));
-        }
-    }
-    Ok(())
 }
 
 fn size_of_row(row: &[Value]) -> usize {

@@ -121,7 +121,9 @@ impl Conversation<'_> {
             }
             Statement::Copy(statement) => {
                 let env = self.start_statement().await?;
-                Ran::counted("COPY", Box::pin(copy::run(self, &env, statement)).await?)
+                let count = Box::pin(copy::run(self, &env, statement)).await?;
+                env.require_labels()?;
+                Ran::counted("COPY", count)
             }
             Statement::Ddl(statement) => {
                 let alone = statement.commits_by_itself();
@@ -134,6 +136,7 @@ impl Conversation<'_> {
                 let tag = Box::pin(ddl::run(&env, statement)).await;
                 env.read_by_cursors.take();
                 let tag = tag?;
+                env.require_labels()?;
                 if alone.is_some() {
                     Box::pin(self.commit_implicit()).await?;
                 }
@@ -234,6 +237,7 @@ impl Conversation<'_> {
             sent += 1;
             self.flush_if_full().await?;
         }
+        env.require_labels()?;
         Ok(match plan.prepared.command() {
             Command::Select => Ran::counted("SELECT", sent),
             Command::Insert => Ran::counted("INSERT 0", execution.count()),

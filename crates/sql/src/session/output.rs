@@ -8,6 +8,7 @@ use baton_values::{Context, Result, Type, Value, sql_error, write_binary, write_
 
 use super::Conversation;
 use crate::client::MAX_REPLY_BYTES;
+use crate::environment::Environment;
 use crate::settings::KNOWN;
 use crate::{Client, Field, Format, Formats, Reply};
 
@@ -102,7 +103,7 @@ impl Conversation<'_> {
 
     pub(super) fn send_row(
         &mut self,
-        cx: &dyn Context,
+        env: &Environment,
         columns: &[Column],
         row: &[Value],
         sink: &mut Sink,
@@ -112,8 +113,9 @@ impl Conversation<'_> {
         self.scratch.clear();
         self.scratch.extend((row.len() as u16).to_be_bytes());
         for (at, (column, value)) in columns.iter().zip(row).enumerate() {
-            write_value(cx, column.ty, value, format_of(&sink.formats, at), &mut self.scratch);
+            write_value(env, column.ty, value, format_of(&sink.formats, at), &mut self.scratch);
         }
+        env.require_labels()?;
         let sent = match self.scratch.len() {
             ..=MAX_REPLY_BYTES => sink.put(self.client, &self.scratch),
             _ => Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "a row's text may have at most 2 GiB")),

@@ -12,7 +12,6 @@ use baton_values::{
     FIRST_USER_OID, Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, sql_error,
 };
 
-use super::cursor::require_types;
 use super::output::{Sink, format_of};
 use super::plan::{Plan, Source};
 use super::transaction::in_failed_block;
@@ -350,7 +349,6 @@ impl Conversation<'_> {
         let ran = match progress {
             Progress::Suspended(execution, plan) => {
                 let env = self.start_statement().await?;
-                require_types(&env, plan.prepared.columns().unwrap_or_default())?;
                 self.stream(&env, *execution, plan, &mut sink).await?
             }
             Progress::Overflowed(rows, tag) => {

@@ -160,3 +160,36 @@ fn a_relations_name_means_what_it_does_now_whatever_the_snapshot() {
         assert_eq!(app.ask(listed).await, "invoice, next, SELECT 2");
     });
 }
+
+#[test]
+fn a_cascade_that_waited_for_ddl_on_the_child_obeys_it() {
+    let unique = "CREATE UNIQUE INDEX ON entry (code)";
+    let key = "ALTER TABLE note ADD FOREIGN KEY (entry) REFERENCES entry";
+    for (ddl, write, expected) in [
+        (unique, "DELETE FROM account WHERE id = 1", "DELETE 1"),
+        ("CREATE INDEX ON entry (account)", "UPDATE account SET id = 7 WHERE id = 1", "UPDATE 1"),
+        (key, "DELETE FROM account WHERE id = 1", "ERROR:  23503"),
+    ] {
+        with_two(1, async move |nodes, admin, app| {
+            let cascade = "REFERENCES account ON DELETE CASCADE ON UPDATE CASCADE";
+            admin.run(&format!("{ACCOUNTS}; CREATE TABLE note AS SELECT 1 entry")).await;
+            admin.run(&format!("ALTER TABLE entry ADD FOREIGN KEY (account) {cascade}")).await;
+            admin.run(&format!("BEGIN; {ddl}")).await;
+            app.start_waiting(write).await;
+            admin.run("COMMIT").await;
+            assert_eq!(app.answer().await, expected, "{ddl}");
+            assert_eq!(nodes[0].check_indexes().await, [""; 0], "{ddl}");
+        });
+    }
+}
+
+#[test]
+fn a_copy_of_a_table_has_the_index_that_was_added_since_it_was_first_read() {
+    with_two(1, async |_, admin, app| {
+        admin.run(ACCOUNTS).await;
+        app.run("BEGIN; TABLE account").await;
+        admin.run("CREATE UNIQUE INDEX ON account (code)").await;
+        app.run("CREATE TABLE copy (LIKE account INCLUDING ALL)").await;
+        assert_eq!(app.ask("INSERT INTO copy VALUES (1, 5), (2, 5)").await, "ERROR:  23505");
+    });
+}

@@ -54,6 +54,23 @@ fn a_cursor_or_a_portal_shows_no_values_of_a_dropped_enum() {
 }
 
 #[test]
+fn nothing_is_made_up_for_the_labels_of_a_dropped_enum() {
+    for rest in ["ROW(1, m) FROM", "m::text FROM", "enum_range(m)::text FROM", "count(*) FROM"] {
+        with_session(async move |session| {
+            session.run("CREATE TYPE mood AS ENUM ('calm')").await;
+            let test = if rest.starts_with("count") { "WHERE m::text = 'calm'" } else { "" };
+            let query = format!("SELECT {rest} unnest('{{calm}}'::mood[]) m {test}");
+            session.run(&format!("BEGIN; DECLARE c CURSOR FOR {query}; DROP TYPE mood")).await;
+            assert_eq!(session.ask("FETCH c").await, "ERROR:  42704", "{query}");
+            session.run("ROLLBACK").await;
+            session.run(&format!("BEGIN; DECLARE c CURSOR WITH HOLD FOR {query}")).await;
+            let held = session.ask("DROP TYPE mood; COMMIT; FETCH c").await;
+            assert!(held.ends_with("ERROR:  42704"), "{query}: {held}");
+        });
+    }
+}
+
+#[test]
 fn a_portal_can_be_fetched_from_and_a_cursor_executed() {
     with_session(async |session| {
         session.run("BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 4)").await;

@@ -143,8 +143,10 @@ pub fn parse_literal(
 
 fn enum_label(cx: &dyn Context, ty: Type, position: i64) -> Text {
     let label = cx.enum_type(ty.oid()).and_then(|found| found.label(position).cloned());
-    // A type can be dropped while a statement still holds its values.
-    label.unwrap_or_else(|| format!("(label {position} of dropped type {})", ty.oid()).into())
+    label.unwrap_or_else(|| {
+        cx.note_missing_label(ty.oid());
+        format!("(label {position} of dropped type {})", ty.oid()).into()
+    })
 }
 
 /// Appends the text form of a value that is not NULL.

@@ -8,6 +8,9 @@ use crate::{Cast, CastContext, Category, Result, Type, Value, Volatility, sql_er
 /// The positions of the labels of the first argument's enum, in order.
 fn labels(c: &Call<'_>) -> Vec<i64> {
     let found = c.cx.enum_type(c.types[0].oid());
+    if found.is_none() {
+        c.cx.note_missing_label(c.types[0].oid());
+    }
     found.iter().flat_map(|found| &found.labels).map(|label| label.0).collect()
 }
 
