@@ -185,6 +185,13 @@ impl Cluster {
         self.servers[index] = Some(Process::start(command.arg("--dir").arg(dir)));
     }
 
+    /// Also empties its folder.
+    pub fn discard_mirror(&mut self, index: usize, signal: Signal) -> ExitStatus {
+        let status = self.servers[index].take().unwrap().stop(signal);
+        std::fs::remove_dir_all(self.dir.path().join(index.to_string())).unwrap();
+        status
+    }
+
     pub fn kill_mirror(&mut self, index: usize) {
         self.servers[index] = None;
     }

@@ -76,3 +76,21 @@ fn a_node_serves_while_its_standard_error_is_full() {
     cluster.await_health(0, 200);
     assert_eq!(number(&mut cluster.connect(0), "SELECT 7::bigint"), 7);
 }
+
+#[test]
+fn a_mirror_that_is_stopped_while_it_copies_blocks_ends_cleanly() {
+    let mut cluster = Cluster::plan(1).with_three_mirrors();
+    cluster.start_all();
+    let load =
+        "CREATE TABLE t AS SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 20000) g";
+    cluster.connect(0).batch_execute(load).unwrap();
+    cluster.connect(0).batch_execute("CHECKPOINT").unwrap();
+    for _ in 0..30 {
+        let status = cluster.discard_mirror(2, Signal::TERM);
+        assert!(status.success(), "{status}");
+        cluster.start_mirror(2);
+        let has_blocks =
+            || cluster.status()["storage"][2]["block_bytes"].as_u64().filter(|&it| it > 0);
+        crate::harness::eventually("the copying to begin", has_blocks);
+    }
+}

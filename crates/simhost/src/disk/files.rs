@@ -78,7 +78,11 @@ impl Disk for Files {
                 inode
             }
         };
-        Ok(Arc::new(OpenFile { inode, options, holds_lock: AtomicBool::new(false) }))
+        let _handle = look(|disk| {
+            disk.most_open = disk.most_open.max(Arc::strong_count(&disk.handle));
+            disk.handle.clone()
+        });
+        Ok(Arc::new(OpenFile { inode, options, holds_lock: AtomicBool::new(false), _handle }))
     }
 
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
@@ -132,6 +136,7 @@ struct OpenFile {
     inode: Inode,
     options: OpenOptions,
     holds_lock: AtomicBool,
+    _handle: Arc<()>,
 }
 
 impl OpenFile {

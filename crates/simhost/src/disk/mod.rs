@@ -55,6 +55,9 @@ pub enum Quirk {
 #[derive(Default)]
 pub struct DiskState {
     quirk: Option<Quirk>,
+    /// Each open file has a clone of this.
+    handle: Arc<()>,
+    most_open: usize,
     directories: BTreeSet<PathBuf>,
     names: Names,
     synced_names: Names,
@@ -143,6 +146,11 @@ impl DiskControl {
     /// Fails every read of this byte, until it is written.
     pub fn spoil_sector(self, path: &Path, offset: u64) {
         self.with(|disk| disk.names[path].lock().unreadable.push(offset));
+    }
+
+    /// The most files that have been open at once.
+    pub fn most_open(self) -> usize {
+        self.with(|disk| disk.most_open)
     }
 
     pub fn mend_sectors(self) {

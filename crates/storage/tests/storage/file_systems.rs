@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use baton_host::timeout;
 use baton_model::{BlockId, Lsn};
-use baton_simhost::Quirk;
-use baton_storage::{Error, Session, Storage};
+use baton_simhost::{Machine, Quirk};
+use baton_storage::{Error, Seed, Session, Storage};
 
 use crate::rig::{BLOCK_SIZE, Rig, Set, admit, evict, flush_staging, page, pause};
 
@@ -97,5 +97,15 @@ fn the_scrub_repairs_an_unreadable_sector_and_the_damage_behind_it() {
         a.flip_bit_in("blocks", page(150, 9).body());
         pause(10_000).await;
         assert_eq!(storage.verify().await.unwrap().problems, [""; 0]);
+    });
+}
+
+#[test]
+fn a_restore_keeps_few_files_open_though_each_block_has_its_own() {
+    baton_simhost::run(6, async {
+        let seed = Seed::create("/restored".into(), BLOCK_SIZE).unwrap();
+        seed.write(&Vec::from_iter((0..1024).map(|life| page(life << 17, 1)))).unwrap();
+        let most = Machine::current().disk().most_open();
+        assert!(most < 300, "{most} files were open");
     });
 }

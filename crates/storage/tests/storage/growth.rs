@@ -156,3 +156,23 @@ fn a_server_with_a_damaged_block_grows_and_the_set_reports_that_block() {
     assert!(passes(1, None, story()));
     assert!(!passes(1, Some("mirrors-wait-for-a-lost-block"), story()));
 }
+
+#[test]
+fn new_mirrors_on_copies_of_the_lone_folder_take_no_seat_from_it() {
+    for seed in 0..8 {
+        baton_simhost::run(seed, async {
+            let (first, snapshot) = original().await;
+            admit(&first.connect().await).await.write_blocks(vec![page(1, 2)]).await.unwrap();
+            let Set([a, b, c]) = Set::of([first, Rig::new("b"), Rig::new("c")]);
+            a.restart();
+            [&b, &c].into_iter().for_each(|rig| rig.restart_on(snapshot.clone()));
+            assert!(timeout(A_WHILE, b.connect()).await.is_err());
+            assert_eq!(a.stopped_by(), None);
+
+            [&b, &c].into_iter().for_each(|rig| rig.restart_on(DiskImage::default()));
+            let storage = a.connect().await;
+            in_sync(&storage).await;
+            assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 2)));
+        });
+    }
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_host::timeout;
-use baton_model::BlockId;
+use baton_model::{BlockId, Lsn};
 use baton_simhost::{DiskImage, Machine};
 use baton_storage::MirrorState::{Forked, InSync};
 
@@ -108,4 +108,29 @@ fn a_client_that_has_seen_only_an_older_folder_does_not_have_the_right_one_refus
         assert_eq!(rig.stopped_by(), None);
         assert_eq!(timeout(A_WHILE, session.read_block(BlockId(1))).await, Ok(Ok(page(1, 7))));
     });
+}
+
+#[test]
+fn a_journal_that_is_rolled_back_with_the_control_files_to_before_the_blocks_is_refused() {
+    let story = async || {
+        let (rig, storage, session) = Rig::with_session().await;
+        pause(500).await;
+        let (disk, older) = (rig.machine.disk(), rig.machine.disk().image());
+        session.append(Lsn(0), "a change".into()).await.unwrap();
+        session.write_blocks(vec![page(1, 7)]).await.unwrap();
+        drop((session, storage));
+        rig.machine.cut_power();
+        let control = ["control", "saves"].map(|name| format!("/data/{name}"));
+        let files = disk.files().into_iter().map(|(path, _)| path);
+        let control =
+            files.filter(|path| control.iter().any(|it| path.to_string_lossy().starts_with(it)));
+        for file in control.chain(rig.files_in("journal")) {
+            disk.roll_back(&file, 0..u64::MAX, &older);
+        }
+        rig.restart();
+        pause(500).await;
+        assert!(rig.stopped_by().is_some_and(|why| why.contains("older than the blocks")));
+    };
+    assert!(passes(1, None, story()));
+    assert!(!passes(1, Some("blocks-may-be-ahead-of-the-journal"), story()));
 }

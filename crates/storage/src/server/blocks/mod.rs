@@ -88,7 +88,7 @@ struct Write {
 }
 
 impl Blocks {
-    /// Blocks on the disk.
+    /// Call it once the journal has been read. Blocks on the disk.
     pub fn open(
         config: &ServerConfig,
         record: &Record,
@@ -98,6 +98,12 @@ impl Blocks {
         let files =
             BlockFiles::open(config.dir.join("blocks"), record.block_size, record.block_files)?;
         let (staging, found) = Staging::open(config.dir.join("staging"), record)?;
+        // A block would otherwise show part of a transaction whose log is gone.
+        let is_ahead = |batch: &Batch| batch.follows > health.journal.load(SeqCst);
+        if found.batches.values().any(is_ahead) && !planted!("blocks-may-be-ahead-of-the-journal") {
+            let cause = "it has been rolled back, and is older than the blocks";
+            return Err(ServerError::damaged(&config.dir.join("journal"), cause));
+        }
         let table = match record.versions {
             Some(root) => restart::recover(&config.dir, root, &files, &staging.changes, &found)?,
             None => restart::migrate(&config.dir, record.progress.blocks, &files, &found)?,
@@ -114,7 +120,7 @@ impl Blocks {
         let mut memory = Memory::new(config.cache_bytes, record.block_size);
         memory.make_room_for(table.size());
         memory.staged(&pages);
-        let batches = vec![Batch { number, pages, digest: None }];
+        let batches = vec![Batch { number, pages, digest: None, follows: 0 }];
         let files = Arc::new(files);
         Ok(Self {
             reader: Reader::new(files.clone()),

@@ -32,6 +32,8 @@ pub struct Batch {
     pub pages: Vec<Page>,
     /// That of the table of versions, after this batch. Format 2 had none.
     pub digest: Option<u64>,
+    /// The journal was durable up to here before it. Formats 2 and 3 say zero.
+    pub follows: u64,
 }
 
 impl Batch {
@@ -65,7 +67,7 @@ pub struct Staging {
 impl Staging {
     pub fn open(path: PathBuf, record: &Record) -> Result<(Self, Leftovers), ServerError> {
         let file = File::open(path, ALIGNMENT)?;
-        // An encoded page is shorter than its block, which leaves room for the count and the digest.
+        // An encoded page is shorter than its block, which leaves room for the count and what follows.
         let slot_size = frame::size(MAX_BATCH * record.block_size + 16);
         let mut bytes = AlignedBuffer::zeroed(SLOTS as usize * slot_size);
         file.fill_to(bytes.len() as u64)?;
@@ -95,7 +97,7 @@ impl Staging {
 
     pub fn seal(batch: &Batch, run: u32, block_size: usize) -> AlignedBuffer {
         let payload = Vec::with_capacity(batch.pages.len() * block_size + 16);
-        let payload = postcard::to_extend(&(&batch.pages, batch.digest), payload);
+        let payload = postcard::to_extend(&(&batch.pages, batch.digest, batch.follows), payload);
         frame::seal(Stamp { run, place: batch.number }, &payload.expect("pages can be encoded"))
     }
 
@@ -110,6 +112,8 @@ impl Staging {
 
 fn decode(number: u64, payload: &[u8]) -> postcard::Result<Batch> {
     let (pages, rest) = postcard::take_from_bytes(payload)?;
-    let digest = if rest.is_empty() { None } else { postcard::from_bytes(rest)? };
-    Ok(Batch { number, pages, digest })
+    let (digest, rest) =
+        if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest)? };
+    let follows = if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? };
+    Ok(Batch { number, pages, digest, follows })
 }

@@ -117,7 +117,8 @@ impl Blocks {
 
     async fn stage_pages(&self, pages: Vec<Page>, repliers: &mut Vec<Replier>) -> Batch {
         let (number, run) = (self.health.blocks.load(SeqCst) + 1, self.health.run);
-        let mut batch = Batch { number, pages, digest: None };
+        let follows = self.health.journal.load(SeqCst);
+        let mut batch = Batch { number, pages, digest: None, follows };
         batch.digest = Some(self.table.digest_after(&batch.written()));
         let change = Arc::new(batch.change().expect("it has a digest"));
         let frame = Arc::new(Staging::seal(&batch, run, self.block_size()));
