@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_cache::{BlockMut, CacheError};
@@ -88,12 +88,14 @@ pub struct Scratch {
     low: Notify,
     /// A full disk keeps the spare blocks from being topped up.
     is_starved: AtomicBool,
+    /// How many spare blocks are left for commits, by those who can wait.
+    kept: AtomicUsize,
 }
 
 impl Scratch {
     pub fn new(slot: Slot, wanted: usize) -> Self {
-        let (spare, retired, low, is_starved) = Default::default();
-        Self { slot, wanted, spare, retired, low, is_starved }
+        let (spare, retired, low, is_starved, kept) = Default::default();
+        Self { slot, wanted, spare, retired, low, is_starved, kept }
     }
 
     /// It leaves some for those who can't do without, such as commits.
@@ -105,8 +107,15 @@ impl Scratch {
 
     /// For old versions, which on a full disk must wait for a block to expire, or be refused.
     pub async fn take_unless_starved(&self) -> Result<BlockId> {
-        if !self.is_starved.load(Relaxed) {
-            return Ok(self.take().await);
+        // Restocking may wait for a silent node, and commits must not.
+        let take = |spare: &mut VecDeque<_>| {
+            (spare.len() > self.kept.load(Relaxed)).then(|| spare.pop_front())?
+        };
+        while !self.is_starved.load(Relaxed) {
+            if let Ok(block) = timeout(TIME_TO_EXPIRE, self.spare.until(take)).await {
+                self.low.notify_one();
+                return Ok(block);
+            }
         }
         baton_host::sleep(TIME_TO_EXPIRE).await;
         self.try_take().ok_or(Error::DiskFull)
@@ -165,6 +174,7 @@ impl NodeState {
             // Until the horizon is known, no used block seems free, so a new life takes only a few.
             let horizon = self.horizon.get();
             let wanted = if horizon == Timestamp(0) { FIRST_SPARES } else { scratch.wanted };
+            scratch.kept.store(wanted / 2, Relaxed);
             let short = wanted.saturating_sub(scratch.spare.lock().len());
             if short == 0 && horizon == Timestamp(0) {
                 let _ = timeout(self.config.gossip_period, scratch.low.notified()).await;
@@ -272,5 +282,23 @@ pub async fn patiently<T>(attempt: impl AsyncFn() -> Result<T, CacheError>) -> R
             result => return Ok(result?),
         }
         baton_host::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn old_versions_leave_spare_blocks_for_commits() {
+        baton_simhost::run(1, async {
+            let scratch = Scratch::new(Slot(0), 8);
+            scratch.kept.store(4, Relaxed);
+            scratch.spare.update(|spare| spare.extend((0..8).map(|at| address(Slot(0), at))));
+            while scratch.take_unless_starved().now_or_never().is_some() {}
+            assert_eq!(std::iter::from_fn(|| scratch.take().now_or_never()).count(), 4);
+        });
     }
 }
