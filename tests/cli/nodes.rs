@@ -77,6 +77,26 @@ fn a_killed_node_resets_its_connections() {
 }
 
 #[test]
+fn a_long_text_of_cheap_statements_gives_its_workers_other_sessions_their_turns() {
+    let cluster = Cluster::start(1);
+    let (mut busy, mut bystanders) = (cluster.connect(0), [(); 4].map(|()| cluster.connect(0)));
+    let canceller = busy.cancel_token();
+    let text = "SELECT 7::numeric ^ 99999 WHERE false;".repeat(5000);
+    let running = std::thread::spawn(move || busy.batch_execute(&text));
+    let is_busy = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'SELECT 7%'";
+    while number(&mut bystanders[0], is_busy) == 0 {}
+    // Some of them share its worker.
+    for _ in 0..10 {
+        for bystander in &mut bystanders {
+            assert_eq!(number(bystander, is_busy), 1);
+        }
+    }
+    canceller.cancel_query(postgres::NoTls).unwrap();
+    let stopped = running.join().unwrap().expect_err("it was still running");
+    assert_eq!(stopped.code(), Some(&SqlState::QUERY_CANCELED));
+}
+
+#[test]
 fn two_client_machines_share_a_load_and_one_checks_the_books_of_both() {
     let cluster = Cluster::start(2);
     let (hosts, leader) =

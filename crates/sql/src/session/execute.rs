@@ -51,6 +51,7 @@ impl Conversation<'_> {
         let text =
             Source::shown(&sql[..sql.floor_char_boundary(SHOWN_QUERY_BYTES)], &statements).into();
         for (number, statement) in statements.iter().enumerate() {
+            baton_query::end_long_turn().await;
             self.show_activity(&text);
             let mut sink = Sink::simple(statements.len() > 1);
             let ran = self.run(statement, None, Vec::new(), &mut sink).await?;
