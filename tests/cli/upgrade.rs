@@ -132,3 +132,12 @@ fn duplicates_that_such_an_index_let_in_are_all_shown_and_no_more_are_taken() {
     assert_eq!(answer(&mut client, FIRST_TRIP), "101\n");
     assert!(cluster.operate("check").ends_with("sound\n"));
 }
+
+#[test]
+fn an_index_of_the_whole_row_is_rebuilt_with_the_columns_that_were_added_since() {
+    let (_cluster, mut client) = with_stale_index("whole-row");
+    let whole = "SELECT id FROM form WHERE (form IS NOT NULL) = true";
+    assert_eq!(answer(&mut client, whole), "3\n");
+    client.batch_execute("REINDEX TABLE form").unwrap();
+    assert_eq!(answer(&mut client, whole), "3\n");
+}

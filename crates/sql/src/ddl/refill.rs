@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Check, IndexPart, Key, Table};
+use baton_catalog::{Check, IndexPart, Key, Meaning, StoredSql, Table};
 use baton_query::{Expression, Purpose};
 use baton_values::{Result, SqlError, Value};
 
@@ -88,13 +88,13 @@ impl Draft<'_> {
     pub(super) async fn follow_whole_rows(&mut self) -> Result<Vec<usize>> {
         let (table, mut changed) = (self.snapshot(), Vec::new());
         for (at, check) in table.checks.iter().enumerate() {
-            if check.expression.binding.is_some() {
+            if may_read_whole_row(&check.expression) {
                 let bound = self.bind(&check.expression, Purpose::Check, None).await?;
                 self.table.checks[at].columns_used = bound.columns();
             }
         }
         for (at, index) in table.indexes.iter().enumerate() {
-            if index.expressions().any(|sql| sql.binding.is_none()) {
+            if !index.expressions().any(may_read_whole_row) {
                 continue;
             }
             let mut used = index.include.clone();
@@ -118,4 +118,10 @@ impl Draft<'_> {
         }
         Ok(changed)
     }
+}
+
+/// `table.*` leaves no mark where it stands for one value, so the text is searched too.
+pub(super) fn may_read_whole_row(sql: &StoredSql) -> bool {
+    sql.marks().iter().any(|mark| matches!(mark.meaning, Meaning::OwnTable | Meaning::Star(_)))
+        || sql.binding.is_some() && sql.text.contains('.') && sql.text.contains('*')
 }

@@ -367,8 +367,7 @@ impl baton_query::Environment for Environment {
     }
 
     fn functions(&self, name: &str) -> Vec<&'static SessionFunction> {
-        let all = functions::FUNCTIONS.iter().chain(sequences::FUNCTIONS).chain(system::FUNCTIONS);
-        all.filter(|function| function.name == name).collect()
+        Self::all_functions().filter(|function| function.name == name).collect()
     }
 
     fn call(

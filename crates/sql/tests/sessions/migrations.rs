@@ -153,7 +153,8 @@ fn an_index_of_the_whole_row_follows_columns_that_come_and_go() {
     with_two(1, async |nodes, a, _| {
         a.run(TABLE).await;
         a.run(
-            "CREATE UNIQUE INDEX ON t (v) WHERE t IS NOT NULL; CREATE INDEX ON t ((t IS NOT NULL))",
+            "CREATE UNIQUE INDEX ON t (v) WHERE t IS NOT NULL; CREATE INDEX ON t ((t IS NOT NULL)); \
+             CREATE INDEX ON t ((t.* IS NOT NULL))",
         )
         .await;
         let whole = "SELECT count(*) FROM t WHERE (t IS NOT NULL) = true";

@@ -10,6 +10,7 @@ use baton_transactions::{Direction, Sight, TableLock, Wait};
 use baton_values::{Result, SqlError, SqlState, Type};
 
 use super::require_fault_of_text;
+use crate::ddl::refill::may_read_whole_row;
 use crate::ddl::{Draft, Env};
 
 pub(super) async fn mend(env: &Env) -> Result<()> {
@@ -25,6 +26,12 @@ pub(super) async fn mend(env: &Env) -> Result<()> {
             continue;
         }
         let mut draft = Draft::of(env, &table);
+        // A build reads only the columns that the index lists, and those releases added no new ones.
+        match draft.follow_whole_rows().await {
+            Ok(widened) if widened.is_empty() => {}
+            Ok(_) => draft.save().await?,
+            Err(error) => drop(require_fault_of_text(error)?),
+        }
         for at in suspects(&table) {
             tracing::info!(index = table.indexes[at].name, "checking an earlier release's index");
             if !draft.index_agrees(at).await? {
@@ -44,7 +51,7 @@ fn suspects(table: &Table) -> Vec<usize> {
         let columns = sql.marks().iter().filter(|it| matches!(it.meaning, Meaning::OwnColumn(_)));
         let combines = columns.count() > 1 || has(|it| matches!(it, Meaning::Constant { .. }));
         ["zone", "timestamptz", "msk", "sgt"].iter().any(|word| text.contains(word))
-            || has(|it| matches!(it, Meaning::OwnTable | Meaning::Star(_)))
+            || may_read_whole_row(sql)
             || combines && index.columns_used.iter().any(is_moment)
     };
     let suspects = table.secondary_indexes().filter(|(_, index)| {
