@@ -6,6 +6,7 @@ mod bank;
 mod bucket;
 mod day_to_day;
 mod errors;
+mod format_3;
 mod harness;
 mod long_jobs;
 mod monitoring;
