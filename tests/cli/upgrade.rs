@@ -1,6 +1,8 @@
 //! Folders and backups that release 0.1.0 made open whole. `release-0.1.0/make` made the archives.
 
+use std::io::Read;
 use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -94,13 +96,18 @@ fn their_backups_restore_whole() {
 }
 
 /// Restores one of the backups that `stale-index/make` describes.
-fn with_stale_index(backup: &str) -> (Cluster, Client) {
-    let (unpacked, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::plan(2));
+fn restore_stale_index(backup: &str) -> Cluster {
+    let (unpacked, cluster) = (tempfile::tempdir().unwrap(), Cluster::plan(2));
     let archive =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cli/stale-index/backups.tar.xz");
     output(Command::new("tar").arg("-xJf").arg(archive).arg("-C").arg(unpacked.path()));
     let backup = unpacked.path().join(backup);
     output(baton("restore --from").arg(backup).arg("--dir").arg(cluster.folder()));
+    cluster
+}
+
+fn with_stale_index(backup: &str) -> (Cluster, Client) {
+    let mut cluster = restore_stale_index(backup);
     cluster.start_all();
     cluster.operate("reset-password");
     assert!(cluster.operate("check").ends_with("sound\n"));
@@ -140,4 +147,26 @@ fn an_index_of_the_whole_row_is_rebuilt_with_the_columns_that_were_added_since()
     assert_eq!(answer(&mut client, whole), "3\n");
     client.batch_execute("REINDEX TABLE form").unwrap();
     assert_eq!(answer(&mut client, whole), "3\n");
+}
+
+#[test]
+fn a_damaged_table_does_not_keep_the_check_of_its_index_from_ending() {
+    let mut cluster = restore_stale_index("upgraded");
+    // The time of the fiftieth trip, as its row has it.
+    let time = &(4585 * 86_400_000_000i64).to_le_bytes()[..7];
+    let mut damaged = 0;
+    for path in output(Command::new("find").arg(cluster.folder()).args(["-type", "f"])).lines() {
+        let file = std::fs::File::options().read(true).write(true).open(path).unwrap();
+        let mut bytes = Vec::new();
+        (&file).take(64 << 20).read_to_end(&mut bytes).unwrap();
+        if let Some(at) = bytes.windows(time.len()).position(|window| window == time) {
+            file.write_all_at(b"damaged", at as u64).unwrap();
+            damaged += 1;
+        }
+    }
+    assert!(damaged > 0);
+    cluster.start_all();
+    let mut client = cluster.connect(0);
+    assert_eq!(answer(&mut client, FIRST_TRIP), "ERROR:  XX001\n");
+    assert_eq!(number(&mut client, "SELECT count(*) FROM pg_index WHERE NOT indisvalid"), 1);
 }

@@ -60,9 +60,11 @@ fn suspects(table: &Table) -> Vec<usize> {
     suspects.map(|(at, _)| at).collect()
 }
 
-/// Whether it is a row's values that keep it out of an index.
+/// Whether it is a row's values, or damage to its block, that keep it out of an index. Neither may
+/// keep the rest of the database from being served.
 fn is_fault_of_row(error: &SqlError) -> bool {
-    [SqlState::UNIQUE_VIOLATION, SqlState::PROGRAM_LIMIT_EXCEEDED].contains(&error.state)
+    [SqlState::UNIQUE_VIOLATION, SqlState::PROGRAM_LIMIT_EXCEEDED, SqlState::DATA_CORRUPTED]
+        .contains(&error.state)
         || error.state.code().starts_with("22")
 }
 
@@ -108,7 +110,8 @@ impl Draft<'_> {
         let expressions = TableExpressions::bind(&**self.env, &table).await?;
         let mut scan =
             Scan::new(&table, &statement, None, Direction::Forward, Sight::Latest, Wanted::ALL);
-        while let Some(row) = scan.next().await? {
+        let stop = |error| if is_fault_of_row(&error) { Ok(None) } else { Err(error) };
+        while let Some(row) = scan.next().await.or_else(stop)? {
             match Rows::new(&table, &statement).backfill(at, scan.key(), &row, &expressions).await {
                 Err(error) if !is_fault_of_row(&error) => return Err(error),
                 _ => {}
