@@ -127,7 +127,7 @@ fn what_was_renamed_is_out_of_its_waiters_reach() {
 
 #[test]
 fn a_name_that_is_not_resolved_again_is_noticed() {
+    // In many seeds a false error gives it away before any loss does.
     let run = |seed| run(seed, Some("names-resolved-before-a-wait")).err();
-    let found: Vec<_> = (0..8).filter_map(run).collect();
-    assert!(found.iter().any(|violation| violation.checker == Checker::Durability), "{found:?}");
+    assert!((0..200).filter_map(run).any(|violation| violation.checker == Checker::Durability));
 }
