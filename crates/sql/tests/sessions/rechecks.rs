@@ -3,6 +3,7 @@
 mod foreign_keys;
 mod moved_rows;
 mod taken_keys;
+mod turns;
 
 use crate::harness::{Cluster, Connection};
 

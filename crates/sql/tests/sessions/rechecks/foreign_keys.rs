@@ -163,3 +163,24 @@ fn a_check_that_keeps_its_locks_fails_no_serializable_commit() {
         a.run("COMMIT").await;
     });
 }
+
+#[test]
+fn an_action_runs_with_the_rights_of_the_childs_owner() {
+    for (default, expected) in [
+        ("setval('invoice', 2)", "ERROR:  42501"),
+        ("length(set_config('role', 'app', false)) - 1", "ERROR:  42501"),
+        ("length(current_user) - 1", "DELETE 1, 2|baton, SELECT 1"),
+    ] {
+        near_and_far(FAMILY, async move |[mut a, ..]| {
+            a.run(&format!(
+                "CREATE ROLE app; CREATE SEQUENCE invoice; ALTER TABLE child OWNER TO app;
+                 ALTER TABLE child ALTER parent SET DEFAULT {default}"
+            ))
+            .await;
+            refer(&mut a, "ON DELETE SET DEFAULT").await;
+            let read = "SELECT parent, current_user FROM child WHERE id = 1";
+            assert_eq!(a.ask(&format!("DELETE FROM parent WHERE id = 1; {read}")).await, expected);
+            assert_eq!(a.ask("SELECT current_user").await, "baton, SELECT 1");
+        });
+    }
+}

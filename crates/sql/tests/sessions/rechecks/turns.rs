@@ -1,0 +1,112 @@
+//! A lock has one owner, and whoever waits for it gets a turn while others keep taking it.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use baton_host::{now, sleep};
+
+use super::near_and_far;
+use crate::harness::{Cluster, Connection, pipeline};
+
+const ACCOUNTS: &str = "CREATE TABLE account (id int PRIMARY KEY, balance int);
+                        CREATE TABLE entry (account int REFERENCES account);
+                        INSERT INTO account VALUES (1, 0), (2, 0)";
+const ADD: [&str; 2] = [
+    "UPDATE account SET balance = balance + 1 WHERE id = 1",
+    "UPDATE account SET balance = balance + 1 WHERE id = 2",
+];
+
+/// Clients of the first node keep running transactions that each stay open for `millis`. Beside
+/// them, `waiter` runs on node `waiters_node`, and must end within 5 s.
+fn check(
+    busy: &'static [&str],
+    millis: u64,
+    waiters_node: usize,
+    waiter: impl AsyncFnOnce(&mut Connection) + 'static,
+) {
+    baton_simhost::run(1, async move {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let mut session = nodes[waiters_node].connect().await;
+        session.run(ACCOUNTS).await;
+        let (hold, end) =
+            (Duration::from_millis(millis), Cell::new(now() + Duration::from_secs(9)));
+        let client = async |(number, sql): (usize, &&str)| {
+            let mut session = nodes[0].connect().await;
+            sleep(hold * number as u32 / busy.len() as u32).await;
+            while now() < end.get() {
+                session.run(&format!("BEGIN; {sql}")).await;
+                sleep(hold).await;
+                session.run("COMMIT").await;
+            }
+        };
+        let wait = async {
+            sleep(Duration::from_secs(1)).await;
+            let start = now();
+            waiter(&mut session).await;
+            end.set(start);
+            assert!(start.elapsed() < Duration::from_secs(5), "it took {:?}", start.elapsed());
+        };
+        futures::join!(futures::future::join_all(busy.iter().enumerate().map(client)), wait);
+    });
+}
+
+#[test]
+fn a_pipeline_keeps_its_turn_at_one_row_while_clients_take_turns_at_another() {
+    check(&[ADD[0], ADD[0], ADD[1], ADD[1]], 300, 0, async |session| {
+        session.send(pipeline(&ADD));
+        assert_eq!(session.answer().await, "UPDATE 1, UPDATE 1");
+    });
+}
+
+#[test]
+fn a_payer_on_another_node_gets_a_row_that_its_foreign_key_has_locked() {
+    const PAY: &str = "INSERT INTO entry VALUES (1); UPDATE account SET balance = 5 WHERE id = 1";
+    check(&[PAY; 4], 10, 1, async |session| session.run(PAY).await);
+}
+
+#[test]
+fn sharers_of_an_advisory_lock_queue_behind_a_waiter() {
+    for node in [0, 1] {
+        check(&["SELECT pg_advisory_xact_lock_shared(7)"; 4], 150, node, async |session| {
+            session.run("SELECT pg_advisory_xact_lock(7)").await;
+        });
+    }
+}
+
+#[test]
+fn a_reader_gets_its_turn_among_lockers_of_a_table() {
+    check(&["LOCK account"; 3], 20, 1, async |session| session.run("TABLE account").await);
+}
+
+#[test]
+fn a_question_about_outcomes_frees_no_advisory_lock() {
+    near_and_far("", async |[mut a, mut b, _]| {
+        let own_id = async |session: &mut Connection| {
+            let answer = session.ask("SELECT pg_current_xact_id()").await;
+            answer.split(',').next().unwrap().parse::<u64>().unwrap()
+        };
+        let before = own_id(&mut a).await;
+        a.run("SELECT pg_advisory_lock(1)").await;
+        let after = own_id(&mut a).await;
+        assert!(before + 1 < after, "the lock has an ID of its own");
+        for id in before + 1..after {
+            assert_eq!(b.ask(&format!("SELECT baton_outcome('{id}')")).await, "aborted, SELECT 1");
+        }
+        assert_eq!(b.ask("SELECT pg_try_advisory_lock(1)").await, "f, SELECT 1");
+    });
+}
+
+#[test]
+fn a_try_does_not_wait_for_room_among_a_rows_lockers() {
+    baton_simhost::run(1, async {
+        let (node, mut sessions) = (Cluster::new().start_node(1).await, Vec::new());
+        let mut answer = String::new();
+        while !answer.ends_with("f, SELECT 1") {
+            let session = sessions.push_mut(node.connect().await);
+            session.run("SET lock_timeout = '1s'").await;
+            answer = session.ask("BEGIN; SELECT pg_try_advisory_xact_lock_shared(7)").await;
+            assert!(!answer.contains("ERROR") && sessions.len() < 1000, "{answer}");
+        }
+    });
+}
