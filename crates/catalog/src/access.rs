@@ -54,6 +54,8 @@ pub struct Access {
     catalog: Arc<Catalog>,
     transaction: RefCell<Option<Transaction>>,
     pub(crate) viewpoint: RefCell<Arc<Viewpoint>>,
+    /// The role whose rights count for the moment, in place of the viewpoint's.
+    acting: Cell<Option<Oid>>,
     pub(crate) directory: RefCell<(Option<SchemaVersion>, Arc<Directory>)>,
     /// Set once the transaction has changed a definition.
     pub(crate) generation: Cell<Option<u64>>,
@@ -64,9 +66,9 @@ pub struct Access {
 
 impl Access {
     pub fn new(catalog: Arc<Catalog>) -> Self {
-        let (transaction, viewpoint, directory, generation, private, recording) =
+        let (transaction, viewpoint, acting, directory, generation, private, recording) =
             Default::default();
-        Self { catalog, transaction, viewpoint, directory, generation, private, recording }
+        Self { catalog, transaction, viewpoint, acting, directory, generation, private, recording }
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
@@ -95,7 +97,24 @@ impl Access {
     }
 
     pub fn role(&self) -> Oid {
-        self.viewpoint.borrow().role
+        self.acting.get().unwrap_or(self.viewpoint.borrow().role)
+    }
+
+    /// Runs `work` with another role's rights, as a foreign key's action does.
+    pub async fn acting_as<T>(&self, role: Oid, work: impl Future<Output = T>) -> T {
+        struct Restore<'a>(&'a Cell<Option<Oid>>, Option<Oid>);
+        impl Drop for Restore<'_> {
+            fn drop(&mut self) {
+                self.0.set(self.1);
+            }
+        }
+
+        let _restore = Restore(&self.acting, self.acting.replace(Some(role)));
+        work.await
+    }
+
+    pub fn is_acting(&self) -> bool {
+        self.acting.get().is_some()
     }
 
     /// As of the last [`Access::refresh`].
@@ -401,9 +420,10 @@ impl Access {
         Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}"))
     }
 
-    /// Whether an error may show the session values from this relation.
+    /// Whether an error may show the session values from this relation, whoever it is acting as.
     pub fn may_read(&self, relation: &Header) -> bool {
-        self.directory.borrow().1.allows_on(self.role(), Privileges::SELECT, relation)
+        let role = self.viewpoint.borrow().role;
+        self.directory.borrow().1.allows_on(role, Privileges::SELECT, relation)
     }
 
     /// Like [`Access::require`], but one of `wanted` is enough.

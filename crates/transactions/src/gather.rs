@@ -41,8 +41,8 @@ pub struct Gathering {
     /// It holds a lock on a row that others may want, and so has stopped gathering.
     has_locked: bool,
     obstacles: u8,
-    /// The transactions that it would rather queue behind than give way to.
-    slow: Vec<Xid>,
+    /// It has given way in vain. To do so again might cost it its turn at every row, over and over.
+    has_given_up: bool,
     /// It has leaves to gather, and has met no holder that may be waiting for its client.
     pub is_among_pipelines: bool,
 }
@@ -69,7 +69,7 @@ impl Wanted {
 
 impl Gathering {
     fn goes_on(&self) -> bool {
-        !self.has_locked && self.obstacles < MAX_OBSTACLES
+        !self.has_locked && !self.has_given_up && self.obstacles < MAX_OBSTACLES
     }
 
     pub fn leaf_of(&self, tree: Tree, key: &[u8]) -> Option<BlockId> {
@@ -154,8 +154,7 @@ impl Connection {
                     None => return Some(Obstacle::MissingLeaf),
                 },
             };
-            rival =
-                rival.or(writer.filter(|xid| !gathering.slow.contains(xid) && self.is_rival(*xid)));
+            rival = rival.or(writer.filter(|xid| self.is_rival(*xid)));
         }
         rival.map(Obstacle::Rival)
     }
@@ -223,7 +222,7 @@ impl Connection {
         let waiting = baton_host::timeout(limit, Cause::Lock.during(node.released(xid, 0)));
         if self.interruptible(waiting).await?.is_err() {
             self.gathering(|gathering| {
-                gathering.slow.push(xid);
+                gathering.has_given_up = true;
                 gathering.is_among_pipelines &=
                     !matches!(report, Report::Open { is_dashing: false, .. });
             });

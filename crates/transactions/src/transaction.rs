@@ -137,7 +137,7 @@ impl Transaction {
 
     /// One that only holds a lock for its connection, beside the connection's real transaction.
     pub(crate) fn holder(connection: Connection) -> Self {
-        let writer = connection.node().writers.begin(connection.0.session.id);
+        let writer = connection.node().writers.begin_holder(connection.0.session.id);
         let holder = Self::new(connection, Isolation::ReadCommitted);
         holder.0.writer.get_or_init(|| writer);
         holder

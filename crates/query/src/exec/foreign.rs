@@ -308,7 +308,8 @@ impl<'a> Settler<'a> {
         let run = Run::new(self.env, &prepared.plan, parameters.to_vec(), statement);
         let run = Run { references: self.references.take(), ..run };
         let (mut rows, mut is_found) = (run.context().open(&prepared.plan.root), false);
-        while rows.next().await? {
+        // The child's checks and defaults are its owner's code, and get no more than that one's rights.
+        while self.env.access().acting_as(child.owner, rows.next()).await? {
             is_found = true;
         }
         self.references = run.references.take();

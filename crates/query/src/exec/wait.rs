@@ -21,6 +21,11 @@ impl Kept {
     }
 }
 
+fn changes_role(function: &str, args: &[Value]) -> bool {
+    let is_named = |it: &&str| !args[0].is_null() && it.eq_ignore_ascii_case(args[0].as_str());
+    function == "set_config" && ["role", "session_authorization"].iter().any(is_named)
+}
+
 impl<'a> Cx<'a> {
     /// `row` takes the place of the statement's frame.
     fn with_inputs<T>(self, row: Option<&[Value]>, compute: impl FnOnce(&Inputs) -> T) -> T {
@@ -69,6 +74,12 @@ impl<'a> Cx<'a> {
             let (part, args) = progress.awaited.take().expect("a stop says what it waits for");
             let env = self.run.env;
             let value = match &part.kind {
+                Kind::Apply(Op::Session(function), _)
+                    if env.access().is_acting() && changes_role(function.name, &args) =>
+                {
+                    let message = "cannot change the role within a foreign key's action";
+                    return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{message}"));
+                }
                 Kind::Apply(Op::Session(function), _) => env.call(function, args).await?,
                 Kind::Apply(Op::NextValue(sequence, identity), _) => {
                     env.next_value(*sequence, *identity).await?.into()

@@ -34,7 +34,7 @@ pub enum Inquiry {
     /// Once it has ended, or its count of releases differs from this.
     Release(u64),
     /// Once it has ended. It is aborted unless it has reached its commit, or is not the work of the
-    /// user that is named here.
+    /// user that is named here. One that only holds a lock is left running, and reported as open.
     Decide(Option<u32>),
 }
 
@@ -91,6 +91,10 @@ impl NodeState {
             return Err(Error::FutureXid(xid));
         }
         if let Some(writer) = self.writers.get(xid) {
+            // To call it aborted would void its lock, since the asker's node remembers that.
+            if writer.is_holder && matches!(inquiry, Inquiry::Decide(_)) {
+                return Ok(writer.progress.lock().as_open());
+            }
             let is_by = |user| {
                 let session = self.sessions.get(writer.session);
                 session.is_none_or(|session| session.user.load(Ordering::Relaxed) == user)
@@ -145,6 +149,8 @@ impl Connection {
             report = self.interruptible(node.inquire(xid, inquiry)).await??;
         }
         Ok(match report {
+            // It only holds a lock, and will never commit.
+            Report::Open { .. } if matches!(inquiry, Inquiry::Decide(_)) => Status::Aborted,
             Report::Open { .. } => Status::InProgress,
             Report::Ended(Verdict::Aborted) => Status::Aborted,
             Report::Ended(_) => Status::Committed,

@@ -51,6 +51,8 @@ impl Progress {
 pub struct Writer {
     pub xid: Xid,
     pub session: SessionId,
+    /// It only holds a lock for its session, and will never commit.
+    pub is_holder: bool,
     pub progress: Watched<Progress>,
 }
 
@@ -122,9 +124,17 @@ impl Writers {
     }
 
     pub fn begin(&self, session: SessionId) -> Arc<Writer> {
+        self.begin_as(session, false)
+    }
+
+    pub fn begin_holder(&self, session: SessionId) -> Arc<Writer> {
+        self.begin_as(session, true)
+    }
+
+    fn begin_as(&self, session: SessionId, is_holder: bool) -> Arc<Writer> {
         let progress =
             Watched::new(Progress { phase: Phase::Running, releases: 0, dashing_on: None });
-        let mut writer = Arc::new(Writer { xid: Xid(0), session, progress });
+        let mut writer = Arc::new(Writer { xid: Xid(0), session, is_holder, progress });
         let mut next = self.next_serial.lock();
         Arc::get_mut(&mut writer).expect("not shared yet").xid = Xid::new(self.life, *next);
         self.shard(writer.xid).active.insert(writer.xid, writer.clone());

@@ -126,7 +126,8 @@ impl Transaction {
             return Ok(version);
         }
 
-        let (mut awaited, mut since) = (Awaited::default(), None);
+        let (mut awaited, mut since, mut first_rival) = (Awaited::default(), None, None);
+        let mut _turn = None;
         loop {
             let serial = connection.next_serial();
             let tentative = Tentative(self, serial);
@@ -157,10 +158,25 @@ impl Transaction {
             if wait != Wait::Block {
                 return Err(Error::LockNotAvailable);
             }
+            // One that is using the table stays out of the queue, which may be waiting for it.
+            if *first_rival.get_or_insert(rival) != rival && overrides == Modes::default() {
+                _turn = Some(Box::pin(self.queue_for_table(table, lock)).await?);
+                first_rival = None;
+                continue;
+            }
             let since = *since.get_or_insert_with(baton_host::now);
             connection.announce_wait(TABLE_LOCKS, &table.to_be_bytes(), mode, since);
             Box::pin(connection.await_release(rival, &mut awaited, since)).await?;
         }
+    }
+
+    /// Has a weak locker that strong ones keep overtaking take its turn among them. They stay out
+    /// until the result is dropped. The transaction itself gets no ID, since it may only be reading.
+    async fn queue_for_table(&self, table: u64, lock: TableLock) -> Result<Transaction> {
+        let (holder, key) = (Transaction::holder(self.connection().clone()), table.to_be_bytes());
+        let request = Request::new(TABLE_LOCKS, &key, Expects::Anything, lock);
+        holder.write(request, |_| Ok::<_, Error>(Edit::Lock)).await?;
+        Ok(holder)
     }
 
     /// The table's version, if its cell is still as the connection last found it, with no lockers.

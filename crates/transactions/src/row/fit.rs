@@ -12,7 +12,7 @@ use crate::row::cell::{Body, Cell, VERSION_OVERHEAD};
 use crate::row::tidy::Litter;
 use crate::row::write::{Attempt, Next, Stored};
 use crate::spans::Span;
-use crate::{Error, Result};
+use crate::{Error, Result, Wait};
 
 /// The largest value of a row.
 pub const MAX_VALUE: usize = 1 << 30;
@@ -112,7 +112,10 @@ impl Attempt<'_> {
             }
             (_, Some(xid)) => {
                 baton_host::rare!("cell-full-of-lockers");
-                Ok(Some(Next::Await(xid)))
+                match self.request.wait {
+                    Wait::Block => Ok(Some(Next::Await(xid))),
+                    _ => self.decline_to_wait(xid).map(Some),
+                }
             }
             _ => Err(Error::ValueTooLong { len, max }),
         }

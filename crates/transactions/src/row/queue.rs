@@ -17,7 +17,7 @@ use crate::leaves::Leaves;
 use crate::locks::mode::Modes;
 use crate::row::cell::{Cell, Locker};
 use crate::row::tidy::Litter;
-use crate::row::write::{Attempt, Next};
+use crate::row::write::{Attempt, Next, Request};
 use crate::{Error, Found, Result, Wait, Xid};
 
 impl Attempt<'_> {
@@ -55,11 +55,11 @@ impl Attempt<'_> {
         }
     }
 
-    /// Whether a locker is this transaction, or holds an advisory lock for its connection.
+    /// Whether a locker is this transaction, or holds an advisory or table lock for its connection.
     fn is_friend(&self, xid: Xid) -> bool {
         let session = self.transaction.connection().0.session.id;
         Some(xid) == self.transaction.xid_if_assigned()
-            || self.request.tree == system::ADVISORY_LOCKS
+            || [system::ADVISORY_LOCKS, system::TABLE_LOCKS].contains(&self.request.tree)
                 && self.node.writers.get(xid).is_some_and(|writer| writer.session == session)
     }
 
@@ -117,11 +117,18 @@ impl Attempt<'_> {
                 return Ok(Some(Next::Queue));
             }
             self.claim(leaf, cell, litter)?;
+        } else if self.is_urgent && self.request.wait == Wait::Block {
+            self.claim(leaf, cell, litter)?;
         }
 
+        // As in PostgreSQL, a newcomer may join a row's sharers at once, but not an advisory lock's.
+        let skips_queue = !queues || !is_free && self.request.tree != system::ADVISORY_LOCKS;
         let rival = match holder {
             Some((xid, _)) => xid,
-            None if !is_free || !queues => return Ok(None),
+            None if skips_queue => match self.urgent_claim_ahead(cell) {
+                Some(xid) => xid,
+                None => return Ok(None),
+            },
             None => {
                 let held_back =
                     self.node.gates.holds_back(self.request.tree, self.request.key, is_dashing);
@@ -148,11 +155,18 @@ impl Attempt<'_> {
                 }
                 Next::Await(rival)
             }
-            _ if self.look(rival) == Standing::Unknown => Next::Learn,
-            Wait::NoWait => return Err(Error::LockNotAvailable),
-            Wait::SkipLocked => Next::Done(Found::Skipped),
+            _ => self.decline_to_wait(rival)?,
         };
         Ok(Some(next))
+    }
+
+    /// What a request that doesn't block does about a rival.
+    pub fn decline_to_wait(&mut self, rival: Xid) -> Result<Next> {
+        match (self.look(rival), self.request.wait) {
+            (Standing::Unknown, _) => Ok(Next::Learn),
+            (_, Wait::SkipLocked) => Ok(Next::Done(Found::Skipped)),
+            _ => Err(Error::LockNotAvailable),
+        }
     }
 
     /// The last claim of another node that comes before this transaction's turn.
@@ -168,6 +182,28 @@ impl Attempt<'_> {
         foreign
             .filter(|claim| claim.mode.conflicts_with(self.request.mode))
             .last()
+            .map(|claim| claim.xid)
+    }
+
+    /// An urgent claim of another node that even one who skips the queue must let go first. It has
+    /// no lock to wait for, and nor has any claim ahead of it, so it can't be waiting for this one.
+    fn urgent_claim_ahead(&mut self, cell: &Cell<'_>) -> Option<Xid> {
+        let Request { wait, mode, overrides, .. } = self.request;
+        if wait != Wait::Block || !cell.lockers.iter().any(|locker| locker.urgent) {
+            return None;
+        }
+        let written = cell.versions.first().and_then(|new| Some((new.intent()?, new.kind.lock())));
+        let locked = cell.lockers.iter().filter(|it| !it.waiting).map(|it| (it.xid, it.mode));
+        let held = written.into_iter().chain(locked);
+        let held: Vec<_> = held.filter(|&(xid, _)| !self.look(xid).has_let_go()).collect();
+        let is_next = |claim: &&Locker| {
+            Some(claim.xid) != self.transaction.xid_if_assigned()
+                && !overrides.has(claim.mode)
+                && held.iter().all(|&(xid, it)| xid == claim.xid || !it.conflicts_with(claim.mode))
+        };
+        let mut ahead = cell.lockers.iter().filter(|locker| locker.waiting).take_while(is_next);
+        ahead
+            .find(|it| it.urgent && it.xid.life() != self.node.id && it.mode.conflicts_with(mode))
             .map(|claim| claim.xid)
     }
 

@@ -184,3 +184,16 @@ fn an_action_runs_with_the_rights_of_the_childs_owner() {
         });
     }
 }
+
+/// A known difference from PostgreSQL, which `docs/sql.md` states.
+#[test]
+#[should_panic(expected = "took the new parent")]
+fn a_child_that_waited_for_its_parent_does_not_take_a_new_one() {
+    near_and_far(FAMILY, async |[mut a, mut b, _]| {
+        refer(&mut a, "").await;
+        a.run("BEGIN; DELETE FROM parent WHERE id = 3; INSERT INTO parent VALUES (3, 9)").await;
+        b.start_waiting("INSERT INTO child VALUES (3, 3)").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "ERROR:  23503", "it took the new parent");
+    });
+}

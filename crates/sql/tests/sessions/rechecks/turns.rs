@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use baton_host::{now, sleep};
+use baton_sql::Request;
 
 use super::near_and_far;
-use crate::harness::{Cluster, Connection, pipeline};
+use crate::harness::{Cluster, Connection, bind, execute, parse};
 
 const ACCOUNTS: &str = "CREATE TABLE account (id int PRIMARY KEY, balance int);
                         CREATE TABLE entry (account int REFERENCES account);
@@ -53,8 +54,10 @@ fn check(
 
 #[test]
 fn a_pipeline_keeps_its_turn_at_one_row_while_clients_take_turns_at_another() {
-    check(&[ADD[0], ADD[0], ADD[1], ADD[1]], 300, 0, async |session| {
-        session.send(pipeline(&ADD));
+    check(&[ADD[0], ADD[1], ADD[0], ADD[1]], 300, 0, async |session| {
+        session.exchange([parse("a", ADD[0]), parse("b", ADD[1]), Request::Sync]).await;
+        let run = ["a", "b"].into_iter().flat_map(|name| [bind("", name, &[]), execute("", 0)]);
+        session.send(run.chain([Request::Sync]));
         assert_eq!(session.answer().await, "UPDATE 1, UPDATE 1");
     });
 }

@@ -1,0 +1,13 @@
+# Leads about rows, foreign keys and their locks
+
+Ruled out by reading:
+
+- `keys_before` scans with no snapshot. A row that moves behind it is written by a transaction that already keeps the new index.
+- A freed unique value hid its old row from that index at repeatable read. That is [the retaken key](retaken-key-answers-for-the-old-row.md).
+
+Not attempted:
+
+- `histories/k3-conditional-debit-collapses` and `histories/k4-hot-row-crawls-between-nodes`, which are waits and not wrong answers.
+- `Spill::rekeyed` never clears, so above read committed a foreign key's check may get a needless `40001`.
+- In a cell that is full of lockers, a holder's own update waits for another holder, which can give `40P01`.
+- `REINDEX CONCURRENTLY` can give upserts `40P01`, since they claim an index and its twin in opposite orders.

@@ -1,0 +1,15 @@
+# A prepared write that waited changed a new row with the same key
+
+**Found by:** the testers of `races` and `histories`.
+
+**Cases:** `histories/long-wait-writes-another-row`, `races/known-k13-key-taken-again`
+
+**How it showed:** A prepared `UPDATE` waited 3 s for a booking's delete, and then cancelled the new booking that had taken its key.
+
+**Cause:** A dashing pipeline took no snapshot before a wait, however long that was.
+
+**Fix:** It takes one after waiting 50 ms, and before it gives way to a transaction that is not dashing. It goes on dashing. See also [what is left](key-taken-again.md).
+
+**Test:** `crates/sql/tests/sessions/rechecks/moved_rows.rs`: `a_pipeline_that_waited_for_a_client_leaves_a_new_row_with_the_same_key_alone`.
+
+**Cost:** A tick and a timer for such waits. Not measured.
