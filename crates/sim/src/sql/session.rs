@@ -241,8 +241,10 @@ impl Session {
         let mut queries: Vec<_> = batch.iter().map(|statement| &statement.query).collect();
         let ends_block = queries.last().is_some_and(|last| last.sql == "COMMIT");
         let is_whole_block = ends_block && queries.len() > 1;
+        // A `ROLLBACK TO` just behind the first `Sync` would rightly revive a block that has failed.
         let split = (is_whole_block && self.habit == Habit::SyncsTwice)
-            .then(|| 1 + below(queries.len() - 1));
+            .then(|| 1 + below(queries.len() - 1))
+            .filter(|at| !matches!(batch[*at].meaning, Meaning::RollbackToSavepoint));
         let behind = (ends_block && self.habit == Habit::ReadsBehindCommit)
             .then(|| Query::new("SELECT pg_sleep($1)").bind(linger().as_secs_f64()));
         queries.extend(&behind);
