@@ -12,6 +12,7 @@ mod error;
 mod pace;
 mod plans;
 mod schema;
+mod snapshot;
 mod store;
 mod table;
 

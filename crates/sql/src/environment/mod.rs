@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use baton_catalog::{Access, Identity, OrSqlError, Relation};
+use baton_catalog::{Access, Directory, Identity, OrSqlError, Relation};
 use baton_query::{DeferredChecks, MemoryPool, SessionFunction};
 use baton_syntax::SettingScope;
 use baton_transactions::{Connection, Isolation, Sight, Statement, Transaction};
@@ -80,6 +80,7 @@ pub(crate) struct Environment {
     listing: RefCell<Option<Arc<Listing>>>,
     /// As of the transaction's one snapshot. `pg_dump` sends thousands of queries so.
     snapshots_listing: RefCell<Option<Arc<Listing>>>,
+    snapshots_directory: RefCell<Option<Arc<Directory>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -137,6 +138,7 @@ impl Environment {
             applied,
             listing,
             snapshots_listing: RefCell::default(),
+            snapshots_directory: RefCell::default(),
             new_labels: RefCell::default(),
             missing_label: Cell::new(None),
             read_by_cursors: RefCell::default(),
@@ -157,6 +159,7 @@ impl Environment {
         self.missing_label.take();
         self.listing.take();
         self.snapshots_listing.take();
+        self.snapshots_directory.take();
         self.last_read.take();
     }
 
@@ -266,6 +269,20 @@ impl Environment {
             Some(_) => self.list(&self.snapshots_listing, Sight::Snapshot).await,
             None => self.listing().await,
         }
+    }
+
+    /// The schemas, enums and roles that go with [`Self::snapshots_listing`]. The transaction's own
+    /// DDL may refer to newer ones, so after any it is shown the latest.
+    pub async fn snapshots_directory(&self) -> Result<Arc<Directory>> {
+        if self.transaction().snapshot_if_taken().is_none() || self.access.has_changes() {
+            return Ok(self.access.directory());
+        }
+        if let Some(directory) = self.snapshots_directory.borrow().clone() {
+            return Ok(directory);
+        }
+        let directory = Arc::new(self.access.directory_at_snapshot().await?);
+        self.snapshots_directory.replace(Some(directory.clone()));
+        Ok(directory)
     }
 
     async fn list(

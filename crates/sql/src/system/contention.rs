@@ -236,10 +236,10 @@ impl Source<'_> {
 
     /// A key's bytes don't tell its values, so they are read from the row, if that exists.
     async fn describe_row(&self, out: &mut Output, tree: TreeId, key: &[u8]) -> Result<()> {
+        let directory = self.env.access.directory();
         let may_use = |schema| self.env.access.require_on_schema(schema, Privileges::USAGE).is_ok();
         let table = self.describe_tree(out, tree).filter(|it| {
-            self.may_any(Privileges::SELECT, it)
-                && self.names.directory.schema(it.schema).is_some_and(may_use)
+            self.may_any(Privileges::SELECT, it) && directory.schema(it.schema).is_some_and(may_use)
         });
         let Some((table, columns)) =
             table.and_then(|it| Some((it, it.clustered()?.key_columns()?)))

@@ -62,7 +62,9 @@ pub(crate) async fn rows(
             let listing = env.snapshots_listing().await?;
             let narrowed = key.map(|key| listing.with_key(key));
             let scope = narrowed.as_deref().unwrap_or(listing.relations());
-            catalog_rows(&Source { scope, ..Source::new(env, &listing) }, out).await?
+            let mut source = Source { scope, ..Source::new(env, &listing) };
+            source.names.directory = env.snapshots_directory().await?;
+            catalog_rows(&source, out).await?
         }
     }
     Ok(output.rows)

@@ -107,7 +107,7 @@ impl Source<'_> {
     /// Whether the session has at least one of `wanted`.
     pub(super) fn may_any(&self, wanted: Privileges, relation: &Header) -> bool {
         let role = self.env.access.role();
-        wanted.iter().any(|one| self.names.directory.allows_on(role, one, relation))
+        wanted.iter().any(|one| self.env.access.directory().allows_on(role, one, relation))
     }
 
     fn role_given(&self, role: &Value) -> Result<Oid> {

@@ -62,7 +62,7 @@ impl Source<'_> {
 
     pub(super) fn standard_views(&self, out: &mut Output) {
         for view in self.each_view().filter(|view| self.may_any(Privileges::ALL_ON_TABLE, view)) {
-            let is_own = self.names.directory.acts_as(self.env.access.role(), view.owner);
+            let is_own = self.env.access.directory().acts_as(self.env.access.role(), view.owner);
             self.start_table_row(view, out);
             set!(out, view_definition = is_own.then(|| self.view_text(view)));
         }
@@ -263,7 +263,7 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_privileges(&self, out: &mut Output) {
-        let is_mine = |role| self.names.directory.acts_as(self.env.access.role(), role);
+        let is_mine = |role| self.env.access.directory().acts_as(self.env.access.role(), role);
         for relation in self.visible_tables() {
             let owner = relation.owner;
             let others = relation.acl.grants().iter().copied().filter(|&(role, _)| role != owner);

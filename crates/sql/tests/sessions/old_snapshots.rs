@@ -160,3 +160,21 @@ fn validating_a_check_reads_one_snapshot_and_knows_its_labels() {
         assert_eq!(admin.answer().await, "ALTER TABLE");
     });
 }
+
+#[test]
+fn the_system_tables_show_no_label_schema_or_role_from_after_the_snapshot() {
+    const COUNTS: &str = "SELECT (SELECT count(*) FROM pg_enum),
+        (SELECT count(*) FROM pg_namespace WHERE nspname = 'archive'),
+        (SELECT count(*) FROM pg_roles WHERE rolname = 'clerk')";
+    with_two(1, async |_, admin, dump| {
+        admin.run("CREATE TYPE state AS ENUM ('open')").await;
+        dump.run(SNAPSHOT).await;
+        admin
+            .run("ALTER TYPE state ADD VALUE 'paid'; CREATE SCHEMA archive; CREATE ROLE clerk")
+            .await;
+        assert_eq!(dump.ask(COUNTS).await, "1|0|0, SELECT 1");
+        assert_eq!(dump.ask("SELECT 'paid'::state").await, "paid, SELECT 1");
+        dump.run(&format!("COMMIT; {SNAPSHOT}")).await;
+        assert_eq!(dump.ask(COUNTS).await, "2|1|1, SELECT 1");
+    });
+}
