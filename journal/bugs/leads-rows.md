@@ -1,5 +1,8 @@
 # Leads about rows, foreign keys and their locks
 
+`crates/sim/tests/moving_keys.rs` fails at seed 0 with any of three repairs taken out: the shifted rows, the write by key, and following a moved child.
+Its 40 seeds do not notice [the second waiter](waiter-loses-a-moved-row.md), which only that bug's own test shows.
+
 Ruled out by reading:
 
 - `keys_before` scans with no snapshot. A row that moves behind it is written by a transaction that already keeps the new index.
