@@ -84,7 +84,7 @@ fn a_long_text_of_cheap_statements_gives_its_workers_other_sessions_their_turns(
     let text = "SELECT 7::numeric ^ 99999 WHERE false;".repeat(5000);
     let running = std::thread::spawn(move || busy.batch_execute(&text));
     let is_busy = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'SELECT 7%'";
-    while number(&mut bystanders[0], is_busy) == 0 {}
+    while number(&mut bystanders[0], is_busy) == 0 && !running.is_finished() {}
     // Some of them share its worker.
     for _ in 0..10 {
         for bystander in &mut bystanders {

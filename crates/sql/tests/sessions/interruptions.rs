@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use baton_host::{sleep, timeout};
-use baton_sql::Request::{self, Sync};
+use baton_sql::Request::Sync;
 
-use crate::across_nodes::with_two;
 use crate::harness::*;
 
 const PROMPT: Duration = Duration::from_secs(1);
@@ -159,16 +158,24 @@ fn a_timeout_under_a_savepoint_spares_the_cursors_that_it_did_not_move() {
 
 #[test]
 fn a_pipeline_does_not_wait_for_a_row_that_it_would_skip() {
-    with_two(1, async |_, holder, session| {
-        holder.run("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1), (2)").await;
+    with_table(async |_, node, session| {
+        let mut holder = node.connect().await;
         let lock = |key| [bind("", "lock", &[key]), execute("", 0)];
         let sql = "SELECT k FROM t WHERE k = $1 FOR UPDATE SKIP LOCKED";
-        session.exchange([parse("lock", sql), Sync]).await;
-        holder.run("BEGIN; SELECT FROM t WHERE k = 2 FOR UPDATE").await;
-        let requests: Vec<Request> = lock("1").into_iter().chain(lock("2")).chain([Sync]).collect();
-        session.send(requests);
+        let change = "UPDATE t SET v = 'a' WHERE k = 1";
+        session.exchange([parse("lock", sql), parse("change", change), Sync]).await;
+        // A pipeline is expected to end soon, so others wait longest for its rows.
+        let hold = |seconds| {
+            let sleep = [bind("", "sleep", &[seconds]), execute("", 0), Sync];
+            lock("2").into_iter().chain(sleep)
+        };
+        holder.exchange([parse("lock", sql), parse("sleep", "SELECT pg_sleep($1)"), Sync]).await;
+        holder.send(hold("5"));
+        sleep(Duration::from_millis(100)).await;
+        let change = [bind("", "change", &[]), execute("", 0)];
+        session.send(change.into_iter().chain(lock("2")).chain([Sync]));
         let answer = timeout(Duration::from_millis(30), session.answer()).await;
-        assert_eq!(answer.as_deref(), Ok("1, SELECT 1, SELECT 0"));
+        assert_eq!(answer.as_deref(), Ok("UPDATE 1, SELECT 0"));
     });
 }
 
