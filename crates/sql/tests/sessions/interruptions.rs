@@ -165,12 +165,9 @@ fn a_pipeline_does_not_wait_for_a_row_that_it_would_skip() {
         let change = "UPDATE t SET v = 'a' WHERE k = 1";
         session.exchange([parse("lock", sql), parse("change", change), Sync]).await;
         // A pipeline is expected to end soon, so others wait longest for its rows.
-        let hold = |seconds| {
-            let sleep = [bind("", "sleep", &[seconds]), execute("", 0), Sync];
-            lock("2").into_iter().chain(sleep)
-        };
-        holder.exchange([parse("lock", sql), parse("sleep", "SELECT pg_sleep($1)"), Sync]).await;
-        holder.send(hold("5"));
+        let hold = ["UPDATE t SET v = 'b' WHERE k = 2", "SELECT pg_sleep(1)"];
+        holder.exchange(pipeline(&hold)).await;
+        holder.send(pipeline(&hold));
         sleep(Duration::from_millis(100)).await;
         let change = [bind("", "change", &[]), execute("", 0)];
         session.send(change.into_iter().chain(lock("2")).chain([Sync]));
