@@ -94,6 +94,7 @@ impl Conversation<'_> {
             self.exchange = Exchange::Working;
         }
         self.block.is_cleaning_up = cleans_up(statement);
+        let isolation = self.state.modes().isolation;
         let ran = match statement {
             Statement::Control(control) => {
                 self.forget_last_read();
@@ -144,6 +145,7 @@ impl Conversation<'_> {
                 tag.as_str().into()
             }
         };
+        self.keep_isolation_under_savepoint(isolation)?;
         self.block.note_statement();
         Ok(ran)
     }

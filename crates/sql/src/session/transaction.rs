@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_catalog::{OrSqlError, to_sql_error};
 use baton_host::{Instant, Task};
 use baton_syntax::Control;
-use baton_transactions::{CommitError, Error, Transaction};
+use baton_transactions::{CommitError, Error, Isolation, Transaction};
 use baton_values::{Result, SqlError, SqlState, sql_error};
 use futures::FutureExt;
 
@@ -282,6 +282,17 @@ impl Conversation<'_> {
             epoch: self.block.epoch,
         };
         self.savepoints().push(savepoint);
+        Ok(())
+    }
+
+    /// A rollback to the savepoint would show the old level, and leave the new one in force.
+    pub(super) fn keep_isolation_under_savepoint(&self, before: Isolation) -> Result<()> {
+        let has_savepoint = self.block.open.as_ref().is_some_and(|it| !it.savepoints.is_empty());
+        if has_savepoint && self.state.modes().isolation != before {
+            self.env.transaction().set_isolation(before);
+            let message = "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction";
+            return Err(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}"));
+        }
         Ok(())
     }
 

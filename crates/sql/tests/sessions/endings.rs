@@ -165,3 +165,16 @@ fn create_table_as_refuses_a_parameter_as_unsupported() {
         assert_eq!(session.answer().await, "ERROR:  0A000");
     });
 }
+
+#[test]
+fn the_isolation_level_cannot_change_under_a_savepoint() {
+    with_two(1, async |_, session, other| {
+        session.run("CREATE TABLE t (k int)").await;
+        session.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s").await;
+        let lower = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED";
+        assert_eq!(session.ask(lower).await, "ERROR:  25001");
+        session.run("ROLLBACK TO s; TABLE t").await;
+        other.run("INSERT INTO t VALUES (1)").await;
+        assert_eq!(session.ask("TABLE t").await, "SELECT 0");
+    });
+}

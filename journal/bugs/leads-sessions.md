@@ -1,0 +1,18 @@
+# Leads on sessions and clients
+
+Fixed, with the bug whose file names the test:
+
+- Replies that were taken back took a `BEGIN` with them: [half of a transaction](begin-fails-and-the-rest-commits.md).
+- A later error rolled back `VACUUM FULL`: [a failed `DISCARD ALL`](failed-discard-all-leaks-a-session.md).
+- A failed `Bind` left the unnamed portal: [failed portals](failed-portal-ends-early.md).
+
+Ruled out by reading, since [a session ends with its node's life](reset-after-a-fault-pays-twice.md) and a drain lets resets through:
+
+- A `40001` behind a commit for SQLAlchemy's `SET`, HikariCP's `SET` or psycopg's `DEALLOCATE`. Those drivers were not run through faults.
+- pgJDBC's silent `commit()` after an eviction, `34000` after one, and `40001` for a step of `CREATE INDEX CONCURRENTLY` of unknown outcome.
+
+Open, and each gives an error or a harmless difference, not a wrong answer:
+
+- pgJDBC's `{? = call f(?)}` gets `42883`. The startup parameter `replication=false` is refused.
+- Idle timeouts fire between a `Flush` and its `Sync`. `current_setting` of a custom name gets `42704` after its `SET LOCAL` has ended.
+- `READ WRITE` is accepted under a savepoint, and an isolation level is refused after `LOCK TABLE`.
