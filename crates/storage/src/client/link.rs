@@ -83,7 +83,7 @@ pub struct Known {
     pub first_database: u64,
     /// On a mirror, the digest of its epochs.
     pub epochs: u64,
-    /// A mirror opens no connection until it has found that its folder is of the others' history,
+    /// A mirror has no connection with the others until it has found that its folder is of their history,
     /// since its witnesses would otherwise have sound folders doubted.
     pub is_muted: bool,
     pub block_size: usize,

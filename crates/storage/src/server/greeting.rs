@@ -78,7 +78,12 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
     }
     let is_of_another_epoch = purpose.is_between_mirrors() && epochs != service.link.known().epochs;
     let is_forked = service.record.lock().lineage.is_forked;
-    let is_apart = is_of_another_epoch || is_forked || service.mirroring.is_displaced();
+    // The others would copy from it, and take its seats for news, before it knows its history.
+    let is_unjudged = purpose.is_between_mirrors()
+        && service.link.known().is_muted
+        && !baton_host::planted!("mirrors-copy-from-an-unjudged-folder");
+    let is_apart =
+        is_of_another_epoch || is_unjudged || is_forked || service.mirroring.is_displaced();
     let place = service.record.lock().place.clone();
     let is_seated = service.clients.lock().is_seated();
     if let Some(ours) = place.database.filter(|&ours| ours != database) {

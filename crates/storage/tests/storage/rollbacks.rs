@@ -134,3 +134,27 @@ fn a_journal_that_is_rolled_back_with_the_control_files_to_before_the_blocks_is_
     assert!(passes(1, None, story()));
     assert!(!passes(1, Some("blocks-may-be-ahead-of-the-journal"), story()));
 }
+
+#[test]
+fn nothing_is_copied_from_a_snapshot_from_before_a_rollback_while_it_asks_the_others() {
+    let story = async || {
+        let (set, _) = Set::start().await;
+        let (tuesday, [a, b, c]) = (roll_back(&set, true, 0).await, &set.0);
+        let storage = a.connect().await;
+        let session = admit(&storage).await;
+        // Its first survey then lasts a second, in which the first mirror dials it.
+        c.machine.link_to(b.machine).cut_both_ways();
+        c.restart_on(tuesday);
+        pause(3000).await;
+        baton_simhost::heal_network();
+        pause(3000).await;
+        assert_eq!(states(&storage).await, [InSync, InSync, Forked]);
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 2)));
+    };
+    assert!((0..8).all(|seed| passes(seed, None, story())));
+    assert!((0..8).any(|seed| !passes(
+        seed,
+        Some("mirrors-copy-from-an-unjudged-folder"),
+        story()
+    )));
+}
