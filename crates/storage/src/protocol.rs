@@ -132,6 +132,8 @@ pub struct Report {
     pub witnesses: Witnesses,
     /// Its history need not contain what anyone saw of an incarnation before this one.
     pub rebuilt_in: Incarnation,
+    /// Whether it is forked, or has yet to find that it is not.
+    pub may_be_forked: bool,
     /// Whether its disk has stopped saving, so that it can help no other mirror to a seat.
     pub is_stuck: bool,
     /// Whether, for all it knows, it holds everything that its seat has confirmed.

@@ -71,6 +71,12 @@ pub(super) async fn find_database(link: &Link) -> Result<(), ConnectError> {
         known.first_database = report.origin.as_ref().map_or(known.database, |it| it.database);
         known.block_size = report.block_size;
     }
+    // The seats and the view of another history would supersede those of the mirrors that serve.
+    if reports.iter().any(|(_, it)| !it.may_be_forked)
+        && !planted!("clients-believe-a-forked-mirror")
+    {
+        reports.retain(|(_, report)| !report.may_be_forked);
+    }
     // A mirror that has missed an epoch may show a view that the others went on without.
     let epochs = reports.iter().map(|(_, report)| report.epochs.len()).max();
     reports.retain(|(_, report)| Some(report.epochs.len()) == epochs);
@@ -130,7 +136,8 @@ impl Storage {
     pub async fn look_at(&self, addresses: &[String]) {
         let look = async |address: &String| {
             let report = self.link.survey(address).await.ok()?;
-            let database = report.database.filter(|_| has_seat(&report))?;
+            let database =
+                report.database.filter(|_| has_seat(&report) && !report.may_be_forked)?;
             self.is_ours(&report).then(|| {
                 rare!("storage-is-found-through-a-peer");
                 self.link.known().database = database;

@@ -6,9 +6,10 @@ use baton_host::timeout;
 use baton_model::{BlockId, Lsn};
 use baton_simhost::{DiskImage, Machine};
 use baton_storage::MirrorState::{Forked, InSync};
+use baton_storage::Storage;
 
 use crate::load::passes;
-use crate::rig::{Rig, Set, admit, in_sync, page, pause, states};
+use crate::rig::{Rig, Set, admit, in_sync, page, pause, secret, states};
 
 const A_WHILE: Duration = Duration::from_secs(5);
 
@@ -157,4 +158,19 @@ fn nothing_is_copied_from_a_snapshot_from_before_a_rollback_while_it_asks_the_ot
         Some("mirrors-copy-from-an-unjudged-folder"),
         story()
     )));
+}
+
+#[test]
+fn a_client_that_is_given_a_forked_mirrors_address_too_is_served_by_the_others() {
+    let story = async || {
+        let (set, _) = Set::start().await;
+        let tuesday = roll_back(&set, true, 0).await;
+        set.0[2].restart_on(tuesday);
+        pause(3000).await;
+        let storage = Storage::connect(&set.0[0].mirrors.join(","), &secret()).await.unwrap();
+        let read = async { admit(&storage).await.read_block(BlockId(1)).await };
+        assert_eq!(timeout(A_WHILE, read).await, Ok(Ok(page(1, 2))));
+    };
+    assert!((0..8).all(|seed| passes(seed, None, story())));
+    assert!((0..8).any(|seed| !passes(seed, Some("clients-believe-a-forked-mirror"), story())));
 }

@@ -215,7 +215,10 @@ impl Service {
         let accepted = self.fence.read().newest().number;
         let (witnesses, rebuilt_in) = (self.link.witnesses(), self.record.lock().rebuilt_in);
         let seats = self.clients.lock().seats().clone();
+        let is_muted = self.link.known().is_muted;
+        let may_be_forked = is_muted || self.record.lock().lineage.is_forked;
         Report {
+            may_be_forked,
             database: place.database,
             origin,
             is_alone: self.is_alone(),
