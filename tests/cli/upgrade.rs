@@ -95,24 +95,37 @@ fn their_backups_restore_whole() {
     }
 }
 
-/// Restores one of the backups that `stale-index/make` describes.
-fn restore_stale_index(backup: &str) -> Cluster {
+/// Restores one of the backups that the script `make` in this folder describes.
+fn restore(folder: &str, backup: &str) -> Cluster {
     let (unpacked, cluster) = (tempfile::tempdir().unwrap(), Cluster::plan(2));
     let archive =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cli/stale-index/backups.tar.xz");
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/cli/{folder}/backups.tar.xz"));
     output(Command::new("tar").arg("-xJf").arg(archive).arg("-C").arg(unpacked.path()));
     let backup = unpacked.path().join(backup);
     output(baton("restore --from").arg(backup).arg("--dir").arg(cluster.folder()));
     cluster
 }
 
-fn with_stale_index(backup: &str) -> (Cluster, Client) {
-    let mut cluster = restore_stale_index(backup);
+fn open(folder: &str, backup: &str) -> (Cluster, Client) {
+    let mut cluster = restore(folder, backup);
     cluster.start_all();
     cluster.operate("reset-password");
     assert!(cluster.operate("check").ends_with("sound\n"));
     let client = cluster.connect(1);
     (cluster, client)
+}
+
+#[test]
+fn a_name_in_a_views_constant_is_found_in_public() {
+    for backup in ["old", "upgraded"] {
+        let (_cluster, mut client) = open("named-in-quotes", backup);
+        assert_eq!(answer(&mut client, "TABLE order_indexes"), "orders_pkey\n", "{backup}");
+        assert_eq!(answer(&mut client, "TABLE statuses"), "open\npaid\n", "{backup}");
+        // Once a view is bound, nothing says which upgrade or which search path bound it.
+        if backup == "old" {
+            assert_eq!(answer(&mut client, "TABLE order_changes"), "a change of public.orders\n");
+        }
+    }
 }
 
 const FIRST_TRIP: &str = "SELECT id FROM trip WHERE at AT TIME ZONE 'MSK' = '2012-06-02 04:00'";
@@ -121,7 +134,7 @@ const REPEAT_TRIP: &str = "INSERT INTO trip SELECT 1000, at FROM trip WHERE id =
 #[test]
 fn an_index_whose_expression_has_changed_its_meaning_is_rebuilt() {
     for backup in ["old", "upgraded"] {
-        let (_cluster, mut client) = with_stale_index(backup);
+        let (_cluster, mut client) = open("stale-index", backup);
         assert_eq!(answer(&mut client, FIRST_TRIP), "1\n", "{backup}");
         assert_eq!(answer(&mut client, REPEAT_TRIP), "ERROR:  23505\n", "{backup}");
     }
@@ -129,7 +142,7 @@ fn an_index_whose_expression_has_changed_its_meaning_is_rebuilt() {
 
 #[test]
 fn duplicates_that_such_an_index_let_in_are_all_shown_and_no_more_are_taken() {
-    let (cluster, mut client) = with_stale_index("with-duplicate");
+    let (cluster, mut client) = open("stale-index", "with-duplicate");
     assert_eq!(answer(&mut client, FIRST_TRIP), "1\n101\n");
     assert_eq!(answer(&mut client, REPEAT_TRIP), "ERROR:  23505\n");
     let invalid = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
@@ -142,7 +155,7 @@ fn duplicates_that_such_an_index_let_in_are_all_shown_and_no_more_are_taken() {
 
 #[test]
 fn an_index_of_the_whole_row_is_rebuilt_with_the_columns_that_were_added_since() {
-    let (_cluster, mut client) = with_stale_index("whole-row");
+    let (_cluster, mut client) = open("stale-index", "whole-row");
     let whole = "SELECT id FROM form WHERE (form IS NOT NULL) = true";
     assert_eq!(answer(&mut client, whole), "3\n");
     client.batch_execute("REINDEX TABLE form").unwrap();
@@ -151,7 +164,7 @@ fn an_index_of_the_whole_row_is_rebuilt_with_the_columns_that_were_added_since()
 
 #[test]
 fn a_damaged_table_does_not_keep_the_check_of_its_index_from_ending() {
-    let mut cluster = restore_stale_index("upgraded");
+    let mut cluster = restore("stale-index", "upgraded");
     // The time of the fiftieth trip, as its row has it.
     let time = &(4585 * 86_400_000_000i64).to_le_bytes()[..7];
     let mut damaged = 0;

@@ -2,7 +2,7 @@
 //!
 //! Catalog format 1 kept expressions and views' queries as text alone, so each is bound. That format
 //! qualified nearly every name and spelled out nearly every time. What it missed is read in UTC,
-//! and looked for in the schemas of the relations that the view was made from.
+//! and looked for in `public` and in the schemas of the relations that the view was made from.
 
 mod indexes;
 
@@ -14,29 +14,42 @@ use baton_syntax::format1;
 use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{NO_TYPMOD, Result, SqlError, Type, Typmod, sql_error};
 
-use super::{Draft, Env, stored, view};
+use super::{Draft, Env, relations_where, stored, view};
 
 /// Leaves its transaction for the caller to commit.
 pub(crate) async fn run(env: &Env) -> Result<()> {
     env.access.set_viewpoint(Arc::new(Viewpoint::default()));
     env.access.lock_directory().await?;
     if env.access.has_first_format().await? {
-        bind_texts(env).await?;
+        bind_tables(env).await?;
+        env.access.change_directory(|_| Ok(())).await?;
     }
     if env.access.has_unchecked_indexes().await? {
+        // An earlier upgrade may have left some unbound, since it didn't look in `public`.
+        Box::pin(bind_views(env)).await?;
         Box::pin(indexes::mend(env)).await?;
         env.access.note_indexes_checked().await?;
     }
     Ok(())
 }
 
-async fn bind_texts(env: &Env) -> Result<()> {
-    let mut views = Vec::new();
+async fn bind_tables(env: &Env) -> Result<()> {
     for relation in env.access.all_relations(Sight::Latest).await?.iter() {
-        match env.access.by_oid(relation.oid, TableLock::AccessExclusive, Wait::Block).await? {
-            Some(Relation::Table(table)) => Draft::of(env, &table).upgrade(&table).await?,
-            Some(Relation::View(view)) => views.push(view),
-            _ => {}
+        let found = env.access.by_oid(relation.oid, TableLock::AccessExclusive, Wait::Block);
+        if let Some(Relation::Table(table)) = found.await? {
+            Draft::of(env, &table).upgrade(&table).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn bind_views(env: &Env) -> Result<()> {
+    let is_unbound = |it: &Relation| matches!(it, Relation::View(it) if it.query.binding.is_none());
+    let mut views = Vec::new();
+    for oid in relations_where(env, is_unbound).await? {
+        let found = env.access.by_oid(oid, TableLock::AccessExclusive, Wait::Block);
+        if let Some(Relation::View(view)) = found.await? {
+            views.push(view);
         }
     }
     // A view that was replaced may read one that is younger, which has to be bound first.
@@ -49,7 +62,7 @@ async fn bind_texts(env: &Env) -> Result<()> {
         }
         if failed.len() == before {
             failed.iter().for_each(|(view, error)| warn(&view.name, &view.query, error));
-            return env.access.change_directory(|_| Ok(())).await;
+            return Ok(());
         }
         views.extend(failed.into_iter().map(|(view, _)| view));
     }
@@ -66,22 +79,48 @@ fn warn(relation: &str, sql: &StoredSql, error: &SqlError) {
     tracing::warn!(relation, text, cause, "a definition is not valid, and must be made again");
 }
 
+/// A name in a `regclass` or its like was looked up along the reader's search path, so `public`
+/// comes first. But a table that lacks its schema is one of the view's sources, wherever that is.
 async fn upgrade_view(env: &Env, view: &View) -> Result<()> {
-    let mut search_path = Vec::new();
+    let mut schemas = Vec::new();
     for &oid in &view.sources {
         let source = env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await?;
         let directory = env.access.directory();
-        search_path.extend(source.map(|it| directory.schema_name(it.schema).to_owned()));
+        schemas.extend(source.map(|it| directory.schema_name(it.schema).to_owned()));
     }
+    let public = ["public".to_owned()];
+    let usual = bind_view(env, view, [&public[..], &schemas].concat()).await;
+    let nearby = bind_view(env, view, [&schemas[..], &public].concat()).await;
+    let bound = match (usual, nearby) {
+        (Ok(usual), Ok(nearby)) if usual.query != nearby.query => {
+            tracing::warn!(
+                view = view.name,
+                text = view.query.text,
+                "a constant names an object in public and one in another schema, and now means the first"
+            );
+            usual
+        }
+        (Ok(usual), Ok(_)) => usual,
+        (Ok(usual), Err(error)) => require_fault_of_text(error).and(Ok(usual))?,
+        (Err(error), nearby) => require_fault_of_text(error).and(nearby)?,
+    };
+    env.access.save(bound).await
+}
+
+async fn bind_view(env: &Env, view: &View, search_path: Vec<String>) -> Result<View> {
     let viewpoint = env.access.viewpoint();
     env.access.set_viewpoint(Arc::new(Viewpoint { search_path, ..Viewpoint::clone(&viewpoint) }));
     let query = async { stored::query(env, &format1::query(&view.query.text)?).await }.await;
     env.access.set_viewpoint(viewpoint);
     let view = View { query: query?, ..view.clone() };
+    let is_system = |oid| env.access.catalog().virtual_tables().iter().any(|it| it.oid == oid);
+    if view.query.sources().any(|it| !view.sources.contains(&it.oid) && !is_system(it.oid)) {
+        return Err(sql_error!(UNDEFINED_TABLE, "its query no longer names its relations"));
+    }
     if !view::binds(env, &view).await? {
         return Err(sql_error!(DATATYPE_MISMATCH, "its query no longer gives its columns"));
     }
-    env.access.save(view).await
+    Ok(view)
 }
 
 impl Draft<'_> {
