@@ -5,6 +5,7 @@
 use baton_values::Comparison;
 
 use super::estimate::{Estimate, OPEN_RANGE_SHARE, TABLE_ROWS, estimate};
+use super::push::narrows_lock;
 use super::term::rejects_null;
 use super::{Goal, Planned, Planner, filter};
 use crate::plan::*;
@@ -95,7 +96,8 @@ struct InnerJoin {
 }
 
 impl InnerJoin {
-    fn new(nodes: Vec<Node>, conditions: Vec<Expr>) -> Self {
+    fn new(nodes: Vec<Node>, mut conditions: Vec<Expr>) -> Self {
+        conditions.extend(narrowing_locks(&conditions, &nodes.iter().collect::<Vec<_>>()));
         let (mut own, mut links) = (vec![Vec::new(); nodes.len()], Vec::new());
         for condition in conditions {
             let read: Vec<_> = (0..nodes.len()).filter(|at| nodes[*at].feeds(&condition)).collect();
@@ -183,6 +185,42 @@ fn restriction(condition: &Expr, at: usize, nodes: &[Node]) -> Option<Expr> {
             (is_own && !condition.may_wait() && !condition.is_volatile()).then(|| condition.clone())
         }
     }
+}
+
+/// What follows from `a = b AND b = 1`, which is `a = 1`, wherever `a` comes from a locking
+/// subquery. As in PostgreSQL, that keeps its other rows from being locked.
+fn narrowing_locks(conditions: &[Expr], nodes: &[&Node]) -> Vec<Expr> {
+    let locks = |node: &&&Node| node.any(&mut |it| matches!(it.operator, Operator::Lock(_)));
+    let locking: Vec<_> = nodes.iter().filter(locks).collect();
+    if locking.is_empty() {
+        return Vec::new();
+    }
+    let mut equal = Vec::new();
+    for condition in conditions.iter().filter(|it| narrows_lock(it)) {
+        if let (Kind::Apply(Op::Compare(Comparison::Eq), _), [a, b]) =
+            (&condition.kind, condition.args())
+        {
+            equal.extend([(a, b), (b, a)]);
+        }
+    }
+    let is_fixed = |value: &Expr| !nodes.iter().any(|node| node.feeds(value));
+    let mut known: Vec<_> = equal.extract_if(.., |(_, value)| is_fixed(value)).collect();
+    let (given, mut next) = (known.len(), 0);
+    while let Some(&(term, value)) = known.get(next) {
+        for (_, other) in equal.extract_if(.., |(one, _)| one.same_as(term)) {
+            if !known.iter().any(|(term, _)| term.same_as(other)) {
+                known.push((other, value));
+            }
+        }
+        next += 1;
+    }
+    let narrowing =
+        known[given..].iter().filter(|(term, _)| locking.iter().any(|it| it.feeds(term)));
+    narrowing
+        .map(|&(term, value)| {
+            Expr::test(Op::Compare(Comparison::Eq), [term.clone(), value.clone()])
+        })
+        .collect()
 }
 
 /// Collects the inputs and conditions of the inner joins at the top of `node`. A left join counts
@@ -305,6 +343,8 @@ impl Planner<'_> {
             return Planned { node: filter(node, above), is_ordered: false };
         }
         let on_left: Vec<_> = above.extract_if(.., |condition| !right.feeds(condition)).collect();
+        let implied = narrowing_locks(&[&on_left[..], &links].concat(), &[&left, &right]);
+        links.extend(implied.into_iter().filter(|condition| !left.feeds(condition)));
         let on_right =
             links.extract_if(.., |link| !left.feeds(link) && !link.is_volatile()).collect();
         let mut right = Input::new(right, on_right);

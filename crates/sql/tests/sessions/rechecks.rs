@@ -342,3 +342,35 @@ fn a_condition_outside_a_locking_subquery_narrows_what_it_locks() {
     });
     check(RAISE, "SELECT id FROM (SELECT * FROM t FOR UPDATE) j WHERE v = 10", "SELECT 0");
 }
+
+#[test]
+fn so_does_one_that_follows_from_equalities() {
+    baton_simhost::run(1, async {
+        let [mut a, mut b, _] = sessions().await;
+        let old = "(SELECT * FROM t FOR UPDATE) o";
+        for (sql, answer) in [
+            (
+                format!(
+                    "UPDATE t n SET v = 0 FROM {old} WHERE o.id = n.id AND n.id = 1 RETURNING o.v"
+                ),
+                "10, UPDATE 1",
+            ),
+            (
+                format!(
+                    "SELECT o.v FROM t m JOIN t n USING (id) JOIN {old} ON o.id = n.id WHERE m.id = 1"
+                ),
+                "10, SELECT 1",
+            ),
+            (
+                format!("SELECT o.v FROM t n LEFT JOIN {old} ON o.id = n.id WHERE n.id = 1"),
+                "10, SELECT 1",
+            ),
+        ] {
+            a.run("BEGIN").await;
+            assert_eq!(a.ask(&sql).await, answer, "{sql}");
+            let free = b.ask("SELECT id FROM t FOR UPDATE SKIP LOCKED").await;
+            assert_eq!(free, "2, SELECT 1", "{sql}");
+            a.run("ROLLBACK").await;
+        }
+    });
+}
