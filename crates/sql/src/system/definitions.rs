@@ -53,7 +53,7 @@ impl Source<'_> {
         match index.parts.get(at).map(|part| &part.key) {
             Some(Key::Column(column)) => Some(column_list(table, &[*column])),
             Some(Key::Expression { sql, .. }) => {
-                let sql = sql.spell(self.env, table);
+                let sql = sql.spell(self, table);
                 let is_call = matches!(baton_syntax::expression(&sql), Ok(Expr::Call(_)));
                 Some(if is_call { sql } else { format!("({sql})") })
             }
@@ -65,7 +65,7 @@ impl Source<'_> {
     pub(super) fn default_text(&self, table: &Table, default: &ColumnDefault) -> Option<String> {
         match default {
             ColumnDefault::Expression(sql) | ColumnDefault::Generated(sql) => {
-                Some(sql.spell(self.env, table))
+                Some(sql.spell(self, table))
             }
             ColumnDefault::Sequence { identity: Some(_), .. } => None,
             ColumnDefault::Sequence { sequence, identity: None } => {
@@ -96,7 +96,7 @@ impl Source<'_> {
             index
                 .predicate
                 .as_ref()
-                .map(|sql| predicate(sql.spell(self.env, table)))
+                .map(|sql| predicate(sql.spell(self, table)))
                 .unwrap_or_default(),
         )
     }
@@ -116,7 +116,7 @@ impl Source<'_> {
                 (format!("{kind}{nulls} ({columns}){}", included(table, index)), true)
             }
             Constraint::Check(check) => {
-                let sql = check.expression.spell(self.env, table);
+                let sql = check.expression.spell(self, table);
                 let sql = if pretty { sql } else { enclosed(&sql) };
                 (format!("CHECK ({sql})"), check.validated)
             }

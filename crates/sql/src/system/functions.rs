@@ -131,14 +131,18 @@ pub(crate) async fn call(env: &Environment, name: &str, args: &[Value]) -> Resul
     // An object that a query has found in a system table is described as that table shows it, so
     // that a dump is of one instant. Names, rights and sizes are always those of now.
     let describes = name.starts_with("pg_get_") || name.ends_with("_description");
-    let listing = match args.first() {
+    let shown = match args.first() {
         Some(Value::Int(oid)) if describes => {
-            let shown = env.snapshots_listing().await?;
-            if shown.owner(*oid as Oid).is_some() { shown } else { env.listing().await? }
+            Some(env.snapshots_listing().await?).filter(|it| it.owner(*oid as Oid).is_some())
         }
-        _ => env.listing().await?,
+        _ => None,
     };
-    let source = Source::new(env, &listing);
+    let (listing, directory) = match shown {
+        Some(listing) => (listing, env.snapshots_directory().await?),
+        None => (env.listing().await?, env.access.directory()),
+    };
+    let mut source = Source::new(env, &listing);
+    source.names.directory = directory;
     if name.ends_with("_size") {
         source.size(name, &args[0]).await.map(Value::from)
     } else if name.starts_with("has_") || name == "pg_has_role" {

@@ -18,8 +18,10 @@ mod table;
 mod types;
 mod views;
 
+use std::sync::Arc;
+
 use baton_catalog::Relation;
-use baton_values::{Oid, Result, Value};
+use baton_values::{Context, EnumType, IntervalStyle, Oid, Result, TimeZone, Type, Value};
 pub(crate) use contention::rivals;
 pub(crate) use functions::{FUNCTIONS, call};
 pub(crate) use listing::{Listing, Names};
@@ -41,6 +43,48 @@ struct Source<'a> {
 impl<'a> Source<'a> {
     fn new(env: &'a Environment, listing: &'a Listing) -> Self {
         Self { env, listing, scope: listing.relations(), names: Names::new(&env.access) }
+    }
+}
+
+/// A constant in a definition is spelled with the names of the same instant as that definition.
+impl Context for Source<'_> {
+    fn time_zone(&self) -> TimeZone {
+        self.env.time_zone()
+    }
+
+    fn interval_style(&self) -> IntervalStyle {
+        self.env.interval_style()
+    }
+
+    fn transaction_time(&self) -> i64 {
+        self.env.transaction_time()
+    }
+
+    fn statement_time(&self) -> i64 {
+        self.env.statement_time()
+    }
+
+    fn clock_time(&self) -> i64 {
+        self.env.clock_time()
+    }
+
+    fn random_u64(&self) -> u64 {
+        self.env.random_u64()
+    }
+
+    fn enum_type(&self, oid: Oid) -> Option<Arc<EnumType>> {
+        Some(self.names.directory.enum_type(oid)?.definition.clone())
+    }
+
+    fn note_missing_label(&self, oid: Oid) {
+        self.env.note_missing_label(oid);
+    }
+
+    fn object_name(&self, alias: Type, oid: Oid) -> Option<String> {
+        match alias {
+            Type::RegClass => self.listing.spell(&self.names, oid),
+            _ => self.names.spell(alias, oid),
+        }
     }
 }
 

@@ -155,7 +155,7 @@ impl Source<'_> {
                 i32::from(order.descending) + 2 * i32::from(order.nulls_first)
             };
             let expressions = parts.iter().filter_map(|part| match &part.key {
-                Key::Expression { sql, .. } => Some(sql.spell(self.env, table)),
+                Key::Expression { sql, .. } => Some(sql.spell(self, table)),
                 Key::Column(_) => None,
             });
             let expressions = expressions.collect::<Vec<_>>().join(", ");
@@ -175,7 +175,7 @@ impl Source<'_> {
                 indclass = vector(parts.iter().map(|_| 0)),
                 indoption = vector(parts.iter().map(|part| option(part.order))),
                 indexprs = index.has_expression().then_some(expressions),
-                indpred = index.predicate.as_ref().map(|sql| sql.spell(self.env, table)),
+                indpred = index.predicate.as_ref().map(|sql| sql.spell(self, table)),
             );
         }
     }
@@ -200,7 +200,7 @@ impl Source<'_> {
                     set!(
                         out,
                         contype = "c",
-                        conbin = check.expression.spell(self.env, table),
+                        conbin = check.expression.spell(self, table),
                         connoinherit = false
                     );
                     set!(out, convalidated = check.validated);

@@ -121,7 +121,7 @@ impl Source<'_> {
         let Relation::Table(table) = relation else { return };
         match &column.default {
             Some(ColumnDefault::Generated(sql)) => {
-                set!(out, generation_expression = enclosed(&sql.spell(self.env, table)));
+                set!(out, generation_expression = enclosed(&sql.spell(self, table)));
             }
             Some(ColumnDefault::Sequence { sequence, identity: Some(identity) }) => {
                 let always = *identity == Identity::Always;
@@ -254,8 +254,7 @@ impl Source<'_> {
             if let Constraint::Check(check) = constraint {
                 row!(
                     out,
-                    check_clause =
-                        format!("({})", enclosed(&check.expression.spell(self.env, table)))
+                    check_clause = format!("({})", enclosed(&check.expression.spell(self, table)))
                 );
                 self.name_constraint(table, constraint, out);
             }

@@ -16,7 +16,7 @@ fn list<'n>(names: impl IntoIterator<Item = &'n String>) -> String {
 impl Source<'_> {
     pub(super) fn view_text(&self, view: &View) -> String {
         let Some(binding) = &view.query.binding else { return format!(" {};", view.query.text) };
-        let query = view.query.spell_with(self.env, |mark| match &mark.meaning {
+        let query = view.query.spell_with(self, |mark| match &mark.meaning {
             Meaning::Relation(source) => {
                 let (relation, alias) = self.source_text(&view.query, mark.bytes.start, source)?;
                 Some(relation + &alias)
