@@ -11,7 +11,7 @@ use baton_values::{Cast, Context, Oid, Result, Type, Typmod, Value, Volatility, 
 use crate::Environment;
 use crate::bind::{self, Binder, Lookups};
 use crate::exec::{self, Run};
-use crate::plan::{Expr, IndexExprs, Kind, Op, Slot};
+use crate::plan::{Expr, IndexExprs, Kind, Op, Shape, Slot};
 
 /// Where an expression stands, which decides what it may contain. None may have a subquery, an
 /// aggregate or a parameter.
@@ -175,9 +175,17 @@ pub async fn define_query(env: &dyn Environment, text: &str) -> Result<StoredSql
     bind::run(Lookups::without_privileges(env), bind).await
 }
 
-/// The types of the columns that a view's query gives now. It checks no privileges.
-pub async fn query_types(env: &dyn Environment, query: &StoredSql) -> Result<Vec<Type>> {
-    let bind = |binder: &mut Binder| binder.stored_types(query);
+/// What a view's query gives now.
+pub struct QueryResults {
+    pub columns: Shape,
+    /// The fields of each column that it expands with `(column).*`. Unlike the columns of a `*`,
+    /// they are not recorded, and follow the table whose whole row the column holds.
+    pub expanded_records: Vec<Shape>,
+}
+
+/// It checks no privileges.
+pub async fn query_results(env: &dyn Environment, query: &StoredSql) -> Result<QueryResults> {
+    let bind = |binder: &mut Binder| binder.stored_results(query);
     bind::run(Lookups::without_privileges(env), bind).await
 }
 

@@ -20,7 +20,9 @@ pub use exec::{
     DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, add_to_route, can_refer,
     end_long_turn, prefetch, taking_turns, validate_foreign_key,
 };
-pub use expression::{Expression, Purpose, TableExpressions, define_query, query_types};
+pub use expression::{
+    Expression, Purpose, QueryResults, TableExpressions, define_query, query_results,
+};
 pub use prepared::{Column, Command, Prepared, prepare};
 
 /// Runs one level of a recursion whose frames are large, on a new stack if this one is low.

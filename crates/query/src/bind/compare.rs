@@ -71,7 +71,7 @@ impl Binder<'_, '_> {
         })
     }
 
-    fn shape_of(&self, record: &Expr) -> Option<&Shape> {
+    pub(super) fn shape_of(&self, record: &Expr) -> Option<&Shape> {
         self.shapes.get(usize::try_from(record.typmod).ok().filter(|_| record.ty == Type::Record)?)
     }
 
@@ -179,10 +179,17 @@ impl Binder<'_, '_> {
 
     pub(super) fn null_if(&mut self, args: Vec<Expr>) -> Result<Expr> {
         let function = self.find_operator("=", &args)?;
-        let args = self.coerce_each(args, &function.arg_types)?;
-        self.sharing(args, |_, args| {
+        // The result has the type that the operator takes. PostgreSQL has one for each pair of these.
+        let is_time =
+            |arg: &Expr| matches!(arg.ty, Type::Date | Type::Timestamp | Type::Timestamptz);
+        let args = match args.iter().all(is_time) {
+            true => args,
+            false => self.coerce_each(args, &function.arg_types)?,
+        };
+        self.sharing(args, |binder, args| {
             let value = args[0].clone();
             let (ty, typmod) = (value.ty, value.typmod);
+            let args = binder.coerce_each(args, &function.arg_types)?;
             let branches = vec![apply_operator(function, args), Expr::null(ty), value];
             Ok(Expr::apply(Op::Case, branches, ty).with_typmod(typmod))
         })

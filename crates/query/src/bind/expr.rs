@@ -44,6 +44,7 @@ impl Binder<'_, '_> {
                 if let [path @ .., ast::Access::AllFields] = &path[..] =>
             {
                 let record = self.access(root, path)?;
+                self.note_all_fields(&record);
                 self.fields(&record)?
             }
             _ => return Ok(None),

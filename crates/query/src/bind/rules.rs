@@ -8,8 +8,8 @@ use baton_values::{Result, SqlState, Type, Typmod, Volatility, sql_error};
 
 use super::from::table_item;
 use super::{Binder, Bound, Place};
-use crate::Purpose;
 use crate::plan::{Expr, IndexExprs, Op, Rules, Slot, TableSlots};
+use crate::{Purpose, QueryResults};
 
 /// Makes an expression over `row`'s slots take the row alone as its frame.
 fn rebase(expr: &mut Expr, row: &TableSlots) {
@@ -129,9 +129,15 @@ impl Binder<'_, '_> {
         })
     }
 
-    /// The types of the columns that a view's query gives now.
-    pub(crate) fn stored_types(&mut self, sql: &StoredSql) -> Result<Vec<Type>> {
-        Ok(self.stored_query(sql)?.columns.iter().map(|column| column.expr.ty).collect())
+    pub(crate) fn stored_results(&mut self, sql: &StoredSql) -> Result<QueryResults> {
+        self.replaying(sql, |binder| {
+            let columns = binder.view_query(&baton_syntax::query(&sql.text)?)?.columns;
+            let expanded = binder.stored.iter().flat_map(|stored| &stored.expanded_records);
+            Ok(QueryResults {
+                columns: columns.into_iter().map(|it| (it.name, it.expr.ty)).collect(),
+                expanded_records: expanded.cloned().collect(),
+            })
+        })
     }
 
     /// What a column gets when it is given nothing, or DEFAULT. A generated one is computed later.

@@ -18,13 +18,15 @@ use super::expr::names;
 use super::from::rename;
 use super::scope::{Item, column_among};
 use super::{Binder, Output};
-use crate::plan::{Expr, Kind, Op};
+use crate::plan::{Expr, Kind, Op, Shape};
 
 /// The stored text that is being bound.
 pub(super) struct StoredText {
     /// The quoted literals that are still to get their types, each with its place in the text. They
     /// are told apart by address, since an expression has no room for a place.
     literals: BTreeMap<*const u8, (Text, Range<usize>)>,
+    /// See [`crate::QueryResults::expanded_records`].
+    pub expanded_records: Vec<Shape>,
     mode: Mode,
 }
 
@@ -72,7 +74,7 @@ impl Recording {
 
 impl StoredText {
     fn new(mode: Mode) -> Self {
-        Self { literals: BTreeMap::new(), mode }
+        Self { literals: BTreeMap::new(), expanded_records: Vec::new(), mode }
     }
 
     /// What was recorded for the text that starts here.
@@ -263,6 +265,13 @@ impl Binder<'_, '_> {
         let bound = self.expr(record);
         self.takes_rows_apart = outer;
         bound
+    }
+
+    /// Notes the record of a `(record).*`, if it comes from a column.
+    pub(super) fn note_all_fields(&mut self, record: &Expr) {
+        let is_column = record.any(&mut |it| it.ty == Type::Record && it.as_slot().is_some());
+        let shape = self.shape_of(record).filter(|_| is_column).cloned();
+        self.stored.iter_mut().for_each(|stored| stored.expanded_records.extend(shape.clone()));
     }
 
     /// The fields of an item's whole row. As in PostgreSQL, a table's are those that it has now.

@@ -137,7 +137,7 @@ impl Draft<'_> {
             refill.indexes.extend(self.follow_whole_rows().await?);
             self.save().await?;
             view::require_room_for_column(self.env, self.table.oid).await?;
-            view::require_none_broken(self.env, self.table.oid).await?;
+            view::require_none_broken(self.env, self.table.oid, Some(&self.table.columns)).await?;
         }
         Ok(later)
     }
@@ -279,7 +279,7 @@ impl Draft<'_> {
             self.rebuild_index(index).await?;
         }
         self.saved_around(dropping.owned_sequences(env, oid, Some(at))).await?;
-        for view in view::broken_views(env, oid).await? {
+        for view in view::broken_views(env, oid, Some(&self.table.columns)).await? {
             dropping.relation(env, view.oid).await?;
         }
         Ok(())
@@ -377,6 +377,6 @@ impl Draft<'_> {
         to.clone_into(&mut self.table.columns[at].name);
         admit_type(self.env, &self.table.columns[at]).await?;
         self.save().await?;
-        view::require_none_broken(self.env, self.table.oid).await
+        view::require_none_broken(self.env, self.table.oid, Some(&self.table.columns)).await
     }
 }

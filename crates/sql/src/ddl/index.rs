@@ -174,7 +174,7 @@ impl Draft<'_> {
         if index.kind == IndexKind::PrimaryKey {
             // A view that groups by the key may read the table's other columns.
             self.save().await?;
-            for view in view::broken_views(env, table).await? {
+            for view in view::broken_views(env, table, None).await? {
                 dropping.relation(env, view.oid).await?;
             }
         }

@@ -77,7 +77,7 @@ impl Draft<'_> {
         }
         self.rebind(&old, retypes, refill).await?;
         self.save().await?;
-        view::require_none_broken(self.env, self.table.oid).await
+        view::require_none_broken(self.env, self.table.oid, Some(&self.table.columns)).await
     }
 
     async fn retype_column(&mut self, retype: &Retype<'_>) -> Result<()> {

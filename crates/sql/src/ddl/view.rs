@@ -1,9 +1,12 @@
 //! `CREATE VIEW`, and which views a change of a table concerns.
 
+use std::sync::Arc;
+
 use baton_catalog::{Column, Header, Named, Relation, View};
+use baton_query::QueryResults;
 use baton_syntax::{CreateView, Kind, Name};
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Oid, Result, SqlError, sql_error};
+use baton_values::{Oid, Result, SqlError, Type, sql_error};
 
 use super::table::result_columns;
 use super::{
@@ -34,7 +37,14 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
             column.comment.clone_from(&old.comment);
         }
         require_no_cycle(env, &view).await?;
-        return env.access.save(view).await;
+        let columns = view.columns.clone();
+        env.access.save(view).await?;
+        let has_records = old.columns.iter().any(|column| column.ty == Type::Record);
+        let changed = Some(&columns[..]).filter(|it| it.len() > old.columns.len());
+        return match has_records || changed.is_some() {
+            true => require_none_broken(env, old.oid, changed).await,
+            false => Ok(()),
+        };
     }
     let header = view.header.clone();
     env.access.save(view).await?;
@@ -91,36 +101,75 @@ async fn require_no_cycle(env: &Env, view: &View) -> Result<()> {
 
 /// Whether the view's query still gives its columns.
 pub(super) async fn binds(env: &Env, view: &View) -> Result<bool> {
-    match baton_query::query_types(&**env, &view.query).await {
-        Ok(types) => {
-            let types = types.into_iter().take(view.columns.len());
-            Ok(types.eq(view.columns.iter().map(|column| column.ty)))
+    Ok(results(env, view).await?.is_some())
+}
+
+async fn results(env: &Env, view: &View) -> Result<Option<QueryResults>> {
+    match baton_query::query_results(&**env, &view.query).await {
+        Ok(results) => {
+            let types = results.columns.iter().take(view.columns.len()).map(|(_, ty)| *ty);
+            Ok(types.eq(view.columns.iter().map(|column| column.ty)).then_some(results))
         }
-        Err(error) if error.state.code().starts_with("42") => Ok(false),
+        Err(error) if error.state.code().starts_with("42") => Ok(None),
         Err(error) => Err(error),
     }
 }
 
-/// The views of a table that its saved definition no longer serves. One may need its primary key,
-/// or take apart a whole row of it.
-pub(super) async fn broken_views(env: &Env, table: Oid) -> Result<Vec<Relation>> {
+/// The views of a relation, and those that may get its whole rows from one of these in turn.
+async fn readers(env: &Env, relation: Oid) -> Result<Vec<Arc<View>>> {
+    let (mut pending, mut readers) = (vec![relation], Vec::<Arc<View>>::new());
+    while let Some(source) = pending.pop() {
+        for oid in relations_where(env, |it| is_view_of(it, source)).await? {
+            let found = env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await?;
+            if let Some(Relation::View(view)) = found
+                && view.query.binding.is_some()
+                && !readers.iter().any(|known| known.oid == oid)
+            {
+                pending.extend(view.columns.iter().any(|it| it.ty == Type::Record).then_some(oid));
+                readers.push(view);
+            }
+        }
+    }
+    Ok(readers)
+}
+
+/// The views that a relation's saved definition no longer serves. One may need its primary key, or
+/// take apart a whole row of it. `changed` are its columns, if it is these that have changed.
+pub(super) async fn broken_views(
+    env: &Env,
+    relation: Oid,
+    changed: Option<&[Column]>,
+) -> Result<Vec<Arc<View>>> {
     let mut broken = Vec::new();
-    for oid in relations_where(env, |relation| is_view_of(relation, table)).await? {
-        let found = env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await?;
-        if let Some(Relation::View(view)) = found
-            && view.query.binding.is_some()
-            && !binds(env, &view).await?
+    for view in readers(env, relation).await? {
+        let follows_them = |results: &QueryResults, columns: &[Column]| {
+            let row = || columns.iter().filter(|it| !it.dropped).map(|it| (&*it.name, it.ty));
+            let names = view.query.binding.iter().flat_map(|binding| &binding.results);
+            !results.expanded_records.is_empty()
+                && !names.map(|it| &**it).eq(results.columns.iter().map(|it| it.0.as_str()))
+                || results
+                    .expanded_records
+                    .iter()
+                    .any(|it| row().eq(it.iter().map(|(name, ty)| (name.as_str(), *ty))))
+        };
+        if results(env, &view)
+            .await?
+            .is_none_or(|it| changed.is_some_and(|columns| follows_them(&it, columns)))
         {
-            broken.push(Relation::View(view));
+            broken.push(view);
         }
     }
     Ok(broken)
 }
 
-pub(super) async fn require_none_broken(env: &Env, table: Oid) -> Result<()> {
-    match broken_views(env, table).await?.first() {
+pub(super) async fn require_none_broken(
+    env: &Env,
+    relation: Oid,
+    changed: Option<&[Column]>,
+) -> Result<()> {
+    match broken_views(env, relation, changed).await?.first() {
         Some(view) => Err(SqlError::unsupported(format_args!(
-            "changing a table whose whole rows view \"{}\" takes apart",
+            "changing a relation whose whole rows view \"{}\" takes apart",
             view.name
         ))),
         None => Ok(()),

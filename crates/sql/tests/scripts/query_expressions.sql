@@ -163,3 +163,14 @@ SELECT count(*) FROM booked b WHERE (id, amount) = ANY (ARRAY[(1, 5.0), (3, 6.0)
 -- => 1
 SELECT count(*) FROM booked b, stated s WHERE b.id < s.id AND b < s;
 -- => 1
+
+-- NULLIF keeps the type of a date or a time that it compares with one of another type.
+SELECT v, pg_typeof(v) FROM nullif(date '2020-01-01', timestamp '2020-01-01 01:00') v;
+-- => 2020-01-01|date
+SELECT nullif(date '2020-01-01', timestamptz '2020-01-02') + 1, nullif(date '2020-01-01', timestamp '2020-01-01');
+-- => 2020-01-02|NULL
+SELECT nullif(timestamp '2020-01-01' + g * interval '1 day', timestamptz '2020-01-02') FROM generate_series(1, 2) g;
+-- => NULL
+-- => 2020-01-03 00:00:00
+SELECT nullif(timestamptz '2020-01-01 01:00', date '2020-01-01'), pg_typeof(nullif(1, 1.5));
+-- => 2020-01-01 01:00:00+00|numeric

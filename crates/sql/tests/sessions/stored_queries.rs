@@ -136,6 +136,75 @@ fn a_column_is_refused_if_a_view_could_then_not_be_shown() {
     });
 }
 
+#[test]
+fn a_table_keeps_the_fields_that_a_view_takes_from_another_views_record() {
+    with_session(async |session| {
+        for (query, change, outcome) in [
+            ("SELECT (r).b FROM passing", "ALTER TABLE t RENAME b TO c", "ERROR:  0A000"),
+            ("SELECT (r).b FROM passing", "ALTER TABLE t ALTER b TYPE text", "ERROR:  0A000"),
+            ("SELECT (r).b FROM passing", "ALTER TABLE t DROP b, ADD b int", "ERROR:  2BP01"),
+            ("SELECT (r).b FROM passing", "ALTER TABLE t DROP a, ADD n int", "ALTER TABLE"),
+            (
+                "SELECT (r).b FROM passing",
+                "CREATE OR REPLACE VIEW whole AS SELECT u AS r FROM u",
+                "ERROR:  0A000",
+            ),
+            ("SELECT (r).* FROM passing", "ALTER TABLE t DROP b", "ERROR:  2BP01"),
+            ("SELECT (r).* FROM passing", "ALTER TABLE t DROP CONSTRAINT t_pkey", "ALTER TABLE"),
+            (
+                "SELECT z FROM (SELECT (r).*, 0 FROM whole) s (x, y, z)",
+                "ALTER TABLE t ADD n int",
+                "ERROR:  0A000",
+            ),
+            (
+                "SELECT (r).*, 0 FROM (SELECT t AS r FROM t) s",
+                "ALTER TABLE t ADD n int",
+                "ERROR:  0A000",
+            ),
+            (
+                "SELECT (e).* FROM (SELECT jsonb_each(to_jsonb(r) - 'n') e FROM whole) s",
+                "ALTER TABLE t ADD n int",
+                "ALTER TABLE",
+            ),
+        ] {
+            let views =
+                "CREATE VIEW whole AS SELECT t AS r FROM t; CREATE VIEW passing AS TABLE whole";
+            session.run(&format!("{TABLES}; {views}; CREATE VIEW v AS {query}; SAVEPOINT s")).await;
+            let before = sorted(session, "TABLE v").await.unwrap();
+            assert_eq!(session.ask(change).await, outcome, "{query}: {change}");
+            if outcome.starts_with("ERROR") {
+                session.run("ROLLBACK TO s").await;
+            }
+            assert_eq!(sorted(session, "TABLE v").await, Ok(before), "{query}: {change}");
+            session.run("ROLLBACK").await;
+        }
+    });
+}
+
+/// `pg_dump` reads at repeatable read, and asks for definitions in queries that have no `regclass`.
+#[test]
+fn a_definition_names_its_relations_at_every_isolation_level() {
+    with_session(async |session| {
+        session.run("CREATE SEQUENCE s; CREATE VIEW v AS SELECT nextval('s') AS n").await;
+        session.run("CREATE TABLE t (a text DEFAULT 'A' || nextval('s') CHECK (a <> currval('s')::text))").await;
+        for level in ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"] {
+            for sql in [
+                "SELECT adbin FROM pg_attrdef",
+                "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef",
+                "SELECT pg_get_constraintdef(oid) FROM pg_constraint",
+                "SELECT pg_get_viewdef(oid) FROM pg_class WHERE relname = 'v'",
+                "SELECT definition FROM pg_views",
+                "SELECT column_default FROM information_schema.columns WHERE table_name = 't'",
+            ] {
+                session.run(&format!("BEGIN ISOLATION LEVEL {level}")).await;
+                let shown = session.ask(sql).await;
+                assert!(shown.contains("('s'::regclass)"), "{level}: {sql}: {shown}");
+                session.run("COMMIT").await;
+            }
+        }
+    });
+}
+
 macro_rules! scripts {
     ($($name:ident),+) => {$(
         #[test]
