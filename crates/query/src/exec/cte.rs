@@ -101,7 +101,12 @@ impl<'a> Cx<'a> {
         let scope = Materialized { outer: self, cte, stream, rows: RefCell::default() };
         Box::pin(Cx { ctes: Some(&scope), ..self }.with(generation, later, &inputs[1..])).await?;
         if let Some(mut unread) = scope.stream.take().filter(|_| cte.writes) {
-            while unread.next().await? {}
+            // Its RETURNING may fail, or draw from a sequence.
+            let mut row = Vec::new();
+            while unread.next().await? {
+                row.clear();
+                self.eval_all(&cte.outputs, &mut row).await?;
+            }
         }
         Ok(())
     }

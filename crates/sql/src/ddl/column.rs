@@ -180,11 +180,18 @@ impl Draft<'_> {
         require_identity_type(column.ty)?;
         super::require_right_to_name(self.env, table.schema)?;
         let named = options.iter().find_map(|option| match option {
-            SequenceOption::Name(name) => Some(name.name.clone()),
+            SequenceOption::Name(name) => Some(name),
             _ => None,
         });
+        let directory = self.env.access.directory();
         let name = match named {
-            Some(name) => name,
+            Some(name)
+                if name.qualifier().is_some_and(|it| it != directory.schema_name(table.schema)) =>
+            {
+                let message = "sequence must be in same schema as table it is linked to";
+                return Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}"));
+            }
+            Some(name) => name.name.clone(),
             None => self.unused_name(std::slice::from_ref(&column.name), "seq").await?,
         };
         let header = self.env.access.new_header(table.schema, &name, table.owner, true).await?;

@@ -12,8 +12,15 @@ pub(crate) async fn vacuum_full(env: &Env, names: &[Name]) -> Result<()> {
     env.access.refresh().await?;
     let mut oids = Vec::new();
     for name in names {
+        // A system table stores nothing.
+        let schemas = env.access.schemas_for(name.qualifier())?;
+        let mut system = env.access.catalog().virtual_tables().iter();
         let relation = env.access.peek(name.qualifier(), &name.name).await?;
-        oids.push(relation.ok_or_else(|| no_relation(name))?.oid);
+        if relation.is_some()
+            || !system.any(|it| it.name == name.name && schemas.contains(&it.schema))
+        {
+            oids.push(relation.ok_or_else(|| no_relation(name))?.oid);
+        }
     }
     if names.is_empty() {
         oids = relations_where(env, |relation| matches!(relation, Relation::Table(_))).await?;

@@ -8,7 +8,7 @@ use baton_catalog::{
 };
 use baton_model::HashMap;
 use baton_syntax::{Name, read_name};
-use baton_values::{Oid, Result, SqlError, Type, Value, quote_ident, sql_error};
+use baton_values::{Oid, Result, SqlError, Type, Value, parse_type, quote_ident, sql_error};
 
 use super::{Source, built_ins};
 
@@ -264,7 +264,8 @@ impl Names {
 
     pub(super) fn is_enum_visible(&self, oid: Oid) -> Option<bool> {
         let name = &self.directory.enum_type(oid)?.definition.name;
-        Some(self.find_enum(&self.path, name) == Some(oid))
+        let is_built_in = !matches!(parse_type(&quote_ident(name)), Ok(None));
+        Some(!is_built_in && self.find_enum(&self.path, name) == Some(oid))
     }
 
     fn find_enum(&self, schemas: &[Oid], name: &str) -> Option<Oid> {

@@ -135,6 +135,7 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
         "pg_operator" => built_ins::operators(out),
         "pg_cast" => built_ins::casts(out),
         "pg_language" => built_ins::languages(out),
+        "pg_opclass" => types::operator_classes(out),
         "pg_collation" => types::collations(out),
 
         "pg_namespace" => source.namespaces(out),

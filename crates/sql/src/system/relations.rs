@@ -172,7 +172,8 @@ impl Source<'_> {
                 indkey = vector(keys.chain(index.include.iter().map(|at| at + 1))),
                 indcollation =
                     vector(columns[..parts.len()].iter().map(|it| types::collation(it.ty))),
-                indclass = vector(parts.iter().map(|_| 0)),
+                indclass =
+                    vector(columns[..parts.len()].iter().map(|it| types::operator_class(it.ty))),
                 indoption = vector(parts.iter().map(|part| option(part.order))),
                 indexprs = index.has_expression().then_some(expressions),
                 indpred = index.predicate.as_ref().map(|sql| sql.spell(self, table)),

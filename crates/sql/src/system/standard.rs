@@ -103,6 +103,7 @@ impl Source<'_> {
             }
             Type::Date => return set!(out, datetime_precision = 0),
             Type::Time | Type::Timestamp | Type::Timestamptz | Type::Interval => {
+                set!(out, interval_type = spelled.strip_prefix("interval ").map(str::to_uppercase));
                 return set!(out, datetime_precision = first.unwrap_or(6));
             }
             _ => return,

@@ -5,6 +5,7 @@ use baton_values::{Category, Oid, Type};
 
 use super::Source;
 use super::built_ins::{codec_names, first_procedure_named};
+use super::directory::BTREE;
 use super::relations::has_row_type;
 use super::table::{Output, row, set};
 
@@ -12,6 +13,9 @@ const DEFAULT_COLLATION: Oid = 100;
 const C_COLLATION: Oid = 950;
 /// Enums' labels have no OIDs of their own, so they are numbered from here as they are listed.
 const FIRST_LABEL: Oid = 3 << 30;
+
+/// An operator class is numbered by adding this to the OID of the type that it orders.
+const FIRST_OPERATOR_CLASS: Oid = 10_000;
 
 /// How PostgreSQL would store a type. Tools compare a column's with its type's.
 pub struct Layout {
@@ -60,6 +64,43 @@ pub fn collations(out: &mut Output) {
             collcollate = locale,
             collctype = locale
         );
+    }
+}
+
+/// The type whose operator class an index on `ty` has.
+fn ordered_as(ty: Type) -> Type {
+    match ty {
+        Type::Varchar => Type::Text,
+        Type::Enum(_) => Type::AnyEnum,
+        Type::Array(_) => Type::AnyArray,
+        _ => ty,
+    }
+}
+
+pub fn operator_class(ty: Type) -> Oid {
+    FIRST_OPERATOR_CLASS + ordered_as(ty).oid()
+}
+
+/// Each type has one order, so each class is the default.
+pub fn operator_classes(out: &mut Output) {
+    let has_class = |ty: &&Type| match ty {
+        Type::AnyEnum | Type::AnyArray | Type::Record => true,
+        _ => {
+            ty.is_ordered()
+                && ordered_as(**ty) == **ty
+                && !matches!(ty.category(), Category::Pseudo | Category::Unknown)
+        }
+    };
+    for &ty in Type::BUILT_IN.iter().filter(has_class) {
+        let name = format!("{}_ops", ty.name().trim_start_matches("any"));
+        row!(
+            out,
+            oid = operator_class(ty),
+            opcmethod = BTREE,
+            opcname = name,
+            opcintype = ty.oid()
+        );
+        set!(out, opcnamespace = PG_CATALOG, opcowner = SUPERUSER, opcdefault = true);
     }
 }
 

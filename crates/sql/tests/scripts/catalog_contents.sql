@@ -57,3 +57,23 @@ SELECT casttarget::regtype::text, castcontext FROM pg_cast WHERE castsource IN (
 -- The IDs that PostgreSQL reserves.
 SELECT pg_xact_status('0'), pg_xact_status('1'), pg_xact_status('2');
 -- => NULL|committed|committed
+
+-- Operator classes, the fields of intervals, and an enum that a built-in type hides.
+CREATE TYPE public.text AS ENUM ('a');
+CREATE TABLE classed (a int, b varchar(3), c public.text, d int[], e interval day, f interval hour to second(2), g interval(3));
+CREATE INDEX ON classed (a, b, c, d, e);
+SELECT opcname, opcdefault FROM pg_index, unnest(indclass) WITH ORDINALITY c (class, n) LEFT JOIN pg_opclass o ON o.oid = class WHERE indrelid = 'classed'::regclass ORDER BY n;
+-- => int4_ops|t
+-- => text_ops|t
+-- => enum_ops|t
+-- => array_ops|t
+-- => interval_ops|t
+SELECT interval_type FROM information_schema.columns WHERE table_name = 'classed' AND data_type = 'interval' ORDER BY ordinal_position;
+-- => DAY
+-- => HOUR TO SECOND(2)
+-- => NULL
+SELECT format_type(atttypid, -1), pg_type_is_visible(atttypid) FROM pg_attribute WHERE attrelid = 'classed'::regclass AND attname = 'c';
+-- => public.text|f
+VACUUM FULL pg_class;
+VACUUM FULL public.pg_class;
+-- => ERROR:  42P01

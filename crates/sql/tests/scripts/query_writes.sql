@@ -144,3 +144,10 @@ SELECT count(*) FROM t FOR UPDATE;
 -- => ERROR:  0A000
 SELECT 1 FROM t FOR SHARE OF u;
 -- => ERROR:  42P01
+
+-- The RETURNING of a WITH that nobody reads is computed.
+CREATE TABLE unread (a int);
+WITH added AS (INSERT INTO unread VALUES (1), (0) RETURNING 1 / a) SELECT 1;
+-- => ERROR:  22012
+SELECT count(*) FROM unread;
+-- => 0

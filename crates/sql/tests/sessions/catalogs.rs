@@ -66,3 +66,13 @@ fn the_list_follows_commits_in_any_order_and_keeps_to_a_snapshot() {
         assert_eq!(reader.ask(names).await, "first second, SELECT 1");
     });
 }
+
+#[test]
+fn an_identitys_sequence_is_not_put_in_another_schema_than_it_names() {
+    with_session(async |session| {
+        let create = "CREATE TABLE t (a int GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME other.s))";
+        session.run("CREATE SCHEMA other").await;
+        assert_eq!(session.ask(create).await, "ERROR:  55000");
+        assert_eq!(session.ask(&create.replace("other", "public")).await, "CREATE TABLE");
+    });
+}
