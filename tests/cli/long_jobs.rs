@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use crate::harness::{Cluster, number};
+use rustix::process::Signal;
 
-/// A turn of over a second fails its statement if it meets a large value, which each row here makes.
+use crate::harness::{Cluster, eventually, number};
+
+/// A turn of over a second fails its statement.
 #[test]
 fn an_index_is_built_and_checked_although_its_rows_take_seconds_in_all() {
     let cluster = Cluster::start(1);
@@ -26,4 +28,36 @@ fn an_index_is_built_and_checked_although_its_rows_take_seconds_in_all() {
     client.batch_execute(&format!("CREATE INDEX ON t ({key})")).unwrap();
     assert!(cluster.operate("check").ends_with("sound\n"));
     assert_eq!(life(), before);
+}
+
+/// The node is nearly always in the midst of a row. Its pause may cost the session, as any fault may.
+#[test]
+fn a_pause_of_the_node_does_not_count_as_a_slow_row() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let answer = std::thread::spawn(move || {
+        client.batch_execute(
+            "SET statement_timeout = '3s';
+            SELECT count(md5(repeat('a', 1000000) || n)) FROM generate_series(1, 100000000) n",
+        )
+    });
+    let mut watcher = cluster.connect(0);
+    let running = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'SET%md5%'";
+    eventually("the statement starts", || (number(&mut watcher, running) == 1).then_some(()));
+    cluster.signal_node(0, Signal::STOP);
+    std::thread::sleep(Duration::from_millis(1500));
+    cluster.signal_node(0, Signal::CONT);
+    let error = answer.join().unwrap().unwrap_err();
+    assert!(error.code().is_none_or(|state| state.code().starts_with("57")), "{error:?}");
+}
+
+#[test]
+fn a_session_may_hold_many_advisory_locks_but_not_any_number() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let take = "SELECT count(pg_advisory_lock(n)) FROM generate_series(1, 100001) n";
+    assert_eq!(client.batch_execute(take).unwrap_err().code().unwrap().code(), "54000");
+    let held = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'";
+    assert_eq!(number(&mut client, held), 100_000);
+    client.batch_execute("SELECT pg_advisory_unlock(1), pg_advisory_lock(0)").unwrap();
 }

@@ -159,6 +159,7 @@ impl Access {
         let user = directory.role(viewpoint.role).map_or("", |role| &role.name);
         let mut path = Vec::new();
         for name in &viewpoint.search_path {
+            baton_values::meter::spend(directory.schemas.len());
             if let Some(schema) = directory.schema_named(if name == "$user" { user } else { name })
                 && self.require_on_schema(schema, Privileges::USAGE).is_ok()
                 && !path.contains(&schema.oid)

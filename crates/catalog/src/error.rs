@@ -18,12 +18,13 @@ pub fn to_sql_error(error: Error) -> SqlError {
         Error::StatementTimeout | Error::Canceled => SqlState::QUERY_CANCELED,
         Error::KeyTooLong { .. }
         | Error::ValueTooLong { .. }
+        | Error::TooManyAdvisoryLocks { .. }
         | Error::TooManyOwnVersions { .. } => SqlState::PROGRAM_LIMIT_EXCEEDED,
         Error::SequenceExhausted => SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
         Error::FutureXid(_) => SqlState::INVALID_PARAMETER_VALUE,
         Error::DiskFull => SqlState::DISK_FULL,
         Error::Format(_) => SqlState::FEATURE_NOT_SUPPORTED,
-        Error::OutOfMemory => SqlState::OUT_OF_MEMORY,
+        Error::OutOfMemory | Error::NoRoomForLocks => SqlState::OUT_OF_MEMORY,
         Error::Damaged(_) => SqlState::DATA_CORRUPTED,
     };
     SqlError::new(state, error.to_string())

@@ -73,6 +73,21 @@ pub async fn contain<T>(mut work: Pin<&mut impl Future<Output = T>>) -> Result<T
 /// Runs code that changes no shared state, so that a panic in a library can be contained too.
 #[inline(always)]
 pub fn computing<T>(compute: impl FnOnce() -> T) -> T {
+    marked(true, compute)
+}
+
+/// Runs code that may change shared state, in the midst of [`computing`].
+pub fn not_computing<T>(work: impl FnOnce() -> T) -> T {
+    marked(false, work)
+}
+
+#[inline]
+pub fn is_computing() -> bool {
+    COMPUTING.get()
+}
+
+#[inline(always)]
+fn marked<T>(is_computing: bool, work: impl FnOnce() -> T) -> T {
     struct Restore(bool);
     impl Drop for Restore {
         #[inline(always)]
@@ -80,8 +95,8 @@ pub fn computing<T>(compute: impl FnOnce() -> T) -> T {
             COMPUTING.set(self.0);
         }
     }
-    let _restore = Restore(COMPUTING.replace(true));
-    compute()
+    let _restore = Restore(COMPUTING.replace(is_computing));
+    work()
 }
 
 /// Whether this thread is unwinding from a panic that the process will not survive.

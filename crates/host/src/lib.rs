@@ -18,7 +18,7 @@ mod task;
 mod time;
 mod until;
 
-pub use bugs::{Bug, abort_on_panic, computing, contain, is_crashing};
+pub use bugs::{Bug, abort_on_panic, computing, contain, is_computing, is_crashing, not_computing};
 pub use net::{
     Keepalive, TcpListener, TcpStream, UdpSocket, bind_udp, connect, connect_any, listen,
     listen_any, resolve,
@@ -31,7 +31,8 @@ pub use task::{
     worker, worker_turns, workers, workers_for_clients, yield_now,
 };
 pub use time::{
-    Instant, Sleep, TimedOut, now, sleep, sleep_until, timeout, timeout_at, wall_clock,
+    Instant, Sleep, TimedOut, now, processor_time, sleep, sleep_until, timeout, timeout_at,
+    wall_clock,
 };
 pub use until::{until, until_true};
 

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{Shutdown, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::future::{BoxFuture, LocalBoxFuture};
 use tokio::io::ReadBuf;
@@ -19,6 +19,7 @@ pub type Job = Box<dyn FnOnce() -> LocalBoxFuture<'static, ()> + Send>;
 pub trait Platform {
     fn now(&self) -> Instant;
     fn wall_clock(&self) -> SystemTime;
+    fn processor_time(&self) -> Duration;
     fn sleep_until(&self, deadline: Instant) -> Sleep;
     fn fill_random(&self, bytes: &mut [u8]);
 

@@ -71,6 +71,11 @@ pub fn wall_clock() -> SystemTime {
     with(|platform| platform.wall_clock())
 }
 
+/// How long the calling thread has run, without the time that it slept, was stopped or had no core.
+pub fn processor_time() -> Duration {
+    with(|platform| platform.processor_time())
+}
+
 pub type Sleep = Pin<Box<dyn Future<Output = ()> + Send + Sync>>;
 
 pub fn sleep(duration: Duration) -> Sleep {

@@ -2,6 +2,7 @@
 
 use baton_catalog::Relation;
 use baton_syntax::{Explain, Query};
+use baton_values::meter::metered;
 use baton_values::{Oid, Result, SqlError, Text, Type, Typmod};
 
 use crate::bind::{self, Binder, Lookups};
@@ -63,6 +64,7 @@ pub(crate) async fn prepare_with(
     parameters: &[Option<Type>],
 ) -> Result<Prepared> {
     let env = lookups.env;
+    crate::end_long_turn().await;
     let (statement, explain) = (&statement.tree, statement.explain);
     let bound = bind::run(lookups, |binder: &mut Binder| binder.statement(statement, parameters));
     let bind::Statement { mut plan, command, parameters, columns, relations } = bound.await?;
@@ -71,7 +73,13 @@ pub(crate) async fn prepare_with(
         runs && plan.has(|op| matches!(op, Operator::Insert(_) | Operator::Change(_)));
     let locks_rows = runs && plan.has(|op| matches!(op, Operator::Lock(_)));
     let names_relations = plan.names_relations();
-    let failure = baton_host::computing(|| planner::plan(env, &mut plan)).err();
+    crate::end_long_turn().await;
+    let failure = match metered(|| planner::plan(env, &mut plan)) {
+        // Other sessions share the plan, and may run it when the node has room again.
+        Err(error) if error.state.may_pass() => return Err(error),
+        planned => planned.err(),
+    };
+    crate::end_long_turn().await;
     let is_by_key = matches!(&plan.root.operator, Operator::Change(change) if change.by_key);
     let reads_rows = !is_by_key && plan.has(|op| matches!(op, Operator::Scan(_)));
     let (command, columns) = match explain {

@@ -32,6 +32,13 @@ impl Platform for Simulated {
         world::with(|world| world.now)
     }
 
+    /// Polls take no time here. So that a long one can still be told, each reading adds a little.
+    fn processor_time(&self) -> std::time::Duration {
+        thread_local!(static READINGS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+        READINGS.set(READINGS.get() + 1);
+        std::time::Duration::from_millis(2 * READINGS.get())
+    }
+
     fn wall_clock(&self) -> SystemTime {
         world::with(|world| {
             let lead = world.machines[world.machine().0].clock_lead;

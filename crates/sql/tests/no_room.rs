@@ -1,13 +1,29 @@
 //! What a session keeps is refused once the node's memory has run out.
 //!
-//! The limit is the whole process's, so this test has a program to itself.
+//! The limit is the whole process's, so these tests have a program to themselves, and take turns.
 
-#[allow(dead_code, reason = "this test needs only a part of it")]
+#[allow(dead_code, reason = "these tests need only a part of it")]
 #[path = "sessions/harness.rs"]
 mod harness;
 
+static LIMIT: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+
+#[test]
+fn a_statement_that_found_no_room_works_once_there_is_room() {
+    let _turn = LIMIT.lock();
+    harness::with_session(async |session| {
+        let requests = || harness::pipeline(&["SELECT length(repeat('x', 1000000))"]);
+        baton_model::heap::set_limit(0);
+        assert!(session.exchange(requests()).await.join(" ").contains("53200"));
+        baton_model::heap::set_limit(usize::MAX);
+        let replies = session.exchange(requests()).await.join(" ");
+        assert!(replies.contains("1000000"), "{replies}");
+    });
+}
+
 #[test]
 fn savepoints_and_settings_need_room() {
+    let _turn = LIMIT.lock();
     harness::with_session(async |session| {
         baton_model::heap::set_limit(0);
         session.run("BEGIN").await;
@@ -20,5 +36,8 @@ fn savepoints_and_settings_need_room() {
         session.run("ROLLBACK").await;
         let long = "SELECT set_config('my.note', repeat('x', 70000), false) IS NULL";
         assert_eq!(session.ask(long).await, "ERROR:  53200");
+        let many = "SELECT set_config('my.n' || n, repeat('x', 9000), false) FROM generate_series(1, 99) n";
+        assert!(session.ask(many).await.ends_with("ERROR:  53200"));
+        baton_model::heap::set_limit(usize::MAX);
     });
 }

@@ -72,8 +72,13 @@ pub fn read_name(text: &str) -> Result<Name> {
 
 /// Splits a string into identifiers, which are folded to lower case unless they are in quotes.
 pub fn read_name_list(text: &str, separator: char) -> Option<Vec<String>> {
+    // More than the longest setting can hold.
+    const MAX_LISTED_NAMES: usize = 1 << 16;
     let (mut names, mut rest) = (Vec::new(), text.trim());
     while !rest.is_empty() {
+        if names.len() == MAX_LISTED_NAMES {
+            return None;
+        }
         let mut name = String::new();
         if !rest.starts_with('"') {
             let end = rest.find(|c: char| c == separator || c.is_whitespace());

@@ -55,6 +55,10 @@ pub enum Error {
     /// Another release wrote the database.
     #[error("{0}")]
     Format(String),
+    #[error("a session may hold at most {max} advisory locks")]
+    TooManyAdvisoryLocks { max: usize },
+    #[error("out of memory for so many locks")]
+    NoRoomForLocks,
 }
 
 impl Error {

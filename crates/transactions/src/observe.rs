@@ -172,6 +172,11 @@ impl Connection {
                     let held = Cell::parse(cell)?.lockers.into_iter().filter(|it| !it.waiting);
                     locks.extend(held.map(|it| (it.xid, Lock::of(tree.id, key, it.mode))));
                 }
+                drop(leaf);
+                if !baton_model::heap::has_room(size_of_val(&locks[..])) {
+                    return Err(crate::Error::NoRoomForLocks);
+                }
+                self.pace().await?;
             }
         }
         Ok(locks)

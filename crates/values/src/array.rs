@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::limits::check_items;
+use crate::limits::{check_items, check_size};
+use crate::meter::spend_bytes;
 use crate::{Array, Jsonb, Result, SqlError, Value, sql_error};
 
 pub(crate) fn multidimensional() -> SqlError {
@@ -36,7 +37,21 @@ impl Array {
 
     /// The same bounds around converted items.
     pub(crate) fn map(&self, convert: impl Fn(Value) -> Result<Value>) -> Result<Value> {
-        Array::checked(self.items.iter().cloned().map(convert).collect::<Result<_>>()?, self.lower)
+        Array::collect(self.items.iter().cloned().map(convert), self.lower)
+    }
+
+    /// Checks the size as the items come, since each may be far larger than what it is made from.
+    pub(crate) fn collect(items: impl Iterator<Item = Result<Value>>, lower: i32) -> Result<Value> {
+        let (mut all, mut bytes) = (Vec::new(), 0);
+        for item in items {
+            let item = item?;
+            let size = item.memory_size();
+            bytes += size;
+            spend_bytes(size);
+            check_size(bytes / 2)?;
+            all.push(item);
+        }
+        Array::checked(all, lower)
     }
 }
 
@@ -73,6 +88,7 @@ pub fn slice(array: &Value, from: Option<&Value>, to: Option<&Value>) -> Value {
         return Value::Null;
     }
     let array = array.as_array();
+    spend_bytes(size_of_val(&array.items[..]));
     let wanted = from.map_or(i64::MIN, Value::as_int)..=to.map_or(i64::MAX, Value::as_int);
     let items = array.items.iter().zip(i64::from(array.lower)..);
     Value::array(items.filter(|item| wanted.contains(&item.1)).map(|item| item.0.clone()).collect())

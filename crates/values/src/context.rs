@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use baton_model::HashSet;
+
 use crate::{IntervalStyle, Oid, Result, Text, TimeZone, Type, Value, sql_error};
 
 /// The session, as functions and codecs see it. Times are [`crate::Value::Timestamp`] numbers.
@@ -96,9 +98,21 @@ pub struct EnumType {
 impl EnumType {
     const GAP: i64 = 1 << 40;
 
+    pub fn new(name: String, labels: &[String]) -> Result<Self> {
+        let (mut new, mut seen) = (Self { name, labels: Vec::new() }, HashSet::default());
+        for (index, label) in labels.iter().enumerate() {
+            new.place(index, label, !seen.insert(label))?;
+        }
+        Ok(new)
+    }
+
     /// Adds `label` so that it becomes `labels[index]`.
     pub fn insert(&mut self, index: usize, label: &str) -> Result<()> {
-        if self.position(label).is_some() {
+        self.place(index, label, self.position(label).is_some())
+    }
+
+    fn place(&mut self, index: usize, label: &str, is_taken: bool) -> Result<()> {
+        if is_taken {
             return Err(sql_error!(DUPLICATE_OBJECT, "enum label \"{label}\" already exists"));
         }
         if label.len() > 63 {
@@ -119,6 +133,7 @@ impl EnumType {
     }
 
     pub fn position(&self, label: &str) -> Option<i64> {
+        crate::meter::spend(self.labels.len() / 2);
         self.labels.iter().find(|entry| entry.1 == label).map(|entry| entry.0)
     }
 

@@ -10,6 +10,7 @@ mod function;
 mod functions;
 mod json;
 mod limits;
+pub mod meter;
 mod number;
 mod numeric;
 mod overload;

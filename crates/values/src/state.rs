@@ -6,6 +6,11 @@ use std::fmt;
 pub struct SqlState(&'static str);
 
 impl SqlState {
+    /// Whether it tells of a limit, a shortage or an interruption, and so may not come again.
+    pub fn may_pass(self) -> bool {
+        matches!(&self.0[..2], "53" | "54" | "57")
+    }
+
     pub const SUCCESSFUL_COMPLETION: Self = Self("00000");
     pub const WARNING: Self = Self("01000");
     pub const CONNECTION_FAILURE: Self = Self("08006");

@@ -1,5 +1,6 @@
 //! Types as SQL spells them, and their modifiers: lengths, precisions and scales.
 
+use crate::meter::spend_bytes;
 use crate::time::{FULL_RANGE, RANGES, round_micros, timestamp};
 use crate::{CastContext, Context, Result, SqlError, Text, Type, Value, quote_ident, sql_error};
 
@@ -179,6 +180,7 @@ fn fit_string(mut text: Text, ty: Type, length: usize, context: CastContext) -> 
     if ty == Type::Varchar && text.len() <= length {
         return Ok(text);
     }
+    spend_bytes(text.len());
     let count = text.chars().count();
     if count > length {
         let cut = text.char_indices().nth(length).map_or(0, |found| found.0);
@@ -190,6 +192,8 @@ fn fit_string(mut text: Text, ty: Type, length: usize, context: CastContext) -> 
         }
         text.truncate(cut);
     } else if ty == Type::Bpchar && count < length {
+        crate::limits::check_size(length)?;
+        spend_bytes(length);
         const SPACES: &str = "                                                                ";
         let mut padded = Text::with_capacity(text.len() + length - count);
         padded.push_str(&text);

@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use crate::meter::spend_bytes;
 use crate::{Interval, Jsonb, Numeric, Type};
 
 /// A string that is inline up to 15 bytes and shared beyond. Derefs to `str`.
@@ -141,6 +142,18 @@ impl Value {
             }
     }
 
+    /// About how many bytes it takes, without what its parts point to.
+    #[inline]
+    pub(crate) fn flat_size(&self) -> usize {
+        match self {
+            Value::Text(text) | Value::Bpchar(text) => text.len(),
+            Value::Bytea(bytes) => bytes.len(),
+            Value::Array(array) => size_of_val(&array.items[..]),
+            Value::Record(record) => size_of_val(&record.fields[..]),
+            _ => 0,
+        }
+    }
+
     /// Orders values of different kinds, of which only NULL meets the others in a query.
     fn rank(&self) -> u8 {
         match self {
@@ -167,6 +180,7 @@ impl Value {
 
     fn cmp_any(&self, other: &Value) -> Ordering {
         use Value::*;
+        spend_bytes(self.flat_size().max(other.flat_size()));
         match (self, other) {
             (Bool(a), Bool(b)) => a.cmp(b),
             (Time(a), Time(b)) | (Timestamp(a), Timestamp(b)) | (Enum(a), Enum(b)) => a.cmp(b),
@@ -230,6 +244,7 @@ impl Eq for Value {}
 impl Hash for Value {
     fn hash<H: Hasher>(&self, state: &mut H) {
         use Value::*;
+        spend_bytes(self.flat_size());
         match self {
             Null => state.write_u8(0xff),
             Bool(value) => value.hash(state),

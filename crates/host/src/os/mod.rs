@@ -39,6 +39,11 @@ impl Platform for Os {
         SystemTime::now()
     }
 
+    fn processor_time(&self) -> std::time::Duration {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        time.try_into().expect("a thread's time is not negative")
+    }
+
     fn resident_bytes(&self) -> Option<u64> {
         let status = std::fs::read_to_string("/proc/self/status").ok()?;
         let kib = status.split_once("VmRSS:")?.1.split_whitespace().next()?;

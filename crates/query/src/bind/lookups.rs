@@ -3,6 +3,7 @@
 use baton_catalog::{Privileges, Relation};
 use baton_syntax::Name;
 use baton_transactions::{TableLock, Wait};
+use baton_values::meter::{metered, spend};
 use baton_values::{Oid, Result, sql_error};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -53,6 +54,7 @@ impl<'e> Lookups<'e> {
     }
 
     fn ask(&mut self, question: Question) -> Result<Relation> {
+        spend(self.answers.len());
         if let Some((_, relation)) = self.answers.iter().find(|(asked, _)| *asked == question) {
             return Ok(relation.clone());
         }
@@ -66,7 +68,8 @@ impl<'e> Lookups<'e> {
             }
         };
         let mut answer = find.boxed_local();
-        let Some(relation) = (&mut answer).now_or_never().transpose()? else {
+        let polled = baton_host::not_computing(|| (&mut answer).now_or_never());
+        let Some(relation) = polled.transpose()? else {
             self.waiting = Some((question, answer));
             return Err(sql_error!(INTERNAL_ERROR, "binding stopped for a look-up"));
         };
@@ -81,9 +84,10 @@ pub(crate) async fn run<'e, T>(
     bind: impl Fn(&mut Binder<'_, 'e>) -> Result<T>,
 ) -> Result<T> {
     loop {
-        let bound = bind(&mut Binder::new(&mut lookups));
+        let bound = metered(|| bind(&mut Binder::new(&mut lookups)));
         let Some((question, answer)) = lookups.waiting.take() else { return bound };
         lookups.answers.push((question, answer.await?));
+        crate::end_long_turn().await;
     }
 }
 

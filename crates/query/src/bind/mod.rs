@@ -30,6 +30,7 @@ mod with;
 use baton_catalog::Relation;
 use baton_syntax::ast;
 use baton_transactions::TableLock;
+use baton_values::meter::spend;
 use baton_values::{NO_TYPMOD, Oid, Result, SqlError, Text, Type, sql_error};
 
 pub use literal::resolve_type;
@@ -163,6 +164,7 @@ impl<'a, 'e> Binder<'a, 'e> {
     }
 
     fn deepen(&mut self, levels: usize) -> Result<()> {
+        spend(8);
         self.depth += levels;
         if self.depth > MAX_DEPTH || self.slots.len() > MAX_SLOTS {
             return Err(baton_syntax::too_deep());

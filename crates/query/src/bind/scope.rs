@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use baton_values::meter::spend;
 use baton_values::{Oid, Result, SqlError, Text, Type, Typmod, sql_error};
 
 use super::select::Calls;
@@ -125,7 +126,7 @@ pub(super) fn column_among<'i>(
     items: impl IntoIterator<Item = &'i Item>,
     name: &str,
 ) -> Result<Option<&'i Output>> {
-    let columns = items.into_iter().flat_map(|item| &item.columns);
+    let columns = items.into_iter().flat_map(|item| &item.columns).inspect(|_| spend(1));
     let mut found = columns.filter(|column| column.name == name);
     match (found.next(), found.next()) {
         (column, None) => Ok(column),
@@ -186,10 +187,12 @@ impl Binder<'_, '_> {
 
     fn visible_items(&self, level: usize) -> &[Item] {
         let level = &self.levels[level];
+        spend(level.items.len());
         level.items.get(level.first_visible..).unwrap_or_default()
     }
 
     pub(super) fn new_slot(&mut self, source: Source) -> Slot {
+        spend(4);
         self.slots.push(SlotInfo { depth: self.levels.len(), source, named: false });
         Slot(self.slots.len() - 1)
     }
@@ -208,6 +211,7 @@ impl Binder<'_, '_> {
             (Some(own), Some(other)) if own.1 != other.1 => false,
             _ => item.name.is_some() && item.name == other.name,
         };
+        spend(self.level().items.len());
         let first_rival = self.level().first_rival;
         if !self.is_replaying() && self.level().items[first_rival..].iter().any(clashes) {
             let name = item.name.unwrap_or_default();
@@ -368,6 +372,7 @@ impl Binder<'_, '_> {
     }
 
     pub(super) fn shape_typmod(&mut self, shape: &Shape) -> Typmod {
+        spend(self.shapes.len() + shape.len());
         let at = self.shapes.iter().position(|known| known == shape).unwrap_or_else(|| {
             self.shapes.push(shape.clone());
             self.shapes.len() - 1

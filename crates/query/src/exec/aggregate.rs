@@ -1,6 +1,7 @@
 //! Groups rows by hashing their keys. Groups come out in the order of their first rows, and one by
 //! one if the rows are sorted.
 
+use baton_values::meter::{meet, metered};
 use baton_values::{Accumulator, Aggregate, Result, SortOrder, SqlError, Value};
 
 use super::memory::row_size;
@@ -31,7 +32,23 @@ fn input_order(call: &AggregateCall) -> Vec<SortOrder> {
     written.chain(std::iter::repeat_n(SortOrder::ASCENDING, by_arguments)).collect()
 }
 
+pub(super) fn finish(accumulator: &dyn Accumulator) -> Result<Value> {
+    metered(|| accumulator.finish().inspect(|value| meet(std::slice::from_ref(value))))
+}
+
 impl<'a> Cx<'a> {
+    #[inline]
+    pub(super) fn accumulate(
+        self,
+        accumulator: &mut dyn Accumulator,
+        args: &[Value],
+    ) -> Result<()> {
+        metered(|| {
+            meet(args);
+            accumulator.update(self.run.env, args)
+        })
+    }
+
     pub(super) async fn aggregate(
         self,
         input: &'a Node,
@@ -115,7 +132,7 @@ impl<'a> Cx<'a> {
                 row.rotate_left(call.args.len());
                 let state: &mut State = &mut states[group * calls.len() + at];
                 match plain[at] {
-                    true => state.accumulator.update(self.run.env, &row)?,
+                    true => self.accumulate(&mut *state.accumulator, &row)?,
                     false => self.hold(call, state, &row, !orders[at].is_empty(), &mut memory)?,
                 }
             }
@@ -136,11 +153,11 @@ impl<'a> Cx<'a> {
                 _ if !self.holds_now(call.filter.as_slice())? => {}
                 [] => accumulator.update(self.run.env, &[])?,
                 [only] if let Some(Slot(at)) = only.as_slot() => {
-                    accumulator.update(self.run.env, &self.run.frame.borrow()[at..=at])?;
+                    self.accumulate(&mut **accumulator, &self.run.frame.borrow()[at..=at])?;
                 }
                 several => {
                     self.eval_all_now(several, args)?;
-                    accumulator.update(self.run.env, args)?;
+                    self.accumulate(&mut **accumulator, args)?;
                 }
             }
         }
@@ -167,11 +184,11 @@ impl<'a> Cx<'a> {
         for key in (0..groups.rows.len()).map(|at| groups.rows.get(at)) {
             self.load(keys.iter().map(|(slot, _)| *slot), key.iter().cloned());
             for ((slot, call), State { mut accumulator, held }) in calls.iter().zip(&mut states) {
-                for row in held.into_iter().flat_map(|held| held.1.finish()) {
-                    accumulator.update(self.run.env, &row[call.order.len()..])?;
+                for row in held.map(|held| held.1.finish()).transpose()?.into_iter().flatten() {
+                    self.accumulate(&mut *accumulator, &row[call.order.len()..])?;
                     self.step().await?;
                 }
-                self.set(*slot, accumulator.finish()?);
+                self.set(*slot, finish(&*accumulator)?);
             }
             self.emit().await?;
         }
@@ -193,13 +210,13 @@ impl<'a> Cx<'a> {
                 return Ok(());
             }
             if sorts {
-                sorter.push(row.into());
+                sorter.push(row.into())?;
                 return self.reserve(memory, 2 * row_size(row));
             }
         }
         if collects(&call.function) {
             self.reserve(memory, row_size(args))?;
         }
-        state.accumulator.update(self.run.env, args)
+        self.accumulate(&mut *state.accumulator, args)
     }
 }

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::ptr;
 
-use super::turn;
+use baton_values::meter::{meet, metered, spend};
 use baton_values::{
     Context, Function, Result, SqlError, Value, Volatility, apply_typmod, slice, subscript,
 };
@@ -39,6 +39,7 @@ pub(super) struct Progress<'e> {
 
 impl<'e> Progress<'e> {
     fn recall(&self, part: &Expr) -> Option<Value> {
+        spend(self.known.len() / 8);
         self.known.iter().find(|(known, _)| ptr::eq(*known, part)).map(|(_, value)| value.clone())
     }
 
@@ -98,14 +99,20 @@ impl<'v> Inputs<'v> {
 
     /// For an expression that is known not to wait.
     pub fn eval_now(&self, expr: &Expr) -> Result<Value> {
-        self.eval(expr, &mut Progress::default()).map_err(|stop| match stop {
+        self.start(expr, &mut Progress::default()).map_err(|stop| match stop {
             Stop::Failed(error) => error,
             Stop::Waits => SqlError::unsupported("a function of the session's in this place"),
         })
     }
 
+    /// Computes a whole expression, as far as `progress` allows.
     #[inline]
-    pub fn eval<'e>(&self, expr: &'e Expr, progress: &mut Progress<'e>) -> Result<Value, Stop> {
+    pub fn start<'e>(&self, expr: &'e Expr, progress: &mut Progress<'e>) -> Result<Value, Stop> {
+        metered(|| self.eval(expr, progress))
+    }
+
+    #[inline]
+    fn eval<'e>(&self, expr: &'e Expr, progress: &mut Progress<'e>) -> Result<Value, Stop> {
         match self.leaf(expr) {
             Some(value) => Ok(value.clone()),
             None => self.compute(expr, progress),
@@ -146,6 +153,7 @@ impl<'v> Inputs<'v> {
 
     /// The operations that most rows meet. The rest are apart, to keep this frame small.
     fn compute<'e>(&self, expr: &'e Expr, progress: &mut Progress<'e>) -> Result<Value, Stop> {
+        spend(1 + expr.args().len() / 4);
         let (op, args) = match &expr.kind {
             Kind::Apply(op, args) => (op, &args[..]),
             Kind::Subquery(used) => {
@@ -173,8 +181,8 @@ impl<'v> Inputs<'v> {
             }
             (Op::Cast(cast), [arg]) => {
                 let value = self.eval(arg, progress)?;
-                turn::meet(std::slice::from_ref(&value))?;
-                baton_host::computing(|| cast.apply(self.context, value))?
+                meet(std::slice::from_ref(&value));
+                cast.apply(self.context, value)?
             }
             (Op::IsNull, [arg]) => Value::Bool(self.borrow(arg, progress)?.is_null()),
             (Op::Not, [arg]) => match self.eval(arg, progress)? {
@@ -187,9 +195,10 @@ impl<'v> Inputs<'v> {
 
     #[inline]
     fn call(&self, function: &Function, args: &[Value]) -> Result<Value> {
-        turn::meet(args)?;
-        let result = baton_host::computing(|| function.call(self.context, args))?;
-        turn::meet(std::slice::from_ref(&result)).map(|()| result)
+        meet(args);
+        let result = function.call(self.context, args)?;
+        meet(std::slice::from_ref(&result));
+        Ok(result)
     }
 
     #[inline(never)]
@@ -203,7 +212,7 @@ impl<'v> Inputs<'v> {
         if let Some(known) = progress.recall(expr) {
             return Ok(known);
         }
-        Ok(match op {
+        let value = match op {
             Op::Call(function) => {
                 let value = self.call(function, &self.each::<SmallVec<[_; 4]>>(args, progress)?)?;
                 if function.volatility == Volatility::Volatile {
@@ -314,7 +323,9 @@ impl<'v> Inputs<'v> {
             Op::Compare(_) | Op::And | Op::Or | Op::Cast(_) | Op::IsNull | Op::Not => {
                 unreachable!("{op:?} has the wrong number of arguments")
             }
-        })
+        };
+        meet(std::slice::from_ref(&value));
+        Ok(value)
     }
 }
 
@@ -332,5 +343,6 @@ fn is_in_set(value: &Value, set: &[Value], rows: bool) -> Value {
         }
         _ => true,
     };
+    spend(doubtful.len() * usize::from(rows));
     if doubtful.iter().any(may_match) { Value::Null } else { Value::Bool(false) }
 }

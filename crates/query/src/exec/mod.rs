@@ -39,7 +39,7 @@ use std::time::Duration;
 
 use baton_catalog::OrSqlError;
 use baton_transactions::Statement;
-use baton_values::{Result, Value};
+use baton_values::{Result, Value, meter};
 use futures::FutureExt;
 
 pub(crate) use eval::eval_immutable;
@@ -257,8 +257,8 @@ impl<'a> Cx<'a> {
     #[inline]
     fn is_turn_over(self) -> bool {
         self.run.steps.update(|steps| steps + 1);
-        (self.run.steps.get().is_multiple_of(STEPS_PER_LOOK) || turn::has_met_bulk())
-            && self.is_turn_used_up()
+        meter::is_turn_long()
+            || self.run.steps.get().is_multiple_of(STEPS_PER_LOOK) && self.is_turn_used_up()
     }
 
     fn is_turn_used_up(self) -> bool {

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use baton_values::{Accumulator, Aggregate, Result, Value};
 
-use super::aggregate::STATE_SIZE;
+use super::aggregate::{STATE_SIZE, finish};
 use super::{Cx, Reservation};
 
 /// A frame of up to this many rows is quicker to add up again.
@@ -52,7 +52,7 @@ impl<'f> Moving<'f> {
             (self.newer, self.newer_rows) = (self.function.start(), split..split);
             for at in (frame.start..split).rev() {
                 let mut state = self.function.start();
-                input(at).map_or(Ok(()), |args| state.update(cx.run.env, args))?;
+                input(at).map_or(Ok(()), |args| cx.accumulate(&mut *state, args))?;
                 self.older.last().map_or(Ok(()), |later| state.merge(&**later))?;
                 self.older.push(state);
                 cx.reserve(&mut self.memory, STATE_SIZE)?;
@@ -61,16 +61,16 @@ impl<'f> Moving<'f> {
         }
         self.older.truncate(self.newer_rows.start - frame.start);
         for args in (self.newer_rows.end..frame.end).filter_map(&input) {
-            self.newer.update(cx.run.env, args)?;
+            cx.accumulate(&mut *self.newer, args)?;
             cx.step().await?;
         }
         self.newer_rows.end = frame.end;
         let result = match self.older.last() {
-            None => self.newer.finish()?,
+            None => finish(&*self.newer)?,
             Some(older) => {
                 let mut whole = self.function.start();
                 whole.merge(&**older).and_then(|()| whole.merge(&*self.newer))?;
-                whole.finish()?
+                finish(&*whole)?
             }
         };
         Ok(self.last.insert((frame, result)).1.clone())

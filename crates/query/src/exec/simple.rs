@@ -1,5 +1,6 @@
 //! The operators that keep no rows, or only their keys.
 
+use baton_values::meter::{meet, metered};
 use baton_values::{Result, Value, sql_error};
 
 use super::table::Seen;
@@ -58,12 +59,15 @@ impl<'a> Cx<'a> {
             for (slot, call) in calls {
                 args.clear();
                 self.eval_all(&call.args, &mut args).await?;
-                sets.push((*slot, call.function.call(self.run.env, &args)?.fuse()));
+                meet(&args);
+                sets.push((*slot, metered(|| call.function.call(self.run.env, &args))?.fuse()));
+                self.step().await?;
             }
             for number in 1.. {
                 let mut has_row = false;
                 for (slot, set) in &mut sets {
-                    let value = set.next().transpose()?;
+                    let value = metered(|| set.next().transpose())?;
+                    meet(value.as_slice());
                     has_row |= value.is_some();
                     self.set(*slot, value.unwrap_or_default());
                 }

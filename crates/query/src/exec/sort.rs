@@ -4,7 +4,8 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
-use baton_values::{Result, SortOrder, Value};
+use baton_values::meter::metered;
+use baton_values::{Result, SortOrder, SqlError, Value};
 
 use super::chunks::Chunks;
 use super::memory::row_size;
@@ -12,6 +13,7 @@ use super::{Cx, Reservation};
 use crate::plan::{Node, SortKey};
 
 const RUN_ROWS: usize = 4096;
+const RUN_KEY_BYTES: usize = 2 << 20;
 
 /// A row's sort keys, followed by whatever goes with them.
 pub(super) type Row = Box<[Value]>;
@@ -25,39 +27,45 @@ pub(super) struct Sorter<'o> {
     orders: &'o [SortOrder],
     runs: Chunks<std::vec::IntoIter<Row>>,
     open: Vec<Row>,
+    /// The size of the open run's keys.
+    key_bytes: usize,
 }
 
 impl<'o> Sorter<'o> {
     pub fn new(orders: &'o [SortOrder]) -> Self {
-        Self { orders, runs: Chunks::default(), open: Vec::new() }
+        Self { orders, runs: Chunks::default(), open: Vec::new(), key_bytes: 0 }
     }
 
-    pub fn push(&mut self, row: Row) {
+    pub fn push(&mut self, row: Row) -> Result<()> {
+        self.key_bytes += row[..self.orders.len()].iter().map(Value::memory_size).sum::<usize>();
         self.open.push(row);
-        if self.open.len() == RUN_ROWS {
-            self.close_run();
-        }
+        let is_full = self.open.len() == RUN_ROWS || self.key_bytes >= RUN_KEY_BYTES;
+        if is_full { self.close_run() } else { Ok(()) }
     }
 
-    fn close_run(&mut self) {
-        self.open.sort_by(|a, b| compare(self.orders, a, b));
-        self.runs.push(std::mem::take(&mut self.open).into_iter());
+    fn close_run(&mut self) -> Result<()> {
+        metered(|| {
+            self.open.sort_by(|a, b| compare(self.orders, a, b));
+            self.runs.push(std::mem::take(&mut self.open).into_iter());
+            self.key_bytes = 0;
+            Ok(())
+        })
     }
 
-    pub fn finish(mut self) -> impl Iterator<Item = Row> {
-        self.close_run();
+    pub fn finish(mut self) -> Result<impl Iterator<Item = Row>> {
+        self.close_run()?;
         let Self { orders, mut runs, .. } = self;
         let heads = runs.iter_mut().enumerate();
-        let mut heads: BinaryHeap<_> = heads
-            .filter_map(|(rank, run)| Some(Reverse(Ranked { row: run.next()?, rank, orders })))
-            .collect();
-        std::iter::from_fn(move || {
+        let heads = heads
+            .filter_map(|(rank, run)| Some(Reverse(Ranked { row: run.next()?, rank, orders })));
+        let mut heads = metered(|| Ok::<BinaryHeap<_>, SqlError>(heads.collect()))?;
+        Ok(std::iter::from_fn(move || {
             let mut first = heads.peek_mut()?;
             Some(match runs[first.0.rank].next() {
                 Some(next) => std::mem::replace(&mut first.0.row, next),
                 None => PeekMut::pop(first).0.row,
             })
-        })
+        }))
     }
 }
 
@@ -117,10 +125,15 @@ impl<'a> Cx<'a> {
             rank += 1;
             match wanted {
                 Some(_) => best.push(Ranked { row, rank, orders: &orders }),
-                None => sorter.push(row),
+                None => sorter.push(row)?,
             }
         }
-        for row in best.into_sorted_vec().into_iter().map(|best| best.row).chain(sorter.finish()) {
+        let mut sorted = Vec::new();
+        while let Some(worst) = best.pop() {
+            sorted.push(worst.row);
+            self.step().await?;
+        }
+        for row in sorted.into_iter().rev().chain(sorter.finish()?) {
             self.load(slots.iter().copied(), row.into_iter().skip(keys.len()));
             self.emit().await?;
         }

@@ -1,9 +1,10 @@
 //! Computes expressions within a statement, waiting for subqueries and the session's functions.
 
-use baton_values::{Result, Value, sql_error};
+use baton_values::meter::metered;
+use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::eval::{Inputs, Progress, Stop};
-use super::{Cx, Reservation};
+use super::{Cx, Reservation, end_long_turn};
 use crate::plan::{Expr, Kind, Op, Subquery, SubqueryKind, SubqueryUse, identical, make_set};
 
 /// A subquery's result, which holds as long as the outer slots that it read don't change.
@@ -66,7 +67,7 @@ impl<'a> Cx<'a> {
     async fn eval_in(self, expr: &'a Expr, row: Option<&[Value]>) -> Result<Value> {
         let mut progress = Progress::default();
         loop {
-            match self.with_inputs(row, |inputs| inputs.eval(expr, &mut progress)) {
+            match self.with_inputs(row, |inputs| inputs.start(expr, &mut progress)) {
                 Ok(value) => return Ok(value),
                 Err(Stop::Failed(error)) => return Err(error),
                 Err(Stop::Waits) => {}
@@ -88,6 +89,7 @@ impl<'a> Cx<'a> {
                 other => unreachable!("{other:?} doesn't wait"),
             };
             progress.known.push((part, value));
+            if self.run.statement.is_some() { self.step().await? } else { end_long_turn().await }
         }
     }
 
@@ -136,7 +138,9 @@ impl<'a> Cx<'a> {
                 }
                 (SubqueryKind::Scalar, false) => break items.pop().unwrap_or_default(),
                 (SubqueryKind::Array, false) => break Value::array(items).checked()?,
-                (SubqueryKind::Set { rows }, false) => break make_set(items, *rows),
+                (SubqueryKind::Set { rows }, false) => {
+                    break metered(|| Ok::<_, SqlError>(make_set(items, *rows)))?;
+                }
             }
         };
         let mut outer = Vec::new();

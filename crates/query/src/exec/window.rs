@@ -73,9 +73,9 @@ impl<'a> Cx<'a> {
             .await?;
             self.save(&slots, &mut row);
             self.reserve(&mut memory, row_size(&row))?;
-            sorter.push(row.drain(..).collect());
+            sorter.push(row.drain(..).collect())?;
         }
-        let mut sorted = sorter.finish().peekable();
+        let mut sorted = sorter.finish()?.peekable();
         while let Some(first) = sorted.next() {
             let order = window.order.first().map(|key| key.order);
             let mut partition =

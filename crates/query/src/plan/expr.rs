@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use baton_values::meter::spend;
 use baton_values::{
     Cast, CastContext, Comparison, Function, NO_TYPMOD, Oid, Text, Type, Typmod, Value, Volatility,
 };
@@ -19,11 +20,26 @@ pub struct SubqueryId(pub usize);
 /// The names and types of a record's fields.
 pub type Shape = Arc<[(Text, Type)]>;
 
-#[derive(Clone, Debug, PartialEq)]
+/// Copying, comparing and searching one count on the meter. Most ways in which a short text can
+/// keep the binder or the planner busy pass through those.
+#[derive(Debug)]
 pub struct Expr {
     pub kind: Kind,
     pub ty: Type,
     pub typmod: Typmod,
+}
+
+impl Clone for Expr {
+    fn clone(&self) -> Self {
+        spend(8);
+        Self { kind: self.kind.clone(), ..*self }
+    }
+}
+
+impl PartialEq for Expr {
+    fn eq(&self, other: &Self) -> bool {
+        self.same_as(other) && (self.ty, self.typmod) == (other.ty, other.typmod)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -218,11 +234,13 @@ impl Expr {
 
     /// Whether both compute the same value, whatever type it is labelled with.
     pub fn same_as(&self, other: &Expr) -> bool {
+        spend(1);
         self.kind == other.kind
     }
 
     /// Whether `test` holds for this expression or any part of it, outside subqueries.
     pub fn any(&self, test: &mut impl FnMut(&Expr) -> bool) -> bool {
+        spend(1);
         test(self) || self.args().iter().any(|arg| arg.any(test))
     }
 
@@ -230,7 +248,10 @@ impl Expr {
     pub fn reads(&self, mut test: impl FnMut(Slot) -> bool) -> bool {
         self.any(&mut |part| match &part.kind {
             Kind::Slot(slot) => test(*slot),
-            Kind::Subquery(subquery) => subquery.outer.iter().any(|slot| test(*slot)),
+            Kind::Subquery(subquery) => {
+                spend(subquery.outer.len());
+                subquery.outer.iter().any(|slot| test(*slot))
+            }
             _ => false,
         })
     }
@@ -243,6 +264,7 @@ impl Expr {
     }
 
     pub fn volatility(&self) -> Volatility {
+        spend(1);
         let own = match &self.kind {
             Kind::Apply(Op::Call(function), _) => function.volatility,
             Kind::Apply(Op::Session(function), _) => function.volatility,
@@ -291,6 +313,7 @@ impl Expr {
 
     /// Replaces the slots for which `with` has an expression. Subqueries are left as they are.
     pub fn substitute(&mut self, with: &impl Fn(Slot) -> Option<Expr>) {
+        spend(1);
         match self.as_slot().and_then(with) {
             Some(replacement) => self.kind = replacement.kind,
             None => self.args_mut().iter_mut().for_each(|arg| arg.substitute(with)),

@@ -2,6 +2,7 @@
 
 use baton_catalog::Relation;
 use baton_values::Type;
+use baton_values::meter::spend;
 
 use super::*;
 
@@ -144,6 +145,7 @@ impl Node {
 
     /// Whether `test` holds for this node or any below it.
     pub fn any(&self, test: &mut impl FnMut(&Node) -> bool) -> bool {
+        spend(1);
         test(self) || self.inputs.iter().any(|input| input.any(test))
     }
 
@@ -204,6 +206,10 @@ impl Node {
 
 impl Operator {
     fn each_own_slot(&self, visit: &mut impl FnMut(Slot)) {
+        let visit = &mut |slot| {
+            spend(1);
+            visit(slot);
+        };
         fn firsts<T>(pairs: &[(Slot, T)], visit: &mut impl FnMut(Slot)) {
             pairs.iter().for_each(|pair| visit(pair.0));
         }

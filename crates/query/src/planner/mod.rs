@@ -80,6 +80,7 @@ impl Planner<'_> {
 
     /// Plans `node` with a filter of `conditions` above it.
     fn plan(&mut self, node: Node, conditions: Vec<Expr>, goal: &Goal) -> Planned {
+        baton_values::meter::spend(16);
         crate::with_stack(|| self.plan_operator(node, conditions, goal))
     }
 

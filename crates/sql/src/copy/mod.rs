@@ -11,6 +11,7 @@ use baton_catalog::{OrSqlError, Privileges, Refused, Relation, Table};
 use baton_query::{Expression, Loader, Purpose};
 use baton_syntax::{Copy, CopySource, Name, Query};
 use baton_transactions::TableLock;
+use baton_values::meter::metered;
 use baton_values::{
     CastContext, Result, SqlError, Type, Value, apply_typmod, check_utf8, parse_binary,
     parse_literal, quote_ident, sql_error,
@@ -132,7 +133,7 @@ async fn copy_out(
     };
     while let Some(row) = rows.next().await? {
         baton_values::check_row(row)?;
-        let record = baton_host::computing(|| encoder.row(&**env, &types, row));
+        let record = metered(|| Result::<_>::Ok(encoder.row(&**env, &types, row)))?;
         record.chunks(MAX_REPLY_BYTES / 2).for_each(|piece| send(session, piece));
         count += 1;
         session.flush_if_full().await?;
@@ -264,7 +265,7 @@ impl Import<'_> {
         baton_values::check_room(field.len())?;
         let text = (!binary).then(|| check_utf8(field)).transpose()?;
         let (ty, typmod, context) = (column.ty, column.typmod, CastContext::Assignment);
-        let value = baton_host::computing(|| match text {
+        let value = metered(|| match text {
             None => apply_typmod(parse_binary(self.env, ty, field)?, ty, typmod, context),
             Some(text) => parse_literal(self.env, ty, typmod, text, context),
         });

@@ -120,8 +120,7 @@ pub(super) async fn alter_schema(env: &Env, name: &str, how: &Alteration) -> Res
 
 pub(super) async fn create_enum(env: &Env, name: &Name, labels: &[String]) -> Result<()> {
     let schema = creation_schema(env, name.qualifier()).await?;
-    let mut definition = EnumType { name: name.name.clone(), labels: Vec::new() };
-    labels.iter().enumerate().try_for_each(|(at, label)| definition.insert(at, label))?;
+    let definition = EnumType::new(name.name.clone(), labels)?;
     require_free_type_name(env, schema, &name.name).await?;
     let (oid, owner) = (env.access.new_oid().await?, env.access.role());
     let created = Enum { oid, schema, owner, definition: Arc::new(definition), comment: None };

@@ -51,6 +51,22 @@ pub(crate) enum Answer {
     Failed(String),
 }
 
+impl Answer {
+    /// Clients decide how many sessions and locks there are, and a message that is too long would
+    /// stop this node.
+    fn fitted(self) -> Self {
+        const ENVELOPE: usize = 4096;
+        let mut encoded = Vec::new();
+        baton_wire::encode(&self, &mut encoded);
+        match encoded.len() {
+            length if length + ENVELOPE <= baton_wire::MAX_FRAME => self,
+            length => {
+                Self::Failed(format!("its list has {length} bytes, which is too long to send"))
+            }
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 enum Message {
     Ask(u64, Question),
@@ -143,7 +159,7 @@ impl Peers {
             Message::Ask(number, question) => {
                 let peers = self.clone();
                 self.life.spawn(async move {
-                    let answer = Message::Answer(number, peers.answer(question).await);
+                    let answer = Message::Answer(number, peers.answer(question).await.fitted());
                     peers.life.send(from, Channel::Sql, &answer);
                 });
             }
@@ -187,5 +203,17 @@ impl Peers {
                 Answer::Done
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_that_no_frame_could_hold_becomes_a_failure() {
+        let open = |count| Answer::OpenTransactions(vec![(Xid(u64::MAX), u64::MAX); count]);
+        assert!(matches!(open(1_000_000).fitted(), Answer::OpenTransactions(_)));
+        assert!(matches!(open(4_000_000).fitted(), Answer::Failed(_)));
     }
 }

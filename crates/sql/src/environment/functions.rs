@@ -234,18 +234,22 @@ impl Environment {
 
     pub async fn ask_all(&self, question: Question) -> Result<Vec<(baton_model::Member, Answer)>> {
         let answers = self.connection.interruptible(self.service.peers.ask_all(question));
-        answers.await.or_sql()?.map_err(|evicted| to_sql_error(evicted.into()))
+        let answers = answers.await.or_sql()?.map_err(|evicted| to_sql_error(evicted.into()))?;
+        for (member, answer) in &answers {
+            let (node, Answer::Failed(cause)) = (member.node, answer) else { continue };
+            return Err(match question {
+                Question::Checkpoint => {
+                    sql_error!(IO_ERROR, "node {node} could not checkpoint: {cause}")
+                }
+                _ => sql_error!(PROGRAM_LIMIT_EXCEEDED, "node {node} could not answer: {cause}"),
+            });
+        }
+        Ok(answers)
     }
 
     /// Has every member store its changes and trim its log.
     pub async fn checkpoint(&self) -> Result<()> {
-        for (member, answer) in self.ask_all(Question::Checkpoint).await? {
-            if let Answer::Failed(cause) = answer {
-                let node = member.node;
-                return Err(sql_error!(IO_ERROR, "node {node} could not checkpoint: {cause}"));
-            }
-        }
-        Ok(())
+        self.ask_all(Question::Checkpoint).await.map(drop)
     }
 }
 

@@ -299,9 +299,12 @@ async fn lock(env: &Environment, name: &Name, mode: TableLock, wait: Wait) -> Re
         None => return Err(ddl::no_relation(name)),
     };
     require(env.access.role(), &relation)?;
-    let mut pending = vec![relation];
+    let (mut pending, mut seen) = (vec![relation], baton_model::HashSet::default());
     while let Some(relation) = pending.pop() {
-        if let Relation::View(view) = relation {
+        if let Relation::View(view) = relation
+            && seen.insert(view.oid)
+        {
+            baton_query::end_long_turn().await;
             for &source in &view.sources {
                 if let Some(relation) = env.access.peek_at(source).await? {
                     require(view.owner, &relation)?;

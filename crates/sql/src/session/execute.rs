@@ -8,6 +8,7 @@ use baton_catalog::OrSqlError;
 use baton_query::{Command, Execution};
 use baton_syntax::{Control, Query, Statement};
 use baton_transactions as transactions;
+use baton_values::meter::metered;
 use baton_values::{Result, Text, Value, sql_error};
 use futures::FutureExt;
 
@@ -44,7 +45,7 @@ impl Conversation<'_> {
     pub(super) async fn simple_query(&mut self, sql: &str) -> Outcome {
         self.close_statement(b"");
         self.portals.remove(&b""[..]);
-        let statements = baton_host::computing(|| baton_syntax::parse(sql))?;
+        let statements = metered(|| baton_syntax::parse(sql))?;
         if statements.is_empty() {
             self.client.reply(Reply::EmptyQuery);
         }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use baton_query::Column;
+use baton_values::meter::metered;
 use baton_values::{Context, Result, Type, Value, sql_error, write_binary, write_text};
 
 use super::Conversation;
@@ -40,10 +41,10 @@ pub(crate) fn write_value(
     out.extend((-1i32).to_be_bytes());
     if !value.is_null() {
         let start = out.len();
-        baton_host::computing(|| match format {
+        match format {
             Format::Text => write_text(cx, ty, value, out),
             Format::Binary => write_binary(cx, ty, value, out),
-        });
+        }
         let length = (out.len() - start) as i32;
         out[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
@@ -112,14 +113,16 @@ impl Conversation<'_> {
         self.send_notices();
         self.scratch.clear();
         self.scratch.extend((row.len() as u16).to_be_bytes());
-        for (at, (column, value)) in columns.iter().zip(row).enumerate() {
-            write_value(env, column.ty, value, format_of(&sink.formats, at), &mut self.scratch);
-        }
-        env.require_labels()?;
-        let sent = match self.scratch.len() {
+        let written = metered(|| {
+            for (at, (column, value)) in columns.iter().zip(row).enumerate() {
+                write_value(env, column.ty, value, format_of(&sink.formats, at), &mut self.scratch);
+            }
+            Ok(())
+        });
+        let sent = env.require_labels().and(written).and_then(|()| match self.scratch.len() {
             ..=MAX_REPLY_BYTES => sink.put(self.client, &self.scratch),
             _ => Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "a row's text may have at most 2 GiB")),
-        };
+        });
         // An idle session must not keep the room of its largest row.
         if self.scratch.capacity() > 4096 {
             self.scratch = Vec::new();

@@ -11,6 +11,7 @@ use std::time::Duration;
 use baton_host::Instant;
 use baton_syntax::ast::Body;
 use baton_syntax::{Command, Control, Statement};
+use baton_values::meter::metered;
 use baton_values::{SqlError, SqlState, sql_error};
 
 use super::{Conversation, Outcome, Stop};
@@ -107,7 +108,7 @@ impl Conversation<'_> {
     fn is_reset_next(&self) -> bool {
         match self.requests.front() {
             Some(Request::Query(sql) | Request::Parse { sql, .. }) => {
-                let parse = |sql| baton_host::computing(|| baton_syntax::parse(sql)).ok();
+                let parse = |sql| metered(|| baton_syntax::parse(sql)).ok();
                 str::from_utf8(sql).ok().and_then(parse).is_some_and(|all| all.iter().all(resets))
             }
             Some(Request::Bind(bind)) => self

@@ -11,6 +11,7 @@ use baton_catalog::{Dependencies, Relation};
 use baton_host::Instant;
 use baton_model::HashMap;
 use baton_syntax::{Command, Query, Statement};
+use baton_values::meter::metered;
 use baton_values::{Result, Type, quote_ident, sql_error};
 use parking_lot::Mutex;
 
@@ -184,7 +185,7 @@ impl PlanCache {
         if let Some(source) = self.find(text, oids) {
             return Ok(source);
         }
-        let mut statements = baton_host::computing(|| baton_syntax::parse(text))?;
+        let mut statements = metered(|| baton_syntax::parse(text))?;
         if statements.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(sql_error!(SYNTAX_ERROR, "{message}"));

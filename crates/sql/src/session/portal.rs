@@ -8,6 +8,7 @@ use std::sync::Arc;
 use baton_catalog::OrSqlError;
 use baton_query::{Column, Execution};
 use baton_syntax::{Control, Ddl, Statement};
+use baton_values::meter::metered;
 use baton_values::{
     FIRST_USER_OID, Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, sql_error,
 };
@@ -378,7 +379,7 @@ pub(super) fn decode<'p>(
     check_formats(formats, types.len(), "parameters")?;
     let mut params = Vec::with_capacity(types.len());
     for (at, (bytes, &ty)) in encoded.zip(types).enumerate() {
-        let value = baton_host::computing(|| match (bytes, format_of(formats, at)) {
+        let value = metered(|| match (bytes, format_of(formats, at)) {
             (None, _) => Ok(Value::Null),
             (Some(bytes), Format::Text) => check_utf8(bytes).and_then(|it| parse_text(env, ty, it)),
             (Some(bytes), Format::Binary) => parse_binary(env, ty, bytes),

@@ -22,6 +22,10 @@ pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration, join_values
 
 /// Bounds what a session can keep in settings of its own invention.
 const MAX_SETTINGS: usize = 1000;
+/// For the names and values of all of a session's settings.
+const MAX_BYTES: usize = 16 << 20;
+/// For the value of a setting that Baton itself reads.
+const MAX_KNOWN_BYTES: usize = 64 << 10;
 /// As in PostgreSQL.
 const MAX_APPLICATION_BYTES: usize = 63;
 
@@ -126,6 +130,21 @@ impl Values {
             known::MESSAGE_LEVELS.iter().position(|it| it.eq_ignore_ascii_case(level))
         };
         rank(severity) >= self.get("client_min_messages").and_then(rank)
+    }
+
+    fn require_room(&self, name: &str, value: &str, is_known: bool) -> Result<()> {
+        let others = self.texts.iter().filter(|other| &**other.0 != name);
+        let others = others.map(|(name, value)| name.len() + value.len()).sum::<usize>();
+        let bytes = others + name.len() + value.len();
+        let message = if is_known && value.len() > MAX_KNOWN_BYTES {
+            format!("the value of \"{name}\" may have at most {MAX_KNOWN_BYTES} bytes")
+        } else if bytes > MAX_BYTES {
+            format!("a session's settings may have at most {MAX_BYTES} bytes in all")
+        } else {
+            // A value is copied a few times, and kept. Many small ones add up.
+            return baton_values::check_room(bytes + 3 * value.len());
+        };
+        Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"))
     }
 
     fn put(&mut self, name: &str, value: &str, directory: &Directory) -> Result<()> {
@@ -267,8 +286,9 @@ impl Settings {
             Some(value) => Some(role_named(directory, value)?),
             None => Some(self.initial.session_role),
         };
-        // It is copied a few times, and kept.
-        baton_values::check_room(4 * (name.len() + value.map_or(0, str::len)))?;
+        if let Some(value) = value.filter(|_| name != "application_name") {
+            self.current.require_room(&name, value, known.is_some())?;
+        }
         let resets_role = value.is_none() && session_role.is_some();
         let value = match (value, known) {
             // Other nodes are sent it whenever they list the sessions.

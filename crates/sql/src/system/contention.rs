@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_catalog::{DIRECTORY_LOCK, OrSqlError, Privileges, Rows, Table, to_sql_error};
+use baton_catalog::{DIRECTORY_LOCK, OrSqlError, Pace, Privileges, Rows, Table, to_sql_error};
 use baton_model::HashMap;
 use baton_transactions::{AdvisoryKey, Error, Lock, LockWait, Lockable, Sight, TreeId, Xid};
 use baton_values::{Oid, Result, Value, to_text};
@@ -51,25 +51,31 @@ struct Holder {
 }
 
 async fn holders(env: &Environment) -> Result<Vec<Holder>> {
-    let mut stored: HashMap<_, Vec<_>> = HashMap::default();
+    let (mut stored, mut pace) = (HashMap::<_, Vec<_>>::default(), Pace::start());
     for (xid, lock) in env.connection.stored_locks().await.or_sql()? {
         stored.entry(xid).or_default().push(lock);
+        pace.step(&env.connection).await?;
     }
     let mut xids: HashMap<_, Vec<_>> = HashMap::default();
     for (_, answer) in env.ask_all(Question::OpenTransactions).await? {
         let Answer::OpenTransactions(open) = answer else { continue };
         open.into_iter().for_each(|(xid, by)| xids.entry(by).or_default().push(xid));
     }
-    let holder = |session: Activity| {
+    let mut holder = |session: Activity| {
         let seen = session.locks.as_ref()?;
         let xids = xids.remove(&seen.connection).unwrap_or_default();
-        let strong = xids.iter().filter_map(|xid| stored.get(xid)).flatten();
+        let strong = xids.iter().filter_map(|xid| stored.remove(xid)).flatten();
         // A strong lock is in its cell before its owner has outwaited the table's users.
-        let is_held = |lock: &&Lock| seen.wait.as_ref().is_none_or(|it| it.lock != **lock);
-        let held = seen.weak.iter().chain(strong).filter(is_held).cloned().collect();
+        let is_held = |lock: &Lock| seen.wait.as_ref().is_none_or(|it| it.lock != *lock);
+        let held = seen.weak.iter().cloned().chain(strong).filter(is_held).collect();
         Some(Holder { session, xids, held })
     };
-    Ok(env.sessions(Which::All).await?.into_iter().filter_map(holder).collect())
+    let mut holders = Vec::new();
+    for session in env.sessions(Which::All).await? {
+        holders.extend(holder(session));
+        pace.step(&env.connection).await?;
+    }
+    Ok(holders)
 }
 
 /// The sessions that hold what one waits for, or have waited longer for it, in a conflicting mode.
@@ -99,6 +105,7 @@ pub(crate) async fn rivals(env: &Environment, pid: i32, wait: &LockWait) -> Resu
 
 impl Source<'_> {
     pub(super) async fn locks(&self, out: &mut Output) -> Result<()> {
+        let mut pace = Pace::start();
         for Holder { session, xids, held } in holders(self.env).await? {
             let start = |out: &mut Output, granted: bool| {
                 row!(out, pid = session.pid, node_id = i32::from(session.node.0));
@@ -107,11 +114,13 @@ impl Source<'_> {
             for lock in &held {
                 start(out, true);
                 self.describe_lock(out, lock);
+                self.after_lock(out, &mut pace).await?;
             }
             for xid in xids {
                 start(out, true);
                 set!(out, locktype = "transactionid", transactionid = Value::Xid8(xid.0));
                 set!(out, mode = "ExclusiveLock");
+                self.after_lock(out, &mut pace).await?;
             }
             let Some(wait) = session.lock_wait() else { continue };
             start(out, false);
@@ -125,6 +134,12 @@ impl Source<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Clients decide how many locks there are.
+    async fn after_lock(&self, out: &Output, pace: &mut Pace) -> Result<()> {
+        baton_values::check_room(size_of_val(&out.rows[..]))?;
+        pace.step(&self.env.connection).await
     }
 
     fn describe_lock(&self, out: &mut Output, lock: &Lock) {

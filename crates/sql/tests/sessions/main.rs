@@ -15,6 +15,7 @@ mod harness;
 mod index_builds;
 mod interruptions;
 mod lives;
+mod metering;
 mod migrations;
 mod observing;
 mod old_snapshots;

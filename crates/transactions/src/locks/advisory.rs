@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use baton_model::heap;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::writers::Writer;
@@ -14,6 +15,11 @@ use crate::database::system::ADVISORY_LOCKS;
 use crate::row::write::{Edit, Expects, Request};
 use crate::spans::Span;
 use crate::{Connection, Error, Found, Result, RowLock, Transaction, Wait};
+
+/// Of those with a transaction of their own. All are released in one turn.
+const MAX_HELD: usize = 100_000;
+/// About what each of those keeps in memory.
+const HELD_BYTES: usize = 512;
 
 /// As in PostgreSQL, the two forms never name the same lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,6 +78,7 @@ impl Transaction {
         if self.0.advisory.borrow().contains_key(&(key, mode)) {
             return Ok(true);
         }
+        self.connection().require_room_beside(self.0.advisory.borrow().len())?;
         let Some(held) = self.connection().hold(key, mode, wait).await? else { return Ok(false) };
         self.0.advisory.borrow_mut().insert((key, mode), (self.connection().next_serial(), held));
         Ok(true)
@@ -108,9 +115,19 @@ impl Connection {
             held.count += 1;
             return Ok(true);
         }
+        self.require_room_beside(0)?;
         let Some(held) = self.hold(key, mode, wait).await? else { return Ok(false) };
         self.0.advisory.borrow_mut().insert((key, mode), held);
         Ok(true)
+    }
+
+    /// For one more lock, beside the session's own and `others`.
+    fn require_room_beside(&self, others: usize) -> Result<()> {
+        match self.0.advisory.borrow().len() + others {
+            MAX_HELD.. => Err(Error::TooManyAdvisoryLocks { max: MAX_HELD }),
+            held if !heap::has_room(held * HELD_BYTES) => Err(Error::NoRoomForLocks),
+            _ => Ok(()),
+        }
     }
 
     async fn hold(&self, key: AdvisoryKey, mode: AdvisoryMode, wait: Wait) -> Result<Option<Held>> {

@@ -5,6 +5,7 @@ use std::str::Chars;
 
 use crate::array::multidimensional;
 use crate::limits::check_items;
+use crate::meter::spend;
 use crate::{
     Array, Context, Record, Result, SqlError, Type, Value, is_space, parse_text, sql_error,
     to_text, trim_space,
@@ -58,6 +59,7 @@ fn read_bounds(text: &str) -> Option<(i32, i32, &str)> {
 pub fn parse_array(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
     let element = ty.element().expect("an array type");
     if !matches!(ty, Type::Array(_)) {
+        check_items(text.split_ascii_whitespace().count())?;
         let items = text.split_ascii_whitespace().map(|item| parse_text(cx, element, item));
         return items.collect::<Result<_>>().map(Value::vector);
     }
@@ -82,6 +84,7 @@ pub fn parse_array(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
     let mut separator = chars.next_if_eq(&'}').or(Some(','));
     while separator == Some(',') {
         texts.push(read_item(&mut chars).ok_or_else(malformed)?);
+        spend(8);
         check_items(texts.len())?;
         separator = chars.next();
     }
@@ -92,11 +95,12 @@ pub fn parse_array(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
     }
     let parse =
         |item: Option<String>| item.map_or(Ok(Value::Null), |item| parse_text(cx, element, &item));
-    Array::checked(texts.into_iter().map(parse).collect::<Result<_>>()?, lower)
+    Array::collect(texts.into_iter().map(parse), lower)
 }
 
 /// Writes `text` in double quotes, putting `escape(byte)` before each quote and backslash.
 fn write_quoted(text: &str, escape: fn(u8) -> u8, out: &mut Vec<u8>) {
+    spend(text.len());
     out.push(b'"');
     for byte in text.bytes() {
         out.extend(matches!(byte, b'"' | b'\\').then(|| escape(byte)));

@@ -4,6 +4,7 @@ use std::io::Write;
 
 use super::{bytes, composite};
 use crate::error::invalid_input;
+use crate::meter::spend_bytes;
 use crate::time::output::{self, Style};
 use crate::{
     CastContext, Context, Interval, Jsonb, NO_TYPMOD, Numeric, Oid, Result, SqlError, Text, Type,
@@ -90,6 +91,7 @@ fn parse_enum(cx: &dyn Context, oid: Oid, label: &str) -> Result<Value> {
 
 pub fn parse_text(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
     use Type::*;
+    spend_bytes(text.len());
     let invalid = || invalid_input(ty, text);
     Ok(match ty {
         Int2 | Int4 | Int8 => number::parse_integer(ty, text)?.into(),
@@ -151,6 +153,7 @@ fn enum_label(cx: &dyn Context, ty: Type, position: i64) -> Text {
 
 /// Appends the text form of a value that is not NULL.
 pub fn write_text(cx: &dyn Context, ty: Type, value: &Value, out: &mut Vec<u8>) {
+    spend_bytes(value.flat_size());
     match value {
         Value::Null => panic!("NULL has no text form"),
         Value::Int(oid) if ty.is_oid_alias() => {

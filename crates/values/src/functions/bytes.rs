@@ -142,7 +142,9 @@ pub fn register(r: &mut Registry) {
     }
     for (name, left, right) in super::strings::TRIMS {
         r.add(name, &[Bytea; 2], Bytea, move |c| {
-            let (bytes, is_trimmed) = (c.bytes(0), |byte: &&u8| c.bytes(1).contains(byte));
+            let mut set = [false; 256];
+            c.bytes(1).iter().for_each(|byte| set[usize::from(*byte)] = true);
+            let (bytes, is_trimmed) = (c.bytes(0), |byte: &&u8| set[usize::from(**byte)]);
             let bytes = &bytes[bytes.iter().take_while(|byte| left && is_trimmed(byte)).count()..];
             let cut = bytes.iter().rev().take_while(|byte| right && is_trimmed(byte)).count();
             Ok(bytes[..bytes.len() - cut].to_vec())

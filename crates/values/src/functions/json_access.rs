@@ -94,7 +94,7 @@ impl<'a> Node<'a> {
                     return Err(crate::array::multidimensional());
                 }
                 let items = items.into_iter().map(|item| item.into_column(cx, element, typmod));
-                Value::array(items.collect::<Result<_>>()?).checked()
+                crate::Array::collect(items, 1)
             }
             (_, Node::Tree(json), Json | JSONB) => parse_text(cx, ty, &json.to_text()),
             (_, Node::Written(json), Json | JSONB) => parse_text(cx, ty, json),
@@ -237,7 +237,7 @@ pub fn register(r: &mut Registry) {
         r.add(crate::RECORD_FIELD, &[ty, Text, Type::AnyElement, Int4], Type::AnyElement, |c| {
             let Some(key) = c.optional(0).and(c.optional(1)) else { return Ok(None) };
             let found = members(c)?.into_iter().rfind(|member| member.0 == key.as_str());
-            let typmod = c.args[3].as_int() as i32;
+            let typmod = c.optional(3).map_or(crate::NO_TYPMOD, |it| it.as_int() as i32);
             found.map(|member| member.1.into_column(c.cx, c.result, typmod)).transpose()
         })
         .takes_nulls()

@@ -1,9 +1,12 @@
 //! Makes changed copies of JSON documents.
 
+use std::collections::BTreeSet;
+
 use crate::Type::{Bool, Int4, Json, Text};
 use crate::array::json_index;
 use crate::json::parse::{Outline, outline};
 use crate::json::write_string;
+use crate::limits::check_size;
 use crate::registry::{Call, Registry};
 use crate::{Jsonb, Result, SqlError, Type, Value, sql_error, written};
 
@@ -91,6 +94,7 @@ fn edited(c: &Call<'_>, edit: Edit<'_>) -> Result<Value> {
 
 fn without_keys(c: &Call<'_>, keys: &[Value]) -> Result<Jsonb> {
     let mut json = container(c)?;
+    let keys: BTreeSet<_> = keys.iter().collect();
     let is_listed = |text: &crate::Text| keys.contains(&Value::Text(text.clone()));
     match &mut json {
         Jsonb::Object(members) => members.retain(|member| !is_listed(&member.0)),
@@ -145,6 +149,11 @@ fn strip_written_nulls(text: &str) -> Result<String> {
     })
 }
 
+/// The spaces that `jsonb_pretty` puts before the parts of a document, which are at `depth`.
+fn indentation(json: &Jsonb, depth: usize) -> usize {
+    json.children().map(|child| 4 * depth + indentation(child, depth + 1)).sum()
+}
+
 pub fn register(r: &mut Registry) {
     for count in [3, 4] {
         let params = &[JSONB, Type::TEXT_ARRAY, JSONB, Bool][..count];
@@ -177,5 +186,9 @@ pub fn register(r: &mut Registry) {
     r.add("||", &[JSONB; 2], JSONB, |c| concatenate(c.jsonb(0), c.jsonb(1)).into_checked());
     r.add("jsonb_strip_nulls", &[JSONB], JSONB, |c| Ok(strip_nulls(c.jsonb(0))));
     r.add("json_strip_nulls", &[Json], Json, |c| strip_written_nulls(c.str(0)));
-    r.add("jsonb_pretty", &[JSONB], Text, |c| Ok(written(|out| c.jsonb(0).write(Some(0), out))));
+    r.add("jsonb_pretty", &[JSONB], Text, |c| {
+        check_size(indentation(c.jsonb(0), 1))?;
+        let text = written(|out| c.jsonb(0).write(Some(0), out));
+        check_size(text.len()).map(|()| text)
+    });
 }

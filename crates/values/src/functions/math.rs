@@ -102,7 +102,16 @@ fn factorial(of: i64) -> Result<Numeric> {
     if !(0..=32177).contains(&of) {
         return Err(out_of_range("the argument of factorial is"));
     }
-    (2..=of).try_fold(Numeric::ONE, |product, factor| product.multiply(&factor.into()))
+    product(1, of.max(1))
+}
+
+/// Multiplies the integers of a range by halves, so that few of the products are long.
+fn product(first: i64, last: i64) -> Result<Numeric> {
+    if first == last {
+        return Ok(first.into());
+    }
+    let middle = first.midpoint(last);
+    product(first, middle)?.multiply(&product(middle + 1, last)?)
 }
 
 fn bad_bucket() -> SqlError {

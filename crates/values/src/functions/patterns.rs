@@ -6,6 +6,7 @@ use std::rc::Rc;
 use super::strings::{characters, length};
 use crate::Type::{Bool, Bpchar, Bytea, Int4, Name, Text};
 use crate::limits::{check_items, check_size};
+use crate::meter::spend_bytes;
 use crate::pattern::like::{self, Mode};
 use crate::pattern::regex::{Options, Regex};
 use crate::registry::{Call, Registry};
@@ -91,6 +92,7 @@ fn replace(
                 Some(b'&') => (found.group(text, 0), 1),
                 next => (Some("\\"), usize::from(next == Some(b'\\'))),
             };
+            spend_bytes(plain.len());
             result.extend([plain, part.unwrap_or("")]);
             check_size(result.len())?;
             rest = &escape[length..];
@@ -141,7 +143,7 @@ fn operators(r: &mut Registry) {
                     Ok(like::matches(c.str(0).as_bytes(), c.str(1).as_bytes(), mode)? == wanted)
                 });
                 r.add(names[2 + index], &[ty, Text], Bool, move |c| {
-                    Ok(Regex::new(c.str(1), options)?.is_match(c.str(0)) == wanted)
+                    Ok(Regex::new(c.str(1), options)?.is_match(c.str(0))? == wanted)
                 });
             }
             if !ignore_case {
@@ -188,7 +190,7 @@ pub fn register(r: &mut Registry) {
         first_group(c.str(0), &like::similar_to_regex(c.str(1), c.str(2))?)
     });
     for params in [&[Text; 2][..], &[Text; 3]] {
-        r.add("regexp_like", params, Bool, |c| Ok(compile(c, 2)?.is_match(c.str(0))));
+        r.add("regexp_like", params, Bool, |c| compile(c, 2)?.is_match(c.str(0)));
         r.add("regexp_match", params, Type::TEXT_ARRAY, |c| {
             Ok(groups(c.str(0), &*compile(c, 2)?).next().transpose()?.map(Value::array))
         });

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crate::Type::{AnyNonArray, Bool, Bpchar, Int4, Int8, Text};
 use crate::limits::check_size;
+use crate::meter::spend;
 use crate::registry::{Call, Registry};
 use crate::value::unpadded;
 use crate::{Result, Value, sql_error};
@@ -91,9 +92,11 @@ fn translate(c: &Call<'_>) -> Result<String> {
     let mut replacements = baton_model::HashMap::default();
     let mut to = c.str(2).chars();
     for from in c.str(1).chars() {
+        spend(1);
         replacements.entry(from).or_insert(to.next());
     }
-    Ok(c.str(0).chars().filter_map(|c| *replacements.get(&c).unwrap_or(&Some(c))).collect())
+    let text = c.str(0).chars().inspect(|_| spend(1));
+    Ok(text.filter_map(|c| *replacements.get(&c).unwrap_or(&Some(c))).collect())
 }
 
 fn chr(code: i64) -> Result<String> {
@@ -141,8 +144,15 @@ fn pieces(r: &mut Registry) {
         for (name, left, right) in TRIMS {
             r.add(name, &[Text, Text][..1 + optional], Text, move |c| {
                 let set = c.optional(1).map_or(" ", Value::as_str);
-                let text = c.str(0).trim_start_matches(|c| left && set.contains(c));
-                Ok(Value::text(text.trim_end_matches(|c| right && set.contains(c))))
+                // Searching a long set for each character would take the product of their lengths.
+                let long: Option<baton_model::HashSet<_>> =
+                    (set.len() > 32).then(|| set.chars().inspect(|_| spend(1)).collect());
+                let is_in_set = |c| {
+                    spend(1);
+                    long.as_ref().map_or_else(|| set.contains(c), |set| set.contains(&c))
+                };
+                let text = c.str(0).trim_start_matches(|c| left && is_in_set(c));
+                Ok(Value::text(text.trim_end_matches(|c| right && is_in_set(c))))
             });
         }
     }

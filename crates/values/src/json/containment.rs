@@ -34,6 +34,7 @@ impl Search {
     /// The answer means nothing once the steps are used up.
     fn contains(&mut self, whole: &Jsonb, part: &Jsonb) -> bool {
         self.steps += 1;
+        crate::meter::spend(1);
         match (whole, part) {
             _ if self.steps > MAX_STEPS => false,
             (Jsonb::Object(_), Jsonb::Object(wanted)) => wanted.iter().all(|(key, part)| {

@@ -7,6 +7,7 @@ pub(crate) mod parse;
 use std::cmp::Ordering;
 
 use crate::limits::{check_depth, check_size};
+use crate::meter::spend;
 use crate::{Numeric, Result, Text, Value};
 
 /// The kinds are declared in the order in which they sort.
@@ -28,6 +29,7 @@ fn key_order(a: &str, b: &str) -> Ordering {
 pub(crate) fn write_string(text: &str, out: &mut Vec<u8>) {
     out.push(b'"');
     for byte in text.bytes() {
+        spend(1);
         match byte {
             b'"' | b'\\' => out.extend([b'\\', byte]),
             0x08 => out.extend(b"\\b"),
@@ -133,6 +135,7 @@ impl Jsonb {
         };
         let new_line = |indent: Option<usize>, out: &mut Vec<u8>| {
             if let Some(depth) = indent {
+                spend(depth);
                 out.push(b'\n');
                 out.resize(out.len() + 4 * depth, b' ');
             }
@@ -140,6 +143,7 @@ impl Jsonb {
         let inner = indent.map(|depth| depth + 1);
         out.push(brackets[0]);
         for (index, child) in self.children().enumerate() {
+            spend(1);
             if index > 0 {
                 out.extend(if indent.is_some() { "," } else { ", " }.as_bytes());
             }
@@ -161,6 +165,7 @@ impl Jsonb {
 
 impl Ord for Jsonb {
     fn cmp(&self, other: &Jsonb) -> Ordering {
+        spend(1);
         match (self, other) {
             (Jsonb::String(a), Jsonb::String(b)) => a.cmp(b),
             (Jsonb::Number(a), Jsonb::Number(b)) => a.cmp(b),

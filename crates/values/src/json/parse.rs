@@ -3,6 +3,7 @@
 
 use super::Jsonb;
 use crate::limits::{check_depth, check_items};
+use crate::meter::spend_bytes;
 use crate::{Numeric, Result, SqlError, Text, sql_error};
 
 /// The top level of a `json` value, with its parts as they were written.
@@ -28,6 +29,7 @@ fn unescape(mut rest: &str) -> Result<Text> {
     let mut text = Text::new();
     let unit = |digits: &str| u16::from_str_radix(&digits[..4], 16).expect("checked");
     while let Some((plain, escape)) = rest.split_once('\\') {
+        spend_bytes(plain.len());
         text.push_str(plain);
         rest = &escape[1..];
         text.push(match escape.as_bytes()[0] {
@@ -68,6 +70,7 @@ impl<'a> Parser<'a> {
         let rest = self.text.as_bytes()[self.at..].iter();
         let count = rest.take(limit).take_while(|byte| wanted(byte)).count();
         self.at += count;
+        spend_bytes(count);
         count
     }
 

@@ -20,7 +20,10 @@ impl Numeric {
             Repr::Small(coefficient, _) if *coefficient != 0 => {
                 read(itoa::Buffer::new().format(coefficient.unsigned_abs()))
             }
-            Repr::Big(coefficient, _) => read(&coefficient.magnitude().to_string()),
+            Repr::Big(coefficient, _) => {
+                super::spend_on(coefficient.bits());
+                read(&coefficient.magnitude().to_string())
+            }
             _ => read(""),
         }
     }
@@ -169,6 +172,7 @@ impl fmt::Display for Numeric {
             return f.write_str(if self.is_nan() { "NaN" } else { "Infinity" });
         }
         let scale = self.scale() as usize;
+        crate::meter::spend(scale);
         self.with_digits(|digits| {
             let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
             f.write_str(if whole.is_empty() { "0" } else { whole })?;

@@ -49,7 +49,14 @@ fn overflow() -> SqlError {
     sql_error!(NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
 }
 
+/// Counts a multiplication, a division or a change of base with a number of so many bits.
+fn spend_on(bits: u64) {
+    let words = (bits / 64) as usize;
+    crate::meter::spend(8 + words + words * words / 16);
+}
+
 fn ten_to(exponent: i32) -> BigInt {
+    spend_on(3 * u64::from(exponent.unsigned_abs()));
     BigInt::from(10).pow(u32::try_from(exponent).expect("the exponent is not negative"))
 }
 
@@ -85,6 +92,7 @@ impl Numeric {
 
     /// Takes any scale, negative included, and checks the limits.
     fn from_big(coefficient: BigInt, scale: i32) -> Result<Numeric> {
+        spend_on(coefficient.bits());
         if scale < 0 {
             return Numeric::from_big(coefficient * ten_to(-scale), 0);
         }
@@ -174,6 +182,7 @@ impl Numeric {
             Repr::Big(coefficient, _) => BigInt::clone(coefficient),
             _ => panic!("{self} has no coefficient"),
         };
+        spend_on(coefficient.bits());
         match scale - self.scale() {
             0 => coefficient,
             shift @ 1.. => coefficient * ten_to(shift),

@@ -13,6 +13,7 @@ use regex_automata::nfa::thompson::{self, WhichCaptures};
 use regex_automata::{Anchored, Input, MatchKind};
 
 use super::translate::{Branch, Piece, too_complex};
+use crate::meter::spend;
 use crate::{Result, sql_error};
 
 /// For the automata of one pattern.
@@ -60,6 +61,7 @@ impl Dissection<'_> {
                 .thompson(thompson::Config::new().which_captures(WhichCaptures::None))
                 .build(&format!("(?:{pattern}){{{least},{}}}", most.unwrap_or_default()))
                 .map_err(|_| too_complex())?;
+            spend(dfa.get_nfa().memory_usage());
             self.automata.memory += dfa.get_nfa().memory_usage() + CACHE_SIZE;
             if self.automata.memory > MAX_MEMORY {
                 return Err(too_complex());
@@ -68,9 +70,11 @@ impl Dissection<'_> {
             self.automata.made.insert(part.clone(), (dfa, cache));
         }
         self.automata.steps += START_STEPS;
+        spend(8);
         let (dfa, cache) = self.automata.made.get_mut(part).expect("it has been made");
         let input = Input::new(self.text).range(within.clone()).anchored(Anchored::Yes);
         let mut state = dfa.start_state_forward(cache, &input).map_err(|_| too_complex())?;
+        let steps = super::search::steps_per_byte(dfa);
         // The automaton reports a match one byte late, since an anchor may depend on that byte.
         for at in within.start..=within.end {
             let next = match self.text.as_bytes().get(at) {
@@ -79,6 +83,7 @@ impl Dissection<'_> {
             };
             state = next.map_err(|_| too_complex())?;
             self.automata.steps += 1;
+            spend(steps);
             if state.is_dead() || state.is_match() && !found(at) {
                 break;
             }

@@ -20,7 +20,10 @@ pub fn matches(text: &[u8], pattern: &[u8], mode: Mode) -> Result<bool> {
         at + 1 + text[at + 1..].iter().take_while(continues).count()
     };
     let (mut at, mut step, mut retry) = (0, 0, None);
-    for _ in 0..MAX_STEPS {
+    for taken in 1..=MAX_STEPS {
+        if taken.is_multiple_of(256) {
+            crate::meter::spend(8);
+        }
         let Some(byte) = text.get(at) else {
             return Ok(pattern[step..].iter().all(|byte| *byte == b'%'));
         };

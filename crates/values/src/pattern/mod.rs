@@ -3,4 +3,5 @@
 mod dissect;
 pub mod like;
 pub mod regex;
+mod search;
 mod translate;

@@ -1,19 +1,23 @@
 //! Compiled regular expressions, which find POSIX's match: the leftmost, and of those the longest.
 
 use std::cell::RefCell;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::rc::Rc;
 
 use regex_automata::{Input, meta};
 
 use super::dissect::{Automata, Dissection};
+use super::search::Search;
 pub use super::translate::Options;
 use super::translate::{Translation, too_complex, translate};
 use crate::Result;
+use crate::meter::spend;
 
 const MAX_PATTERN_LENGTH: usize = 32 << 10;
 const MAX_PROGRAM_SIZE: usize = 1 << 20;
 const MAX_GROUPS: usize = 64;
+/// The finder can't be stopped, so it gets only searches of up to this many steps: about 0.1 s.
+const MAX_FINDER_STEPS: usize = 1 << 24;
 /// How many compiled patterns each thread remembers.
 const REMEMBERED: usize = 16;
 
@@ -26,6 +30,10 @@ pub struct Regex {
     source: (String, Options),
     /// Finds quickly whether there is a match, and where it starts.
     finder: meta::Regex,
+    /// Roughly, the most steps that the finder takes for a byte.
+    size: usize,
+    /// They stand in for the finder on long texts, forwards and backwards.
+    searches: RefCell<[Option<Search>; 2]>,
     translation: Translation,
     /// These find where it ends, and its groups.
     automata: RefCell<Automata>,
@@ -52,7 +60,10 @@ impl Regex {
         let finder =
             finder.ok().filter(|_| translation.groups <= MAX_GROUPS).ok_or_else(too_complex)?;
         let source = (pattern.to_owned(), options);
-        Ok(Regex { source, finder, translation, automata: RefCell::default() })
+        spend(finder.memory_usage());
+        let (size, searches, automata) =
+            (finder.memory_usage() / 16, RefCell::default(), RefCell::default());
+        Ok(Regex { source, finder, size, searches, translation, automata })
     }
 
     pub fn new(pattern: &str, options: Options) -> Result<Rc<Regex>> {
@@ -69,8 +80,43 @@ impl Regex {
         })
     }
 
-    pub fn is_match(&self, text: &str) -> bool {
-        self.finder.is_match(text)
+    fn suits_finder(&self, text: &str) -> bool {
+        let steps = text.len().saturating_mul(self.size);
+        // It seldom takes nearly that many.
+        spend(steps / 256);
+        steps <= MAX_FINDER_STEPS
+    }
+
+    fn search(
+        &self,
+        text: &str,
+        backwards: bool,
+        found: impl FnMut(usize) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>> {
+        let mut searches = self.searches.borrow_mut();
+        let search = match &mut searches[usize::from(backwards)] {
+            Some(search) => search,
+            none => none.insert(Search::new(&self.translation.pattern, backwards)?),
+        };
+        search.run(text, found)
+    }
+
+    pub fn is_match(&self, text: &str) -> Result<bool> {
+        if self.suits_finder(text) {
+            return Ok(self.finder.is_match(text));
+        }
+        Ok(self.search(text, false, |_| ControlFlow::Break(()))?.is_break())
+    }
+
+    /// For each byte of the text, and its end, whether a match starts there.
+    fn starts(&self, text: &str) -> Result<Vec<bool>> {
+        crate::limits::check_room(text.len())?;
+        let mut starts = vec![false; text.len() + 1];
+        let note = |at: usize| {
+            starts[at] = true;
+            ControlFlow::Continue(())
+        };
+        self.search(text, true, note).map(|_| starts)
     }
 
     fn with_dissection<T>(&self, text: &str, work: impl FnOnce(Dissection<'_>) -> T) -> T {
@@ -109,12 +155,56 @@ impl Regex {
     ) -> impl Iterator<Item = Result<Range<usize>>> + 'a {
         self.automata.borrow_mut().steps = 0;
         let mut from = Some(from);
+        let starts = (!self.suits_finder(text)).then(|| self.starts(text));
         std::iter::from_fn(move || {
-            let start = self.finder.find(Input::new(text).range(from.take()?..))?.start();
+            let first = from.take()?;
+            let start = match &starts {
+                None => self.finder.find(Input::new(text).range(first..))?.start(),
+                Some(Ok(starts)) => first + starts[first..].iter().position(|&starts| starts)?,
+                Some(Err(error)) => return Some(Err(error.clone())),
+            };
+            // The finder may have read to the end of the text, though the match is short.
+            spend(if starts.is_none() { (text.len() - first) / 64 } else { 0 });
             Some(self.match_at(text, start).inspect(|whole| {
                 let next = text[whole.end..].chars().next().map(|c| whole.end + c.len_utf8());
                 from = if whole.is_empty() { next } else { Some(whole.end) };
             }))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_search_for_long_texts_finds_what_the_finder_does() {
+        let patterns = [
+            "",
+            "a*",
+            "^a",
+            "b$",
+            r"\yb",
+            r"\Y",
+            r"\ma",
+            r"b\M",
+            "é|ab+",
+            "(a|ab)(c|bcd)",
+            "a.*?c",
+            "(?n)^a",
+            "(?n)b$",
+            "(?i)AB",
+        ];
+        for pattern in patterns {
+            let compile = || Regex::compile(pattern, Options::default()).unwrap();
+            let (quick, careful) = (compile(), Regex { size: usize::MAX, ..compile() });
+            for text in ["a", "éé", "ab b", "éabcd\nabbé ac", "b\na"] {
+                assert_eq!(careful.is_match(text), quick.is_match(text), "{pattern} in {text}");
+                for (from, _) in text.char_indices() {
+                    let all = |regex: &Regex| Vec::from_iter(regex.find_all(text, from));
+                    assert_eq!(all(&careful), all(&quick), "{pattern} in {text} from {from}");
+                }
+            }
+        }
     }
 }

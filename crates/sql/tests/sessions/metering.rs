@@ -1,0 +1,108 @@
+//! Work that would hold a worker for long is refused, and work that need not take long is done.
+//!
+//! The simulated clock of a thread advances whenever the meter looks at it, so these tests repeat
+//! exactly. `baton-compare scale` tries far more statements, on real nodes.
+
+use crate::harness::with_session;
+
+fn list(length: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
+    Vec::from_iter((0..length).map(item)).join(separator)
+}
+
+#[test]
+fn a_statement_that_takes_too_long_to_plan_is_refused() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (id int PRIMARY KEY, a int)").await;
+        let statements = |n| {
+            let exists = |i| format!("EXISTS (SELECT FROM t x WHERE x.id = t.a + {i})");
+            let sums = list(4 * n, ",", |i| format!("sum(a + {i})"));
+            [
+                format!("SELECT 1 FROM t WHERE {}", list(n, " AND ", exists)),
+                format!("SELECT 1 FROM t GROUP BY {}", list(4 * n, ",", |i| format!("a + {i}"))),
+                format!("SELECT ARRAY[{sums}] FROM t LIMIT 0"),
+            ]
+        };
+        for (short, long) in statements(50).iter().zip(statements(5000)) {
+            assert_eq!(session.ask(short).await, "SELECT 0");
+            assert_eq!(session.ask(&long).await, "ERROR:  54000", "{long:.40}");
+        }
+    });
+}
+
+#[test]
+fn views_that_double_at_each_level_can_be_locked_but_not_read() {
+    with_session(async |session| {
+        session.run(&list(81, ";", |i| format!("CREATE VIEW v{i} AS SELECT"))).await;
+        for level in (0..78).step_by(2) {
+            let below = format!("SELECT FROM v{}, v{}", level + 2, level + 3);
+            for view in [level, level + 1] {
+                session.run(&format!("CREATE OR REPLACE VIEW v{view} AS {below}")).await;
+            }
+        }
+        session.run("BEGIN; LOCK v0; COMMIT").await;
+        assert_eq!(session.ask("SELECT FROM v0").await, "ERROR:  54000");
+    });
+}
+
+#[test]
+fn a_call_that_takes_too_long_or_makes_too_much_is_refused() {
+    with_session(async |session| {
+        for value in [
+            "array_fill('a'::text, ARRAY[20])::char(10000000)[]",
+            "jsonb_pretty((repeat('[', 190) || repeat('1,', 100000) || '1' || repeat(']', 190))::jsonb)",
+            "regexp_replace(repeat('a', 20000), 'a', repeat('\\1', 20000), 'g')",
+            "('[' || repeat('1e131071,', 1000) || '1]')::jsonb",
+            "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 100000) n)
+                ~ '[0-7]([0-9a-f]{250}){8}x'",
+        ] {
+            let answer = session.ask(&format!("SELECT ({value}) IS NULL")).await;
+            assert_eq!(answer, "ERROR:  54000", "{value}");
+        }
+    });
+}
+
+#[test]
+fn calls_within_the_limits_are_answered_without_a_search_for_each_item() {
+    with_session(async |session| {
+        let labels = list(100_000, ",", |i| format!("'l{i}'"));
+        session.run(&format!("CREATE TYPE e AS ENUM ({labels})")).await;
+        for (value, expected) in [
+            ("enum_last(NULL::e)", "l99999"),
+            ("length(factorial(32177)::text)", "131068"),
+            ("factorial(0) + factorial(1) + factorial(5)", "122"),
+            ("btrim(repeat('a', 1000000) || 'c', repeat('b', 1000000) || 'a')", "c"),
+            (
+                "jsonb_array_length(to_jsonb(array_fill('a'::text, n)) - array_fill('b'::text, n))",
+                "100000",
+            ),
+            ("regexp_count(repeat('ab ', 200000), '[a-c]+')", "200000"),
+        ] {
+            let sql = format!("SELECT {value} FROM (SELECT ARRAY[100000]) s(n)");
+            assert_eq!(session.ask(&sql).await, format!("{expected}, SELECT 1"));
+        }
+    });
+}
+
+#[test]
+fn many_rows_may_together_take_far_longer_than_one_may() {
+    with_session(async |session| {
+        let sql = "SELECT count(*) FROM generate_series(1, 300) n WHERE factorial(20000 + n) > 0";
+        assert_eq!(session.ask(sql).await, "300, SELECT 1");
+    });
+}
+
+#[test]
+fn settings_have_limits_on_their_size() {
+    with_session(async |session| {
+        let set = |name, bytes| {
+            format!("SELECT length(set_config('{name}', repeat('a', {bytes}), false))")
+        };
+        assert_eq!(session.ask(&set("search_path", 100_000)).await, "ERROR:  54000");
+        for _ in 0..2 {
+            assert_eq!(session.ask(&set("my.a", 10_000_000)).await, "10000000, SELECT 1");
+        }
+        assert_eq!(session.ask(&set("my.b", 10_000_000)).await, "ERROR:  54000");
+        session.run("RESET ALL").await;
+        assert_eq!(session.ask(&set("my.b", 10_000_000)).await, "10000000, SELECT 1");
+    });
+}

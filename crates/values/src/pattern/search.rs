@@ -1,0 +1,69 @@
+//! Finds where matches start, for a text and a pattern that are large together.
+//!
+//! The library's own search can take the product of their sizes, and can't be stopped. This one
+//! drives a lazy automaton a byte at a time, under the meter.
+
+use std::ops::ControlFlow;
+
+use regex_automata::hybrid::dfa::{Cache, DFA};
+use regex_automata::nfa::thompson::{self, WhichCaptures};
+use regex_automata::{Input, MatchKind};
+
+use super::translate::too_complex;
+use crate::Result;
+use crate::meter::spend;
+
+/// What reading one byte counts as. At worst, the automaton visits all of the pattern's states.
+pub fn steps_per_byte(dfa: &DFA) -> usize {
+    1 + dfa.get_nfa().states().len() / 128
+}
+
+/// Reads a text forwards to find where matches end, or backwards to find where they start.
+pub struct Search {
+    dfa: DFA,
+    cache: Cache,
+}
+
+impl Search {
+    pub fn new(pattern: &str, backwards: bool) -> Result<Self> {
+        let nfa = thompson::Config::new().which_captures(WhichCaptures::None).reverse(backwards);
+        let dfa = DFA::builder()
+            .configure(DFA::config().match_kind(MatchKind::All).skip_cache_capacity_check(true))
+            .thompson(nfa)
+            .build(pattern)
+            .map_err(|_| too_complex())?;
+        Ok(Self { cache: dfa.create_cache(), dfa })
+    }
+
+    /// Calls `found` with each such place, until that breaks off.
+    pub fn run(
+        &mut self,
+        text: &str,
+        mut found: impl FnMut(usize) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>> {
+        let (Self { dfa, cache }, input) = (self, Input::new(text));
+        let (backwards, steps) = (dfa.get_nfa().is_reverse(), steps_per_byte(dfa));
+        let start = match backwards {
+            true => dfa.start_state_reverse(cache, &input),
+            false => dfa.start_state_forward(cache, &input),
+        };
+        let mut state = start.map_err(|_| too_complex())?;
+        for read in 0..=text.len() {
+            spend(steps);
+            let at = if backwards { text.len() - read } else { read };
+            let next = match text.as_bytes().get(at.wrapping_sub(backwards.into())) {
+                Some(&byte) => dfa.next_state(cache, state, byte),
+                None => dfa.next_eoi_state(cache, state),
+            };
+            state = next.map_err(|_| too_complex())?;
+            if state.is_dead() {
+                break;
+            }
+            // The automaton reports a match one byte late, and an empty one even inside a character.
+            if state.is_match() && text.is_char_boundary(at) && found(at).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+}
