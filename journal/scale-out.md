@@ -17,7 +17,7 @@ The first column of each pair is at `d3931af`.
 ## Bytes, a wrong guess
 
 Two nodes moved about 60 MB a second each, so we took the limit for bandwidth, and compressed long messages. That gave a quarter more on 2 nodes, and almost nothing on
-13. It is kept, for networks that are short of bandwidth. Ferrowing's rows are mostly padding, so real data will gain less.
+13. Ferrowing's rows are mostly padding, so real data would gain less. It was later [taken out](bugs/lengths-leak-data.md).
 
 ## Packets
 

@@ -12,7 +12,7 @@ use crate::faults::links_between;
 
 /// Roughly, in bytes on the wire. A tick is smaller.
 pub(crate) const SMALLEST_APPEND: usize = 64;
-/// In bytes on the wire, however well it compresses.
+/// In bytes on the wire.
 pub const SMALLEST_BLOCK: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

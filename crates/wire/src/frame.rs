@@ -1,18 +1,18 @@
 //! A frame is the message's length (4 bytes, little-endian), the message, and a trailer that guards
-//! both: a CRC-32C, or an AES-256-GCM tag whose nonce is the frame's number in its direction. The
-//! top bit of an encrypted frame's length says that its message is packed.
+//! both: a CRC-32C, or an AES-256-GCM tag whose nonce is the frame's number in its direction.
+//!
+//! Nothing is compressed. Someone who can write rows beside a secret and watch the network would learn
+//! from the lengths how alike the two are.
 
 use baton_model::checksum;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
 use crate::WireError;
-use crate::packing::Packer;
 
 /// The most bytes that one encoded message may have.
 pub const MAX_FRAME: usize = 64 << 20;
 pub(crate) const HEADER: usize = 4;
-const PACKED: u32 = 1 << 31;
 
 /// Appends the encoding of `message`. That of a tuple is its parts' encodings, one after another.
 pub fn encode(message: &(impl Serialize + ?Sized), out: &mut Vec<u8>) {
@@ -47,13 +47,13 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, WireError> {
 /// Guards the frames of one direction of one connection.
 pub(crate) enum Guard {
     Checksum,
-    Cipher { key: Box<LessSafeKey>, frames: u64, packer: Packer },
+    Cipher { key: Box<LessSafeKey>, frames: u64 },
 }
 
 impl Guard {
     pub fn cipher(key: &[u8; 32]) -> Self {
         let key = UnboundKey::new(&AES_256_GCM, key).expect("the key has 256 bits");
-        Self::Cipher { key: Box::new(LessSafeKey::new(key)), frames: 0, packer: Packer::default() }
+        Self::Cipher { key: Box::new(LessSafeKey::new(key)), frames: 0 }
     }
 
     /// Appends a frame whose message is what `write` appends.
@@ -61,20 +61,12 @@ impl Guard {
         let start = out.len();
         out.extend([0; HEADER]);
         write(out);
-        let (message, mut flag) = (&out[start + HEADER..], 0);
-        assert!(message.len() <= MAX_FRAME, "a message of {} bytes is too long", message.len());
-        if let Self::Cipher { packer, .. } = self
-            && let Some(packed) = packer.pack(message)
-        {
-            out.truncate(start + HEADER);
-            out.extend_from_slice(packed);
-            flag = PACKED;
-        }
         let (header, message) = out[start..].split_at_mut(HEADER);
-        header.copy_from_slice(&(message.len() as u32 | flag).to_le_bytes());
+        assert!(message.len() <= MAX_FRAME, "a message of {} bytes is too long", message.len());
+        header.copy_from_slice(&(message.len() as u32).to_le_bytes());
         match self {
             Self::Checksum => out.extend(checksum(&out[start..]).to_le_bytes()),
-            Self::Cipher { key, frames, .. } => {
+            Self::Cipher { key, frames } => {
                 let tag = key.seal_in_place_separate_tag(nonce(frames), Aad::from(header), message);
                 out.extend_from_slice(tag.expect("a frame is within AES-GCM's limit").as_ref());
             }
@@ -83,30 +75,25 @@ impl Guard {
 
     /// The size of the whole frame that begins with `header`.
     pub fn frame_size(&self, header: [u8; HEADER]) -> Result<usize, WireError> {
-        match (u32::from_le_bytes(header) & !PACKED) as usize {
+        match u32::from_le_bytes(header) as usize {
             length @ ..=MAX_FRAME => Ok(HEADER + length + self.trailer()),
             length => Err(WireError::Damaged(format!("it claims to have {length} bytes"))),
         }
     }
 
     /// Verifies a whole frame, decrypts it where it lies, and returns its message.
-    pub fn open<'a>(&'a mut self, frame: &'a mut [u8]) -> Result<&'a [u8], WireError> {
+    pub fn open<'a>(&mut self, frame: &'a mut [u8]) -> Result<&'a [u8], WireError> {
         let end = frame.len() - self.trailer();
         let is_intact = match self {
             Self::Checksum => frame[end..] == checksum(&frame[..end]).to_le_bytes(),
-            Self::Cipher { key, frames, .. } => {
+            Self::Cipher { key, frames } => {
                 let (header, rest) = frame.split_at_mut(HEADER);
                 key.open_in_place(nonce(frames), Aad::from(header), rest).is_ok()
             }
         };
-        let (header, message) = frame[..end].split_first_chunk().expect("the frame is whole");
-        let damaged = |how: &str| WireError::Damaged(how.into());
-        match self {
-            _ if !is_intact => Err(damaged("its checksum is wrong")),
-            Self::Cipher { packer, .. } if u32::from_le_bytes(*header) & PACKED != 0 => {
-                packer.unpack(message).ok_or_else(|| damaged("it does not decompress"))
-            }
-            _ => Ok(message),
+        match is_intact {
+            true => Ok(&frame[HEADER..end]),
+            false => Err(WireError::Damaged("its checksum is wrong".into())),
         }
     }
 
@@ -160,17 +147,15 @@ mod tests {
     }
 
     #[test]
-    fn a_long_encrypted_message_is_packed_if_that_shortens_it() {
-        let (mut sending, mut receiving) = (GUARDS[1](), GUARDS[1]());
+    fn a_frames_length_says_nothing_of_what_its_message_holds() {
         let noise: Vec<_> =
             (0..2048u32).flat_map(|n| checksum(&n.to_le_bytes()).to_le_bytes()).collect();
-        for (message, carried) in [(vec![7; 8192], 512), (noise, 8192), (vec![8; 3000], 512)] {
+        let lengths = [vec![7; 8192], noise[..4096].repeat(2), noise].map(|message| {
             let mut frame = Vec::new();
-            sending.append(&mut frame, |out| out.extend(&message));
-            assert_eq!(frame.len(), HEADER + carried + sending.trailer());
-            assert_eq!(receiving.frame_size(*frame.first_chunk().unwrap()).unwrap(), frame.len());
-            assert_eq!(receiving.open(&mut frame).unwrap(), message);
-        }
+            GUARDS[1]().append(&mut frame, |out| out.extend(&message));
+            frame.len()
+        });
+        assert_eq!(lengths, [lengths[0]; 3]);
     }
 
     #[test]

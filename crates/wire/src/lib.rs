@@ -8,7 +8,6 @@ mod error;
 mod frame;
 mod handshake;
 mod lobby;
-mod packing;
 mod receiver;
 mod secret;
 mod sender;
