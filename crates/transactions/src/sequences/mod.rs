@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use baton_host::Instant;
 use baton_model::HashMap;
+use baton_model::waits::Cause;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
@@ -175,16 +176,27 @@ impl Connection {
     pub async fn set_value(&self, sequence: &Sequence, state: SequenceState) -> Result<()> {
         self.note_data();
         self.finish_setting().await?;
-        // Dropped halfway, it would leave old ranges on other nodes.
-        let (node, sequence, (sender, done)) = (self.node().clone(), *sequence, oneshot::channel());
-        self.node().life.spawn(async move {
-            let _abandoned = sender.send(match sequence.ordered {
+        let (node, sequence) = (self.node().clone(), *sequence);
+        self.0.setting.replace(Some(self.to_its_end(async move {
+            match sequence.ordered {
                 true => node.set_ordered(&sequence, state).await,
                 false => node.set_cached(&sequence, state).await,
-            });
-        });
-        self.0.setting.replace(Some(done));
+            }
+        })));
         self.finish_setting().await
+    }
+
+    /// Runs `work` in a task that no timeout or cancel stops. Dropped halfway, it could leave old
+    /// ranges on other nodes, or the coordinator waiting for a loan that has been given back.
+    fn to_its_end<T: 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + 'static,
+    ) -> oneshot::Receiver<Result<T>> {
+        let (sender, done) = oneshot::channel();
+        self.node().life.spawn(async move {
+            let _abandoned = sender.send(work.await);
+        });
+        done
     }
 
     /// Waits for this connection's last `setval`, which must not overtake its later calls.
@@ -201,13 +213,16 @@ impl Connection {
 
     /// The last value that was handed out, or for a cached sequence the end of the last range.
     pub async fn sequence_state(&self, sequence: &Sequence) -> Result<SequenceState> {
-        let node = self.node();
         self.note_data();
         self.finish_setting().await?;
-        match sequence.ordered {
-            true => self.interruptible(Box::pin(node.ordered_state(sequence))).await?,
-            false => self.interruptible(Box::pin(node.stored_state(sequence))).await?,
-        }
+        let (node, sequence) = (self.node().clone(), *sequence);
+        let state = self.to_its_end(async move {
+            match sequence.ordered {
+                true => node.ordered_state(&sequence).await,
+                false => node.stored_state(&sequence).await,
+            }
+        });
+        self.interruptible(Cause::Sequence.during(state)).await?.or(Err(Error::Evicted))?
     }
 }
 

@@ -131,8 +131,16 @@ impl Counters {
         self.by_id.get_or(sequence.id, Counter::default)
     }
 
+    /// Keeps a counter that is in use or party to a loan. A reader takes no lock on a sequence, so its
+    /// request can follow the drop, and the recall that it causes waits until the loan is found.
     pub fn forget(&self, id: u64) {
-        self.by_id.0.write().remove(&id);
+        let mut by_id = self.by_id.0.write();
+        let is_idle = |counter: &mut Counter| {
+            counter.hand.lock().loan.is_none() && counter.ledger.get_mut().lent.is_none()
+        };
+        if by_id.get_mut(&id).and_then(Arc::get_mut).is_some_and(is_idle) {
+            by_id.remove(&id);
+        }
     }
 
     pub fn adopt(&self, view: &View) {

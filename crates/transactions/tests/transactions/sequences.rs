@@ -143,3 +143,34 @@ fn a_borrower_that_hears_late_of_the_coordinators_death_draws_in_order() {
         assert!(draw(&c, ORDERED, 1).await.unwrap() > earlier);
     });
 }
+
+#[test]
+fn a_reader_that_times_out_while_a_loan_is_recalled_holds_nobody_up() {
+    catches(&[], async |cluster| {
+        let [reader, borrower] = cluster.clients(ReadCommitted).await;
+        draw(&borrower, ORDERED, 20).await.unwrap();
+        let link = borrower.machine.link_to(reader.machine);
+        link.hold();
+        let state = reader.call(async |connection| {
+            connection.start_request(Some(millis(5)));
+            connection.sequence_state(&ORDERED).await
+        });
+        assert_eq!(state.await, Err(Error::StatementTimeout));
+        link.heal();
+        let next = baton_host::timeout(millis(2000), draw(&borrower, ORDERED, 1)).await;
+        assert_eq!(next, Ok(Ok(vec![21])));
+    });
+}
+
+#[test]
+fn a_reader_is_answered_after_the_borrower_has_replaced_the_sequence() {
+    near_and_far(async |cluster| {
+        let [_, borrower, reader] = cluster.clients(ReadCommitted).await;
+        draw(&borrower, ORDERED, 20).await.unwrap();
+        let dropping = borrower.run(async |it, _| it.transaction().drop_sequence(ORDERED.id).await);
+        dropping.await.unwrap();
+        borrower.commit().await.unwrap();
+        let state = reader.call(async |connection| connection.sequence_state(&ORDERED).await);
+        assert!(matches!(baton_host::timeout(millis(2000), state).await, Ok(Ok(_))));
+    });
+}
