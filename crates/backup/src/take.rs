@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
+use baton_host::rare;
 use baton_model::{BlockId, Page};
 use baton_storage::{Follower, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -42,19 +43,41 @@ pub async fn take(
     if !store.is_empty().await? {
         return Err(Error::NotEmpty(store.place()));
     }
-    let (id, follower) = (format!("{:016x}", baton_host::random_u64()), storage.follow());
-    let (block_size, is_copied) = (storage.block_size(), Cell::new(false));
-    let mut tail = Tail::start(&follower, store, &id, sizes).await?;
-    let copy = Copy { follower: &follower, store, id: &id, sizes, block_size };
+    loop {
+        let follower = storage.follow();
+        let copied = copy_all(&follower, storage.block_size(), store, sizes, progress).await;
+        // A new epoch may show as any failure of storage, such as a log that has gone.
+        if let Err(Error::Storage(_)) = copied
+            && follower.release().await == Err(baton_storage::Error::NewEpoch)
+        {
+            rare!("backup-starts-over");
+            continue;
+        }
+        let manifest = copied?;
+        store.put(manifest::NAME, manifest.encode()).await?;
+        return Ok(manifest);
+    }
+}
+
+/// Writes every object but the manifest. Each attempt has an ID of its own, so a late upload of an
+/// earlier one overwrites nothing.
+async fn copy_all(
+    follower: &Follower,
+    block_size: usize,
+    store: &Store,
+    sizes: Sizes,
+    progress: Progress<'_>,
+) -> Result<Manifest> {
+    let (id, is_copied) = (format!("{:016x}", baton_host::random_u64()), Cell::new(false));
+    let mut tail = Tail::start(follower, store, &id, sizes).await?;
+    let copy = Copy { follower, store, id: &id, sizes, block_size };
     let copy = async { copy.all(progress).await.inspect(|_| is_copied.set(true)) };
     let (blocks, ()) = futures::try_join!(copy, tail.follow(&is_copied))?;
 
     let taken_at = humantime::format_rfc3339_seconds(baton_host::wall_clock()).to_string();
     let (cut, changes) = tail.finish().await?;
     let (last_life, clock) = (cut.last_life, cut.clock);
-    let manifest = Manifest { id, taken_at, block_size, last_life, clock, blocks, changes };
-    store.put(manifest::NAME, manifest.encode()).await?;
-    Ok(manifest)
+    Ok(Manifest { id, taken_at, block_size, last_life, clock, blocks, changes })
 }
 
 /// The copy of the blocks.

@@ -23,6 +23,9 @@ pub enum Error {
          or storage ran short of room; take the backup again"
     )]
     NotHeld(LifeId),
+    /// What a backup had copied by then may be of a history that was given up, so it starts over.
+    #[error("storage has gone on without a mirror since the backup began")]
+    NewEpoch,
     #[error("{0} backups are running already; wait for one to end")]
     TooManyBackups(usize),
     #[error("the storage server could not read its disk: {0}")]

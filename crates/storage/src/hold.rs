@@ -42,6 +42,8 @@ pub enum End {
 /// One mirror's account of the logs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
+    /// The last life from before its newest epoch, which names that epoch.
+    pub epoch: LifeId,
     pub last_life: LifeId,
     /// Where each log that is not retired starts.
     pub starts: Positions,

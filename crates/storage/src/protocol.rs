@@ -230,6 +230,8 @@ pub enum ForBackup {
     Begin(u64),
     Hold(u64, Wanted),
     Release(u64),
+    /// Only asks for an account.
+    Look,
     /// Confirms no append until it is resumed, or for this long.
     Pause(u64, Duration),
     Resume(u64),

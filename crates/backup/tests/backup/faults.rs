@@ -22,7 +22,7 @@ fn skew(stage: &Stage) {
     }
 }
 
-async fn until_in_sync(stage: &Stage, storage: &Storage) {
+pub async fn until_in_sync(stage: &Stage, storage: &Storage) {
     loop {
         let storage = storage.clone();
         let mirrors = stage.operator.call(async move { storage.mirrors().await }).await.unwrap();

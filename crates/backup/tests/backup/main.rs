@@ -1,6 +1,7 @@
 //! Backups of simulated clusters under load and faults, judged by what their restores hold.
 
 mod books;
+mod epochs;
 mod faults;
 mod stage;
 mod stalls;

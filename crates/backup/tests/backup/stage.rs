@@ -9,6 +9,7 @@ use std::time::Duration;
 use baton_backup::{Backup, Error, Manifest, Sizes, Store};
 use baton_cache::Config;
 use baton_host::{Instant, sleep};
+use baton_model::LifeId;
 use baton_simhost::Machine;
 use baton_simhost::random::{below, millis};
 use baton_storage::{Server, ServerConfig, Storage};
@@ -39,6 +40,7 @@ pub fn server_config(mirror: Machine, set: &[Machine]) -> ServerConfig {
     ServerConfig {
         mirrors: set.iter().map(address).collect(),
         hold_bytes: HOLD_BYTES,
+        dependencies: baton_log::Append::dependencies,
         ..ServerConfig::tiny(FOLDER, address(&mirror), secret(), BLOCK_SIZE)
     }
 }
@@ -138,9 +140,14 @@ impl Stage {
         originals.iter().for_each(|node| node.machine.kill());
         self.mirrors.iter().for_each(|mirror| mirror.kill());
         set.iter().for_each(|&mirror| start_mirror(mirror, set));
-        let node = cluster(set[0], Config::default()).start_node(0, |_, _| ()).await;
-        assert!(originals.iter().all(|old| old.life.id() < node.life.id()), "a life is used again");
-        let counters = node.machine.call(books::counters(node.cache.clone())).await.unwrap();
+        let (life, counters) = read_counters(set[0]).await;
+        assert!(originals.iter().all(|old| old.life.id() < life), "a life is used again");
         self.books.judge(&counters, earliest);
     }
+}
+
+/// Starts a node on the database that `mirror` holds. Returns its life, and what it reads.
+pub async fn read_counters(mirror: Machine) -> (LifeId, Vec<u64>) {
+    let node = cluster(mirror, Config::default()).start_node(0, |_, _| ()).await;
+    (node.life.id(), node.machine.call(books::counters(node.cache.clone())).await.unwrap())
 }

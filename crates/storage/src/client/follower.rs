@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_host::{planted, timeout};
 use baton_model::{BlockId, LifeId, Lsn, Page, Timestamp, Version};
 use bytes::Bytes;
+use futures::future::select;
 
 use super::link::Link;
 use super::round::{Fan, Round};
@@ -21,6 +23,8 @@ const LOG_PATIENCE: Duration = Duration::from_millis(100);
 const BLOCK_PATIENCE: Duration = Duration::from_secs(1);
 /// The longest that the first attempt at a cut may hold commits up. It doubles with each failure.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
+/// How often a read that gets no answer asks whether an epoch has begun.
+const EPOCH_POLL: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(20);
 
 /// The logs at one moment: with every append that was confirmed before it, and none that was sent
@@ -37,6 +41,8 @@ pub struct Cut {
 pub struct Follower {
     /// Names this backup's hold.
     id: u64,
+    /// The epoch in which it began. Once storage is in another, it fails with [`Error::NewEpoch`].
+    epoch: OnceLock<LifeId>,
     logs: Fan,
     blocks: Fan,
 }
@@ -44,7 +50,7 @@ pub struct Follower {
 impl Follower {
     pub(super) fn open(link: &Arc<Link>) -> Self {
         let fan = || Fan::open(None, link, Purpose::Backup);
-        Self { id: baton_host::random_u64(), logs: fan(), blocks: fan() }
+        Self { id: baton_host::random_u64(), epoch: OnceLock::new(), logs: fan(), blocks: fan() }
     }
 
     /// Has the logs held, and returns all of them that the stored blocks may lack.
@@ -60,9 +66,10 @@ impl Follower {
         wanted.lives(accounts.last_life()).map(end).collect()
     }
 
-    /// Ends the hold, which would otherwise last until it lapses.
+    /// Ends the hold, which would otherwise last until it lapses. If this succeeds, all that was read
+    /// is of one epoch.
     pub async fn release(&self) -> Result<(), Error> {
-        self.logs.on_majority(Request::Backup(ForBackup::Release(self.id))).await.map(drop)
+        self.accounts(ForBackup::Release(self.id)).await.map(drop)
     }
 
     /// Finds a cut of the wanted logs, and waits until it is settled.
@@ -111,14 +118,28 @@ impl Follower {
             let answers: Option<Vec<_>> = paused.answers().map(answer).collect();
             Some(answers?.iter().all(|(_, answer)| matches!(answer, Answer::Resumed(true))))
         });
-        let accounts = accounts_in(&paused);
+        let accounts = self.accounts_in(&paused)?;
         let lasted = timeout(MAX_PAUSE, lasted).await.unwrap_or(Ok(false))?;
         let is_cut = lasted || planted!("backup-cut-without-a-pause");
         Ok(is_cut.then_some(accounts))
     }
 
     async fn accounts(&self, request: ForBackup) -> Result<Accounts, Error> {
-        Ok(accounts_in(&self.logs.on_majority(Request::Backup(request)).await?))
+        self.accounts_in(&self.logs.on_majority(Request::Backup(request)).await?)
+    }
+
+    fn accounts_in(&self, round: &Round) -> Result<Accounts, Error> {
+        let account = |(_, answer): (_, &Answer)| match answer {
+            Answer::Account(account)
+                if account.epoch == *self.epoch.get_or_init(|| account.epoch) =>
+            {
+                Ok((**account).clone())
+            }
+            Answer::Account(_) => Err(Error::NewEpoch),
+            other => other.mismatched(),
+        };
+        let all = round.answers().map(account).collect::<Result<_, _>>()?;
+        Ok(Accounts { all, quorum: round.quorum() })
     }
 
     /// The whole appends that begin in `range`, which is settled and at most [`MAX_LOG_READ`] long.
@@ -126,9 +147,17 @@ impl Follower {
     /// [`MAX_LOG_READ`]: crate::MAX_LOG_READ
     pub async fn read_log(&self, life: LifeId, range: Range<Lsn>) -> Result<Vec<Bytes>, Error> {
         let request = |_| Request::Backup(ForBackup::ReadHeld(life, range.clone()));
+        // An epoch may have cut the range off, and the mirrors would only say that they are behind.
+        let new_epoch = pin!(async {
+            loop {
+                baton_host::sleep(EPOCH_POLL).await;
+                self.accounts(ForBackup::Look).await?;
+            }
+        });
+        let read = pin!(self.logs.on_any(LOG_PATIENCE, request));
         // If those that answer lack it, one that is down might not. But by now its hold has lapsed.
-        let answer = timeout(2 * LEASE, self.logs.on_any(LOG_PATIENCE, request)).await;
-        match answer.unwrap_or(Err(Error::NotHeld(life)))? {
+        let answer = timeout(2 * LEASE, select(read, new_epoch)).await;
+        match answer.map_or(Err(Error::NotHeld(life)), |first| first.factor_first().0)? {
             Answer::Appends(_, appends) => Ok(appends),
             other => other.mismatched(),
         }
@@ -201,12 +230,4 @@ impl Follower {
         });
         Ok(pages.max_by_key(|page| page.version).expect("a majority has answered").clone())
     }
-}
-
-fn accounts_in(round: &Round) -> Accounts {
-    let all = round.answers().map(|(_, answer)| match answer {
-        Answer::Account(account) => (**account).clone(),
-        other => other.mismatched(),
-    });
-    Accounts { all: all.collect(), quorum: round.quorum() }
 }

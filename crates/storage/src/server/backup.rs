@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_model::Lsn;
+use baton_model::{LifeId, Lsn};
 
 use super::service::Service;
 use crate::Error;
@@ -11,25 +11,33 @@ use crate::protocol::{Answer, ForBackup};
 
 impl Service {
     pub async fn serve_backup(self: &Arc<Self>, request: ForBackup) -> Result<Answer, Error> {
+        // This is read first, so that no account names an epoch whose cut it does not show.
+        let epoch = self.last_skipped_life();
+        if self.awaits_cut() {
+            // The logs may hold what the cut will drop, and lack what it will bring back.
+            return Err(Error::Behind);
+        }
+        let account = || Answer::Account(Box::new(self.account(epoch)));
         Ok(match request {
             ForBackup::Begin(id) => {
                 self.holds.lock().renew(id, Wanted::default())?;
                 // A save that is under way may drop logs that it knows no hold of.
                 self.save().await;
-                self.account()
+                account()
             }
             ForBackup::Hold(id, wanted) => {
                 self.holds.lock().renew(id, wanted)?;
-                self.account()
+                account()
             }
             ForBackup::Release(id) => {
                 self.holds.lock().release(id);
                 self.save().await;
-                Answer::Done
+                account()
             }
+            ForBackup::Look => account(),
             ForBackup::Pause(token, limit) => {
                 self.logs.pause(token, limit);
-                self.account()
+                account()
             }
             ForBackup::Resume(token) => Answer::Resumed(self.logs.resume(token)),
             ForBackup::ReadHeld(life, range) => {
@@ -57,8 +65,13 @@ impl Service {
         })
     }
 
-    fn account(&self) -> Answer {
-        Answer::Account(Box::new(self.take_stock()))
+    fn account(&self, epoch: LifeId) -> Account {
+        let mut account = Account { epoch, ..self.take_stock() };
+        // A log that the epoch brought back may begin earlier on the other mirror.
+        for (life, decided) in self.decree().ended.range(..=epoch) {
+            account.starts.entry(*life).and_modify(|start| *start = decided.start);
+        }
+        account
     }
 
     /// The parts of the logs that have been neither trimmed nor retired.
@@ -79,6 +92,7 @@ impl Service {
             served: view.lives().filter(|&life| fence.serves(life)).collect(),
             finals: self.holds.lock().finals.clone(),
             clock: self.clock.lock().next(),
+            ..Account::default()
         }
     }
 
