@@ -93,6 +93,9 @@ pub enum Hello {
 pub struct Opening {
     pub purpose: Purpose,
     pub database: u64,
+    /// The ID that the set had before it grew, if the client dials the address that the set has for
+    /// the seat. Any other address may be that of a copy.
+    pub first_database: Option<u64>,
     /// The digest of another mirror's epochs.
     pub epochs: u64,
     pub seat: usize,

@@ -67,8 +67,7 @@ pub(super) async fn find_database(link: &Link) -> Result<(), ConnectError> {
     }
     {
         let (known, report) = (&mut *link.known(), &reports[0].1);
-        known.database = report.database.expect("a server with a seat has a database");
-        known.first_database = report.origin.as_ref().map_or(known.database, |it| it.database);
+        known.identify(report.database, report.origin.as_ref());
         known.block_size = report.block_size;
     }
     // The seats and the view of another history would supersede those of the mirrors that serve.

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use crate::agreement::Decree;
 use crate::epoch::Epoch;
 use crate::history::{Witness, Witnesses};
+use crate::origin::Origin;
 use crate::protocol::{
     Greeting, Hello, Opening, PROTOCOL, Purpose, Refusal, Report, Request, Voucher,
 };
@@ -97,6 +98,12 @@ pub struct Known {
 }
 
 impl Known {
+    /// Takes the IDs of a folder.
+    pub fn identify(&mut self, database: Option<u64>, origin: Option<&Origin>) {
+        self.database = database.unwrap_or_default();
+        self.first_database = origin.map_or(self.database, |origin| origin.database);
+    }
+
     pub fn life(&self) -> Option<LifeId> {
         self.lives.last().copied()
     }
@@ -228,8 +235,12 @@ impl Link {
             let (sender, mut receiver) =
                 baton_wire::connect(address, &self.secret, PROTOCOL).await?;
             let opening = {
-                let &Known { database, epochs, ref mirrors, .. } = &*self.known();
-                Opening { purpose, database, epochs, seat, witness: mirrors[seat].witness }
+                let known = self.known();
+                let (&Known { database, epochs, .. }, mirror) = (&*known, &known.mirrors[seat]);
+                let is_the_seats = known.seats.get(seat).is_some_and(|it| it.address == address)
+                    || mirror.reached_at.as_deref() == Some(address);
+                let first_database = is_the_seats.then_some(known.first_database);
+                Opening { purpose, database, first_database, epochs, seat, witness: mirror.witness }
             };
             sender.send(&Hello::Open(opening));
             let greeting = receiver.recv::<Greeting>().await?;

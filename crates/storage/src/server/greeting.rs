@@ -71,7 +71,7 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
 }
 
 async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> {
-    let Opening { purpose, database, epochs, seat, witness } = opening;
+    let Opening { purpose, database, epochs, seat, witness, .. } = opening;
     if service.is_undecided() {
         // Its ID may be about to change.
         return Err(Refusal::NotSeated);
@@ -113,13 +113,17 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
     ready.await.map_err(|_| Refusal::NotSeated)
 }
 
-/// The client may still have the ID that the database had before it grew.
+/// Either side may still have the ID that the database had before it grew.
 fn refuse_other_id(service: &Arc<Service>, opening: &Opening, ours: u64) -> Refusal {
     let (origin, has_one_seat) = {
         let record = service.record.lock();
         (record.origin.clone(), !record.place.needs_others())
     };
     let witness = opening.witness.filter(|_| !opening.purpose.is_between_mirrors());
+    let is_from_before_growth = || {
+        (opening.first_database, opening.seat) == (Some(ours), 0)
+            && opening.witness.is_some_and(|witness| !service.check_witness(&witness))
+    };
     let cause = match origin.zip(witness) {
         Some((origin, witness)) if origin.covers(&witness) => return Refusal::Grown(ours),
         Some((origin, witness))
@@ -129,6 +133,7 @@ fn refuse_other_id(service: &Arc<Service>, opening: &Opening, ours: u64) -> Refu
         {
             WrongFolder::Older
         }
+        _ if has_one_seat && is_from_before_growth() => WrongFolder::Older,
         _ => WrongFolder::OtherDatabase,
     };
     baton_host::rare!("storage-wrong-folder");

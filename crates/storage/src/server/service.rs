@@ -108,7 +108,7 @@ impl Service {
         }
         let link = Arc::new(Link::new(seeds, &config.secret));
         link.known().epochs = Epoch::digest(&record.lineage.epochs);
-        link.known().database = record.place.database.unwrap_or_default();
+        link.known().identify(record.place.database, record.origin.as_ref());
         link.known().is_muted = config.is_mirrored() && record.place.needs_others();
         link.learn_witnesses(&record.witnesses);
         Ok(Self {

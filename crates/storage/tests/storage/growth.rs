@@ -176,3 +176,35 @@ fn new_mirrors_on_copies_of_the_lone_folder_take_no_seat_from_it() {
         });
     }
 }
+
+#[test]
+fn a_machine_from_before_the_growth_is_stopped_by_the_set_though_it_has_its_old_options() {
+    for seed in 0..4 {
+        baton_simhost::run(seed, async move {
+            let (first, snapshot) = original().await;
+            let Set([_, b, c]) = grow(&first, ["b", "c"]).await;
+            if seed % 2 == 1 {
+                [&b, &c].into_iter().for_each(Rig::restart);
+            }
+            first.restart_on(snapshot);
+            pause(3000).await;
+            assert!(first.stopped_by().is_some_and(|why| why.contains("older copy")));
+        });
+    }
+}
+
+#[test]
+fn a_client_of_a_grown_copy_that_also_has_the_originals_address_does_not_stop_it() {
+    baton_simhost::run(7, async {
+        let (first, snapshot) = original().await;
+        let copy = start_copy(snapshot);
+        grow(&copy, ["y", "z"]).await;
+        first.machine.kill();
+        let both = format!("{},{}", copy.address(), first.address());
+        let _storage = Storage::connect(&both, &secret()).await.unwrap();
+        copy.machine.kill();
+        first.restart();
+        pause(3000).await;
+        assert_eq!(first.stopped_by(), None);
+    });
+}

@@ -34,7 +34,7 @@ impl Service {
         if !theirs.origin.as_ref().is_some_and(|origin| origin.grew_from(&own)) {
             return Err(Obstacle::OtherDatabase(address.clone()));
         }
-        self.link.known().database = theirs.database.unwrap_or_default();
+        self.link.known().identify(theirs.database, theirs.origin.as_ref());
         let mut record = self.record.lock();
         (record.place.database, record.origin) = (theirs.database, theirs.origin.clone());
         // It must never be saved with the set's ID and without the doubt.

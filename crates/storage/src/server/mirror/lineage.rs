@@ -141,7 +141,7 @@ impl Service {
     fn rename(&self, database: Option<u64>, folders: Vec<Witness>) {
         rare!("storage-set-takes-a-new-identity");
         tracing::warn!("the whole set has new addresses, so it is now a database of its own");
-        self.link.known().database = database.unwrap_or_default();
+        self.link.known().identify(database, None);
         let record = &mut self.record.lock();
         (record.place.database, record.lineage.moved_together) = (database, folders);
         record.origin = None;

@@ -137,7 +137,8 @@ impl Service {
             self.check_is_next(survey)?;
             (place.seat, place.is_whole) = (Some(0), true);
         }
-        self.link.known().database = *place.database.insert(database.unwrap_or_else(random_u64));
+        place.database = Some(database.unwrap_or_else(random_u64));
+        self.link.known().identify(place.database, origin.as_ref());
         Ok(())
     }
 
