@@ -5,6 +5,7 @@
 //! //! [`Execution`] the last. The session supplies what they need through [`Environment`].
 
 mod bind;
+mod column_name;
 mod environment;
 mod exec;
 mod explain;
@@ -13,8 +14,10 @@ mod expression;
 mod plan;
 mod planner;
 mod prepared;
+mod speller;
 
 pub use bind::resolve_type;
+pub use column_name::derived_name;
 pub use environment::{Environment, SessionFunction};
 pub use exec::{
     DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, add_to_route, can_refer,
@@ -24,6 +27,7 @@ pub use expression::{
     Expression, Purpose, QueryResults, TableExpressions, define_query, query_results,
 };
 pub use prepared::{Column, Command, Prepared, prepare};
+pub use speller::{Shown, Speller};
 
 /// Runs one level of a recursion whose frames are large, on a new stack if this one is low.
 fn with_stack<T>(level: impl FnOnce() -> T) -> T {

@@ -62,6 +62,12 @@ impl<'s> Parser<'s> {
         self.tokens[place].span.through(self.tokens[self.at - 1].span)
     }
 
+    /// What `read` takes, with its span.
+    pub fn with_span<T>(&mut self, read: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, Span)> {
+        let start = self.place();
+        Ok((read(self)?, self.span_since(start)))
+    }
+
     /// What `read` takes, with its text.
     pub fn with_text<T>(
         &mut self,

@@ -4,6 +4,7 @@
 
 mod directory;
 mod privileges;
+mod spelling;
 mod stored;
 mod table;
 
@@ -17,6 +18,7 @@ pub use directory::{
     Schema, ScramVerifier,
 };
 pub use privileges::{Acl, DefaultPrivileges, PUBLIC_ROLE, Privileges};
+pub use spelling::{Spelling, spell_constant, spell_star};
 pub use stored::{Binding, Implied, Mark, Meaning, Source, SourceColumn, StoredSql};
 pub use table::{
     Check, Column, ColumnDefault, Deferral, ForeignKey, Identity, Index, IndexKind, IndexPart,
@@ -59,6 +61,13 @@ pub struct View {
     pub sources: Vec<Oid>,
     /// Whether the query, or that of a view under it, reads or spells `regclass` values.
     pub mentions_regclass: bool,
+}
+
+impl View {
+    /// Whether a column holds records, whose fields only its query can tell.
+    pub fn has_records(&self) -> bool {
+        self.columns.iter().any(|column| column.ty == baton_values::Type::Record)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

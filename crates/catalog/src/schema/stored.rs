@@ -9,13 +9,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_values::{
-    Context, NO_TYPMOD, NoSession, Oid, Type, Value, format_type, parse_text, quote_ident, to_text,
-};
+use baton_values::{Oid, Type, Value};
 use serde::de::{self, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use super::Table;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct StoredSql {
@@ -47,7 +43,7 @@ pub struct Mark {
 pub enum Meaning {
     /// A relation in `FROM`, with its alias.
     Relation(Source),
-    /// The schema and its dot, where a column's name starts with those of this relation.
+    /// The schema and its dot before a relation's name. Only earlier releases recorded it.
     SchemaOf(Oid),
     /// A `*`, and the list of columns that can take its place. There is none if two of them have
     /// one name, or if one has no name.
@@ -137,13 +133,21 @@ impl StoredSql {
             match &mark.meaning {
                 Meaning::Enum(oid) => objects.push(*oid),
                 Meaning::Constant { readings, .. } => {
-                    objects.extend(readings.iter().filter_map(|(ty, value)| {
-                        match (ty.element().unwrap_or(*ty), value) {
-                            (Type::Enum(oid), _) => Some(oid),
-                            (Type::RegClass, Value::Int(oid)) => Some(*oid as Oid),
+                    for (ty, value) in readings {
+                        let values = match value {
+                            Value::Array(array) => &array.items[..],
+                            single => std::slice::from_ref(single),
+                        };
+                        let oids = values.iter().filter_map(|value| match value {
+                            Value::Int(oid) => Some(*oid as Oid),
                             _ => None,
+                        });
+                        match ty.element().unwrap_or(*ty) {
+                            Type::Enum(oid) => objects.push(oid),
+                            Type::RegClass => objects.extend(oids),
+                            _ => {}
                         }
-                    }));
+                    }
                 }
                 _ => {}
             }
@@ -151,75 +155,6 @@ impl StoredSql {
         objects.sort_unstable();
         objects.dedup();
         objects
-    }
-
-    /// An expression as SQL that would make it again today.
-    pub fn spell(&self, context: &dyn Context, table: &Table) -> String {
-        let own = self.binding.as_ref().and_then(|binding| binding.own_table.as_ref());
-        self.spell_with(context, |mark| match &mark.meaning {
-            Meaning::OwnTable => Some(quote_ident(&table.name)),
-            Meaning::OwnColumn(at) => {
-                Some(quote_ident(&table.columns[own?.columns[*at].position].name))
-            }
-            _ => None,
-        })
-    }
-
-    /// The text with today's names of its enums and constants, and with whatever `other` gives for
-    /// the rest of its marks.
-    pub fn spell_with(
-        &self,
-        context: &dyn Context,
-        other: impl Fn(&Mark) -> Option<String>,
-    ) -> String {
-        let (mut spelled, mut copied) = (String::new(), 0);
-        for mark @ Mark { bytes, meaning } in self.marks() {
-            let replacement = match meaning {
-                Meaning::Enum(oid) => Some(format_type(context, Type::Enum(*oid), NO_TYPMOD)),
-                Meaning::Constant { readings, is_cast } => match &readings[..] {
-                    [(ty, value)] => Some(spell_constant(context, *ty, value, *is_cast)),
-                    _ => None,
-                },
-                _ => other(mark),
-            };
-            if let Some(replacement) = replacement {
-                // SQL needs no space between a word and a quote or a star, but a name does.
-                let is_word = |c: char| c.is_alphanumeric() || matches!(c, '_' | '"');
-                spelled.push_str(&self.text[copied..bytes.start]);
-                if spelled.ends_with(is_word) && replacement.starts_with(is_word) {
-                    spelled.push(' ');
-                }
-                spelled.push_str(&replacement);
-                copied = bytes.end;
-                if replacement.ends_with(is_word) && self.text[copied..].starts_with(is_word) {
-                    spelled.push(' ');
-                }
-            }
-        }
-        spelled + &self.text[copied..]
-    }
-}
-
-/// A constant as PostgreSQL shows it. `is_cast` says that the text around it gives its type.
-fn spell_constant(context: &dyn Context, ty: Type, value: &Value, is_cast: bool) -> String {
-    let mut text = to_text(context, ty, value);
-    // A session's zone may be further from UTC than a literal can say.
-    if ty.element().unwrap_or(ty) == Type::Timestamptz
-        && parse_text(context, ty, &text).ok().as_ref() != Some(value)
-    {
-        text = to_text(&NoSession, ty, value);
-    }
-    let quoted = format!("'{}'", text.replace('\'', "''"));
-    let is_unsigned = text.starts_with(|c: char| c.is_ascii_digit());
-    match (ty, value) {
-        _ if is_cast => quoted,
-        (_, Value::Bool(flag)) => flag.to_string(),
-        (Type::Int4, _) if is_unsigned => text,
-        (Type::Numeric, _) if is_unsigned && text.contains('.') => text,
-        // A bare `character` would mean a length of one.
-        (Type::Bpchar, _) => format!("{quoted}::bpchar"),
-        _ if ty.element() == Some(Type::Bpchar) => format!("{quoted}::bpchar[]"),
-        _ => format!("{quoted}::{}", format_type(context, ty, NO_TYPMOD)),
     }
 }
 

@@ -248,7 +248,8 @@ pub(super) fn describe_key(
                 (quote_ident(&definition.name), definition.ty, row[column].clone())
             }
             Key::Expression { sql, ty } => {
-                (sql.spell(expressions.context(), table), *ty, expressions.part(at, number, row)?)
+                let name = sql.spelling_over(expressions.context(), table).whole();
+                (name, *ty, expressions.part(at, number, row)?)
             }
         };
         names.push(name);

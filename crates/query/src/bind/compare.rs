@@ -200,27 +200,34 @@ impl Binder<'_, '_> {
         [value, low, high]: [&ast::Expr; 3],
         negated: bool,
         symmetric: bool,
+        written: &ast::Operands,
     ) -> Result<Expr> {
         let (names, junction, either) =
             if negated { (["<", ">"], Op::Or, Op::And) } else { ([">=", "<="], Op::And, Op::Or) };
         let values = vec![self.expr(value)?, self.expr(low)?, self.expr(high)?];
-        let test = |binder: &mut Self, value: &Expr, bounds: [&Expr; 2]| {
+        let test = |binder: &mut Self, value: &Expr, bounds: &[Expr], order: [usize; 2]| {
             let mut terms = Vec::new();
-            for (name, bound) in names.into_iter().zip(bounds) {
-                let [value, bound] = [value, bound].map(|side| binder.as_inferred(side.clone()));
+            for ((name, at), (before, operator)) in
+                names.into_iter().zip(order).zip([("OR", ">="), ("AND", "<=")])
+            {
+                let [value, bound] = [value, &bounds[at]].map(|it| binder.as_inferred(it.clone()));
                 terms.push(binder.binary(name, value, bound)?);
+                binder.note_term(before, (written.value, operator, &written.others[at..=at]));
             }
             Ok(Expr::test(junction.clone(), terms))
         };
-        if !symmetric {
+        let bound = if symmetric {
+            self.sharing(values, |binder, all| {
+                let forward = test(binder, &all[0], &all[1..], [0, 1])?;
+                Ok(Expr::test(either, [forward, test(binder, &all[0], &all[1..], [1, 0])?]))
+            })
+        } else {
             // The bounds are used once, and stay in sight of the planner.
-            let (value, bounds) = (values[..1].to_vec(), [&values[1], &values[2]]);
-            return self.sharing(value, |binder, value| test(binder, &value[0], bounds));
-        }
-        self.sharing(values, |binder, all| {
-            let forward = test(binder, &all[0], [&all[1], &all[2]])?;
-            Ok(Expr::test(either, [forward, test(binder, &all[0], [&all[2], &all[1]])?]))
-        })
+            let (value, bounds) = (values[..1].to_vec(), &values[1..]);
+            self.sharing(value, |binder, value| test(binder, &value[0], bounds, [0, 1]))
+        };
+        self.note_terms_of(written, negated);
+        bound
     }
 
     /// A parameter as if it were written again here, with any type that it has got since.
@@ -239,11 +246,13 @@ impl Binder<'_, '_> {
         value: &ast::Expr,
         list: &[ast::Expr],
         negated: bool,
+        written: &ast::Operands,
     ) -> Result<Expr> {
         let (name, junction) = if negated { ("<>", Op::And) } else { ("=", Op::Or) };
-        let (value, mut items) = (self.expr(value)?, self.exprs(list)?);
+        let (value, items) = (self.expr(value)?, self.exprs(list)?);
+        let mut items: Vec<_> = items.into_iter().zip(written.others.iter().copied()).collect();
         let is_fixed = |item: &Expr| !item.reads(|slot| self.is_local(slot));
-        let fixed_types = items.iter().filter(|item| is_fixed(item)).map(|item| item.ty);
+        let fixed_types = items.iter().filter(|it| is_fixed(&it.0)).map(|(item, _)| item.ty);
         let types: Vec<_> = [value.ty].into_iter().chain(fixed_types).collect();
         let converts =
             |to| types.iter().all(|ty| Cast::find(*ty, to, CastContext::Implicit).is_some());
@@ -252,21 +261,25 @@ impl Binder<'_, '_> {
         if let Some(element) = common.filter(|ty| types.len() > 2 && *ty != Type::Record)
             && let Some(ty) = element.array()
         {
-            let fixed: Vec<_> = items.extract_if(.., |item| is_fixed(item)).collect();
+            let (fixed, spans): (Vec<_>, Vec<_>) =
+                items.extract_if(.., |it| is_fixed(&it.0)).unzip();
             let fixed = fixed.into_iter().map(|item| self.coerce(item, element));
-            array = Some(Expr::apply(Op::Array, fixed.collect::<Result<_>>()?, ty));
+            array = Some((Expr::apply(Op::Array, fixed.collect::<Result<_>>()?, ty), spans));
         }
-        if let Some(array) = array.take_if(|_| items.is_empty()) {
+        if let Some((array, _)) = array.take_if(|_| items.is_empty()) {
             return self.compare_with_array(value, name, array, negated);
         }
         self.sharing(vec![value], |binder, value| {
             let mut terms = Vec::new();
-            if let Some(array) = array {
+            if let Some((array, spans)) = array {
                 terms.push(binder.compare_with_array(value[0].clone(), name, array, negated)?);
+                binder.note_term("OR", (written.value, "IN", &spans));
             }
-            for item in items {
+            for (item, span) in items {
                 terms.push(binder.binary(name, value[0].clone(), item)?);
+                binder.note_term("OR", (written.value, "=", &[span]));
             }
+            binder.note_terms_of(written, negated);
             Ok(all_of(terms, junction))
         })
     }

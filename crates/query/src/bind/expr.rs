@@ -37,7 +37,7 @@ impl Binder<'_, '_> {
                     [] => self.all_columns(),
                     _ => self.item(&names(table))?.columns.clone(),
                 };
-                self.note_star(*span, !matches!(item, ast::Expr::Nested(_)), &columns);
+                self.note_star((table, *span), !matches!(item, ast::Expr::Nested(_)), &columns);
                 columns
             }
             ast::Expr::Access(root, path)
@@ -96,7 +96,10 @@ impl Binder<'_, '_> {
             Column(_) | Literal(_) | Parameter(_) => self.expr(expr),
             Nested(inner) => self.expr(inner),
             Default => Err(sql_error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")),
-            Star(table, _) => self.whole_row(&names(table)),
+            Star(table, _) => {
+                self.note_reference(table);
+                self.whole_row(&names(table))
+            }
             Access(root, path) => self.access(root, path),
             Prefix(operator, operand) => {
                 let operand = self.expr(operand)?;
@@ -125,10 +128,12 @@ impl Binder<'_, '_> {
                 let (left, right) = (self.expr(left)?, self.expr(right)?);
                 Ok(self.not_distinct(left, right)?.negated_if(!negated))
             }
-            Between { value, negated, symmetric, low, high } => {
-                self.between([value, low, high], *negated, *symmetric)
+            Between { value, negated, symmetric, low, high, written } => {
+                self.between([value, low, high], *negated, *symmetric, written)
             }
-            InList { value, negated, list } => self.in_list(value, list, *negated),
+            InList { value, negated, list, written } => {
+                self.in_list(value, list, *negated, written)
+            }
             InQuery { value, negated, query } => {
                 Ok(self.compare_with_query(value, "=", query, false)?.negated_if(*negated))
             }

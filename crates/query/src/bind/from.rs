@@ -13,6 +13,7 @@ use super::json::record_source;
 use super::lock::ViewUse;
 use super::scope::{Item, Source};
 use super::{Binder, Bound, Output, Place, refuse};
+use crate::derived_name;
 use crate::plan::{Expr, Node, Op, Operator, Scan, Slot, TableSlots};
 
 /// Gives the first columns the names that an alias lists.
@@ -63,10 +64,14 @@ impl Binder<'_, '_> {
         let (first, alias) = (self.slots.len(), alias.as_ref());
         let (node, mut item) = match source {
             ast::Source::Relation(name, span) => self.relation_item(name, *span, alias)?,
-            ast::Source::Function { call, with_ordinality } => self
-                .in_place(Place::Clause("functions in FROM"), |binder| {
+            ast::Source::Function { call, with_ordinality, spans } => {
+                if alias.is_none() {
+                    self.note_name(spans[0], spans[1], &derived_name(call));
+                }
+                self.in_place(Place::Clause("functions in FROM"), |binder| {
                     binder.function_item(call, *with_ordinality, alias)
-                })?,
+                })?
+            }
             ast::Source::Subquery { lateral, query } => {
                 let first_visible = if *lateral { 0 } else { usize::MAX };
                 let bound = self.in_place(Place::Clause("FROM"), |binder| {
@@ -84,6 +89,7 @@ impl Binder<'_, '_> {
         }
         item.name = alias.map(|alias| alias.name.clone()).or(item.name);
         item.slots = first..self.slots.len();
+        self.note_item(item.name.as_ref(), item.relation);
         self.add_item(item)?;
         Ok(node)
     }
@@ -122,7 +128,11 @@ impl Binder<'_, '_> {
             return Ok((node, Item::new(Some(written.name.as_str().into()), columns)));
         }
         let recorded = self.recorded_relation(span).map(|source| source.oid);
-        let relation = self.relation(written, recorded, self.table_lock, Privileges::SELECT)?;
+        let relation = match self.listed_relation(recorded) {
+            Some(listed) => listed?,
+            None => self.relation(written, recorded, self.table_lock, Privileges::SELECT)?,
+        };
+        let is_noting = self.is_noting();
         let mut computed = |columns: &[Column]| {
             let first = self.new_slots(columns.len());
             let slots = (first.0..first.0 + columns.len()).map(Slot).collect();
@@ -132,6 +142,8 @@ impl Binder<'_, '_> {
         let (node, item) = match &relation {
             Relation::Virtual(table) => computed(&table.columns),
             Relation::Sequence(_) => computed(&Sequence::columns()),
+            // Notes need nothing from within a view but the shapes of its records.
+            Relation::View(view) if is_noting && !view.has_records() => computed(&view.columns),
             Relation::View(view) => self.view(view)?,
             Relation::Table(table) => {
                 let row = self.table_slots(table);
@@ -205,7 +217,7 @@ impl Binder<'_, '_> {
             {
                 (Text::from(function_name(&call.name)?), Some(self.arguments(call)?))
             }
-            _ => (self.target_name(written, &None), None),
+            _ => (derived_name(written), None),
         };
         let own_name = alias.map_or(function.clone(), |alias| alias.name.clone());
         let plain = |name: &Text, expr| Output { name: name.clone(), expr, origin: None };

@@ -50,6 +50,8 @@ impl Binder<'_, '_> {
         if let Some(alias) = alias {
             let mut columns = self.seeing_from(first_item, |binder| binder.all_columns());
             rename(&mut columns, Some(alias))?;
+            self.note_join_alias(alias, &columns);
+            self.note_item(Some(&alias.name), None);
             self.level().items.truncate(first_item);
             let slots = first_slot..self.slots.len();
             // These names go by position, which a new column would shift.
@@ -167,6 +169,7 @@ impl Binder<'_, '_> {
         }
         self.level().items[first..].iter_mut().for_each(|item| item.qualified_only = true);
         if alias.is_some() {
+            self.note_item(alias.as_ref(), None);
             self.add_item(Item {
                 qualified_only: true,
                 is_join: true,

@@ -262,6 +262,7 @@ impl Binder<'_, '_> {
             return Ok(None);
         }
         let mut number = |expr, clause| {
+            self.note_count(expr);
             let value = self.fixed_value(expr, clause)?;
             self.argument(value, Type::Int8, clause)
         };

@@ -54,13 +54,21 @@ impl Binder<'_, '_> {
         Ok(bound)
     }
 
-    fn schema_expr(
+    pub(super) fn schema_expr(
         &mut self,
         row: Option<&TableSlots>,
         expr: &ast::Expr,
         purpose: Purpose,
     ) -> Result<Expr> {
-        self.in_stored_text(|binder| {
+        // The row's slots may belong to a level outside, and for now they are this text's own.
+        let depth = row.map_or(0, |row| self.slots[row.first.0].depth);
+        let set_depth = |binder: &mut Self, depth| {
+            row.into_iter()
+                .flat_map(TableSlots::all)
+                .for_each(|it| binder.slots[it.0].depth = depth)
+        };
+        set_depth(self, self.levels.len() + 1);
+        let bound = self.in_stored_text(|binder| {
             if let Some(row) = row.filter(|_| purpose != Purpose::Default) {
                 let item = binder.own_item(table_item(row, None));
                 binder.add_item(item)?;
@@ -74,17 +82,7 @@ impl Binder<'_, '_> {
             // The schema's reading of a column needs no privilege.
             bound.each_slot(|slot| binder.slots[slot.0].named = false);
             Ok(bound)
-        })
-    }
-
-    fn stored(&mut self, row: &TableSlots, sql: &StoredSql, purpose: Purpose) -> Result<Expr> {
-        // The row's slots may belong to a level outside, and for now they are this text's own.
-        let depth = self.slots[row.first.0].depth;
-        let set_depth = |binder: &mut Self, depth| {
-            row.all().for_each(|slot| binder.slots[slot.0].depth = depth)
-        };
-        set_depth(self, self.levels.len() + 1);
-        let bound = self.stored_expr(Some(row), sql, purpose);
+        });
         set_depth(self, depth);
         bound
     }
@@ -117,7 +115,7 @@ impl Binder<'_, '_> {
         self.replaying(sql, |binder| binder.view_query(&baton_syntax::query(&sql.text)?))
     }
 
-    fn view_query(&mut self, query: &ast::Query) -> Result<Bound> {
+    pub(super) fn view_query(&mut self, query: &ast::Query) -> Result<Bound> {
         let mut bound = self.in_stored_text(|binder| binder.query(query))?;
         self.resolve_unknowns(&mut bound).map(|()| bound)
     }
@@ -168,13 +166,14 @@ impl Binder<'_, '_> {
                 exprs.parts.push(match &part.key {
                     Key::Column(column) => row.expr(*column),
                     Key::Expression { sql, ty } => {
-                        let part = self.stored(row, sql, Purpose::IndexKey)?;
+                        let part = self.stored_expr(Some(row), sql, Purpose::IndexKey)?;
                         self.coerce(part, *ty)?
                     }
                 });
             }
             if let Some(sql) = &index.predicate {
-                exprs.predicate = self.stored(row, sql, Purpose::IndexPredicate)?.into_conditions();
+                exprs.predicate =
+                    self.stored_expr(Some(row), sql, Purpose::IndexPredicate)?.into_conditions();
             }
             computed.push(exprs);
         }
@@ -186,13 +185,15 @@ impl Binder<'_, '_> {
         let (mut generated, mut checks) = (Vec::new(), Vec::new());
         for (at, column) in table.live_columns() {
             if let Some(ColumnDefault::Generated(sql)) = &column.default {
-                let value = self.stored(&row, sql, Purpose::Generated)?;
+                let value = self.stored_expr(Some(&row), sql, Purpose::Generated)?;
                 generated.push((at, self.assign(value, (column.ty, column.typmod), &column.name)?));
             }
         }
         for check in &table.checks {
-            checks
-                .push((check.name.clone(), self.stored(&row, &check.expression, Purpose::Check)?));
+            checks.push((
+                check.name.clone(),
+                self.stored_expr(Some(&row), &check.expression, Purpose::Check)?,
+            ));
         }
         checks.sort_by(|a, b| a.0.cmp(&b.0));
         let mut computed_indexes = self.computed_indexes(&row)?;

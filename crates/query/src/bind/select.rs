@@ -6,6 +6,7 @@ use baton_values::{Result, Text, sql_error};
 
 use super::order::Targets;
 use super::{Binder, Bound, MAX_COLUMNS, Output, Place, refuse};
+use crate::derived_name;
 use crate::plan::{AggregateCall, Expr, Node, Operator, SetCall, Slot, Window};
 
 /// The calls that a query's expressions make, which operators below them compute.
@@ -81,11 +82,14 @@ impl Binder<'_, '_> {
     /// A select list or a RETURNING list.
     pub(super) fn targets<'x>(&mut self, items: &'x [ast::Target]) -> Result<Targets<'x>> {
         let (mut outputs, mut written) = (Vec::with_capacity(items.len()), Vec::new());
-        for ast::Target { expr, alias } in items {
+        for ast::Target { expr, alias, span } in items {
             if let Some(columns) = self.starred(expr)? {
                 outputs.extend(columns);
             } else {
                 let output = self.target(expr, alias)?;
+                if alias.is_none() {
+                    self.note_name(*span, *span, &output.name);
+                }
                 written.push((outputs.len(), expr));
                 outputs.push(output);
             }
@@ -102,61 +106,12 @@ impl Binder<'_, '_> {
 
     fn target(&mut self, expr: &ast::Expr, alias: &Option<Text>) -> Result<Output> {
         let bound = self.expr(expr)?;
-        let name = self.target_name(expr, alias);
+        let name = alias.clone().unwrap_or_else(|| derived_name(expr));
         let mut columns = self.level().items.iter().flat_map(|item| &item.columns);
         let is_column = matches!(expr.unnested(), ast::Expr::Column(_));
         let origin =
             columns.find(|column| is_column && column.expr == bound).and_then(|c| c.origin);
         Ok(Output { name, expr: bound, origin })
-    }
-
-    /// The name that PostgreSQL gives a column, and whether it outranks that of a type or CASE.
-    fn column_name(&self, expr: &ast::Expr) -> Option<(Text, bool)> {
-        use ast::Expr::*;
-        let strong = |name: &str| Some((name.into(), true));
-        let type_name = |written: &ast::TypeName| {
-            let ty = self.type_as_recorded(written).ok()?.0;
-            let name = match &written.base {
-                ast::BaseType::Named(name, _) => name.name.as_str(),
-                ast::BaseType::Keywords(_) if written.is_array => ty.element()?.name(),
-                ast::BaseType::Keywords(_) => ty.name(),
-            };
-            Some((name.into(), false))
-        };
-        let or_weak = |inner: Option<&ast::Expr>, weak: Option<(Text, bool)>| {
-            inner.and_then(|inner| self.column_name(inner)).filter(|found| found.1).or(weak)
-        };
-        match expr {
-            Column(parts) | Star(parts, _) => strong(&parts.last()?.name),
-            Access(root, path) => {
-                let mut fields = path.iter().rev().filter_map(|access| match access {
-                    ast::Access::Field(name) => strong(name),
-                    _ => None,
-                });
-                fields.next().or_else(|| self.column_name(root))
-            }
-            Nested(inner) | Collate(inner, _) => self.column_name(inner),
-            Call(call) => strong(&call.name.name),
-            Cast(value, ty) => or_weak(Some(value), type_name(ty)),
-            Case { otherwise, .. } => or_weak(otherwise.as_deref(), Some(("case".into(), false))),
-            Overlaps(_) => strong("overlaps"),
-            AtTimeZone(..) => strong("timezone"),
-            Array(_) | Subquery(ast::SubqueryKind::Array, _) => strong("array"),
-            Row { .. } => strong("row"),
-            Subquery(ast::SubqueryKind::Exists, _) => strong("exists"),
-            Subquery(ast::SubqueryKind::Scalar, query) => match &query.leftmost().body {
-                ast::Body::Select(select) => {
-                    let ast::Target { expr, alias } = select.targets.first()?;
-                    strong(&self.target_name(expr, alias))
-                }
-                _ => strong("column1"),
-            },
-            _ => None,
-        }
-    }
-
-    pub(super) fn target_name(&self, expr: &ast::Expr, alias: &Option<Text>) -> Text {
-        alias.clone().or_else(|| Some(self.column_name(expr)?.0)).unwrap_or("?column?".into())
     }
 }
 

@@ -4,21 +4,25 @@
 //! session, under its place in the text. When the definition is used, it *replays* that record in
 //! place of asking again. See [`StoredSql`].
 
+mod noting;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_catalog::{Binding, Implied, Mark, Meaning, Relation, Source, SourceColumn, StoredSql};
-use baton_syntax::ast::{self, BaseType, Span};
-use baton_values::{
-    Cast, CastContext, Oid, Result, Text, Type, Typmod, Value, quote_ident, sql_error,
+use baton_catalog::{
+    Binding, Implied, Mark, Meaning, Relation, Source, SourceColumn, StoredSql, spell_star,
 };
+use baton_syntax::ast::{self, BaseType, Span};
+use baton_values::{Cast, CastContext, Oid, Result, Text, Type, Typmod, Value, sql_error};
 
 use super::expr::names;
 use super::from::rename;
 use super::scope::{Item, column_among};
 use super::{Binder, Output};
 use crate::plan::{Expr, Kind, Op, Shape};
+use crate::speller::notes::{Notes, StarColumn};
 
 /// The stored text that is being bound.
 pub(super) struct StoredText {
@@ -28,6 +32,10 @@ pub(super) struct StoredText {
     /// See [`crate::QueryResults::expanded_records`].
     pub expanded_records: Vec<Shape>,
     mode: Mode,
+    /// Set while it is replayed in order to be spelled.
+    notes: Option<Box<Notes>>,
+    /// The relations to use then, also in the views that it reads, in place of the catalog's.
+    listed: Option<Rc<[Relation]>>,
 }
 
 enum Mode {
@@ -74,7 +82,13 @@ impl Recording {
 
 impl StoredText {
     fn new(mode: Mode) -> Self {
-        Self { literals: BTreeMap::new(), expanded_records: Vec::new(), mode }
+        Self {
+            literals: BTreeMap::new(),
+            expanded_records: Vec::new(),
+            mode,
+            notes: None,
+            listed: None,
+        }
     }
 
     /// What was recorded for the text that starts here.
@@ -113,7 +127,9 @@ impl Binder<'_, '_> {
                 .with_detail(format!("The upgrade from version 0.1 could not bind: {text}"))
                 .with_hint("Drop the view, index, constraint or default, and make it again."));
         };
-        let outer = self.stored.replace(StoredText::new(Mode::Replaying(binding)));
+        let listed = self.stored.as_ref().and_then(|outer| outer.listed.clone());
+        let outer =
+            self.stored.replace(StoredText { listed, ..StoredText::new(Mode::Replaying(binding)) });
         let bound = bind(self);
         self.stored = outer;
         bound
@@ -165,6 +181,11 @@ impl Binder<'_, '_> {
         alias: Option<&ast::Alias>,
         mut item: Item,
     ) -> Result<Item> {
+        let last_slot = self.slots.len().saturating_sub(1);
+        if let Some(notes) = self.notes() {
+            notes.relations.entry(last_slot).or_insert(name.bytes().start);
+            notes.aliased.extend(alias.map(|_| name.bytes().start));
+        }
         if let Some(source) = self.recorded_relation(name) {
             // A later version may put a system table's columns in other places.
             return Ok(as_recorded(item, source, matches!(relation, Relation::Virtual(_))));
@@ -176,7 +197,6 @@ impl Binder<'_, '_> {
         let known_as = alias.map_or(relation.name.as_str().into(), |alias| alias.name.clone());
         let source = self.known_as(&item, &known_as, &item.columns);
         let bytes = name.through(alias.map_or(name, |alias| alias.span)).bytes();
-        let last_slot = self.slots.len().saturating_sub(1);
         let recording = self.recorder().expect("it is recording");
         recording.relations.insert(last_slot, bytes.start);
         recording.mark(bytes, Meaning::Relation(source));
@@ -210,6 +230,8 @@ impl Binder<'_, '_> {
         }?;
         if self.is_recording() {
             self.record_column(parts, &output)?;
+        } else if self.is_noting() {
+            self.note_column(parts, &output);
         }
         Ok(output.expr)
     }
@@ -219,25 +241,20 @@ impl Binder<'_, '_> {
             [_] => None,
             _ => self.item(&names(&parts[..parts.len() - 1]))?.relation,
         };
-        let in_schema = relation.filter(|_| parts.len() > 2);
         self.note_read(output, relation.is_none());
         let recording = self.recorder().expect("it is recording");
         let bytes =
             |parts: &[ast::Ident]| parts[0].span.through(parts[parts.len() - 1].span).bytes();
-        match (&mut recording.own_table, source_column(output), in_schema) {
-            (Some(own), Some(column), _) => {
+        match (&mut recording.own_table, source_column(output)) {
+            (Some(own), Some(column)) => {
                 let at = own_column(own, column);
                 recording.mark(bytes(parts), Meaning::OwnColumn(at));
             }
-            (Some(_), None, _) if parts.len() > 1 => {
+            (Some(_), None) if parts.len() > 1 => {
                 recording.mark(bytes(&parts[..parts.len() - 1]), Meaning::OwnTable);
             }
-            (Some(_), None, _) if output.expr.ty == Type::Record => {
+            (Some(_), None) if output.expr.ty == Type::Record => {
                 recording.mark(bytes(parts), Meaning::OwnTable);
-            }
-            (None, _, Some((oid, _))) => {
-                let schema = bytes(&parts[..1]).start..bytes(&parts[parts.len() - 2..]).start;
-                recording.mark(schema, Meaning::SchemaOf(oid));
             }
             _ => {}
         }
@@ -283,8 +300,7 @@ impl Binder<'_, '_> {
             _ => self.note_expanded(item.slots.clone()),
         }
         if !self.takes_rows_apart {
-            // A join has a constant only where `as_recorded` keeps the place of a dropped column.
-            then.retain(|column| !item.is_join || column.expr.as_constant().is_none());
+            then.retain(|column| !(item.is_join && is_dropped(column)));
             return item.columns_now.take().unwrap_or(then);
         }
         self.note_unnamed(&then);
@@ -301,13 +317,25 @@ impl Binder<'_, '_> {
     }
 
     /// Records the columns that a `*` stands for. `takes_list` says that a list could stand there.
-    pub(super) fn note_star(&mut self, star: Span, takes_list: bool, columns: &[Output]) {
-        if !self.is_recording() {
+    pub(super) fn note_star(
+        &mut self,
+        (table, star): (&[ast::Ident], Span),
+        takes_list: bool,
+        columns: &[Output],
+    ) {
+        if !self.is_recording() && !self.is_noting() {
             return;
         }
         let list: Option<Vec<_>> = columns.iter().map(|it| self.reference_to(it)).collect();
+        let list = list.filter(|list| !list.is_empty() && takes_list);
+        if let Some(notes) = self.notes() {
+            match list {
+                Some(list) => _ = notes.stars.insert(star.bytes().start, list),
+                None => self.note_reference(table),
+            }
+            return;
+        }
         self.note_unnamed(columns);
-        let list = list.filter(|list| !list.is_empty() && takes_list).map(|list| list.join(", "));
         if list.is_none() {
             // A table may have no column in the star yet, if it has none beyond those of a `USING`.
             let is_in_star = |item: &&Item| {
@@ -322,9 +350,9 @@ impl Binder<'_, '_> {
             }
         }
         let recording = self.recorder().expect("it is recording");
-        let is_keyword = recording.text[star.bytes()].eq_ignore_ascii_case("TABLE");
+        let written = &recording.text[star.bytes()];
         let spelled =
-            list.map(|list| if is_keyword { format!("SELECT {list} FROM") } else { list });
+            list.map(|list| spell_star(written, list.iter().map(|it| it.spell(|_| None))));
         recording.mark(star.bytes(), Meaning::Star(spelled));
     }
 
@@ -349,24 +377,24 @@ impl Binder<'_, '_> {
     }
 
     /// How this query could name a column of one of its items, if it could.
-    fn reference_to(&mut self, column: &Output) -> Option<String> {
+    fn reference_to(&mut self, column: &Output) -> Option<StarColumn> {
         let is_it = |found: Option<&Output>| found.is_some_and(|found| found.expr == column.expr);
         let level = self.levels.len() - 1;
-        // The spelled cast of a literal would give an unnamed column a name.
-        let spelled = Some(quote_ident(&column.name)).filter(|_| column.name != "?column?")?;
+        let name = Some(column.name.clone()).filter(|name| name != "?column?")?;
         for table in self.levels[level].items.iter().filter_map(|item| item.name.clone()) {
             let item = self.item(std::slice::from_ref(&table)).ok();
             if is_it(column_among(item, &column.name).ok().flatten()) {
+                let written_at = item.and_then(|item| self.written_at(item));
                 // The alias of a join stands for the columns of several tables.
                 if item.is_some_and(|item| item.relation.is_none()) {
                     self.note_bare_name(&column.name);
                 }
-                return Some(format!("{}.{spelled}", quote_ident(&table)));
+                return Some(StarColumn { item: Some((table, written_at)), name });
             }
         }
         let is_unique = is_it(self.unqualified_column(level, &column.name).ok()?);
         self.note_bare_name(&column.name);
-        is_unique.then_some(spelled)
+        is_unique.then_some(StarColumn { item: None, name })
     }
 
     /// Like [`super::resolve_type`], for a type that may be named in stored text.
@@ -381,7 +409,7 @@ impl Binder<'_, '_> {
         Ok(resolved)
     }
 
-    pub(super) fn type_as_recorded(&self, written: &ast::TypeName) -> Result<(Type, Typmod)> {
+    fn type_as_recorded(&self, written: &ast::TypeName) -> Result<(Type, Typmod)> {
         let recorded = match (&self.stored, &written.base) {
             (Some(stored), BaseType::Named(_, name))
                 if let Some(Meaning::Enum(oid)) = stored.recorded(name.bytes().start) =>
@@ -404,6 +432,7 @@ impl Binder<'_, '_> {
         {
             return Expr::constant(value.clone(), *ty);
         }
+        stored.notes.iter_mut().for_each(|notes| _ = notes.readings.remove(&bytes.start));
         // A short text would be kept inline, where it has no lasting address.
         let mut literal = Text::with_capacity(text.len().max(Text::INLINE_LIMIT + 1));
         literal.push_str(text);
@@ -425,13 +454,16 @@ impl Binder<'_, '_> {
         else {
             return read(literal);
         };
-        if let Some(Meaning::Constant { readings, .. }) = stored.recorded(bytes.start)
-            && let Some((_, value)) = readings.iter().find(|(of, _)| *of == ty)
-        {
-            return Ok(value.clone());
-        }
-        let env = self.env;
-        let Some(recording) = self.recorder() else { return read(literal) };
+        let known = match stored.recorded(bytes.start) {
+            Some(Meaning::Constant { readings, .. }) => readings.iter().find(|(of, _)| *of == ty),
+            _ => None,
+        };
+        let (env, known) = (self.env, known.map(|(_, value)| value.clone()));
+        let Some(recording) = self.recorder() else {
+            let value = known.map_or_else(|| read(literal), Ok)?;
+            self.notes().into_iter().for_each(|notes| notes.read(bytes.clone(), ty, value.clone()));
+            return Ok(value);
+        };
         // Looking a relation up may wait, so its name is recorded, for the caller to replace.
         let (value, recorded) = match ty {
             Type::RegClass => (Value::Null, literal),
@@ -469,6 +501,11 @@ impl Binder<'_, '_> {
         };
         Ok(())
     }
+}
+
+/// Whether a column of a join only keeps the place of a dropped one. No other is a constant there.
+fn is_dropped(column: &Output) -> bool {
+    column.expr.as_constant().is_some()
 }
 
 fn source_column(column: &Output) -> Option<SourceColumn> {

@@ -6,7 +6,7 @@ use baton_catalog::{Column, Header, Named, Relation, View};
 use baton_query::QueryResults;
 use baton_syntax::{CreateView, Kind, Name};
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Oid, Result, SqlError, Type, sql_error};
+use baton_values::{Oid, Result, SqlError, sql_error};
 
 use super::table::result_columns;
 use super::{
@@ -39,9 +39,8 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
         require_no_cycle(env, &view).await?;
         let columns = view.columns.clone();
         env.access.save(view).await?;
-        let has_records = old.columns.iter().any(|column| column.ty == Type::Record);
         let changed = Some(&columns[..]).filter(|it| it.len() > old.columns.len());
-        return match has_records || changed.is_some() {
+        return match old.has_records() || changed.is_some() {
             true => require_none_broken(env, old.oid, changed).await,
             false => Ok(()),
         };
@@ -125,7 +124,7 @@ async fn readers(env: &Env, relation: Oid) -> Result<Vec<Arc<View>>> {
                 && view.query.binding.is_some()
                 && !readers.iter().any(|known| known.oid == oid)
             {
-                pending.extend(view.columns.iter().any(|it| it.ty == Type::Record).then_some(oid));
+                pending.extend(view.has_records().then_some(oid));
                 readers.push(view);
             }
         }

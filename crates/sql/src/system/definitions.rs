@@ -4,8 +4,9 @@
 //! with today's names and with typed literals, but without PostgreSQL's other casts and parentheses.
 
 use baton_catalog::{
-    ColumnDefault, Deferral, ForeignKey, Index, IndexKind, Key, ReferentialAction, Table,
+    ColumnDefault, Deferral, ForeignKey, Index, IndexKind, Key, ReferentialAction, StoredSql, Table,
 };
+use baton_query::Speller;
 use baton_syntax::ast::Expr;
 use baton_values::{quote_ident, quote_literal};
 
@@ -48,12 +49,17 @@ fn when(condition: bool, text: &str) -> &str {
 }
 
 impl Source<'_> {
+    pub(super) fn expression_text(&self, table: &Table, sql: &StoredSql) -> String {
+        let spelled = Speller::expression(self.env, self, sql, table);
+        spelled.map_err(|error| self.failure.set(Some(error))).unwrap_or_default()
+    }
+
     /// One column of an index, counted from 0 and on through its included columns.
     pub(super) fn index_column(&self, table: &Table, index: &Index, at: usize) -> Option<String> {
         match index.parts.get(at).map(|part| &part.key) {
             Some(Key::Column(column)) => Some(column_list(table, &[*column])),
             Some(Key::Expression { sql, .. }) => {
-                let sql = sql.spell(self, table);
+                let sql = self.expression_text(table, sql);
                 let is_call = matches!(baton_syntax::expression(&sql), Ok(Expr::Call(_)));
                 Some(if is_call { sql } else { format!("({sql})") })
             }
@@ -65,7 +71,7 @@ impl Source<'_> {
     pub(super) fn default_text(&self, table: &Table, default: &ColumnDefault) -> Option<String> {
         match default {
             ColumnDefault::Expression(sql) | ColumnDefault::Generated(sql) => {
-                Some(sql.spell(self, table))
+                Some(self.expression_text(table, sql))
             }
             ColumnDefault::Sequence { identity: Some(_), .. } => None,
             ColumnDefault::Sequence { sequence, identity: None } => {
@@ -96,7 +102,7 @@ impl Source<'_> {
             index
                 .predicate
                 .as_ref()
-                .map(|sql| predicate(sql.spell(self, table)))
+                .map(|sql| predicate(self.expression_text(table, sql)))
                 .unwrap_or_default(),
         )
     }
@@ -116,7 +122,7 @@ impl Source<'_> {
                 (format!("{kind}{nulls} ({columns}){}", included(table, index)), true)
             }
             Constraint::Check(check) => {
-                let sql = check.expression.spell(self, table);
+                let sql = self.expression_text(table, &check.expression);
                 let sql = if pretty { sql } else { enclosed(&sql) };
                 (format!("CHECK ({sql})"), check.validated)
             }

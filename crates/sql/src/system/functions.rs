@@ -148,7 +148,7 @@ pub(crate) async fn call(env: &Environment, name: &str, args: &[Value]) -> Resul
     } else if name.starts_with("has_") || name == "pg_has_role" {
         source.has_privilege(name, args).map(Value::from)
     } else {
-        source.describe(name, args)
+        source.unless_failed(source.describe(name, args)?)
     }
 }
 
@@ -208,7 +208,7 @@ impl Source<'_> {
                 listing.constraint(oid()).and_then(spell).into()
             }
             "pg_get_viewdef" => match listing.relation(self.relation_given(&args[0])?) {
-                Some(Relation::View(view)) => self.view_text(view).into(),
+                Some(Relation::View(view)) => self.view_text(view)?.into(),
                 _ => Value::Null,
             },
             "pg_get_serial_sequence" => {

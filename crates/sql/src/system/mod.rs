@@ -18,10 +18,13 @@ mod table;
 mod types;
 mod views;
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use baton_catalog::Relation;
-use baton_values::{Context, EnumType, IntervalStyle, Oid, Result, TimeZone, Type, Value};
+use baton_values::{
+    Context, EnumType, IntervalStyle, Oid, Result, SqlError, TimeZone, Type, Value,
+};
 pub(crate) use contention::rivals;
 pub(crate) use functions::{FUNCTIONS, call};
 pub(crate) use listing::{Listing, Names};
@@ -38,11 +41,18 @@ struct Source<'a> {
     /// The relations whose rows are wanted.
     scope: &'a [Relation],
     names: Names,
+    /// Why an expression could not be spelled. Nothing that was made since may be shown.
+    failure: Cell<Option<SqlError>>,
 }
 
 impl<'a> Source<'a> {
     fn new(env: &'a Environment, listing: &'a Listing) -> Self {
-        Self { env, listing, scope: listing.relations(), names: Names::new(&env.access) }
+        let (scope, names) = (listing.relations(), Names::new(&env.access));
+        Self { env, listing, scope, names, failure: Cell::new(None) }
+    }
+
+    fn unless_failed<T>(&self, made: T) -> Result<T> {
+        self.failure.take().map_or(Ok(made), Err)
     }
 }
 
@@ -125,7 +135,7 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
         "pg_rewrite" => source.rules(out),
         "pg_depend" => source.dependencies(out),
         "pg_tables" => source.table_summaries(out),
-        "pg_views" => source.view_summaries(out),
+        "pg_views" => source.view_summaries(out).await?,
         "pg_indexes" => source.index_summaries(out),
         "pg_sequences" => source.sequence_summaries(out).await?,
 
@@ -158,7 +168,7 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
         "schemata" => source.standard_schemata(out),
         "tables" => source.standard_tables(out),
         "columns" => source.standard_columns(out),
-        "views" => source.standard_views(out),
+        "views" => source.standard_views(out).await?,
         "sequences" => source.standard_sequences(out),
         "table_constraints" => source.standard_constraints(out),
         "key_column_usage" => source.standard_key_columns(out),
@@ -169,5 +179,5 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
         // The rest list kinds of objects that Baton doesn't have.
         _ => {}
     }
-    Ok(())
+    source.unless_failed(())
 }

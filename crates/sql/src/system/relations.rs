@@ -155,7 +155,7 @@ impl Source<'_> {
                 i32::from(order.descending) + 2 * i32::from(order.nulls_first)
             };
             let expressions = parts.iter().filter_map(|part| match &part.key {
-                Key::Expression { sql, .. } => Some(sql.spell(self, table)),
+                Key::Expression { sql, .. } => Some(self.expression_text(table, sql)),
                 Key::Column(_) => None,
             });
             let expressions = expressions.collect::<Vec<_>>().join(", ");
@@ -176,7 +176,7 @@ impl Source<'_> {
                     vector(columns[..parts.len()].iter().map(|it| types::operator_class(it.ty))),
                 indoption = vector(parts.iter().map(|part| option(part.order))),
                 indexprs = index.has_expression().then_some(expressions),
-                indpred = index.predicate.as_ref().map(|sql| sql.spell(self, table)),
+                indpred = index.predicate.as_ref().map(|sql| self.expression_text(table, sql)),
             );
         }
     }
@@ -201,7 +201,7 @@ impl Source<'_> {
                     set!(
                         out,
                         contype = "c",
-                        conbin = check.expression.spell(self, table),
+                        conbin = self.expression_text(table, &check.expression),
                         connoinherit = false
                     );
                     set!(out, convalidated = check.validated);
@@ -360,11 +360,13 @@ impl Source<'_> {
         }
     }
 
-    pub(super) fn view_summaries(&self, out: &mut Output) {
+    pub(super) async fn view_summaries(&self, out: &mut Output) -> Result<()> {
         for view in self.each_view() {
             row!(out, schemaname = self.names.schema(view.schema), viewname = &view.name);
-            set!(out, viewowner = self.names.role(view.owner), definition = self.view_text(view));
+            set!(out, viewowner = self.names.role(view.owner), definition = self.view_text(view)?);
+            baton_query::end_long_turn().await;
         }
+        Ok(())
     }
 
     pub(super) fn index_summaries(&self, out: &mut Output) {

@@ -4,7 +4,7 @@ use baton_catalog::{
     Column, ColumnDefault, Deferral, ForeignKey, Header, Identity, IndexKind, PG_CATALOG,
     PUBLIC_ROLE, Privileges, Relation, Sequence, Table,
 };
-use baton_values::{Type, format_type};
+use baton_values::{Result, Type, format_type};
 
 use super::Source;
 use super::definitions::{action_name, enclosed};
@@ -60,12 +60,14 @@ impl Source<'_> {
         }
     }
 
-    pub(super) fn standard_views(&self, out: &mut Output) {
+    pub(super) async fn standard_views(&self, out: &mut Output) -> Result<()> {
         for view in self.each_view().filter(|view| self.may_any(Privileges::ALL_ON_TABLE, view)) {
             let is_own = self.env.access.directory().acts_as(self.env.access.role(), view.owner);
             self.start_table_row(view, out);
-            set!(out, view_definition = is_own.then(|| self.view_text(view)));
+            set!(out, view_definition = is_own.then(|| self.view_text(view)).transpose()?);
+            baton_query::end_long_turn().await;
         }
+        Ok(())
     }
 
     pub(super) fn standard_columns(&self, out: &mut Output) {
@@ -122,7 +124,7 @@ impl Source<'_> {
         let Relation::Table(table) = relation else { return };
         match &column.default {
             Some(ColumnDefault::Generated(sql)) => {
-                set!(out, generation_expression = enclosed(&sql.spell(self, table)));
+                set!(out, generation_expression = enclosed(&self.expression_text(table, sql)));
             }
             Some(ColumnDefault::Sequence { sequence, identity: Some(identity) }) => {
                 let always = *identity == Identity::Always;
@@ -255,7 +257,8 @@ impl Source<'_> {
             if let Constraint::Check(check) = constraint {
                 row!(
                     out,
-                    check_clause = format!("({})", enclosed(&check.expression.spell(self, table)))
+                    check_clause =
+                        format!("({})", enclosed(&self.expression_text(table, &check.expression)))
                 );
                 self.name_constraint(table, constraint, out);
             }

@@ -3,8 +3,9 @@
 //! Its text goes on calling tables and columns by the names that they had. So a table that has
 //! changed gets an alias and a list of column names, which also keeps its new columns out of the way.
 
-use baton_catalog::{Meaning, Relation, StoredSql, View};
-use baton_values::quote_ident;
+use baton_catalog::{Mark, Meaning, Relation, StoredSql, View};
+use baton_query::{Shown, Speller};
+use baton_values::{Result, quote_ident};
 
 use super::Source;
 use super::listing::columns_of;
@@ -14,46 +15,35 @@ fn list<'n>(names: impl IntoIterator<Item = &'n String>) -> String {
 }
 
 impl Source<'_> {
-    pub(super) fn view_text(&self, view: &View) -> String {
-        let Some(binding) = &view.query.binding else { return format!(" {};", view.query.text) };
-        let query = view.query.spell_with(self, |mark| match &mark.meaning {
-            Meaning::Relation(source) => {
-                let (relation, alias) = self.source_text(&view.query, mark.bytes.start, source)?;
-                Some(relation + &alias)
-            }
-            Meaning::SchemaOf(oid) => {
-                let is_bare = binding.marks.iter().any(|mark| match &mark.meaning {
-                    Meaning::Relation(source) if source.oid == *oid => self
-                        .source_text(&view.query, mark.bytes.start, source)
-                        .is_some_and(|(_, alias)| alias.is_empty()),
-                    _ => false,
-                });
-                let schema = self.names.schema(self.listing.relation(*oid)?.schema);
-                Some(if is_bare { quote_ident(schema) + "." } else { String::new() })
-            }
-            Meaning::Star(columns) => columns.clone(),
-            _ => None,
+    pub(super) fn view_text(&self, view: &View) -> Result<String> {
+        let Some(binding) = &view.query.binding else {
+            return Ok(format!(" {};", view.query.text));
+        };
+        let speller =
+            Speller::of_query(self.env, self, &view.query, |oid| self.listing.relation(oid))?;
+        let relations = binding.marks.iter().filter_map(|Mark { bytes, meaning }| {
+            let Meaning::Relation(source) = meaning else { return None };
+            Some((bytes.start, self.shown(&view.query, &speller, bytes.start, source)?))
         });
+        let query = speller.query(&relations.collect());
         let names = || view.columns.iter().map(|column| &column.name);
-        // The spelled cast of a literal would give an unnamed column a name.
-        if names().eq(&binding.results) && !names().any(|name| name == "?column?") {
-            return format!(" {query};");
+        if names().eq(&binding.results) {
+            return Ok(format!(" {query};"));
         }
         let names = list(names());
-        format!(" SELECT {names} FROM ({query}) {}({names});", quote_ident(&view.name))
+        Ok(format!(" SELECT {names} FROM ({query}) {}({names});", quote_ident(&view.name)))
     }
 
-    /// The relation whose mark begins at `start`, and the alias that it needs, if any, after a space.
-    fn source_text(
+    /// The relation whose mark begins at `start`, with an alias if it needs one.
+    fn shown(
         &self,
         query: &StoredSql,
+        speller: &Speller,
         start: usize,
         source: &baton_catalog::Source,
-    ) -> Option<(String, String)> {
+    ) -> Option<Shown> {
         let (binding, implied) = (query.binding.as_ref()?, query.implied());
         let relation = self.listing.relation(source.oid)?;
-        let (name, alias) =
-            (self.names.qualify(relation.schema, &relation.name), quote_ident(&source.name));
         let columns = columns_of(relation);
         let live: Vec<_> = columns.iter().enumerate().filter(|(_, it)| !it.dropped).collect();
         let then = |at: usize| source.columns.iter().find(|column| column.position == at);
@@ -74,16 +64,39 @@ impl Source<'_> {
         }
         let is_expanded = implied.is_some_and(|it| it.expanded.contains(&start));
         let kept = live.iter().take_while(|(at, _)| then(*at).is_some()).count();
-        if is_expanded && kept < live.len() && !matches!(relation, Relation::Virtual(_)) {
-            let columns = list(live[..kept].iter().map(|(_, column)| &column.name));
-            let alias = format!(" {alias}({})", list(&known_as[..kept]));
-            return Some((format!("(SELECT {columns} FROM {name})"), alias));
+        let hides_columns =
+            is_expanded && kept < live.len() && !matches!(relation, Relation::Virtual(_));
+        let has_own_names = known_as.iter().eq(live.iter().map(|(_, column)| &column.name));
+        let mut text = self.names.qualify(relation.schema, &relation.name);
+        if !hides_columns && has_own_names && source.name == relation.name {
+            let schema = Some(self.names.schema(relation.schema).to_owned());
+            return Some(Shown { text, name: source.name.clone(), schema });
         }
-        let alias = match known_as.iter().eq(live.iter().map(|(_, column)| &column.name)) {
-            true if source.name == relation.name => String::new(),
-            true => format!(" {alias}"),
-            false => format!(" {alias}({})", list(&known_as)),
+        if hides_columns {
+            let columns = list(live[..kept].iter().map(|(_, column)| &column.name));
+            text = format!("(SELECT {columns} FROM {text})");
+            known_as.truncate(kept);
+        }
+        let name = match speller.shares_its_name(start, source) {
+            true => self.fresh_alias(query, start)?,
+            false => source.name.clone(),
         };
-        Some((name, alias))
+        text += &format!(" {}", quote_ident(&name));
+        if !known_as.is_empty() && (hides_columns || !has_own_names) {
+            text += &format!("({})", list(&known_as));
+        }
+        Some(Shown { text, name, schema: None })
+    }
+
+    /// A name that no item and no column of the query has.
+    fn fresh_alias(&self, query: &StoredSql, start: usize) -> Option<String> {
+        let text = query.text.to_lowercase();
+        let has_column = |source: &baton_catalog::Source, name: &String| {
+            let now = self.listing.relation(source.oid).map(columns_of).unwrap_or_default();
+            source.columns.iter().any(|it| it.name == *name)
+                || now.iter().any(|it| it.name == *name)
+        };
+        let mut names = (1..).map(|number| format!("table_{start}_{number}"));
+        names.find(|name| !text.contains(name) && !query.sources().any(|it| has_column(it, name)))
     }
 }

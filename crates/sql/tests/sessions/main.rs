@@ -27,5 +27,6 @@ mod query_limits;
 mod rechecks;
 mod roles;
 mod scripts;
+mod shown_definitions;
 mod stored_queries;
 mod timeouts;

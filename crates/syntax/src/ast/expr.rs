@@ -41,11 +41,13 @@ pub enum Expr {
         symmetric: bool,
         low: Box<Expr>,
         high: Box<Expr>,
+        written: Box<Operands>,
     },
     InList {
         value: Box<Expr>,
         negated: bool,
         list: Vec<Expr>,
+        written: Box<Operands>,
     },
     InQuery {
         value: Box<Expr>,
@@ -99,6 +101,15 @@ impl Expr {
             other => other,
         }
     }
+}
+
+/// Where the parts of a `BETWEEN` or an `IN` were written.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Operands {
+    pub whole: Span,
+    pub value: Span,
+    /// What the value is compared with.
+    pub others: Vec<Span>,
 }
 
 /// One part of a column's name.

@@ -125,6 +125,8 @@ pub enum Distinct {
 pub struct Target {
     pub expr: Expr,
     pub alias: Option<Text>,
+    /// That of the expression.
+    pub span: Span,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -140,6 +142,8 @@ pub enum Source {
     Function {
         call: Expr,
         with_ordinality: bool,
+        /// That of the call, and that of the call with its `WITH ORDINALITY`.
+        spans: [Span; 2],
     },
     Subquery {
         lateral: bool,

@@ -103,7 +103,9 @@ impl Parser<'_> {
     }
 
     fn function_item(&mut self) -> Result<FromItem> {
-        let (call, with_ordinality) = (self.bare_call()?, self.take("WITH ORDINALITY"));
+        let (start, (call, span)) = (self.place(), self.with_span(Self::bare_call)?);
+        let with_ordinality = self.take("WITH ORDINALITY");
+        let spans = [span, self.span_since(start)];
         let alias = match &call {
             Expr::Call(call) if self.at("AS (") => {
                 self.skip();
@@ -114,7 +116,7 @@ impl Parser<'_> {
             }
             _ => None,
         };
-        Ok(FromItem { source: Source::Function { call, with_ordinality }, alias })
+        Ok(FromItem { source: Source::Function { call, with_ordinality, spans }, alias })
     }
 
     /// Its columns, if it lists any, have types if it `defines` them.

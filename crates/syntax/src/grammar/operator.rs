@@ -2,7 +2,7 @@
 
 use baton_values::{Result, Text, sql_error};
 
-use crate::ast::{Expr, LikeKind, Literal, SubqueryKind, Test};
+use crate::ast::{Expr, LikeKind, Literal, Operands, SubqueryKind, Test};
 use crate::lexer::{Kind, Token};
 use crate::limits::check_chain;
 use crate::parser::Parser;
@@ -78,7 +78,7 @@ impl Parser<'_> {
                 {
                     this.enclose(start);
                 }
-                (left, last) = (this.operation(left, rank, allowed)?, rank);
+                (left, last) = (this.operation(start, left, rank, allowed)?, rank);
             }
             Ok(left)
         })
@@ -186,8 +186,14 @@ impl Parser<'_> {
         (is_allowed && !is_label).then_some(rank)
     }
 
-    /// Reads the operator that comes next, and what it takes on its right.
-    fn operation(&mut self, left: Expr, rank: Rank, allowed: Operators) -> Result<Expr> {
+    /// Reads the operator that comes next, and what it takes on its right. `left` began at `start`.
+    fn operation(
+        &mut self,
+        start: usize,
+        left: Expr,
+        rank: Rank,
+        allowed: Operators,
+    ) -> Result<Expr> {
         if let Rank::And | Rank::Or = rank {
             return self.junction(left, rank);
         }
@@ -204,7 +210,7 @@ impl Parser<'_> {
         }
         match rank {
             Rank::Is => self.test(left, allowed),
-            Rank::Like => self.predicate(left),
+            Rank::Like => self.predicate(start, left),
             Rank::AtTimeZone => {
                 self.expect("AT TIME ZONE")?;
                 Ok(Expr::AtTimeZone(left, self.right_operand(rank, allowed)?))
@@ -280,22 +286,29 @@ impl Parser<'_> {
     }
 
     /// `BETWEEN`, `IN`, `LIKE`, `ILIKE` or `SIMILAR TO`, with or without `NOT`.
-    fn predicate(&mut self, value: Box<Expr>) -> Result<Expr> {
-        let negated = self.take("NOT");
+    fn predicate(&mut self, start: usize, value: Box<Expr>) -> Result<Expr> {
+        let (span, negated) = (self.span_since(start), self.take("NOT"));
+        let written = |this: &Self, others| {
+            Box::new(Operands { whole: this.span_since(start), value: span, others })
+        };
         if self.take("IN") {
             return Ok(match self.at_query_in_parens() {
                 true => Expr::InQuery { value, negated, query: self.query_in_parens()? },
                 false => {
-                    Expr::InList { value, negated, list: self.list_in_parens(Self::expression)? }
+                    let items = self.list_in_parens(|this| this.with_span(Self::expression))?;
+                    let (list, spans) = items.into_iter().unzip();
+                    Expr::InList { value, negated, list, written: written(self, spans) }
                 }
             });
         }
         if self.take("BETWEEN") {
             let symmetric = !self.take("ASYMMETRIC") && self.take("SYMMETRIC");
-            let low = Box::new(self.restricted_expression()?);
+            let (low, first) = self.with_span(|this| this.restricted_expression().map(Box::new))?;
             self.expect("AND")?;
-            let high = self.right_operand(Rank::Like, Operators::All)?;
-            return Ok(Expr::Between { value, negated, symmetric, low, high });
+            let (high, second) =
+                self.with_span(|this| this.right_operand(Rank::Like, Operators::All))?;
+            let written = written(self, vec![first, second]);
+            return Ok(Expr::Between { value, negated, symmetric, low, high, written });
         }
         let kind = self.expect_one_of(&[
             ("LIKE", LikeKind::Like),

@@ -246,18 +246,18 @@ impl Parser<'_> {
 
     /// Takes the next token as one that stands for every column.
     fn star(&mut self) -> Target {
-        let expr = Expr::Star(Vec::new(), self.peek(0).span);
+        let span = self.peek(0).span;
         self.skip();
-        Target { expr, alias: None }
+        Target { expr: Expr::Star(Vec::new(), span), alias: None, span }
     }
 
     pub(super) fn target(&mut self) -> Result<Target> {
         if self.at("*") {
             return Ok(self.star());
         }
-        let expr = self.expression()?;
+        let (expr, span) = self.with_span(Self::expression)?;
         let has_label = self.take("AS") || self.is_label(0) && !self.needs_as(0);
-        Ok(Target { expr, alias: has_label.then(|| self.label()).transpose()? })
+        Ok(Target { expr, alias: has_label.then(|| self.label()).transpose()?, span })
     }
 
     /// Adds the clauses that come next to those that stood inside the query's parentheses.

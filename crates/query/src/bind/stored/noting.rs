@@ -1,0 +1,158 @@
+//! Replays stored text in order to take the [`Notes`] that spelling it needs.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_catalog::{Relation, StoredSql, Table};
+use baton_syntax::ast::{self, Span};
+use baton_values::{Oid, Result, Text, Type, quote_ident, sql_error};
+
+use super::is_dropped;
+use crate::bind::expr::names;
+use crate::bind::scope::Item;
+use crate::bind::{Binder, Lookups, Output};
+use crate::speller::notes::{Notes, Reference, Rewrite, Term};
+use crate::{Environment, Purpose};
+
+/// These read no relation but those that they are given, so they take no lock and never wait.
+impl Notes {
+    pub fn of_query(env: &dyn Environment, sql: &StoredSql, listed: Vec<Relation>) -> Result<Self> {
+        let query = baton_syntax::query(&sql.text)?;
+        Self::taken(env, sql, listed, |binder| binder.view_query(&query))
+    }
+
+    pub fn of_expression(
+        env: &dyn Environment,
+        sql: &StoredSql,
+        table: &Arc<Table>,
+    ) -> Result<Self> {
+        let expr = baton_syntax::expression(&sql.text)?;
+        Self::taken(env, sql, Vec::new(), |binder| {
+            let row = binder.table_slots(table);
+            binder.schema_expr(Some(&row), &expr, Purpose::Transform)
+        })
+    }
+
+    fn taken<T>(
+        env: &dyn Environment,
+        sql: &StoredSql,
+        listed: Vec<Relation>,
+        bind: impl FnOnce(&mut Binder) -> Result<T>,
+    ) -> Result<Self> {
+        Binder::new(&mut Lookups::without_privileges(env)).replaying(sql, |binder| {
+            let stored = binder.stored.as_mut().expect("it is replaying");
+            (stored.notes, stored.listed) = (Some(Box::default()), Some(Rc::from(listed)));
+            bind(binder)?;
+            Ok(binder.notes().map(std::mem::take).unwrap_or_default())
+        })
+    }
+}
+
+/// These do nothing unless notes are being taken.
+impl Binder<'_, '_> {
+    pub(in crate::bind) fn notes(&mut self) -> Option<&mut Notes> {
+        self.stored.as_mut()?.notes.as_deref_mut()
+    }
+
+    pub(in crate::bind) fn is_noting(&self) -> bool {
+        self.stored.as_ref().is_some_and(|stored| stored.notes.is_some())
+    }
+
+    pub(in crate::bind) fn listed_relation(&self, oid: Option<Oid>) -> Option<Result<Relation>> {
+        let (listed, oid) = (self.stored.as_ref()?.listed.as_ref()?, oid?);
+        let missing = || sql_error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist");
+        Some(listed.iter().find(|relation| relation.oid == oid).cloned().ok_or_else(missing))
+    }
+
+    /// The start of the item's mark, if it is a relation.
+    pub(super) fn written_at(&self, item: &Item) -> Option<usize> {
+        let notes = self.stored.as_ref()?.notes.as_ref().filter(|_| item.relation.is_some())?;
+        notes.relations.range(item.slots.clone()).next_back().map(|(_, start)| *start)
+    }
+
+    /// Notes a column's name, which stands for `output`.
+    pub(super) fn note_column(&mut self, parts: &[ast::Ident], output: &Output) {
+        let is_column = |level| matches!(self.unqualified_column(level, &output.name), Ok(Some(_)));
+        match parts {
+            [_] if output.expr.ty != Type::Record || self.visible_levels().any(is_column) => {}
+            [_] => self.note_reference(parts),
+            _ => self.note_reference(&parts[..parts.len() - 1]),
+        }
+    }
+
+    pub(in crate::bind) fn note_item(&mut self, name: Option<&Text>, relation: Option<(Oid, Oid)>) {
+        if let (Some(notes), Some(name)) = (self.notes(), name) {
+            notes.items.push((name.clone(), relation.map(|(oid, _)| oid)));
+        }
+    }
+
+    /// Notes `table` or `schema.table`, if that names a relation.
+    pub(in crate::bind) fn note_reference(&mut self, parts: &[ast::Ident]) {
+        if self.is_noting()
+            && let Some(relation) = self.item(&names(parts)).ok().and_then(|it| self.written_at(it))
+            && let Some(notes) = self.notes()
+        {
+            let bytes = parts[0].span.through(parts[parts.len() - 1].span).bytes();
+            let has_schema = parts.len() > 1;
+            notes.references.insert(bytes.start, Reference { bytes, relation, has_schema });
+        }
+    }
+
+    /// Notes the name of an expression that has no alias. One would go at the end of `written`.
+    pub(in crate::bind) fn note_name(&mut self, expr: Span, written: Span, name: &Text) {
+        if let Some(notes) = self.notes() {
+            let named = Rewrite::Named { expr: expr.bytes(), name: name.clone() };
+            notes.rewrite(written.bytes(), named);
+        }
+    }
+
+    /// `columns` are the join's, under the names that the alias gives them.
+    pub(in crate::bind) fn note_join_alias(&mut self, alias: &ast::Alias, columns: &[Output]) {
+        let listed = &columns[..alias.columns.len()];
+        let Some(notes) = self.notes().filter(|_| listed.iter().any(is_dropped)) else {
+            return;
+        };
+        let live = listed.iter().filter(|column| !is_dropped(column));
+        let spelled = match live.map(|it| quote_ident(&it.name)).collect::<Vec<_>>().join(", ") {
+            list if list.is_empty() => quote_ident(&alias.name),
+            list => format!("{}({list})", quote_ident(&alias.name)),
+        };
+        notes.join_aliases.insert(alias.span.bytes().start, (alias.span.bytes(), spelled));
+    }
+
+    pub(in crate::bind) fn note_count(&mut self, count: &ast::Expr) {
+        if let (Some(notes), ast::Expr::Literal(ast::Literal::String(_, written))) =
+            (self.notes(), count)
+        {
+            notes.counts.push(written.bytes().start);
+        }
+    }
+
+    /// Notes the comparison that has just been bound, as it would be without a `NOT`.
+    pub(in crate::bind) fn note_term(
+        &mut self,
+        junction: &'static str,
+        (value, operator, operands): (Span, &'static str, &[Span]),
+    ) {
+        if let Some(notes) = self.notes() {
+            let readings = notes.readings.range(value.bytes()).map(|(_, it)| it.clone()).collect();
+            let operands = operands.iter().map(|operand| operand.bytes()).collect();
+            notes.terms.push(Term { junction, operator, operands, readings });
+        }
+    }
+
+    /// Follows the last of those comparisons.
+    pub(in crate::bind) fn note_terms_of(&mut self, written: &ast::Operands, negated: bool) {
+        let Some(notes) = self.notes() else { return };
+        let (value, mut terms) = (written.value.bytes(), std::mem::take(&mut notes.terms));
+        let mixed: BTreeMap<_, _> =
+            notes.readings.extract_if(value.clone(), |_, reading| reading.is_mixed).collect();
+        if !mixed.is_empty() {
+            for term in &mut terms {
+                term.readings.retain(|reading| mixed.contains_key(&reading.bytes.start));
+            }
+            notes.rewrite(written.whole.bytes(), Rewrite::Split { value, negated, terms });
+        }
+    }
+}

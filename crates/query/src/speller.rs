@@ -1,0 +1,159 @@
+//! Spells stored text as SQL that would make the same definition today, as a dump needs it.
+//!
+//! Its marks give today's names and typed literals. But those can change what the rest of the text
+//! means: a cast names a column, and an alias captures another table's name. The binder's
+//! [`Notes`] say where, and this puts it right.
+
+pub(crate) mod notes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use baton_catalog::{
+    Mark, Meaning, Relation, Source, Spelling, StoredSql, Table, spell_constant, spell_star,
+};
+use baton_values::{Context, Oid, Result, quote_ident};
+
+use crate::{Environment, derived_name};
+use notes::{Notes, Rewrite, StarColumn};
+
+/// A relation in `FROM`, as the spelled query has it.
+pub struct Shown {
+    /// With its alias, if it needs one.
+    pub text: String,
+    /// Its alias, or else its name.
+    pub name: String,
+    /// Its schema, unless it has an alias.
+    pub schema: Option<String>,
+}
+
+pub struct Speller<'a> {
+    context: &'a dyn Context,
+    sql: &'a StoredSql,
+    notes: Notes,
+}
+
+/// Text that no longer binds can't be used, so it has no meaning to keep, and needs no notes.
+fn unless_broken(notes: Result<Notes>) -> Result<Notes> {
+    notes.or_else(|error| match &error.state.code()[..2] {
+        "0A" | "22" | "42" | "54" => Ok(Notes::default()),
+        _ => Err(error),
+    })
+}
+
+/// `context` gives the names in constants.
+impl<'a> Speller<'a> {
+    /// An expression over a row of `table`.
+    pub fn expression(
+        env: &dyn Environment,
+        context: &'a dyn Context,
+        sql: &'a StoredSql,
+        table: &Table,
+    ) -> Result<String> {
+        let has_several = |mark: &Mark| matches!(&mark.meaning, Meaning::Constant { readings, .. } if readings.len() > 1);
+        let notes = match sql.marks().iter().any(has_several) {
+            true => unless_broken(Notes::of_expression(env, sql, &Arc::new(table.clone())))?,
+            false => Notes::default(),
+        };
+        Ok(Self { context, sql, notes }.finish(sql.spelling_over(context, table)))
+    }
+
+    /// A view's query. It takes no lock, and reads the relations that `find` gives.
+    pub fn of_query<'r>(
+        env: &dyn Environment,
+        context: &'a dyn Context,
+        sql: &'a StoredSql,
+        find: impl Fn(Oid) -> Option<&'r Relation>,
+    ) -> Result<Self> {
+        let (mut listed, mut pending) = (BTreeMap::new(), sql.sources().collect::<Vec<_>>());
+        while let Some(source) = pending.pop() {
+            if let Some(relation) = find(source.oid)
+                && listed.insert(source.oid, relation.clone()).is_none()
+                && let Relation::View(view) = relation
+                && view.has_records()
+            {
+                pending.extend(view.query.sources());
+            }
+        }
+        let notes = Notes::of_query(env, sql, listed.into_values().collect());
+        Ok(Self { context, sql, notes: unless_broken(notes)? })
+    }
+
+    /// Whether only a schema may tell this relation from another item of its name, so that the name
+    /// won't do as an alias. `start` is that of its mark.
+    pub fn shares_its_name(&self, start: usize, source: &Source) -> bool {
+        let Notes { items, aliased, references, .. } = &self.notes;
+        items.iter().any(|(name, oid)| *name == *source.name && *oid != Some(source.oid))
+            && (!aliased.contains(&start)
+                || references.values().any(|it| it.relation == start && it.has_schema))
+    }
+
+    /// `relations` go by the starts of their marks.
+    pub fn query(&self, relations: &BTreeMap<usize, Shown>) -> String {
+        let column = |it: &StarColumn| it.spell(|start| Some(&relations.get(&start)?.name));
+        let mut spelling = self.sql.spelling(self.context, |mark| match &mark.meaning {
+            Meaning::Relation(_) => Some(relations.get(&mark.bytes.start)?.text.clone()),
+            Meaning::Star(Some(recorded)) => Some(match self.notes.stars.get(&mark.bytes.start) {
+                Some(columns) => {
+                    spell_star(&self.sql.text[mark.bytes.clone()], columns.iter().map(column))
+                }
+                None => recorded.clone(),
+            }),
+            _ => None,
+        });
+        for reference in self.notes.references.values() {
+            let Some(Shown { name, schema, .. }) = relations.get(&reference.relation) else {
+                continue;
+            };
+            let schema = schema.iter().filter(|_| reference.has_schema);
+            let parts: Vec<_> = schema.chain([name]).map(|part| quote_ident(part)).collect();
+            spelling.replace(reference.bytes.clone(), parts.join("."));
+        }
+        for (bytes, alias) in self.notes.join_aliases.values() {
+            spelling.replace(bytes.clone(), alias.clone());
+        }
+        self.finish(spelling)
+    }
+
+    fn finish(&self, mut spelling: Spelling) -> String {
+        for reading in self.notes.readings.values().filter(|reading| !reading.is_mixed) {
+            let constant = spell_constant(self.context, reading.ty, &reading.value, false);
+            spelling.replace(reading.bytes.clone(), constant);
+        }
+        self.notes.counts.iter().for_each(|start| spelling.restore(*start));
+        for (&(length, start, _), rewrite) in &self.notes.rewrites {
+            let bytes = start..start + length;
+            let rewritten = match rewrite {
+                Rewrite::Named { expr, name } => {
+                    let spelled = spelling.of(expr.clone());
+                    if spelled == self.sql.text[expr.clone()]
+                        || baton_syntax::expression(&spelled)
+                            .is_ok_and(|expr| derived_name(&expr) == *name)
+                    {
+                        continue;
+                    }
+                    format!("{} AS {}", spelling.of(bytes.clone()), quote_ident(name))
+                }
+                Rewrite::Split { value, negated, terms } => {
+                    let mut all = String::new();
+                    for term in terms {
+                        for it in &term.readings {
+                            let constant = spell_constant(self.context, it.ty, &it.value, false);
+                            spelling.replace(it.bytes.clone(), constant);
+                        }
+                        let operands = term.operands.iter().map(|it| spelling.of(it.clone()));
+                        let operands = operands.collect::<Vec<_>>().join(", ");
+                        if !all.is_empty() {
+                            all += &format!(" {} ", term.junction);
+                        }
+                        let value = spelling.of(value.clone());
+                        all += &format!("{value} {} ({operands})", term.operator);
+                    }
+                    if *negated { format!("(NOT ({all}))") } else { format!("({all})") }
+                }
+            };
+            spelling.replace(bytes, rewritten);
+        }
+        spelling.whole()
+    }
+}

@@ -1,0 +1,93 @@
+//! What replaying stored text can tell about spelling it, beyond what its marks say.
+//!
+//! Whoever loads the spelled text resolves its names and reads its literals anew. Only the binder
+//! knows what they stood for, so it takes these notes for [`crate::Speller`].
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use baton_values::{Oid, Text, Type, Value, quote_ident};
+
+/// Each map goes by a place in the text, because parts of a query are bound twice. A relation is
+/// given by the start of its mark.
+#[derive(Default)]
+pub(crate) struct Notes {
+    /// The name of each item in `FROM`, and its relation if it is one.
+    pub items: Vec<(Text, Option<Oid>)>,
+    /// The relations that have an alias.
+    pub aliased: Vec<usize>,
+    pub references: BTreeMap<usize, Reference>,
+    /// The columns of each `*` that a list can stand for.
+    pub stars: BTreeMap<usize, Vec<StarColumn>>,
+    /// The aliases of joins that list a dropped column, each spelled without it.
+    pub join_aliases: BTreeMap<usize, (Range<usize>, String)>,
+    /// The latest reading of each literal whose mark has several.
+    pub readings: BTreeMap<usize, Reading>,
+    /// The literals that give a number of rows, where the grammar may allow no cast.
+    pub counts: Vec<usize>,
+    /// By length first, so that each comes after those within it.
+    pub rewrites: BTreeMap<(usize, usize, bool), Rewrite>,
+    /// Those of the `IN` or `BETWEEN` that is being bound.
+    pub terms: Vec<Term>,
+    /// The start of each relation's mark, by the relation's last slot.
+    pub relations: BTreeMap<usize, usize>,
+}
+
+/// The name of a relation, before that of a column or for its whole row.
+pub(crate) struct Reference {
+    pub bytes: Range<usize>,
+    pub relation: usize,
+    pub has_schema: bool,
+}
+
+pub(crate) struct StarColumn {
+    /// The item whose name must come first, and its relation if it is one.
+    pub item: Option<(Text, Option<usize>)>,
+    pub name: Text,
+}
+
+impl StarColumn {
+    /// `renamed` gives the name of a relation, in place of the one that the text has for it.
+    pub fn spell<'n>(&self, renamed: impl Fn(usize) -> Option<&'n String>) -> String {
+        let Some((item, relation)) = &self.item else { return quote_ident(&self.name) };
+        let item = relation.and_then(renamed).map_or(item.as_str(), String::as_str);
+        format!("{}.{}", quote_ident(item), quote_ident(&self.name))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Reading {
+    pub bytes: Range<usize>,
+    pub ty: Type,
+    pub value: Value,
+    /// Whether the literal has been read as another type too.
+    pub is_mixed: bool,
+}
+
+pub(crate) enum Rewrite {
+    /// An expression that has this name without an alias to say so.
+    Named { expr: Range<usize>, name: Text },
+    /// An `IN` or a `BETWEEN` whose comparisons read a literal in its value as different types.
+    Split { value: Range<usize>, negated: bool, terms: Vec<Term> },
+}
+
+/// One comparison of that value.
+pub(crate) struct Term {
+    /// What joins it to the term before it.
+    pub junction: &'static str,
+    pub operator: &'static str,
+    pub operands: Vec<Range<usize>>,
+    pub readings: Vec<Reading>,
+}
+
+impl Notes {
+    pub fn rewrite(&mut self, bytes: Range<usize>, rewrite: Rewrite) {
+        let is_named = matches!(rewrite, Rewrite::Named { .. });
+        self.rewrites.insert((bytes.len(), bytes.start, is_named), rewrite);
+    }
+
+    pub fn read(&mut self, bytes: Range<usize>, ty: Type, value: Value) {
+        let is_mixed = self.readings.get(&bytes.start).is_some_and(|it| it.is_mixed || it.ty != ty);
+        self.readings.insert(bytes.start, Reading { bytes, ty, value, is_mixed });
+    }
+}
