@@ -8,7 +8,7 @@ use baton_locks::{Bucket, Copy, Miss, Mode, Seniority, Terms, Ticket, Want};
 use baton_model::waits::Cause;
 use baton_model::{BlockId, Evicted};
 
-use crate::{Block, BlockMut, Cache, CacheError, Linger, Writer};
+use crate::{Block, BlockMut, Cache, CacheError, Linger};
 
 /// Another thread's pin ends sooner than a sleeping task can be woken, so try again this often.
 const SPINS: usize = 12;
@@ -75,8 +75,8 @@ impl Cache {
             self.refuse_on_full_disk()?;
             self.durable(lsn).await?;
         }
-        if self.must_wait(Writer::Started) {
-            Box::pin(self.wait_for_checkpoint(Writer::Started)).await?;
+        if self.is_log_at_its_bound() {
+            Box::pin(self.wait_for_trims(|| !self.is_log_at_its_bound())).await?;
         }
         let copy = self.get_as(id, Want::Write, room, seniority).await?;
         Ok(BlockMut::new(self, copy.expect("a writer waits until it has the block")))

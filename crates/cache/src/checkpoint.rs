@@ -4,190 +4,191 @@
 //! dirty block still needs. It waits for no write: the next sweep finds those blocks clean.
 //!
 //! The log's length sets the pause after this node's death, and its reader's memory. So it is
-//! bounded, in multiples of [`Config::log_bytes`]:
+//! bounded, in multiples of [`crate::Config::log_bytes`]:
 //!
 //! | Past | What happens |
 //! | --- | --- |
-//! | 1 | Blocks that need the older part are stored. |
-//! | 2.5 | Sweeps follow each other quickly. |
-//! | 3 | Bulk jobs wait, which leaves the rest to small transactions. |
-//! | 4, or [`Config::affordable_log_bytes`] if that is more | Every writer waits. |
+//! | 1 | Sweeps also store the blocks that need the older part. |
+//! | 2 | The log is *pressing*: blocks are stored in the order of the log that they need. |
+//! | 2.5 | Writers slow down: see `pacing.rs`. |
+//! | 4 | Every change waits. |
 //!
-//! The last is as late as memory allows. A home of hot leaves logs 10 MB a second, and two sweeps
-//! over all that it has dirtied can take over a minute (journal/placement.md).
+//! A sweep goes in the order of the buckets, so its writes free no log until the last is done, which
+//! takes long on a slow disk. In the log's own order, every few writes free some of it.
 //!
-//! Storage reports a full disk when its journal can't grow. Then every block is stored at once, which
-//! lets the journal be reused, and meanwhile bulk jobs and new writers wait.
+//! Storage reports a full disk when its journal can't grow. Then all of the log is pressing, which
+//! lets the journal be reused.
 
-use std::ops::Range;
+use std::future::pending;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_host::Instant;
+use baton_host::rare;
 use baton_locks::CheckpointPolicy;
-use baton_model::{BlockId, Damage, Evicted, Lsn};
-use baton_storage::Error;
-use futures::future::{Either, select};
-use parking_lot::Mutex;
+use baton_model::{BlockId, Evicted, Lsn};
+use futures::future::{join, select};
 use tokio::sync::Notify;
 
-use crate::{Cache, CacheError, Config};
+use crate::{Cache, CacheError};
 
 const SWEEPS_PER_HORIZON: u32 = 8;
-/// A sweep is spread over its period in this many steps, so that its writes are too.
+/// A visit to every bucket is made in this many steps, and a sweep spreads them over its period.
 const STEPS: usize = 64;
-/// While the log is long, a sweep takes this long for each frame, which is about ten times what it
+/// A round over the oldest blocks takes this long for each frame, which is about ten times what it
 /// costs, but no less than the second.
-const HASTY_PER_FRAME: Duration = Duration::from_nanos(200);
-const HASTY_SWEEP: Duration = Duration::from_millis(10);
-/// How often a writer who waits for a trim looks for a reason to give up.
-const PATIENCE: Duration = Duration::from_millis(100);
-const TIME_TO_MAKE_ROOM: Duration = Duration::from_secs(3);
+const ROUND_PER_FRAME: Duration = Duration::from_nanos(200);
+const SHORTEST_ROUND: Duration = Duration::from_millis(10);
+/// How many of the oldest blocks may be on their way, unless the cache is so large that rounds are
+/// slow. It keeps past images from flooding the queues of the nodes that must store them.
+const WINDOW: usize = 4096;
+const FRAMES_PER_PLACE_IN_WINDOW: usize = 64;
+/// How often a log that is not pressing is looked at.
+const WATCH: Duration = Duration::from_millis(100);
 
 /// How far storage has confirmed that the log is trimmed.
 #[derive(Default)]
 pub(crate) struct LogStart {
     at: AtomicU64,
-    moved: Notify,
+    pub moved: Notify,
     /// A writer has begun to wait for it to move.
-    wanted: Notify,
-    full_since: Mutex<Option<Instant>>,
+    pub wanted: Notify,
 }
 
-/// Who asks whether the log has room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Writer {
-    /// A small transaction that has written already, or work that no client waits for.
-    Started,
-    New,
-    Bulk,
-}
-
-impl Config {
-    pub(crate) fn longest_log(&self) -> u64 {
-        (4 * self.log_bytes).max(self.affordable_log_bytes)
+impl LogStart {
+    pub(crate) fn get(&self) -> Lsn {
+        Lsn(self.at.load(Relaxed))
     }
 }
 
 impl Cache {
     /// How much of this life's log a recovery would have to read.
     pub fn log_length(&self) -> u64 {
-        self.0.log.end().0.saturating_sub(self.0.log_start.at.load(Relaxed))
-    }
-
-    #[inline]
-    pub fn must_wait(&self, writer: Writer) -> bool {
-        let config = &self.0.config;
-        let limit =
-            if writer == Writer::Bulk { 3 * config.log_bytes } else { config.longest_log() };
-        self.log_length() > limit
-            || writer != Writer::Started && self.0.life.storage().is_disk_full()
-    }
-
-    /// Waits while [`Self::must_wait`] holds. Call it with no block pinned.
-    pub async fn wait_for_checkpoint(&self, writer: Writer) -> Result<(), CacheError> {
-        baton_host::rare!("a writer waits for a checkpoint");
-        self.0.log_start.wanted.notify_waiters();
-        let trimmed =
-            || baton_host::until_true(&self.0.log_start.moved, || !self.must_wait(writer));
-        while baton_host::timeout(PATIENCE, trimmed()).await.is_err() {
-            if self.0.life.is_ended() {
-                return Err(Evicted.into());
-            }
-            self.refuse_on_full_disk()?;
-        }
-        Ok(())
-    }
-
-    /// Fails once checkpoints have had their time to make room on a full disk.
-    pub(crate) fn refuse_on_full_disk(&self) -> Result<(), CacheError> {
-        let since = self.note_fullness().filter(|since| since.elapsed() > TIME_TO_MAKE_ROOM);
-        since.map_or(Ok(()), |_| Err(CacheError::DiskFull))
-    }
-
-    /// Since when the disk has been full, if it is.
-    fn note_fullness(&self) -> Option<Instant> {
-        let mut since = self.0.log_start.full_since.lock();
-        *since =
-            self.0.life.storage().is_disk_full().then(|| since.unwrap_or_else(baton_host::now));
-        *since
-    }
-
-    /// Makes sure of room on storage's disk for blocks that have never been stored. Without that, a
-    /// full disk would leave them in the cache. Urgent ones are those that freeing space may take.
-    pub async fn reserve(&self, blocks: Range<BlockId>, is_urgent: bool) -> Result<(), CacheError> {
-        match self.0.life.storage().reserve(blocks, is_urgent).await {
-            Ok(()) => Ok(()),
-            Err(Error::Fenced) => Err(Evicted.into()),
-            Err(Error::DiskFull) => Err(CacheError::DiskFull),
-            Err(error) => Err(CacheError::Damaged(Damage::of(error))),
-        }
-    }
-
-    pub(crate) async fn checkpoint_continuously(self) {
-        let config = &self.0.config;
-        let period = config.horizon / SWEEPS_PER_HORIZON;
-        loop {
-            let log_before = Lsn(self.0.log.end().0.saturating_sub(config.log_bytes));
-            let mut needed = self.sweep(SWEEPS_PER_HORIZON, log_before, period).await;
-            if self.note_fullness().is_some() {
-                // The rest may be waiting for the very room that this trim makes.
-                needed = needed.min(self.durable_lsn());
-            }
-            if needed.0 > self.0.log_start.at.load(Relaxed) {
-                // It fails only once the life is over.
-                let _ = self.trim(needed).await;
-            }
-            self.weigh_buckets();
-        }
+        self.0.log.end().0.saturating_sub(self.0.log_start.get().0)
     }
 
     /// Has every change that this life has made so far stored, and trims the log.
     pub async fn checkpoint(&self) -> Result<(), CacheError> {
         let end = self.0.log.end();
         while !self.0.life.is_ended() {
-            if self.sweep(u32::MAX, end, Duration::ZERO).await >= end {
+            let (needed, oldest) = self.find_oldest(end).await;
+            if needed >= end {
+                self.durable(end).await?;
                 return Ok(self.trim(end).await?);
             }
             self.refuse_on_full_disk()?;
-            baton_host::sleep(Duration::from_millis(10)).await;
+            self.round(needed, oldest).await?;
         }
         Err(Evicted.into())
     }
 
+    pub(crate) async fn sweep_continuously(self) {
+        loop {
+            let needed = self.sweep().await;
+            // It fails only once the life is over.
+            let _ = self.trim(needed).await;
+            self.weigh_buckets();
+        }
+    }
+
     /// Returns where the log that is still needed starts.
-    async fn sweep(&self, age: u32, log_before: Lsn, period: Duration) -> Lsn {
+    async fn sweep(&self) -> Lsn {
         let (ids, mut due) = (self.0.buckets.ids(), baton_host::now());
-        let (count, mut needed) = (ids.len(), self.0.log.end());
+        let (count, mut needed, older_part) = (ids.len(), self.0.log.end(), self.older_part());
         for (done, id) in (1..).zip(ids) {
             // Blocks that become dirty together would otherwise stay in step, and be written in waves.
-            let age = (age - 1).saturating_add(u32::from(id.0) % 3);
-            let (log_end, is_full) = (self.0.log.end(), self.note_fullness().is_some());
-            let log_before = if is_full { log_end } else { log_before };
-            let policy = CheckpointPolicy { log_end, age, log_before };
-            needed = needed.min(self.latch(id, |shard| shard.bucket.checkpoint(policy)));
-            let is_hasty = is_full || self.log_length() > self.0.config.log_bytes / 2 * 5;
-            let hasty = HASTY_SWEEP.max(HASTY_PER_FRAME * self.0.occupancy.frames() as u32);
-            due += if is_hasty { hasty.min(period) } else { period } / count as u32;
-            if done % count.div_ceil(STEPS) == 0 || done == count {
-                let (pause, wanted) = (baton_host::sleep_until(due), &self.0.log_start.wanted);
-                if is_hasty {
-                    pause.await;
-                } else if let Either::Right(_) = select(pause, pin!(wanted.notified())).await {
-                    due = baton_host::now();
-                }
+            let (mut age, mut log_before) =
+                (SWEEPS_PER_HORIZON - 1 + u32::from(id.0) % 3, older_part);
+            if self.pressing_log().is_some() {
+                // The disk is left to the oldest blocks.
+                (age, log_before) = (u32::MAX, Lsn(0));
+            } else {
+                self.room_to_write().await;
             }
-            self.room_to_write().await;
+            let policy = CheckpointPolicy { log_end: self.0.log.end(), age, log_before };
+            needed = needed.min(self.latch(id, |shard| shard.bucket.checkpoint(policy)));
+            due += self.0.config.horizon / SWEEPS_PER_HORIZON / count as u32;
+            if done % count.div_ceil(STEPS) == 0 || done == count {
+                baton_host::sleep_until(due).await;
+            }
         }
         needed
     }
 
+    /// Where the part of the log ends that should have been trimmed.
+    fn older_part(&self) -> Lsn {
+        Lsn(self.0.log.end().0.saturating_sub(self.log_bytes()))
+    }
+
+    /// Where the part of the log ends that must go as fast as the disk allows, if there is one.
+    fn pressing_log(&self) -> Option<Lsn> {
+        if self.full_since().is_some() {
+            return Some(self.0.log.end());
+        }
+        (self.log_length() > 2 * self.log_bytes()).then(|| self.older_part())
+    }
+
+    pub(crate) async fn relieve_log_continuously(self) {
+        loop {
+            let Some(before) = self.pressing_log() else {
+                let _ = baton_host::timeout(WATCH, self.0.log_start.wanted.notified()).await;
+                continue;
+            };
+            rare!("the oldest blocks are stored first");
+            let (needed, oldest) = self.find_oldest(before).await;
+            let _ = self.round(needed, oldest).await;
+        }
+    }
+
+    /// Returns where the log that is still needed starts, and the first blocks that need any of it
+    /// from `before` back, oldest first.
+    async fn find_oldest(&self, mut before: Lsn) -> (Lsn, Vec<(Lsn, BlockId)>) {
+        let window = WINDOW.max(self.0.occupancy.frames() / FRAMES_PER_PLACE_IN_WINDOW);
+        let (ids, mut needed, mut oldest) = (self.0.buckets.ids(), self.0.log.end(), Vec::new());
+        let step = ids.len().div_ceil(STEPS);
+        for (done, id) in (1..).zip(ids) {
+            self.latch(id, |shard| {
+                let users =
+                    shard.bucket.log_users().inspect(|&(from, _)| needed = needed.min(from));
+                oldest.extend(users.filter(|&(from, _)| from < before));
+            });
+            if oldest.len() > 2 * window {
+                before = oldest.select_nth_unstable(window).1.0;
+                oldest.truncate(window);
+            }
+            if done % step == 0 {
+                baton_host::yield_now().await;
+            }
+        }
+        oldest.sort_unstable();
+        oldest.truncate(window);
+        (needed, oldest)
+    }
+
+    /// Trims the log, and meanwhile starts to store as many of `oldest` as there is room for.
+    async fn round(&self, needed: Lsn, oldest: Vec<(Lsn, BlockId)>) -> Result<(), Evicted> {
+        let store = async {
+            for (_, block) in oldest {
+                self.room_to_write().await;
+                self.latch_block(block, |shard| shard.bucket.store(block, self.0.log.end()));
+            }
+            pending::<()>().await
+        };
+        let rest = SHORTEST_ROUND.max(ROUND_PER_FRAME * self.0.occupancy.frames() as u32);
+        let mut trimmed = Ok(());
+        let trim = join(async { trimmed = self.trim(needed).await }, baton_host::sleep(rest));
+        select(pin!(store), pin!(trim)).await;
+        trimmed
+    }
+
+    /// Trims only what is durable. The rest may be waiting for the very room that this makes.
     async fn trim(&self, before: Lsn) -> Result<(), Evicted> {
-        self.durable(before).await?;
-        self.0.life.storage().trim(before).await.map_err(|_| Evicted)?;
-        self.0.log_start.at.fetch_max(before.0, Relaxed);
-        self.0.log_start.moved.notify_waiters();
+        let (start, before) = (&self.0.log_start, before.min(self.durable_lsn()));
+        if before > start.get() {
+            self.0.life.storage().trim(before).await.map_err(|_| Evicted)?;
+            start.at.fetch_max(before.0, Relaxed);
+            start.moved.notify_waiters();
+        }
         Ok(())
     }
 }

@@ -12,8 +12,10 @@ mod block;
 mod buckets;
 mod checkpoint;
 mod eviction;
+mod full_disk;
 mod heat;
 mod hints;
+mod pacing;
 mod recovery;
 mod spare_locks;
 mod statistics;
@@ -23,6 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use baton_host::Instant;
 use baton_locks::{Envelope, Roster};
 pub use baton_locks::{Mode, Seniority, Terms};
 use baton_log::Log;
@@ -31,9 +34,11 @@ use baton_model::{BLOCK_HEADER, Damage, Evicted, LifeId, Lsn, MAX_MEMBERS, Times
 pub use block::{Block, BlockMut, Linger};
 use buckets::Buckets;
 use checkpoint::LogStart;
-pub use checkpoint::Writer;
 use eviction::Occupancy;
 pub use heat::Heat;
+use pacing::Allowance;
+pub use pacing::{Tally, Turn};
+use parking_lot::Mutex;
 use recovery::Recovery;
 use statistics::Counters;
 pub use statistics::{RecoveryReport, Statistics};
@@ -60,10 +65,8 @@ pub struct Config {
     pub uncached_locks: usize,
     /// How long a block may stay dirty. A longer time absorbs more changes per write.
     pub horizon: Duration,
-    /// How long the log may grow before blocks are stored early. At three times that, bulk jobs wait.
+    /// How long the log may grow before blocks are stored early. Four times that is its bound.
     pub log_bytes: u64,
-    /// A log of this length is known to fit in its reader's memory, so small writers need not wait.
-    pub affordable_log_bytes: u64,
     /// The memory for copies of other lives' logs.
     pub replay_bytes: usize,
     /// How long the chores of a recovery that nobody waits for are put off, so that the backlog
@@ -81,7 +84,6 @@ impl Default for Config {
             uncached_locks: 4 << 20,
             horizon: Duration::from_secs(12),
             log_bytes: 64 << 20,
-            affordable_log_bytes: 0,
             replay_bytes: 1 << 30,
             grace: Duration::from_millis(500),
             read_bytes: 256 << 10,
@@ -90,12 +92,11 @@ impl Default for Config {
 }
 
 impl Config {
-    /// Fits the logs to the memory that the process has beside its cache. Nodes are usually alike,
-    /// so this one's longest log is what it could itself keep a copy of.
+    /// Fits the logs to the memory that the process has beside its cache. A reader may have to keep
+    /// two dead logs and a live one, so a log's bound is a third of the memory for copies.
     pub fn fit_logs_to(&mut self, spare_bytes: usize) {
         self.replay_bytes = (spare_bytes / 4).clamp(8 << 20, 2 << 30);
-        self.log_bytes = self.log_bytes.min(self.replay_bytes as u64 / 8);
-        self.affordable_log_bytes = self.replay_bytes as u64;
+        self.log_bytes = self.log_bytes.min(self.replay_bytes as u64 / 12);
     }
 
     /// With limits so small that a short simulated run meets them all.
@@ -106,7 +107,6 @@ impl Config {
             uncached_locks: blocks,
             horizon: Duration::from_millis(400),
             log_bytes: 32 << 10,
-            affordable_log_bytes: 0,
             replay_bytes: 48 << 10,
             grace: Duration::from_millis(5),
             read_bytes: 1 << 10,
@@ -125,6 +125,8 @@ struct Shared {
     life: Arc<Life>,
     log: Log,
     log_start: LogStart,
+    allowance: Mutex<Allowance>,
+    full_since: Mutex<Option<Instant>>,
     buckets: Buckets,
     occupancy: Occupancy,
     writes: WriteQueue,
@@ -142,6 +144,8 @@ impl Cache {
             life: life.clone(),
             log: Log::new(life.storage().clone()),
             log_start: LogStart::default(),
+            allowance: Mutex::default(),
+            full_since: Mutex::default(),
             buckets: Buckets::new(&Arc::new(Roster::new(life.id(), life.view()))),
             occupancy: Occupancy::new(&config, life.storage().block_size()),
             writes: WriteQueue::default(),
@@ -159,7 +163,8 @@ impl Cache {
         });
         let log = cache.0.log.clone();
         life.test_log_with(async move || log.durable(log.add([])).await);
-        cache.spawn(Self::checkpoint_continuously);
+        cache.spawn(Self::sweep_continuously);
+        cache.spawn(Self::relieve_log_continuously);
         cache.spawn(Self::evict_continuously);
         let follower = cache.clone();
         life.spawn_on(baton_host::workers() - 1, || follower.follow_logs());

@@ -241,6 +241,17 @@ impl Bucket {
         self.holder.checkpoint(&mut self.cx, policy)
     }
 
+    /// The blocks that need this node's log, each with the point from which it does.
+    pub fn log_users(&self) -> impl Iterator<Item = (Lsn, BlockId)> {
+        self.holder.log_users()
+    }
+
+    /// Starts to store a block, so that it needs less of the log. `log_end` is as in
+    /// [`CheckpointPolicy`].
+    pub fn store(&mut self, block: BlockId, log_end: Lsn) {
+        self.holder.store(&mut self.cx, block, log_end);
+    }
+
     /// Drops or dooms the blocks that have been idle since the last call, and keeps at most
     /// `bare_locks` locks on blocks that are not cached.
     pub fn evict(&mut self, bare_locks: usize) {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use baton_cache::Writer;
+use baton_cache::Tally;
 use baton_model::Timestamp;
 use baton_tree::{OverflowId, Tree};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -234,7 +234,7 @@ impl NodeState {
         horizon: impl Fn() -> Timestamp,
         rest: impl AsyncFn(),
     ) -> Result<()> {
-        let mut knowledge = Knowledge::new(LATEST);
+        let (mut knowledge, logged) = (Knowledge::new(LATEST), Tally::default());
         let mut scan = self.forest().scan(span.tree, span.bounds(), Direction::Forward);
         while let Some((leaf, entries)) = scan.next().await? {
             knowledge.trim();
@@ -248,7 +248,7 @@ impl NodeState {
             let horizon = horizon();
             let tidy =
                 |cell: &mut Cell<'_>| cell.tidy(|xid| knowledge.look(self, None, xid), horizon);
-            self.revise_copy(leaf, span, tidy).await?;
+            self.revise_copy(leaf, span, &logged, tidy).await?;
             self.forest().keep_pace_with_merges().await;
             rest().await;
         }
@@ -261,6 +261,7 @@ impl NodeState {
         &self,
         copy: baton_tree::Leaf,
         span: &Span,
+        logged: &Tally,
         mut edit: impl FnMut(&mut Cell<'_>) -> Litter,
     ) -> Result<()> {
         let mut rest = span.within(&copy);
@@ -269,10 +270,11 @@ impl NodeState {
             rest.entries(&copy).map(|index| revision(copy.value(index), &mut edit, &mut encoded));
         let mut more = revisions.find_map(Result::transpose).transpose()?.is_some();
         drop(copy);
-        if more && self.cache.must_wait(Writer::Bulk) {
-            self.cache.wait_for_checkpoint(Writer::Bulk).await?;
+        if more && self.cache.is_disk_full() {
+            self.cache.wait_for_disk().await?;
         }
         while more {
+            self.cache.pace(logged, self.cache.body_size()).await?;
             let mut leaf = self.forest().write(rest.tree, &rest.start).await?;
             self.revise(&mut leaf, &rest, &mut edit)?;
             more = !rest.ends_within(&leaf);

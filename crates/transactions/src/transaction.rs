@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use baton_cache::Tally;
 use baton_model::Timestamp;
 use baton_tree::{LeafMut, Tree};
 
@@ -43,6 +44,7 @@ pub struct State {
     pub shelf: RefCell<Shelf>,
     pub moves: RefCell<Moves>,
     writes: RefCell<Writes>,
+    logged: Tally,
     /// Kept at serializable only.
     reads: RefCell<Spans>,
     fresh_reads: RefCell<Spans>,
@@ -126,6 +128,7 @@ impl Transaction {
             shelf: RefCell::default(),
             moves: RefCell::default(),
             writes: RefCell::default(),
+            logged: Tally::default(),
             reads: RefCell::default(),
             fresh_reads: RefCell::default(),
             trees: RefCell::default(),
@@ -278,19 +281,18 @@ impl Transaction {
         self.0.reads.borrow().0.iter().any(|span| span.has(tree, key))
     }
 
-    /// Call it before each write. It holds the transaction back while the node's log is too long.
+    /// Call it before each write, with about how much that may log. It slows the transaction down
+    /// while the node's log is long, and holds a new or a bulk one back while the disk is full.
     #[inline]
-    pub(crate) async fn pace_writes(&self) -> Result<()> {
-        self.connection().pace().await?;
-        let is_bulk = !self.0.writes.borrow().is_small() || !self.0.loaded.borrow().is_empty();
-        let writer = match self.0.writer.get() {
-            _ if is_bulk => baton_cache::Writer::Bulk,
-            Some(_) => baton_cache::Writer::Started,
-            None => baton_cache::Writer::New,
-        };
-        let cache = &self.node().cache;
-        if cache.must_wait(writer) {
-            Box::pin(self.connection().interruptible(cache.wait_for_checkpoint(writer))).await??;
+    pub(crate) async fn pace_writes(&self, bytes: usize) -> Result<()> {
+        let (connection, cache) = (self.connection(), &self.node().cache);
+        connection.pace().await?;
+        let is_bulk = || !self.0.writes.borrow().is_small() || !self.0.loaded.borrow().is_empty();
+        if cache.is_disk_full() && (self.0.writer.get().is_none() || is_bulk()) {
+            Box::pin(connection.interruptible(cache.wait_for_disk())).await??;
+        }
+        if let Some(turn) = cache.charge(&self.0.logged, bytes) {
+            Box::pin(connection.interruptible(cache.wait_for_turn(turn))).await??;
         }
         Ok(())
     }
@@ -395,10 +397,11 @@ impl Transaction {
         let is_affected = |span: &&Span| span.steps.1 >= step;
         let affected: Vec<_> =
             self.0.writes.borrow().spans.0.iter().filter(is_affected).cloned().collect();
+        let logged = Tally::begun();
         for span in affected {
             let mut scan = node.forest().scan(span.tree, span.bounds(), Direction::Forward);
             while let Some((leaf, _)) = scan.next().await? {
-                node.revise_copy(leaf, &span, undo).await?;
+                node.revise_copy(leaf, &span, &logged, undo).await?;
             }
         }
         self.0.writes.borrow_mut().spans.0.retain_mut(|span| {

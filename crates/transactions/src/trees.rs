@@ -144,7 +144,7 @@ impl Loader {
     pub async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<bool> {
         let (tree, transaction) = (self.tree, self.transaction.clone());
         let (connection, forest) = (transaction.connection(), transaction.node().forest());
-        transaction.pace_writes().await?;
+        transaction.pace_writes(key.len() + value.len()).await?;
         if self.greatest.as_deref().is_none_or(|greatest| greatest < key) {
             key.clone_into(self.greatest.get_or_insert_default());
         } else {

@@ -55,6 +55,7 @@ impl Transaction {
         key: &[u8],
         value: &[u8],
     ) -> Result<OverflowId> {
+        self.pace_writes(value.len()).await?;
         let (node, note) = (self.node(), [&self.xid()?.0.to_le_bytes(), key].concat());
         let storing =
             self.connection().interruptible(node.forest().put_overflow(tree, &note, value));

@@ -9,6 +9,8 @@
 
 use std::ops::{Bound, Range, RangeInclusive};
 
+use baton_cache::Tally;
+
 use crate::node::CELL_OVERHEAD;
 use crate::{Direction, Forest, Result, Tree, TreeError};
 
@@ -70,7 +72,9 @@ impl Forest {
             None => self.register(tree.id.side(), &[], tree).await?,
         };
         self.put(side, &id.key(LABEL), &[&len.to_be_bytes(), note].concat()).await?;
+        let logged = Tally::begun();
         for (piece, bytes) in self.pieces(id).zip(value.chunks(self.piece_len())) {
+            self.cache().pace(&logged, bytes.len()).await?;
             self.put(side, &id.key(piece), bytes).await?;
             pace(piece).await;
         }

@@ -88,7 +88,7 @@ impl Cache {
         let (followed, extent) =
             (self.0.recovery.logs.get(log), storage.log_extent(log).await.ok()?);
         // A bulk load's log is trimmed almost as soon as it is written, and is not worth the memory.
-        let longest = config.longest_log().min(config.capacity_bytes as u64 / 2);
+        let longest = self.longest_log().min(config.capacity_bytes as u64 / 2);
         if extent.end.0 - extent.start.0 > longest {
             *followed.was_too_long.lock() = Some(baton_host::now());
         }

@@ -21,6 +21,34 @@ pub struct CheckpointPolicy {
 }
 
 impl Frame {
+    fn needs_log_from(&self) -> Option<Lsn> {
+        self.log_from.filter(|_| self.mode.is_some() || !planted!("rule-9-trim-under-past-image"))
+    }
+
+    /// The mark, made if need be, unless the block is clean or pinned.
+    fn marked(&mut self, log_end: Lsn) -> Option<&mut Mark> {
+        let fresh = Mark { version: self.version, log_end, age: 0 };
+        let can_be_stored = self.is_dirty() && self.content != Content::Pinned;
+        can_be_stored.then(|| self.mark.get_or_insert(fresh))
+    }
+
+    /// Gets the marked version, or a later one, on its way to storage.
+    fn store(&mut self, cx: &mut Context, block: BlockId, log_end: Lsn) {
+        let (version, writing, (asked_in, asked)) = (self.version, self.writing, self.asked);
+        let Some(mark) = self.marked(log_end) else { return };
+        // A busy block has a newer version at every sweep. To send each after the last would
+        // lengthen storage's queue, and so make more blocks overdue, without end.
+        if writing >= mark.version || asked_in == cx.view() && asked >= mark.version {
+            return;
+        }
+        // A write takes the newest version, so the mark moves up with it. It does so just once, or
+        // a slow disk would never catch up with the mark of a hot block.
+        if asked < mark.version {
+            *mark = Mark { version, log_end, ..*mark };
+        }
+        self.flush(cx, block);
+    }
+
     /// Gets this copy, or a later one, on its way to storage.
     fn flush(&mut self, cx: &mut Context, block: BlockId) {
         if self.mode.is_some() {
@@ -57,30 +85,25 @@ impl Holder {
     pub(crate) fn checkpoint(&mut self, cx: &mut Context, policy: CheckpointPolicy) -> Lsn {
         let mut needed = policy.log_end;
         for (&block, frame) in self.frames.iter_mut() {
-            if frame.mode.is_some() || !planted!("rule-9-trim-under-past-image") {
-                needed = frame.log_from.map_or(needed, |from| from.min(needed));
-            }
-            if !frame.is_dirty() || frame.content == Content::Pinned {
-                continue;
-            }
-            let fresh = Mark { version: frame.version, log_end: policy.log_end, age: 0 };
-            let mark = frame.mark.get_or_insert(fresh);
-            let old = frame.log_from.is_some_and(|from| from < policy.log_before);
+            let from = frame.needs_log_from();
+            needed = from.map_or(needed, |from| from.min(needed));
+            let Some(mark) = frame.marked(policy.log_end) else { continue };
             mark.age = mark.age.saturating_add(1);
-            // A busy block has a newer version at every sweep. To send each after the last would
-            // lengthen storage's queue, and so make more blocks overdue, without end.
-            let is_on_its_way = frame.writing >= mark.version
-                || frame.asked.0 == cx.view() && frame.asked.1 >= mark.version;
-            if (mark.age > policy.age || old) && !is_on_its_way {
-                // A write takes the newest version, so the mark moves up with it. It does so just
-                // once, or a slow disk would never catch up with the mark of a hot block.
-                if frame.writing < mark.version && frame.asked.1 < mark.version {
-                    *mark = Mark { age: mark.age, ..fresh };
-                }
-                frame.flush(cx, block);
+            if mark.age > policy.age || from.is_some_and(|from| from < policy.log_before) {
+                frame.store(cx, block, policy.log_end);
             }
         }
         needed
+    }
+
+    pub(crate) fn log_users(&self) -> impl Iterator<Item = (Lsn, BlockId)> {
+        self.frames.iter().filter_map(|(&block, frame)| Some((frame.needs_log_from()?, block)))
+    }
+
+    pub(crate) fn store(&mut self, cx: &mut Context, block: BlockId, log_end: Lsn) {
+        if let Some(frame) = self.frames.get_mut(&block) {
+            frame.store(cx, block, log_end);
+        }
     }
 
     /// Moves the clock's hand over the bucket: drops what has been idle since the last pass.

@@ -1,9 +1,10 @@
 //! The file operations that a process sees.
 
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use baton_host::disk::{ALIGNMENT, Disk, File, FileOps, OpenOptions};
 
@@ -29,11 +30,11 @@ fn change(call: impl FnOnce(&mut DiskState) -> io::Result<()>) -> io::Result<()>
     })
 }
 
-fn sync(call: impl FnOnce(&mut DiskState)) -> io::Result<()> {
+fn sync(writing: Duration, call: impl FnOnce(&mut DiskState)) -> io::Result<()> {
     world::with(|world| {
         // A job in the pool has waited already, and does not hold up the others.
         if world.thread() != world.scheduler.process(world.process()).pool {
-            let delay = world.disk_delay();
+            let delay = world.disk_delay() + writing;
             world.stall_thread(delay);
         }
     });
@@ -82,7 +83,8 @@ impl Disk for Files {
             disk.most_open = disk.most_open.max(Arc::strong_count(&disk.handle));
             disk.handle.clone()
         });
-        Ok(Arc::new(OpenFile { inode, options, holds_lock: AtomicBool::new(false), _handle }))
+        let (path, holds_lock) = (path.to_owned(), AtomicBool::new(false));
+        Ok(Arc::new(OpenFile { path, inode, options, holds_lock, _handle }))
     }
 
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
@@ -124,7 +126,7 @@ impl Disk for Files {
     }
 
     fn sync_dir(&self, directory: &Path) -> io::Result<()> {
-        sync(|disk| {
+        sync(Duration::ZERO, |disk| {
             for change in disk.unsynced_names.extract_if(.., |change| change.is_in(directory)) {
                 change.apply(&mut disk.synced_names);
             }
@@ -133,6 +135,7 @@ impl Disk for Files {
 }
 
 struct OpenFile {
+    path: PathBuf,
     inode: Inode,
     options: OpenOptions,
     holds_lock: AtomicBool,
@@ -164,13 +167,21 @@ impl FileOps for OpenFile {
                 false => contents.space_held(offset, bytes.len()),
             };
             contents.write(&bytes[..fits], offset);
+            if let Some(folder) = disk.slow_folder_of(&self.path) {
+                folder.unsynced_bytes += fits as u64;
+            }
             require(fits == bytes.len(), ErrorKind::StorageFull)
         })?;
         if self.options.sync_writes { self.sync() } else { Ok(()) }
     }
 
     fn sync(&self) -> io::Result<()> {
-        sync(|_| self.inode.lock().sync()).inspect_err(|_| {
+        let writing = look(|disk| {
+            let folder = disk.slow_folder_of(&self.path)?;
+            let bytes = std::mem::take(&mut folder.unsynced_bytes);
+            Some(Duration::from_micros(bytes * 1_000_000 / folder.bytes_a_second))
+        });
+        sync(writing.unwrap_or_default(), |_| self.inode.lock().sync()).inspect_err(|_| {
             if look(|disk| disk.quirk == Some(Quirk::Buffered)) {
                 self.inode.lock().strand_unsynced();
             }

@@ -67,11 +67,23 @@ pub struct DiskState {
     room: Option<u64>,
     syncs_fail: bool,
     delay: Option<Delay>,
+    slow_folder: Option<SlowFolder>,
     /// The changes and syncs left before the power goes.
     fuse: Option<u32>,
 }
 
+/// Files whose writes take time by their size. The next sync of any of them waits for that.
+struct SlowFolder {
+    path: PathBuf,
+    bytes_a_second: u64,
+    unsynced_bytes: u64,
+}
+
 impl DiskState {
+    fn slow_folder_of(&mut self, file: &Path) -> Option<&mut SlowFolder> {
+        self.slow_folder.as_mut().filter(|folder| file.starts_with(&folder.path))
+    }
+
     /// Takes the room that a range of a file lacks, if there is that much.
     fn take_room(&mut self, contents: &Contents, range: std::ops::Range<u64>) -> bool {
         let left = self.room.map(|room| room.checked_sub(contents.count_pages(range, false)));
@@ -132,6 +144,13 @@ impl DiskControl {
     /// Replaces the configured delay, or with `None` restores it.
     pub fn set_delay(self, delay: Option<Delay>) {
         self.with(|disk| disk.delay = delay);
+    }
+
+    /// Limits how fast the files under `folder` are written, or with `None` lifts the limit.
+    pub fn set_write_rate(self, folder: &Path, bytes_a_second: Option<u64>) {
+        let slow =
+            |bytes_a_second| SlowFolder { path: folder.into(), bytes_a_second, unsynced_bytes: 0 };
+        self.with(|disk| disk.slow_folder = bytes_a_second.map(slow));
     }
 
     /// Leaves this many more bytes. Unlike a disk that is kept full, it regains what files give up.

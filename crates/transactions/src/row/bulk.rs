@@ -10,6 +10,10 @@ use crate::row::fit::max_inline;
 use crate::spans::{Span, successor};
 use crate::{Inserted, Isolation, Result, Statement};
 
+fn size(rows: &[(&[u8], &[u8])]) -> usize {
+    rows.iter().map(|(key, value)| key.len() + value.len()).sum()
+}
+
 impl Statement {
     /// Does what [`Statement::insert`] would for each row in turn, fastest if the keys ascend, and
     /// takes the inserted rows off `rows`. So after a duplicate or an error, the first is the cause.
@@ -19,13 +23,12 @@ impl Statement {
         if transaction.isolation() != Isolation::ReadCommitted {
             self.snapshot().await?;
         }
-        transaction.pace_writes().await?;
+        transaction.pace_writes(size(&rows[..rows.len().min(1)])).await?;
         let (author, step) =
             (Author::Intent(transaction.xid()?), transaction.0.boundaries.borrow().current());
         transaction.0.has_changed_rows.set(true);
         let (mut run, max_inline) = (Run::default(), max_inline(forest.limits()));
         while let Some(&(key, value)) = rows.first() {
-            transaction.pace_writes().await?;
             connection.note_data();
             if run.first().is_none() {
                 for &(key, value) in *rows {
@@ -58,7 +61,9 @@ impl Statement {
             if run.first().is_some() {
                 run.advance(count);
             }
-            *rows = &rows[count..];
+            // How many rows fit in the leaf is known only afterwards.
+            let written = rows.split_off(..count).expect("they were among the rows");
+            transaction.pace_writes(size(written)).await?;
         }
         Ok(Inserted::Done)
     }

@@ -28,6 +28,8 @@ use crate::spans::Span;
 use crate::{Error, Found, Isolation, Result, Transaction, Wait, Xid};
 
 const MAX_SPINS: u8 = 8;
+/// A write is paced before its size is known, as if this many filled a block.
+const ROWS_PER_BLOCK: usize = 16;
 /// A waiter is *urgent* once it has had more than this many setbacks and waited this long. Time
 /// alone would make a whole queue urgent after a pause, and it would then never drain.
 const SETBACKS: u32 = 3;
@@ -213,7 +215,7 @@ impl Transaction {
             is_urgent: false,
         };
         loop {
-            self.pace_writes().await?;
+            self.pace_writes(node.cache.body_size() / ROWS_PER_BLOCK).await?;
             connection.note_data();
             let next = {
                 let mut leaf = attempt.pin().await?;
