@@ -117,7 +117,7 @@ impl Cache {
 
     /// Where the part of the log ends that should have been trimmed.
     fn older_part(&self) -> Lsn {
-        Lsn(self.0.log.end().0.saturating_sub(self.log_bytes()))
+        Lsn(self.0.log.end().0.saturating_sub(self.0.log_limit.unit()))
     }
 
     /// Where the part of the log ends that must go as fast as the disk allows, if there is one.
@@ -125,11 +125,15 @@ impl Cache {
         if self.full_since().is_some() {
             return Some(self.0.log.end());
         }
-        (self.log_length() > 2 * self.log_bytes()).then(|| self.older_part())
+        (self.log_length() > 2 * self.0.log_limit.unit()).then(|| self.older_part())
     }
 
     pub(crate) async fn relieve_log_continuously(self) {
+        let mut last_start = Lsn(0);
         loop {
+            let start = self.0.log_start.get();
+            self.0.log_limit.adjust(self.log_length(), start.0 - last_start.0);
+            last_start = start;
             let Some(before) = self.pressing_log() else {
                 let _ = baton_host::timeout(WATCH, self.0.log_start.wanted.notified()).await;
                 continue;

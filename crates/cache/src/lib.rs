@@ -15,6 +15,7 @@ mod eviction;
 mod full_disk;
 mod heat;
 mod hints;
+mod log_limit;
 mod pacing;
 mod recovery;
 mod spare_locks;
@@ -36,6 +37,7 @@ use buckets::Buckets;
 use checkpoint::LogStart;
 use eviction::Occupancy;
 pub use heat::Heat;
+use log_limit::LogLimit;
 use pacing::Allowance;
 pub use pacing::{Tally, Turn};
 use parking_lot::Mutex;
@@ -66,6 +68,7 @@ pub struct Config {
     /// How long a block may stay dirty. A longer time absorbs more changes per write.
     pub horizon: Duration,
     /// How long the log may grow before blocks are stored early. Four times that is its bound.
+    /// Every node keeps to the least that any member has.
     pub log_bytes: u64,
     /// The memory for copies of other lives' logs.
     pub replay_bytes: usize,
@@ -125,6 +128,7 @@ struct Shared {
     life: Arc<Life>,
     log: Log,
     log_start: LogStart,
+    log_limit: LogLimit,
     allowance: Mutex<Allowance>,
     full_since: Mutex<Option<Instant>>,
     buckets: Buckets,
@@ -144,6 +148,7 @@ impl Cache {
             life: life.clone(),
             log: Log::new(life.storage().clone()),
             log_start: LogStart::default(),
+            log_limit: LogLimit::new(&config),
             allowance: Mutex::default(),
             full_since: Mutex::default(),
             buckets: Buckets::new(&Arc::new(Roster::new(life.id(), life.view()))),

@@ -90,22 +90,13 @@ impl Allowance {
     }
 }
 
+fn longest_short_log(bound: u64) -> u64 {
+    bound / 8 * 5
+}
+
 impl Cache {
-    /// The length past which sweeps store blocks early. The other limits are multiples of it.
-    pub(crate) fn log_bytes(&self) -> u64 {
-        self.0.config.log_bytes
-    }
-
-    pub(crate) fn longest_log(&self) -> u64 {
-        4 * self.log_bytes()
-    }
-
-    fn longest_short_log(&self) -> u64 {
-        self.log_bytes() / 2 * 5
-    }
-
     fn is_log_short(&self) -> bool {
-        self.log_length() <= self.longest_short_log()
+        self.log_length() <= longest_short_log(self.0.log_limit.longest())
     }
 
     /// Counts about how much a writer is going to log, and returns the turn that it must wait for.
@@ -130,9 +121,9 @@ impl Cache {
         }
         let wanted = self.0.log.end();
         loop {
-            let (moved, short) = (start.moved.notified(), self.longest_short_log());
-            let slope =
-                Slope { foot: Lsn(start.get().0 + short), bytes: self.longest_log() - short };
+            let (moved, longest) = (start.moved.notified(), self.0.log_limit.longest());
+            let short = longest_short_log(longest);
+            let slope = Slope { foot: Lsn(start.get().0 + short), bytes: longest - short };
             let wait = self.0.allowance.lock().time_to_cover(wanted, &slope, self.0.log.end());
             if wait < SHORTEST_WAIT {
                 return Ok(());
@@ -151,7 +142,7 @@ impl Cache {
     }
 
     pub(crate) fn is_log_at_its_bound(&self) -> bool {
-        self.log_length() > self.longest_log()
+        self.log_length() > self.0.log_limit.longest()
     }
 
     pub(crate) async fn wait_for_trims(&self, done: impl Fn() -> bool) -> Result<(), CacheError> {

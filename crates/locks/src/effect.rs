@@ -48,6 +48,8 @@ pub struct Replay {
     /// The newest past image that any member has.
     pub image: Option<Page>,
     pub history: History,
+    /// Someone has asked for the block, and not just that it be stored.
+    pub is_awaited: bool,
 }
 
 /// Steps of recovery, for those who wait for it or count it.

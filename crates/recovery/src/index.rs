@@ -4,16 +4,22 @@
 //! copy and one look-up, and a replay visits only the changes that it needs.
 //!
 //! An index that is too large for its reader *sheds* its changes, and goes on noting only which
-//! blocks the log changes. The reader then makes smaller indexes of a few blocks at a time.
+//! blocks the log changes, and roughly where. The reader then makes smaller indexes of a few blocks
+//! at a time.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use baton_log::{Append, BadRecord, Change};
 use baton_model::{BlockId, BlockMap, Lsn, Version};
 
+use crate::outline::Outline;
+
 /// A count of the bytes kept before a change, over the index's whole existence.
 type Place = u64;
 const NOWHERE: Place = Place::MAX;
+/// A segment ends with the append that gives it this much of the log.
+const SEGMENT_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct LogIndex {
@@ -23,14 +29,31 @@ pub struct LogIndex {
     next_place: Place,
     end: Lsn,
     bytes: usize,
-    has_shed: bool,
+    /// What it keeps in place of segments, once it has shed them.
+    outlines: Option<Vec<Outline>>,
 }
 
-/// What one call of [`LogIndex::add`] added.
+/// The changes of a stretch of the log.
 struct Segment {
     start: Place,
-    log_end: Lsn,
+    log: Range<Lsn>,
     records: Vec<u8>,
+}
+
+impl Segment {
+    fn outline(self) -> Outline {
+        let mut rest = &self.records[..];
+        let blocks =
+            std::iter::from_fn(|| (!rest.is_empty()).then(|| take_record(&mut rest).1.block));
+        Outline::new(self.log, blocks)
+    }
+}
+
+/// The place of the block's change before, and the change.
+fn take_record<'a>(records: &mut &'a [u8]) -> (Place, Change<'a>) {
+    let (before, rest) = records.split_first_chunk().expect("a record has a place");
+    *records = rest;
+    (Place::from_le_bytes(*before), Change::decode(records).expect("it was checked"))
 }
 
 impl LogIndex {
@@ -45,12 +68,33 @@ impl LogIndex {
     }
 
     pub fn has_shed(&self) -> bool {
-        self.has_shed
+        self.outlines.is_some()
     }
 
     /// Drops the changes, and keeps no later ones. [`Self::blocks`] stays complete.
     pub fn shed(&mut self) {
-        (self.segments, self.bytes, self.has_shed) = (VecDeque::new(), 0, true);
+        let segments = std::mem::take(&mut self.segments).into_iter();
+        self.outlines.get_or_insert_default().extend(segments.map(Segment::outline));
+        self.bytes = 0;
+    }
+
+    /// The stretches of the log that hold all its changes to `blocks`, in order, and few others.
+    pub fn stretches_with(&self, blocks: &[BlockId]) -> Vec<Range<Lsn>> {
+        let mut stretches = Vec::<Range<Lsn>>::new();
+        for outline in self.outlines.as_ref().expect("the index has shed its changes") {
+            if blocks.iter().any(|&block| outline.may_change(block)) {
+                match stretches.last_mut() {
+                    Some(last) if last.end == outline.log.start => last.end = outline.log.end,
+                    _ => stretches.push(outline.log.clone()),
+                }
+            }
+        }
+        stretches
+    }
+
+    /// Passes over the log before `start`, where an append begins, and keeps what it has.
+    pub fn skip_to(&mut self, start: Lsn) {
+        self.end = self.end.max(start);
     }
 
     /// Adds the appends that continue the log, and ignores any that would leave a gap.
@@ -61,23 +105,35 @@ impl LogIndex {
     /// The same, for some blocks' changes.
     pub fn add_only(
         &mut self,
-        appends: &[impl AsRef<[u8]>],
+        mut appends: &[impl AsRef<[u8]>],
         is_wanted: impl Fn(BlockId) -> bool,
     ) -> Result<(), BadRecord> {
-        let bytes: usize = appends.iter().map(|append| append.as_ref().len()).sum();
-        let (start, mut records) = (self.next_place, Vec::with_capacity(bytes + bytes / 6));
-        let mut appends = appends.iter().map(AsRef::as_ref);
-        let result = appends.try_for_each(|append| self.copy(append, &is_wanted, &mut records));
-        if !records.is_empty() && !self.has_shed {
-            records.shrink_to(records.len() + records.len() / 6);
-            self.next_place += records.len() as Place;
-            self.bytes += records.capacity();
-            self.segments.push_back(Segment { start, log_end: self.end, records });
+        while !appends.is_empty() {
+            let (mut count, mut bytes) = (0, 0);
+            while count < appends.len() && bytes < SEGMENT_BYTES {
+                (count, bytes) = (count + 1, bytes + appends[count].as_ref().len());
+            }
+            let (from, mut records) = (self.end, Vec::with_capacity(bytes + bytes / 6));
+            for append in appends.split_off(..count).expect("they were counted") {
+                let copied = self.copy(append.as_ref(), &is_wanted, &mut records);
+                copied.inspect_err(|_| *self = Self::default())?;
+            }
+            if !records.is_empty() {
+                self.keep(Segment { start: self.next_place, log: from..self.end, records });
+            }
         }
-        if result.is_err() {
-            *self = Self::default();
+        Ok(())
+    }
+
+    fn keep(&mut self, mut segment: Segment) {
+        if let Some(outlines) = &mut self.outlines {
+            return outlines.push(segment.outline());
         }
-        result
+        let records = &mut segment.records;
+        records.shrink_to(records.len() + records.len() / 6);
+        self.next_place += records.len() as Place;
+        self.bytes += records.capacity();
+        self.segments.push_back(segment);
     }
 
     fn copy(
@@ -105,8 +161,8 @@ impl LogIndex {
 
     /// Forgets most of what lies before `start`, which storage holds already.
     pub fn trim(&mut self, start: Lsn) {
-        self.end = self.end.max(start);
-        let outdated = self.segments.partition_point(|segment| segment.log_end <= start);
+        self.skip_to(start);
+        let outdated = self.segments.partition_point(|segment| segment.log.end <= start);
         if outdated > 0 {
             self.bytes -=
                 self.segments.drain(..outdated).map(|old| old.records.capacity()).sum::<usize>();
@@ -122,7 +178,7 @@ impl LogIndex {
 
     /// A block's changes that lead past version `after`, newest first.
     pub fn changes(&self, block: BlockId, after: Version) -> impl Iterator<Item = Change<'_>> {
-        assert!(!self.has_shed, "the changes of block {block} have been shed");
+        assert!(!self.has_shed(), "the changes of block {block} have been shed");
         let head = self.heads.get(&block).and_then(|&(place, _)| self.record(place));
         let chain = std::iter::successors(head, |&(before, _)| self.record(before));
         chain.map(|(_, change)| change).take_while(move |change| change.version > after)
@@ -132,9 +188,7 @@ impl LogIndex {
     fn record(&self, place: Place) -> Option<(Place, Change<'_>)> {
         let later = self.segments.partition_point(|segment| segment.start <= place);
         let segment = &self.segments[later.checked_sub(1).filter(|_| place != NOWHERE)?];
-        let record = &segment.records[(place - segment.start) as usize..];
-        let (before, mut change) = record.split_first_chunk().expect("a record has a place");
-        Some((Place::from_le_bytes(*before), Change::decode(&mut change).expect("it was checked")))
+        Some(take_record(&mut &segment.records[(place - segment.start) as usize..]))
     }
 }
 
@@ -189,6 +243,29 @@ mod tests {
         let mut part = LogIndex::default();
         part.add_only(&log, |block| block == BlockId(1)).unwrap();
         assert_eq!((versions(&part, 1, 0), part.blocks().count()), (vec![2, 1], 1));
+    }
+
+    #[test]
+    fn an_index_that_has_shed_its_changes_knows_where_each_blocks_are() {
+        // Each block has three changes, far apart.
+        let changes = Vec::from_iter((0..150_000).map(|nth| (nth % 50_000, 1 + nth / 50_000)));
+        let (log, mut whole) = (log(&changes), LogIndex::default());
+        whole.add(&log[..70_000]).unwrap();
+        whole.shed();
+        whole.add(&log[70_000..]).unwrap();
+        let (len, mut read) = (log[0].len() as u64, 0);
+        for block in (0..50_000).step_by(500) {
+            let mut part = LogIndex::default();
+            for Range { start, end } in whole.stretches_with(&[BlockId(block)]) {
+                part.skip_to(start);
+                let appends = &log[(start.0 / len) as usize..(end.0 / len) as usize];
+                part.add_only(appends, |id| id.0 == block).unwrap();
+                read += appends.len();
+            }
+            assert_eq!(versions(&part, block, 0), [3, 2, 1]);
+        }
+        // No log has shorter changes, which is the worst case for the filters.
+        assert!(read / 100 < log.len() / 4, "{read} appends for 100 blocks");
     }
 
     #[test]

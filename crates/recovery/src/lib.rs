@@ -13,6 +13,7 @@
 //! Remastering runs beside the scan, and belongs to the lock manager.
 
 mod index;
+mod outline;
 mod readers;
 mod replay;
 
@@ -31,9 +32,11 @@ pub enum Message {
     /// The sender has sent all that it found in one log, or could not read it.
     Scanned(Result<(), Damage>),
     /// To a log's reader: send this block's changes after this version.
-    Wanted { ticket: u64, log: LifeId, block: BlockId, after: Version },
+    Wanted { ticket: u64, log: LifeId, block: BlockId, after: Version, is_awaited: bool },
     /// Some of the changes that were wanted, encoded, in no order.
     Changes { ticket: u64, changes: Result<Bytes, Damage>, is_last: bool },
     /// To the oldest member: storage holds every dead change in the sender's buckets.
     Settled,
+    /// The longest log that the sender has the memory to read.
+    LongestLog(u64),
 }

@@ -165,6 +165,19 @@ fn small_writers_that_outrun_the_disk_slow_down_and_stop_nobody() {
     run(async |stage| beside(stage, rewrite_notes, true, other_work(stage)).await);
 }
 
+/// A simulated node has far too little memory for this log, so it is read again in parts.
+#[test]
+fn survivors_answer_promptly_after_the_death_of_a_node_with_a_long_log() {
+    run(async |stage| {
+        let mut survivor = session(stage, 1).await;
+        beside(stage, rewrite_notes, true, sleep(millis(0..3000))).await;
+        stage.machine(0).kill();
+        let sql = format!("SELECT min(length(body)) FROM notes WHERE id IN ({})", some_notes(200));
+        assert_eq!(promptly(&mut survivor, &sql).await.as_deref(), Some("64"));
+        assert!(baton_simhost::times_reached("a dead log is too long to keep in memory") > 0);
+    });
+}
+
 #[test]
 fn writers_of_big_values_are_paced_by_their_bytes() {
     run(async |stage| beside(stage, insert_file, false, other_work(stage)).await);

@@ -3,12 +3,13 @@
 //! It follows a log while its writer lives, a little behind. That is only a head start: whatever it
 //! lacks when the writer dies, it reads from storage then.
 //!
-//! The copies of all logs together stay within [`crate::Config::replay_bytes`]. A dead log that
-//! does not fit is read again for each slice of it: see `slices.rs`.
+//! The copies of all logs together stay within [`crate::Config::replay_bytes`], and a live one
+//! gives way to the dead. Logs are kept short enough for two dead ones to fit (`log_limit.rs`). One
+//! that does not is read again in parts: see `slices.rs`.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_host::{Instant, rare};
@@ -40,6 +41,7 @@ pub(super) struct Followed {
     whole: OnceCell<LogIndex>,
     /// The memory that either of those takes.
     bytes: AtomicUsize,
+    is_dead: AtomicBool,
     was_too_long: Mutex<Option<Instant>>,
     pub slices: Slices,
 }
@@ -49,10 +51,12 @@ impl Logs {
         self.0.lock().entry(log).or_default().clone()
     }
 
-    /// Counts an index that has changed, and returns the memory of all.
+    /// Counts an index that has changed, and returns the memory of all that it must give way to.
     fn count(&self, followed: &Followed, index: &LogIndex) -> usize {
         followed.bytes.store(index.bytes(), Relaxed);
-        self.0.lock().values().map(|any| any.bytes.load(Relaxed)).sum()
+        let counts =
+            |any: &&Arc<Followed>| any.is_dead.load(Relaxed) || !followed.is_dead.load(Relaxed);
+        self.0.lock().values().filter(counts).map(|any| any.bytes.load(Relaxed)).sum()
     }
 
     /// How many are read in slices.
@@ -88,7 +92,7 @@ impl Cache {
         let (followed, extent) =
             (self.0.recovery.logs.get(log), storage.log_extent(log).await.ok()?);
         // A bulk load's log is trimmed almost as soon as it is written, and is not worth the memory.
-        let longest = self.longest_log().min(config.capacity_bytes as u64 / 2);
+        let longest = config.longest_log().min(config.capacity_bytes as u64 / 2);
         if extent.end.0 - extent.start.0 > longest {
             *followed.was_too_long.lock() = Some(baton_host::now());
         }
@@ -125,6 +129,7 @@ impl Cache {
     ) -> Result<&'a LogIndex, Damage> {
         let finish = async || {
             let (storage, mut index) = (self.0.life.storage(), followed.growing.lock().await);
+            followed.is_dead.store(true, Relaxed);
             let extent = unless_outdated(storage.log_extent(log).await).await?;
             if index.end() > extent.end {
                 // Storage showed the reader an append that it never acknowledged.
@@ -148,33 +153,40 @@ impl Cache {
                 }
                 Ok(())
             };
-            self.read_into(&mut index, log, extent.end, add).await?;
+            let unread = index.end()..extent.end;
+            self.read_into(&mut index, log, [unread], add).await?;
             Ok(std::mem::take(&mut *index))
         };
         followed.whole.get_or_try_init(finish).await
     }
 
-    /// Has `add` bring an index of a fenced life's log up to `end`.
+    /// Has `add` put these stretches of a fenced life's log in an index. They are whole appends.
     pub(super) async fn read_into(
         &self,
         index: &mut LogIndex,
         log: LifeId,
-        end: Lsn,
+        stretches: impl IntoIterator<Item = Range<Lsn>>,
         add: impl Fn(&mut LogIndex, &[Bytes]) -> Result<(), BadRecord>,
     ) -> Result<(), Damage> {
         let storage = self.0.life.storage();
-        let reads = stream::iter(parts(index.end()..end, self.0.config.read_bytes));
-        let mut reads = reads.map(|part| storage.read_log_at(log, part)).buffered(READS_IN_FLIGHT);
-        while let Some(read) = reads.next().await {
+        let parts = stretches.into_iter().flat_map(|it| parts(it, self.0.config.read_bytes));
+        let read = async |part: Range<Lsn>| (part.clone(), storage.read_log_at(log, part).await);
+        let mut reads = stream::iter(parts).map(read).buffered(READS_IN_FLIGHT);
+        while let Some((part, read)) = reads.next().await {
             let (first, appends) = unless_outdated(read).await?;
+            rare!("a part of a dead log is read");
+            index.skip_to(part.start);
             if first > index.end() {
                 rare!("a dead log turns out to be trimmed further");
                 index.trim(first);
             }
             add(index, &appends).map_err(Damage::of)?;
-        }
-        if index.end() != end {
-            return Err(Damage::of(format!("the log of life {log} has a gap at {}", index.end())));
+            if index.end() < part.end {
+                return Err(Damage::of(format!(
+                    "the log of life {log} has a gap at {}",
+                    index.end()
+                )));
+            }
         }
         Ok(())
     }

@@ -147,9 +147,11 @@ impl Cache {
         let Some(run) = self.0.recovery.run_of(view) else { return };
         // A task that has ended needs no more messages.
         match message {
-            Message::Wanted { ticket, log, block, after } => self.spawn_in(&run, |cache| {
-                cache.send_changes(run.clone(), (from, ticket), log, (block, after))
-            }),
+            Message::Wanted { ticket, log, block, after, is_awaited } => {
+                self.spawn_in(&run, |cache| {
+                    cache.send_changes(run.clone(), (from, ticket), log, (block, after), is_awaited)
+                })
+            }
             Message::Changes { ticket, changes, is_last } => {
                 let (_, open) = &mut *run.tickets.lock();
                 let _ = open[&ticket].send(changes);
@@ -157,6 +159,7 @@ impl Cache {
                     open.remove(&ticket);
                 }
             }
+            Message::LongestLog(bytes) => self.0.log_limit.hear(from, bytes),
             message => drop(run.mailbox.send(message)),
         }
     }
@@ -172,6 +175,10 @@ impl Cache {
     /// Call this once the view is published to the buckets.
     pub(crate) fn recover(&self, mut inbox: Inbox) {
         let run = inbox.run.clone();
+        self.0.log_limit.keep_only(&run.view);
+        for life in run.view.lives() {
+            self.tell(life, run.view.number, Message::LongestLog(self.0.config.longest_log()));
+        }
         self.spawn_in(&run.clone(), async move |cache: Self| {
             let view = &*run.view;
             cache.visit_buckets().await;

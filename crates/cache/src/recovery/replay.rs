@@ -20,13 +20,14 @@ impl Cache {
         // The bucket is about to adopt a later view otherwise, which starts the replay again.
         let Some(run) = self.0.recovery.run_of(replay.view) else { return };
         self.spawn_in(&run.clone(), async move |cache: Self| {
-            let Replay { block, view, image, history } = replay;
+            let Replay { block, view, image, history, is_awaited } = replay;
             let Some(stored) = cache.read_stored(block).await else { return };
             let stored = cache.or_stand_in(stored, image.as_ref()).await;
             let at_stake = stored.is_err().then(|| history.last_version());
             let result = match stored {
                 Ok(stored) => {
-                    cache.replay(&run, block, Replaying::new(stored, image, history)).await
+                    let base = Replaying::new(stored, image, history);
+                    cache.replay(&run, block, base, is_awaited).await
                 }
                 Err(cause) => Err(cause),
             };
@@ -38,7 +39,13 @@ impl Cache {
         });
     }
 
-    async fn replay(&self, run: &Run, block: BlockId, base: Replaying) -> Result<Replayed, Damage> {
+    async fn replay(
+        &self,
+        run: &Run,
+        block: BlockId,
+        base: Replaying,
+        is_awaited: bool,
+    ) -> Result<Replayed, Damage> {
         let ((logs, after), mut changes) = (base.wants(), Vec::new());
         // Storage held all of a retired log before the block was read from there.
         let logs = Vec::from_iter(logs.iter().filter(|log| run.view.unretired.contains(log)));
@@ -46,7 +53,8 @@ impl Cache {
         for &log in logs {
             let reader = reader(&run.view, log).expect("a view has a member");
             let ticket = run.expect_changes(sender.clone());
-            self.tell(reader, run.view.number, Message::Wanted { ticket, log, block, after });
+            let wanted = Message::Wanted { ticket, log, block, after, is_awaited };
+            self.tell(reader, run.view.number, wanted);
         }
         drop(sender);
         while let Some(part) = answers.recv().await {
@@ -62,11 +70,12 @@ impl Cache {
         (master, ticket): (LifeId, u64),
         log: LifeId,
         (block, after): (BlockId, Version),
+        is_awaited: bool,
     ) {
         let send = |changes, is_last| {
             self.tell(master, run.view.number, Message::Changes { ticket, changes, is_last });
         };
-        let last_part = self.with_changes(log, block, |index| {
+        let last_part = self.with_changes(log, block, is_awaited, |index| {
             let mut part = Vec::new();
             for change in index.changes(block, after) {
                 if part.len() >= PART {

@@ -1,8 +1,13 @@
 //! Replay from a dead log that is too long for its reader's memory.
 //!
-//! The reader keeps the changes of one *slice* of the buckets, and reads the log again for the next.
-//! Masters settle their buckets in order, so each slice is read about once. Each reading also takes
-//! in every other block that somebody is waiting for, so no request waits for more than two.
+//! For a block that somebody waits for, the reader reads just the stretches of the log that change it.
+//!
+//! For the rest, it keeps the changes of one *slice* of the buckets, and reads the whole log again
+//! for the next. Masters settle their buckets in order, so each slice is read about once.
+//!
+//! Each kind of reading goes on by itself, and takes in all the blocks that have queued for it.
+
+use std::collections::BTreeSet;
 
 use baton_model::{BlockId, Damage, HashSet, LifeId};
 use baton_recovery::LogIndex;
@@ -13,9 +18,43 @@ use crate::Cache;
 
 #[derive(Default)]
 pub(super) struct Slices {
+    awaited: Readings<HashSet<BlockId>>,
+    background: Readings<Choice>,
+}
+
+/// One reading after another, and the index that the last made of the blocks that `C` names.
+struct Readings<C> {
     /// The blocks of those who queue for `current`.
-    wanted: Mutex<Vec<BlockId>>,
-    current: tokio::sync::Mutex<Option<(Choice, LogIndex)>>,
+    wanted: Mutex<BTreeSet<BlockId>>,
+    current: tokio::sync::Mutex<Option<(C, LogIndex)>>,
+}
+
+impl<C> Default for Readings<C> {
+    fn default() -> Self {
+        Self { wanted: Mutex::default(), current: Default::default() }
+    }
+}
+
+impl<C> Readings<C> {
+    /// Shows `look` the last reading if that `has` the block, and otherwise a new one.
+    async fn with<T>(
+        &self,
+        block: BlockId,
+        has: impl FnOnce(&C) -> bool,
+        read: impl AsyncFnOnce(Vec<BlockId>) -> Result<(C, LogIndex), Damage>,
+        look: impl FnOnce(&LogIndex) -> T,
+    ) -> Result<T, Damage> {
+        self.wanted.lock().insert(block);
+        let mut current = self.current.lock().await;
+        if !current.as_ref().is_some_and(|(chosen, _)| has(chosen)) {
+            *current = None;
+            let mut blocks = std::mem::take(&mut *self.wanted.lock());
+            blocks.insert(block);
+            *current = Some(read(Vec::from_iter(blocks)).await?);
+        }
+        self.wanted.lock().remove(&block);
+        Ok(look(&current.as_ref().expect("it has been read").1))
+    }
 }
 
 /// Which blocks an index holds.
@@ -48,31 +87,43 @@ impl Choice {
 }
 
 impl Cache {
-    /// Shows `read` an index that has all of a dead log's changes to `block`.
+    /// Shows `look` an index that has all of a dead log's changes to `block`.
     pub(super) async fn with_changes<T>(
         &self,
         log: LifeId,
         block: BlockId,
-        read: impl FnOnce(&LogIndex) -> T,
+        is_awaited: bool,
+        look: impl FnOnce(&LogIndex) -> T,
     ) -> Result<T, Damage> {
         let followed = self.0.recovery.logs.get(log);
         let whole = self.whole_log(log, &followed).await?;
         if !whole.has_shed() {
-            return Ok(read(whole));
+            return Ok(look(whole));
         }
-        let Slices { wanted, current } = &followed.slices;
-        wanted.lock().push(block);
-        let mut current = current.lock().await;
-        let index = match &mut *current {
-            Some((choice, index)) if choice.has(block) => index,
-            outdated => {
-                *outdated = None;
-                let blocks = [block].into_iter().chain(wanted.lock().drain(..)).collect();
-                &mut outdated.insert(self.read_slice(log, blocks).await?).1
-            }
+        let Slices { awaited, background } = &followed.slices;
+        if is_awaited {
+            let read = async |blocks| self.read_stretches(log, whole, blocks).await;
+            awaited.with(block, |blocks| blocks.contains(&block), read, look).await
+        } else {
+            let read = async |blocks| self.read_slice(log, blocks).await;
+            background.with(block, |choice| choice.has(block), read, look).await
+        }
+    }
+
+    async fn read_stretches(
+        &self,
+        log: LifeId,
+        whole: &LogIndex,
+        wanted: Vec<BlockId>,
+    ) -> Result<(HashSet<BlockId>, LogIndex), Damage> {
+        baton_host::rare!("parts of a dead log are read again for a request");
+        let (stretches, mut index) = (whole.stretches_with(&wanted), LogIndex::default());
+        let wanted = HashSet::from_iter(wanted);
+        let add = |index: &mut LogIndex, appends: &[_]| {
+            index.add_only(appends, |block| wanted.contains(&block))
         };
-        wanted.lock().retain(|&other| other != block);
-        Ok(read(index))
+        self.read_into(&mut index, log, stretches, add).await?;
+        Ok((wanted, index))
     }
 
     async fn read_slice(
@@ -87,11 +138,10 @@ impl Cache {
         let slices = (extent.end.0 - extent.start.0) as usize / room.max(1) + 1;
         let choice = Choice::of(wanted, self.0.buckets.ids().len(), slices);
         let mut index = LogIndex::default();
-        index.trim(extent.start);
         let add = |index: &mut LogIndex, appends: &[_]| {
             index.add_only(appends, |block| choice.has(block))
         };
-        self.read_into(&mut index, log, extent.end, add).await?;
+        self.read_into(&mut index, log, [extent], add).await?;
         Ok((choice, index))
     }
 }

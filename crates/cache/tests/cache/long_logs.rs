@@ -61,6 +61,75 @@ fn a_dead_log_is_replayed_in_slices_if_it_does_not_fit_in_memory() {
 }
 
 #[test]
+fn requests_for_a_long_dead_logs_blocks_do_not_each_read_all_of_it() {
+    run(1, async {
+        // The background replay is put off, so that every block is asked for first.
+        let (hour, replay_bytes) = (Duration::from_secs(3600), 256 << 10);
+        let config = Config { horizon: hour, grace: hour, replay_bytes, ..Config::default() };
+        let (_cluster, nodes) = start(config, 3).await;
+        churn(&nodes[1], 20_000, 2).await;
+        nodes[1].machine.kill();
+        assert_eq!(read(&nodes[2], BlockId(0)).await, 2);
+        let scanned = times_reached("a part of a dead log is read");
+        for id in (1..=100).map(|nth| BlockId(nth * 199)) {
+            assert_eq!(read(&nodes[2], id).await, 2);
+        }
+        let each = (times_reached("a part of a dead log is read") - scanned) / 100;
+        assert!(each > 0 && each < scanned / 10, "{each} parts of {scanned} for each block");
+    });
+}
+
+#[test]
+fn a_log_is_kept_short_enough_for_the_member_with_the_least_memory() {
+    run(1, async {
+        let (large, small) = (4 << 20, 128 << 10);
+        let horizon = Duration::from_secs(3600);
+        let (mut cluster, nodes) =
+            start(Config { horizon, log_bytes: large, ..Config::default() }, 1).await;
+        assert!(churn(&nodes[0], 100, 100).await > 16 * small);
+
+        cluster.config.log_bytes = small;
+        let newcomer = cluster.start_node(2, |_, _| ()).await;
+        baton_host::sleep(Duration::from_secs(1)).await;
+        assert!(nodes[0].cache.log_length() <= 4 * small);
+        assert!(churn(&nodes[0], 100, 100).await < 4 * small + 100 * BLOCK_SIZE as u64);
+
+        newcomer.machine.kill();
+        recovered(&nodes[0], &newcomer).await;
+        baton_host::sleep(Duration::from_secs(1)).await;
+        assert!(churn(&nodes[0], 100, 100).await > 16 * small);
+    });
+}
+
+#[test]
+fn two_dead_logs_at_their_bound_fit_in_one_reader() {
+    run(1, async {
+        let mut config = Config::default();
+        config.fit_logs_to(0);
+        let (cluster, nodes) = start(config.clone(), 5).await;
+        // Nothing that they change can be stored, so the logs grow to their bound.
+        cluster.storage.disk().set_write_rate("/data/blocks".as_ref(), Some(1));
+        for (node, first) in [(&nodes[1], 0), (&nodes[2], 1000)] {
+            on(node, async move |cache| {
+                for (id, lap) in (first..first + 1000).cycle().zip((0..).map(|nth| nth / 1000)) {
+                    let pinning =
+                        baton_host::timeout(Duration::from_secs(1), cache.write(BlockId(id)));
+                    let Ok(block) = pinning.await else { break };
+                    let mut block = block.unwrap();
+                    increment(&mut block);
+                    block.put(8, &[lap as u8; 40]);
+                }
+            })
+            .await;
+            assert!(node.cache.log_length() > 4 * config.log_bytes);
+        }
+        nodes[1..3].iter().for_each(|node| node.machine.kill());
+        assert!(read(&nodes[3], BlockId(1)).await > 0 && read(&nodes[3], BlockId(1001)).await > 0);
+        assert_eq!(times_reached("a dead log is too long to keep in memory"), 0);
+    });
+}
+
+#[test]
 fn dead_logs_are_retired_while_a_node_keeps_crashing() {
     run(1, async {
         let (cluster, nodes) = lazy_cluster(2).await;

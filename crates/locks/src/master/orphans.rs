@@ -115,7 +115,8 @@ impl Master {
     /// The stored block is read after this, since an image vanishes once it is stored (rule 15).
     pub(super) fn replay(&mut self, cx: &mut Context, block: BlockId, image: Option<Page>) {
         let history = self.dead.history(block).cloned().unwrap_or_default();
-        cx.emit(Effect::Replay(Replay { block, view: cx.view(), image, history }));
+        let is_awaited = self.work[&block].jobs.iter().any(|job| matches!(job, Job::Serve(..)));
+        cx.emit(Effect::Replay(Replay { block, view: cx.view(), image, history, is_awaited }));
         *self.step(block) = Step::Replaying;
     }
 
