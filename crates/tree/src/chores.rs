@@ -112,7 +112,10 @@ fn carry_on(outcome: Result<()>) -> Result<()> {
     match outcome {
         Ok(()) | Err(TreeError::Dropped(_) | DISK_FULL) => {}
         Err(evicted @ TreeError::Cache(CacheError::Evicted(_))) => return Err(evicted),
-        Err(error) => tracing::warn!(%error, "tree maintenance failed"),
+        Err(error) => {
+            baton_host::rare!("tree-chore-fails");
+            tracing::warn!(%error, "tree maintenance failed");
+        }
     }
     Ok(())
 }

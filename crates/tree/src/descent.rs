@@ -255,6 +255,11 @@ impl Forest {
                     }
                 } else {
                     let start = *start.get_or_insert(id);
+                    // The caller may be content with a hint, which can be from the block's earlier
+                    // use, or name a sibling that is gone. Only current copies can prove damage.
+                    if level > 0 && last_failure.is_some() {
+                        self.cache().read_shared(id).await?;
+                    }
                     let node = Node(get(id).await?);
                     match node.place(tree.id, at, target) {
                         Place::Here => {
@@ -279,10 +284,6 @@ impl Forest {
                 }
             }
             baton_host::rare!("tree-descent-overtaken");
-            // The caller may be content with a hint, and that may be from the block's earlier use.
-            if at == level && level > 0 {
-                self.cache().read_shared(id).await?;
-            }
             // A merge that overtakes a descent changes the parent. To fail in the same way again
             // and again is to follow a pointer that is really wrong.
             let repeats = match last_failure {

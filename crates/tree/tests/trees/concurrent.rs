@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
+use baton_model::{LifeId, Slot};
 use baton_tree::{Direction, Forest, Tree};
 use tokio::sync::oneshot;
 
@@ -109,6 +110,60 @@ fn on_simulated_threads() {
     for seed in 0..10 {
         baton_simhost::run(seed, churn("/data".into(), seed, 2000));
     }
+}
+
+/// A node's hint of an inner block names a right sibling that has since been merged into that block.
+#[test]
+fn a_stale_hint_is_not_taken_for_damage() {
+    const TREE: Tree = Tree::system(0);
+    const OTHER: Tree = Tree::system(1);
+    const ROWS: u32 = 2000;
+    async fn fill(forest: &Forest, tree: Tree, keys: impl Iterator<Item = u32>) {
+        for key in keys {
+            forest.put(tree, &key.to_be_bytes(), &[7; 80]).await.unwrap();
+        }
+    }
+    baton_simhost::run(1, async {
+        let cluster = baton_testbed::Cluster::new(512, baton_cache::Config::default());
+        let (a, b) =
+            (cluster.start_node(1, |_, _| ()).await, cluster.start_node(2, |_, _| ()).await);
+        let merger = a.machine.call(async move { open(&a.cache, 0).await }).await.unwrap();
+        let opening = async move { Forest::open(b.cache, LifeId(2), Slot(1)).await.unwrap() };
+        let splitter = b.machine.call(opening).await.unwrap();
+
+        let forest = merger.clone();
+        a.machine
+            .call(async move {
+                fill(&forest, TREE, (0..ROWS).map(|nth| 2 * nth)).await;
+                sound(&forest).await;
+            })
+            .await;
+        // Its chores are not running yet, so the links of these splits wait.
+        let forest = splitter.clone();
+        b.machine.call(async move { fill(&forest, TREE, (1..2 * ROWS).step_by(50)).await }).await;
+        a.machine
+            .call(async move {
+                for key in ROWS / 4..2 * ROWS - ROWS / 4 {
+                    merger.remove(TREE, &key.to_be_bytes()).await.unwrap();
+                }
+                // Links that others owe are posted after a while, and only then can their leaves merge.
+                for _ in 0..3 {
+                    scan(&merger, TREE, .., Direction::Forward).await;
+                    sound(&merger).await;
+                }
+                fill(&merger, OTHER, 0..2 * ROWS).await;
+            })
+            .await;
+        b.machine
+            .call(async move {
+                // It sees the freed blocks in their new use.
+                scan(&splitter, OTHER, .., Direction::Forward).await;
+                baton_host::spawn(splitter.clone().maintain());
+                sound(&splitter).await;
+            })
+            .await;
+        assert_eq!(baton_simhost::times_reached("tree-chore-fails"), 0);
+    });
 }
 
 #[test]
