@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit::outcomes::Verdict;
 use crate::commit::writers::{Phase, Progress};
 use crate::database::NodeState;
+use crate::locks::deadlock::Party;
 use crate::peers::{Answer, Question};
 use crate::{Connection, Error, Result, Xid};
 
@@ -129,7 +130,10 @@ impl Connection {
 
     /// Like [`Self::outcome`], but it waits for another user's transaction and never aborts it.
     pub async fn outcome_sparing_others(&self, xid: Xid) -> Result<Status> {
-        self.look_up(xid, Inquiry::Decide(Some(self.0.session.user.load(Ordering::Relaxed)))).await
+        let inquiry = Inquiry::Decide(Some(self.0.session.user.load(Ordering::Relaxed)));
+        // This wait is for no lock, so observers must not be shown the last one that was wanted.
+        *self.0.session.wanted.lock() = Default::default();
+        self.unless_deadlocked(Party::End(xid), self.look_up(xid, inquiry)).await
     }
 
     /// Says whose work this connection does, by any number that the caller chooses.

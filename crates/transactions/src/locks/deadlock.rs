@@ -33,6 +33,8 @@ const LATER_LOOKS: Duration = Duration::from_millis(500);
 pub enum Party {
     /// A transaction, for as long as its count of releases stays the same.
     Transaction(Xid, u64),
+    /// A transaction, until it ends.
+    End(Xid),
     /// Whoever is first at a gate.
     Gate(LifeId, u64),
     TableUser(User),
@@ -41,7 +43,7 @@ pub enum Party {
 impl Party {
     pub fn life(self) -> LifeId {
         match self {
-            Party::Transaction(xid, _) => xid.life(),
+            Party::Transaction(xid, _) | Party::End(xid) => xid.life(),
             Party::Gate(life, _) | Party::TableUser(User { life, .. }) => life,
         }
     }
@@ -103,6 +105,10 @@ impl NodeState {
                 let Progress { phase, releases, .. } = *writer.progress.lock();
                 (phase == Phase::Running && releases == seen).then_some(writer.session)?
             }
+            Party::End(xid) => {
+                let writer = self.writers.get(xid)?;
+                (writer.phase() == Phase::Running).then_some(writer.session)?
+            }
             Party::Gate(_, gate) => self.gates.first(gate)?,
             Party::TableUser(user) => self.is_using(user).then_some(user.session)?,
         })
@@ -159,6 +165,23 @@ impl Connection {
         since: Instant,
         wait: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        self.node().counters.lock_waits.add_one();
+        let watched = Cause::Lock.during(self.unless_deadlocked(on, wait));
+        match self.lock_timeout() {
+            None => self.interruptible(watched).await?,
+            Some(limit) => {
+                let limited = baton_host::timeout_at(since + limit, watched);
+                self.interruptible(limited).await?.map_err(|_| Error::LockTimeout)?
+            }
+        }
+    }
+
+    /// Runs a wait as a part of the search for deadlocks.
+    pub(crate) async fn unless_deadlocked<T>(
+        &self,
+        on: Party,
+        wait: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let session = &*self.0.session;
         let edge = Edge {
             session: session.id,
@@ -169,20 +192,9 @@ impl Connection {
         };
         *session.waiting.lock() = Some(edge);
         let _waiting = Waiting(session);
-        self.node().counters.lock_waits.add_one();
-        let watched = async {
-            match Cause::Lock.during(select(pin!(wait), pin!(self.watch_for_deadlock(edge)))).await
-            {
-                Either::Left((result, _)) => result,
-                Either::Right((error, _)) => Err(error),
-            }
-        };
-        match self.lock_timeout() {
-            None => self.interruptible(watched).await?,
-            Some(limit) => {
-                let limited = baton_host::timeout_at(since + limit, watched);
-                self.interruptible(limited).await?.map_err(|_| Error::LockTimeout)?
-            }
+        match select(pin!(wait), pin!(self.watch_for_deadlock(edge))).await {
+            Either::Left((result, _)) => result,
+            Either::Right((error, _)) => Err(error),
         }
     }
 

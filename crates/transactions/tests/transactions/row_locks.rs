@@ -331,6 +331,31 @@ fn a_deadlock_through_an_advisory_lock_and_a_row_is_found() {
 }
 
 #[test]
+fn a_deadlock_through_a_question_about_another_users_transaction_is_found() {
+    near_and_far(async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        a.connection.set_user(1);
+        b.connection.set_user(2);
+        assert_eq!((a.add(1, 1).await, b.add(2, 1).await), (WRITTEN, WRITTEN));
+        let xid = b.transaction().xid().unwrap();
+        let ask = || a.call(async move |asker| asker.outcome_sparing_others(xid).await);
+        let (long, asking) = (millis(3000), ask());
+        baton_host::sleep(long).await;
+        assert_eq!(baton_host::timeout(long, b.add(1, 1)).await.unwrap(), Err(Error::Deadlock));
+        a.connection.handle().cancel();
+        assert_eq!(asking.await, Err(Error::Canceled));
+
+        // The question can close the cycle too.
+        let adding = b.add(1, 1);
+        baton_host::sleep(long).await;
+        a.connection.forget_cancel();
+        assert_eq!(baton_host::timeout(long, ask()).await.unwrap(), Err(Error::Deadlock));
+        a.rollback();
+        assert_eq!(adding.await, WRITTEN);
+    });
+}
+
+#[test]
 fn a_dead_nodes_locks_are_void() {
     catches(&[], async |cluster| {
         let [a, b, c] = cluster.clients(ReadCommitted).await;
