@@ -9,7 +9,5 @@ Ruled out:
 
 Left, since each gives an error or a name that differs, and neither loses data nor gives a wrong row:
 
-- Made-up index names differ for casts, `CASE` and `AT TIME ZONE`.
 - A generated column with a stable assignment cast gets `42P17`, which PostgreSQL 15 accepts.
-- `pg_constraint.conkey` lists a check's columns in the table's order, and not in the order of the text.
 - Any role can hold the directory's lock, with `BEGIN; ALTER ROLE me SET ...`. Changes of roles then wait until its session is ended.

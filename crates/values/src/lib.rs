@@ -9,6 +9,7 @@ mod error;
 mod function;
 mod functions;
 mod json;
+mod like_records;
 mod limits;
 pub mod meter;
 mod number;
@@ -38,6 +39,7 @@ pub use function::{
     RECORD_FIELD, Rows, SET_ELEMENT, SetFunction, Volatility, function_kind,
 };
 pub use json::Jsonb;
+pub use like_records::LikeRecords;
 pub use limits::{MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE, check_room, check_row};
 pub use number::parse_number_literal;
 pub use numeric::Numeric;

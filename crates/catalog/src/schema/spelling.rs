@@ -75,7 +75,9 @@ impl StoredSql {
         let mut spelling = Spelling { text: &self.text, edits: BTreeMap::new() };
         for mark in self.marks() {
             let replacement = match &mark.meaning {
-                Meaning::Enum(oid) => Some(format_type(context, Type::Enum(*oid), NO_TYPMOD)),
+                Meaning::Enum(oid) => {
+                    Type::from_oid(*oid).map(|ty| format_type(context, ty, NO_TYPMOD))
+                }
                 Meaning::Constant { readings, is_cast } if let [(ty, value)] = &readings[..] => {
                     Some(spell_constant(context, *ty, value, *is_cast))
                 }

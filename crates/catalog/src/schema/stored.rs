@@ -52,7 +52,7 @@ pub enum Meaning {
     OwnTable,
     /// A position in the columns of [`Binding::own_table`].
     OwnColumn(usize),
-    /// The name of an enum.
+    /// The name of an enum, or that of its array type.
     Enum(Oid),
     /// A quoted literal. It has several readings in `'2030-01-01' BETWEEN day AND moment`.
     Constant { readings: Vec<(Type, Value)>, is_cast: bool },
@@ -131,7 +131,7 @@ impl StoredSql {
         let mut objects = Vec::new();
         for mark in self.marks() {
             match &mark.meaning {
-                Meaning::Enum(oid) => objects.push(*oid),
+                Meaning::Enum(oid) => objects.extend(enum_of(*oid)),
                 Meaning::Constant { readings, .. } => {
                     for (ty, value) in readings {
                         let values = match value {
@@ -145,6 +145,7 @@ impl StoredSql {
                         match ty.element().unwrap_or(*ty) {
                             Type::Enum(oid) => objects.push(oid),
                             Type::RegClass => objects.extend(oids),
+                            Type::RegType => objects.extend(oids.filter_map(enum_of)),
                             _ => {}
                         }
                     }
@@ -155,6 +156,14 @@ impl StoredSql {
         objects.sort_unstable();
         objects.dedup();
         objects
+    }
+}
+
+/// The enum that a type is, or is an array of.
+fn enum_of(ty: Oid) -> Option<Oid> {
+    match Type::from_oid(ty).map(|ty| ty.element().unwrap_or(ty))? {
+        Type::Enum(oid) => Some(oid),
+        _ => None,
     }
 }
 

@@ -88,7 +88,7 @@ impl Binder<'_, '_> {
             rename(&mut item.columns, alias)?;
         }
         item.name = alias.map(|alias| alias.name.clone()).or(item.name);
-        item.slots = first..self.slots.len();
+        (item.slots, item.has_alias) = (first..self.slots.len(), alias.is_some());
         self.note_item(item.name.as_ref(), item.relation);
         self.add_item(item)?;
         Ok(node)

@@ -16,7 +16,7 @@ pub fn resolve_type(env: &dyn Environment, name: &ast::TypeName) -> Result<(Type
     resolve_type_or(env, name, None)
 }
 
-/// `known` is the enum that the name stands for, if that needs no looking up.
+/// `known` is the enum or its array type that the name stands for, if that needs no looking up.
 pub(super) fn resolve_type_or(
     env: &dyn Environment,
     name: &ast::TypeName,
@@ -30,8 +30,14 @@ pub(super) fn resolve_type_or(
         }
         (None, ast::BaseType::Named(named, _)) => {
             let found = match known {
-                Some(oid) => Some(Type::Enum(oid)),
-                None => env.access().enum_named(named.qualifier(), &named.name)?,
+                Some(oid) => Type::from_oid(oid),
+                None => {
+                    let find = |name| env.access().enum_named(named.qualifier(), name);
+                    match (find(&named.name)?, named.name.strip_prefix('_')) {
+                        (None, Some(element)) => find(element)?.and_then(Type::array),
+                        (found, _) => found,
+                    }
+                }
             };
             let unknown = || sql_error!(UNDEFINED_OBJECT, "type \"{named}\" does not exist");
             let ty = found.ok_or_else(unknown)?;

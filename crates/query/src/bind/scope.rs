@@ -87,6 +87,7 @@ pub(super) struct Item {
     pub qualified_only: bool,
     /// It is a function with one column, for which its own name stands too.
     pub is_scalar: bool,
+    pub has_alias: bool,
     /// It is the alias of a join.
     pub is_join: bool,
     /// A slot that is NULL just when an outer join made up the row.
@@ -106,6 +107,7 @@ impl Item {
             columns_now: None,
             qualified_only: false,
             is_scalar: false,
+            has_alias: false,
             is_join: false,
             presence: None,
             xmax: None,
@@ -224,7 +226,20 @@ impl Binder<'_, '_> {
         Ok(())
     }
 
+    /// `schema.table` passes over an alias of that name, unless nothing else could be meant.
     fn find_item(&self, schema: Option<&str>, name: &str) -> Result<Option<&Item>> {
+        match self.find_among(schema, name, |item| schema.is_none() || !item.has_alias)? {
+            None if schema.is_some() => self.find_among(schema, name, |_| true),
+            found => Ok(found),
+        }
+    }
+
+    fn find_among(
+        &self,
+        schema: Option<&str>,
+        name: &str,
+        counts: impl Fn(&Item) -> bool,
+    ) -> Result<Option<&Item>> {
         let is_in = |(relation, its_schema): (Oid, Oid), schema: &str| {
             self.was_in_schema(relation, schema)
                 .unwrap_or_else(|| self.env.access().directory().schema_name(its_schema) == schema)
@@ -232,6 +247,7 @@ impl Binder<'_, '_> {
         for level in self.visible_levels() {
             let mut found = self.visible_items(level).iter().filter(|item| {
                 item.name.as_deref() == Some(name)
+                    && counts(item)
                     && schema.is_none_or(|schema| item.relation.is_some_and(|it| is_in(it, schema)))
             });
             match (found.next(), found.next()) {

@@ -400,11 +400,12 @@ impl Binder<'_, '_> {
     /// Like [`super::resolve_type`], for a type that may be named in stored text.
     pub(super) fn written_type(&mut self, written: &ast::TypeName) -> Result<(Type, Typmod)> {
         let resolved = self.type_as_recorded(written)?;
-        if let Type::Enum(oid) = resolved.0.element().unwrap_or(resolved.0)
+        if let element @ Type::Enum(_) = resolved.0.element().unwrap_or(resolved.0)
             && let BaseType::Named(_, name) = &written.base
             && let Some(recording) = self.recorder()
         {
-            recording.mark(name.bytes(), Meaning::Enum(oid));
+            let named = if written.is_array { element } else { resolved.0 };
+            recording.mark(name.bytes(), Meaning::Enum(named.oid()));
         }
         Ok(resolved)
     }

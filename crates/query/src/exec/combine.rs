@@ -34,6 +34,7 @@ impl<'a> Cx<'a> {
                 row.clear();
                 self.eval_all(source, &mut row).await?;
                 if combine.kind != CombineKind::Union {
+                    second.like.add(&row)?;
                     let count =
                         second.find(&row).map(|at| &mut counts[at]).filter(|count| **count > 0);
                     let is_in_second =

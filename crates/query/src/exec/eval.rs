@@ -254,10 +254,9 @@ impl<'v> Inputs<'v> {
                     .unwrap_or_default()
             }
             Op::Greatest | Op::Least => {
-                let values = self
-                    .each::<SmallVec<[_; 4]>>(args, progress)?
-                    .into_iter()
-                    .filter(|v| !v.is_null());
+                let values = self.each::<SmallVec<[_; 4]>>(args, progress)?;
+                baton_values::LikeRecords::require(&values)?;
+                let values = values.into_iter().filter(|v| !v.is_null());
                 let is_better =
                     |new: &Value, old: &Value| if *op == Op::Least { new < old } else { new > old };
                 values

@@ -5,7 +5,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
 use baton_values::meter::metered;
-use baton_values::{Result, SortOrder, SqlError, Value};
+use baton_values::{LikeRecords, Result, SortOrder, SqlError, Value};
 
 use super::chunks::Chunks;
 use super::memory::row_size;
@@ -29,14 +29,22 @@ pub(super) struct Sorter<'o> {
     open: Vec<Row>,
     /// The size of the open run's keys.
     key_bytes: usize,
+    like: LikeRecords,
 }
 
 impl<'o> Sorter<'o> {
     pub fn new(orders: &'o [SortOrder]) -> Self {
-        Self { orders, runs: Chunks::default(), open: Vec::new(), key_bytes: 0 }
+        Self {
+            orders,
+            runs: Chunks::default(),
+            open: Vec::new(),
+            key_bytes: 0,
+            like: LikeRecords::default(),
+        }
     }
 
     pub fn push(&mut self, row: Row) -> Result<()> {
+        self.like.add(&row[..self.orders.len()])?;
         self.key_bytes += row[..self.orders.len()].iter().map(Value::memory_size).sum::<usize>();
         self.open.push(row);
         let is_full = self.open.len() == RUN_ROWS || self.key_bytes >= RUN_KEY_BYTES;
@@ -113,6 +121,9 @@ impl<'a> Cx<'a> {
         while rows.next().await? {
             row.clear();
             self.eval_all(keys.iter().map(|key| &key.expr), &mut row).await?;
+            if wanted.is_some() {
+                sorter.like.add(&row)?;
+            }
             if wanted == Some(best.len()) {
                 if best.peek().is_none_or(|worst| compare(&orders, &row, &worst.row).is_ge()) {
                     continue;

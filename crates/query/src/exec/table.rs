@@ -5,7 +5,7 @@
 
 use std::hash::BuildHasher;
 
-use baton_values::{Result, Value};
+use baton_values::{LikeRecords, Result, Value};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 
@@ -87,6 +87,7 @@ impl Numbers {
 pub(super) struct Seen {
     pub rows: RowList,
     numbers: Numbers,
+    pub like: LikeRecords,
 }
 
 impl Seen {
@@ -101,6 +102,7 @@ impl Seen {
         memory: &mut Reservation,
         row: &[Value],
     ) -> Result<(usize, bool)> {
+        self.like.add(row)?;
         let number = self.numbers.entry(&self.rows, row);
         if *number != NONE {
             return Ok((*number as usize, false));

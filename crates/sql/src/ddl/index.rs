@@ -7,7 +7,6 @@ use baton_catalog::{
     Table,
 };
 use baton_query::Purpose;
-use baton_syntax::ast::Expr;
 use baton_syntax::{CreateIndex, Kind, Name};
 use baton_transactions::TableLock;
 use baton_values::{Oid, Result, Type, sql_error};
@@ -45,9 +44,9 @@ pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
 
 /// What an expression adds to the name that is made up for its index.
 pub(super) fn label(sql: &StoredSql) -> Result<String> {
-    Ok(match baton_syntax::expression(&sql.text)? {
-        Expr::Call(call) => call.name.name,
-        _ => "expr".to_owned(),
+    Ok(match baton_query::derived_name(&baton_syntax::expression(&sql.text)?).as_str() {
+        "?column?" => "expr".to_owned(),
+        name => name.to_owned(),
     })
 }
 

@@ -59,7 +59,14 @@ impl<'a> Constraint<'a> {
     pub fn columns(self) -> Vec<usize> {
         match self {
             Self::Key(index) => index.key_columns().unwrap_or_default(),
-            Self::Check(check) => check.columns_used.clone(),
+            Self::Check(check) => {
+                // As in PostgreSQL, they come in the order in which the text names them.
+                let own = check.expression.binding.iter().flat_map(|it| &it.own_table);
+                let named: Vec<_> = own.flat_map(|it| &it.columns).map(|it| it.position).collect();
+                let mut columns = check.columns_used.clone();
+                columns.sort_by_key(|column| named.iter().position(|it| it == column));
+                columns
+            }
             Self::Foreign(key) => key.columns.clone(),
         }
     }
@@ -320,7 +327,17 @@ impl Names {
             (Type::RegType, schema) => {
                 let named = schema.map(|name| directory.schema_named(name).map(|found| found.oid));
                 let schemas = named.as_ref().map_or(&self.path[..], Option::as_slice);
-                self.find_enum(schemas, &name).map(|oid| oid + Oid::from(element.is_some()))
+                let array = || {
+                    Some(
+                        self.find_enum(
+                            schemas,
+                            name.strip_prefix('_').filter(|_| element.is_none())?,
+                        )? + 1,
+                    )
+                };
+                self.find_enum(schemas, &name)
+                    .map(|oid| oid + Oid::from(element.is_some()))
+                    .or_else(array)
             }
             _ => None,
         })

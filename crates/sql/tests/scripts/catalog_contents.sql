@@ -77,3 +77,11 @@ SELECT format_type(atttypid, -1), pg_type_is_visible(atttypid) FROM pg_attribute
 VACUUM FULL pg_class;
 VACUUM FULL public.pg_class;
 -- => ERROR:  42P01
+
+-- An index is named as its expression's column would be, and a check lists its columns as it names them.
+CREATE TABLE made_up (a int, b timestamptz, c int, CHECK (c > a));
+CREATE INDEX ON made_up ((a::bigint), (CASE WHEN a > 0 THEN 1 END), (b AT TIME ZONE 'UTC'), (a + 1));
+SELECT indexname FROM pg_indexes WHERE tablename = 'made_up';
+-- => made_up_a_case_timezone_expr_idx
+SELECT conkey FROM pg_constraint WHERE conrelid = 'made_up'::regclass;
+-- => {3,1}

@@ -77,3 +77,20 @@ CREATE TABLE t (k int);
 -- => ERROR:  3F000
 CREATE SCHEMA public;
 CREATE TABLE orders (k int);
+
+-- An enum's array type has a name, and a constant of regtype depends on its enum.
+RESET search_path;
+CREATE SCHEMA arrayed;
+CREATE TYPE arrayed.hue AS ENUM ('red');
+CREATE TABLE arrayed.paint (hues arrayed._hue DEFAULT '{red}'::arrayed._hue);
+ALTER TYPE arrayed.hue RENAME TO tint;
+INSERT INTO arrayed.paint DEFAULT VALUES RETURNING hues, pg_typeof(hues), 'arrayed._tint'::regtype;
+-- => {red}|arrayed.tint[]|arrayed.tint[]
+-- => INSERT 0 1
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'arrayed.paint'::regclass;
+-- => '{red}'::arrayed.tint[]
+DROP TABLE arrayed.paint;
+CREATE VIEW arrayed.kind AS SELECT 'arrayed.tint[]'::regtype;
+DROP TYPE arrayed.tint;
+-- => ERROR:  2BP01
+DROP SCHEMA arrayed CASCADE;

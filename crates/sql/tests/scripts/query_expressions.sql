@@ -174,3 +174,44 @@ SELECT nullif(timestamp '2020-01-01' + g * interval '1 day', timestamptz '2020-0
 -- => 2020-01-03 00:00:00
 SELECT nullif(timestamptz '2020-01-01 01:00', date '2020-01-01'), pg_typeof(nullif(1, 1.5));
 -- => 2020-01-01 01:00:00+00|numeric
+
+-- Nor are records of unlike types sorted, grouped or searched.
+SELECT r FROM (VALUES ((1, 5)), ((1, 4.0))) v (r) ORDER BY r;
+-- => ERROR:  42804
+SELECT r FROM (VALUES ((1, 5)), ((1, 4.0))) v (r) ORDER BY r LIMIT 1;
+-- => ERROR:  42804
+SELECT count(*) FROM (SELECT DISTINCT r FROM (VALUES ((1, 5)), ((1, 5.0))) v (r)) s;
+-- => ERROR:  42804
+SELECT count(*) FROM (VALUES ((1, 5)), ((1, 5.0))) v (r) GROUP BY r;
+-- => ERROR:  42804
+SELECT count(DISTINCT r) FROM (VALUES ((1, 5)), ((1, 5.0))) v (r);
+-- => ERROR:  42804
+SELECT rank() OVER (ORDER BY r) FROM (VALUES ((1, 5)), ((1, 4.0))) v (r);
+-- => ERROR:  42804
+SELECT array_agg(r ORDER BY r) FROM (VALUES ((1, 5)), ((1, 4.0))) v (r);
+-- => ERROR:  42804
+SELECT max(ARRAY[r]) FROM (VALUES ((1, 5)), ((1, 4.0))) v (r);
+-- => ERROR:  42804
+SELECT ARRAY[(1, 5)] EXCEPT SELECT ARRAY[(1, 5.0)];
+-- => ERROR:  42804
+SELECT count(*) FROM (SELECT ROW((1, 5)) UNION SELECT ROW((1, 5.0))) s;
+-- => ERROR:  42804
+SELECT greatest(ARRAY[(1, 5)], ARRAY[(1, 4.0)]);
+-- => ERROR:  42804
+SELECT array_position(ARRAY[(1, 5)], (1, 5.0));
+-- => ERROR:  42804
+SELECT array_remove(ARRAY[(1, 5)], (1, 5.0));
+-- => ERROR:  42804
+SELECT ARRAY[(1, 5)] @> ARRAY[(1, 5.0)];
+-- => ERROR:  42804
+SELECT width_bucket((1, 5), ARRAY[(1, 4.0), (1, 6.0)]);
+-- => ERROR:  42804
+SELECT DISTINCT ARRAY[(g % 2, ROW(0.5))] FROM generate_series(1, 3) g ORDER BY 1;
+-- => {"(0,\"(0.5)\")"}
+-- => {"(1,\"(0.5)\")"}
+
+-- An object is no array, though an empty one looks like one.
+SELECT * FROM json_to_record('{"a": {}}') r (a text[]);
+-- => ERROR:  22P02
+SELECT * FROM jsonb_to_record('{"a": "{}"}') r (a text[]);
+-- => {}

@@ -137,3 +137,11 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT a.n FROM r a, r b) SELECT * FROM 
 -- => ERROR:  42P19
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 0.5 FROM r) SELECT * FROM r;
 -- => ERROR:  42804
+
+-- A name with its schema passes over an alias.
+CREATE TABLE outer_one AS SELECT 1 AS id;
+-- => SELECT 1
+CREATE TABLE inner_one AS SELECT 2 AS id;
+-- => SELECT 1
+SELECT (SELECT public.outer_one.id FROM inner_one outer_one) FROM outer_one;
+-- => 1

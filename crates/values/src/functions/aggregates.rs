@@ -243,6 +243,9 @@ fn extremes(r: &mut Registry) {
         {
             r.add_aggregate(name, &[ty], ty, move |_| {
                 fold(move |best, next| {
+                    if ty == Type::AnyArray {
+                        crate::LikeRecords::require([best, next])?;
+                    }
                     let ordering = next.cmp(best);
                     if ordering == wanted || (ordering.is_eq() && ty != Bpchar) {
                         *best = next.clone();

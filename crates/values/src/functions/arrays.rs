@@ -104,7 +104,8 @@ fn bounds(r: &mut Registry) {
 
 /// Compares items, which arrays of `json` can't do.
 fn comparing<T>(c: &Call<'_>, result: T) -> Result<T> {
-    c.types[0].require_order().map(|()| result)
+    c.types[0].require_order()?;
+    crate::LikeRecords::require(&c.args[..2]).map(|()| result)
 }
 
 fn searches(r: &mut Registry) {

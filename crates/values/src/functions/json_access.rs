@@ -96,6 +96,9 @@ impl<'a> Node<'a> {
                 let items = items.into_iter().map(|item| item.into_column(cx, element, typmod));
                 crate::Array::collect(items, 1)
             }
+            (None, _, Type::Array(_)) if self.members()?.is_some() => {
+                Err(sql_error!(INVALID_TEXT_REPRESENTATION, "expected JSON array"))
+            }
             (_, Node::Tree(json), Json | JSONB) => parse_text(cx, ty, &json.to_text()),
             (_, Node::Written(json), Json | JSONB) => parse_text(cx, ty, json),
             _ => parse_literal(cx, ty, typmod, text.as_str(), CastContext::Assignment),

@@ -212,6 +212,7 @@ pub fn register(r: &mut Registry) {
                 "thresholds array must not contain NULLs"
             ));
         }
+        crate::LikeRecords::require(c.args)?;
         Ok(bounds.partition_point(|bound| *bound <= c.args[0]) as i64)
     });
     for ty in [Float8, N] {
