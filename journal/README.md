@@ -1,6 +1,7 @@
 # Journal
 
 Each file is one design decision: the problem, what was tried, and why the design is as it is. Figures are those of the time.
+[`bugs/`](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test.
 
 - [Backup](backup.md)
 - [The baseline](baseline.md)

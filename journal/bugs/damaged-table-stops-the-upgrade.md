@@ -8,7 +8,7 @@
 
 **Cause.** The check failed with `XX001`, and each start tried it again.
 
-**Fix.** Such an index is filled as far as the table can be read, is used by no query, and is named in the log.
+**Fix.** Such an index [keeps its entries](upgrade-guts-a-unique-index.md), is used by no query, and is named in the log.
 
 **Test.** `tests/cli/upgrade.rs`: `a_damaged_table_does_not_keep_the_check_of_its_index_from_ending`.
 

@@ -154,6 +154,13 @@ fn duplicates_that_such_an_index_let_in_are_all_shown_and_no_more_are_taken() {
 }
 
 #[test]
+fn an_index_that_can_no_longer_be_computed_does_not_stop_the_upgrade() {
+    let (_cluster, mut client) = open("stale-index", "unlike-records");
+    assert_eq!(answer(&mut client, "SELECT id FROM rate"), "1\n");
+    assert_eq!(number(&mut client, "SELECT count(*) FROM pg_index WHERE NOT indisvalid"), 1);
+}
+
+#[test]
 fn an_index_of_the_whole_row_is_rebuilt_with_the_columns_that_were_added_since() {
     let (_cluster, mut client) = open("stale-index", "whole-row");
     let whole = "SELECT id FROM form WHERE (form IS NOT NULL) = true";
@@ -162,24 +169,39 @@ fn an_index_of_the_whole_row_is_rebuilt_with_the_columns_that_were_added_since()
     assert_eq!(answer(&mut client, whole), "3\n");
 }
 
-#[test]
-fn a_damaged_table_does_not_keep_the_check_of_its_index_from_ending() {
-    let mut cluster = restore("stale-index", "upgraded");
-    // The time of the fiftieth trip, as its row has it.
-    let time = &(4585 * 86_400_000_000i64).to_le_bytes()[..7];
-    let mut damaged = 0;
+/// Overwrites the first `from` in each file of the cluster that has one.
+fn overwrite(cluster: &Cluster, from: &[u8], to: &[u8]) {
+    let mut found = 0;
     for path in output(Command::new("find").arg(cluster.folder()).args(["-type", "f"])).lines() {
         let file = std::fs::File::options().read(true).write(true).open(path).unwrap();
         let mut bytes = Vec::new();
         (&file).take(64 << 20).read_to_end(&mut bytes).unwrap();
-        if let Some(at) = bytes.windows(time.len()).position(|window| window == time) {
-            file.write_all_at(b"damaged", at as u64).unwrap();
-            damaged += 1;
+        if let Some(at) = bytes.windows(from.len()).position(|window| window == from) {
+            file.write_all_at(to, at as u64).unwrap();
+            found += 1;
         }
     }
-    assert!(damaged > 0);
+    assert!(found > 0);
+}
+
+#[test]
+fn a_damaged_table_does_not_keep_the_check_of_its_index_from_ending() {
+    let mut cluster = restore("stale-index", "upgraded");
+    // The time of the fiftieth trip, as its row has it.
+    overwrite(&cluster, &(4585 * 86_400_000_000i64).to_le_bytes()[..7], b"damaged");
     cluster.start_all();
     let mut client = cluster.connect(0);
     assert_eq!(answer(&mut client, FIRST_TRIP), "ERROR:  XX001\n");
     assert_eq!(number(&mut client, "SELECT count(*) FROM pg_index WHERE NOT indisvalid"), 1);
+}
+
+#[test]
+fn a_unique_index_keeps_its_entries_if_its_table_could_not_be_read() {
+    let mut cluster = restore("stale-index", "right");
+    overwrite(&cluster, b"note 200.", b"unsound .");
+    cluster.start_all();
+    let mut client = cluster.connect(0);
+    overwrite(&cluster, b"unsound .", b"note 200.");
+    let again = "INSERT INTO payment VALUES (1000, '500', '2024-01-01')";
+    assert_eq!(answer(&mut client, again), "ERROR:  23505\n");
 }

@@ -39,9 +39,9 @@ impl From<Disconnected> for NoSession {
 }
 
 impl From<SqlError> for NoSession {
-    /// Trouble in the cluster (rollback, resources, intervention, I/O) may not affect another node.
+    /// Trouble in the cluster may not affect another node.
     fn from(mut error: SqlError) -> Self {
-        if matches!(&error.state.code()[..2], "40" | "53" | "57" | "58") {
+        if error.state.is_trouble_of_cluster() {
             error.state = SqlState::CANNOT_CONNECT_NOW;
         }
         Self::Refused(error)

@@ -126,6 +126,12 @@ impl SqlState {
     pub const INTERNAL_ERROR: Self = Self("XX000");
     pub const DATA_CORRUPTED: Self = Self("XX001");
 
+    /// Whether it tells of a rollback, a shortage, an intervention or failed I/O, and not of the
+    /// statement or its data.
+    pub fn is_trouble_of_cluster(self) -> bool {
+        matches!(&self.0[..2], "40" | "53" | "57" | "58")
+    }
+
     /// The five characters.
     pub const fn code(self) -> &'static str {
         self.0

@@ -94,6 +94,7 @@ impl Backfill<'_> {
         let env = self.env;
         env.transaction().rollback();
         env.access.set_transaction(Some(env.connection.begin(Isolation::ReadCommitted)));
+        env.connection.forget_cancel();
         env.start_clock();
         let found = locate(env, self.table, self.index, TableLock::ShareUpdateExclusive).await?;
         let Some((table, at)) = found else { return Ok(()) };

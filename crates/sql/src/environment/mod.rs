@@ -221,7 +221,10 @@ impl Environment {
     /// Makes the transaction follow the session's modes, which were `before`.
     pub fn adopt_modes(&self, before: Modes) -> Result<()> {
         let modes = self.session.modes();
-        let too_late = |what| sql_error!(ACTIVE_SQL_TRANSACTION, "{what} before any query");
+        let too_late = |what| {
+            self.session.settings.borrow_mut().modes = before;
+            sql_error!(ACTIVE_SQL_TRANSACTION, "{what} before any query")
+        };
         if modes.isolation != before.isolation
             && (self.queried.get() || !self.transaction().set_isolation(modes.isolation))
         {

@@ -227,6 +227,7 @@ impl Conversation<'_> {
 
     /// Serves an `Execute` that names a cursor.
     pub(super) async fn execute_cursor(&mut self, name: &[u8], max_rows: u32) -> Outcome {
+        self.has_worked = true;
         self.confirm().await?;
         let env = self.start_statement().await?;
         let cursor = self.cursors.get(name).ok_or_else(|| no_cursor(name))?;

@@ -58,6 +58,7 @@ impl Conversation<'_> {
             let ran = self.run(statement, None, Vec::new(), &mut sink).await?;
             // The last tag says that the implicit transaction has committed.
             if number + 1 == statements.len() && self.block.status == TransactionStatus::Idle {
+                self.note_completion();
                 self.commit_implicit().await?;
             }
             self.complete(ran, sink);
@@ -94,6 +95,7 @@ impl Conversation<'_> {
         if self.exchange == Exchange::Fresh {
             self.exchange = Exchange::Working;
         }
+        self.note_purpose(Some(statement));
         self.block.is_cleaning_up = cleans_up(statement);
         let isolation = self.state.modes().isolation;
         let ran = match statement {

@@ -11,6 +11,7 @@ mod parting;
 mod plan;
 mod portal;
 mod prefetch;
+mod resets;
 mod startup;
 mod transaction;
 mod unconfirmed;
@@ -88,6 +89,8 @@ pub(crate) struct Conversation<'c> {
     lost_locks: bool,
     last_commit: LastCommit,
     exchange: Exchange,
+    /// The exchange has begun on something other than a reset of the session.
+    has_worked: bool,
     /// A statement has been refused because the node is leaving.
     was_refused: bool,
     /// What the connection was last given.
@@ -140,6 +143,7 @@ impl<'c> Conversation<'c> {
             lost_locks: false,
             last_commit: LastCommit::Settled,
             exchange: Exchange::Fresh,
+            has_worked: false,
             was_refused: false,
             keepalive: None,
             is_awaited: false,
@@ -166,7 +170,10 @@ impl<'c> Conversation<'c> {
             self.state.statement_time.set(wall_clock());
             if self.prefetched == 0 && !self.skipping {
                 match self.send_or_fetch().await {
-                    Err(Stop::Error(error)) => Box::pin(self.fail(error)).await?,
+                    Err(Stop::Error(error)) => {
+                        self.has_worked = true;
+                        Box::pin(self.fail(error)).await?;
+                    }
                     other => other?,
                 }
             }
@@ -234,7 +241,7 @@ impl<'c> Conversation<'c> {
     }
 
     async fn ready(&mut self) -> Outcome {
-        (self.skipping, self.exchange) = (false, Exchange::Fresh);
+        (self.skipping, self.exchange, self.has_worked) = (false, Exchange::Fresh, false);
         if self.block.is_idle() {
             self.state.engine.waits.enter(&self.state.stopwatch, false);
         }
@@ -245,7 +252,7 @@ impl<'c> Conversation<'c> {
         self.block.is_cleaning_up = false;
         self.env.connection.forget_cancel();
         self.report_settings();
-        self.client.reply(Reply::ReadyForQuery(self.block.status));
+        self.client.reply(Reply::ReadyForQuery(self.shown_status()));
         {
             let mut activity = self.state.handle.activity.lock();
             activity.phase_started = wall_clock();
@@ -275,6 +282,7 @@ impl<'c> Conversation<'c> {
             self.fail_block();
         }
         self.check_eviction(&error)?;
+        self.check_reset(&error)?;
         self.block.note_error(&error);
         if self.lost_locks {
             return Err(Stop::Fatal(terminated("a fault has left its advisory locks in doubt")));

@@ -9,11 +9,10 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use baton_host::Instant;
-use baton_syntax::ast::Body;
-use baton_syntax::{Command, Control, Statement};
 use baton_values::meter::metered;
 use baton_values::{SqlError, SqlState, sql_error};
 
+use super::resets::may_reset;
 use super::{Conversation, Outcome, Stop};
 use crate::engine::Signal;
 use crate::{Reply, Request, TransactionStatus};
@@ -82,20 +81,21 @@ impl Conversation<'_> {
     /// reset through, since a pool sends that within the call that has just committed.
     ///
     /// Some drivers report an error only if a `ReadyForQuery` follows it, so the first refusal
-    /// leaves the connection open. Call this only if the session [is dismissed](Self::is_dismissed).
+    /// leaves the connection open. Nothing runs after it, since it may have taken a `BEGIN`.
+    /// Call this only if the session [is dismissed](Self::is_dismissed).
     pub(super) async fn refuse_if_dismissed(&mut self) -> Outcome {
         use Request::{Bind, Parse, Query};
         let is_statement = matches!(self.requests.front(), Some(Query(_) | Parse { .. } | Bind(_)));
         if !is_statement || self.skipping {
             return Ok(());
         }
-        if self.is_reset_next() {
-            self.exchange = Exchange::Resetting;
-        } else if std::mem::replace(&mut self.was_refused, true) {
+        if self.was_refused {
             return Err(Stop::Fatal(leaving()));
+        } else if self.is_reset_next() {
+            self.exchange = Exchange::Resetting;
         } else {
             self.client.reply(Reply::Fatal(&leaving()));
-            self.skipping = true;
+            (self.skipping, self.was_refused) = (true, true);
             // A simple query ends its own exchange.
             if matches!(self.requests[0], Query(_)) {
                 self.requests[0] = Request::Sync;
@@ -105,15 +105,24 @@ impl Conversation<'_> {
         Ok(())
     }
 
+    /// A pooler would take an idle status for the end of the refused transaction, and send the rest
+    /// of that to other nodes, where each statement commits by itself.
+    pub(super) fn shown_status(&self) -> TransactionStatus {
+        if self.was_refused { TransactionStatus::Failed } else { self.block.status }
+    }
+
     fn is_reset_next(&self) -> bool {
         match self.requests.front() {
             Some(Request::Query(sql) | Request::Parse { sql, .. }) => {
                 let parse = |sql| metered(|| baton_syntax::parse(sql)).ok();
-                str::from_utf8(sql).ok().and_then(parse).is_some_and(|all| all.iter().all(resets))
+                str::from_utf8(sql)
+                    .ok()
+                    .and_then(parse)
+                    .is_some_and(|all| all.iter().all(may_reset))
             }
             Some(Request::Bind(bind)) => self
                 .statement(&bind.statement)
-                .is_ok_and(|prepared| prepared.source.statement.as_deref().is_none_or(resets)),
+                .is_ok_and(|prepared| prepared.source.statement.as_deref().is_none_or(may_reset)),
             _ => false,
         }
     }
@@ -159,30 +168,6 @@ impl Conversation<'_> {
             _ if !in_block && is_behind_commit && self.is_reset_next() => None,
             Stop::Fatal(error) | Stop::Error(error) => Some(error),
         }
-    }
-}
-
-/// Whether a pool or a driver may send it by itself, as it takes a connection back.
-fn resets(statement: &Statement) -> bool {
-    use Command::*;
-    match statement {
-        Statement::Control(control) => matches!(control, Control::Rollback { .. }),
-        Statement::Command(command) => matches!(
-            **command,
-            Set { .. }
-                | SetModes { .. }
-                | Reset(_)
-                | DiscardAll
-                | DiscardSequences
-                | Close(_)
-                | Deallocate(_)
-                | Vacuous(_)
-        ),
-        Statement::Query(query) => {
-            query.tree.with.is_none()
-                && matches!(&query.tree.body, Body::Select(select) if select.from.is_empty())
-        }
-        Statement::Copy(_) | Statement::Ddl(_) => false,
     }
 }
 

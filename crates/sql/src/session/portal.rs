@@ -115,6 +115,7 @@ impl Conversation<'_> {
             self.close_statement(name);
         }
         let source = self.state.engine.worker().plans.lock().source(sql, oids)?;
+        self.note_purpose(source.statement.as_deref());
         self.refuse_if_failed(&source)?;
         let prepared = if source.query().is_some() {
             let env = self.start_statement().await?;
@@ -173,6 +174,7 @@ impl Conversation<'_> {
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Outcome {
         let statement = self.statement(&bind.statement)?;
+        self.note_purpose(statement.source.statement.as_deref());
         self.refuse_if_failed(&statement.source)?;
         if bind.portal.is_empty() {
             self.portals.remove(&b""[..]);

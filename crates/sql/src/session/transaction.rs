@@ -10,7 +10,7 @@ use baton_catalog::{OrSqlError, to_sql_error};
 use baton_host::{Instant, Task};
 use baton_syntax::Control;
 use baton_transactions::{CommitError, Error, Isolation, Transaction};
-use baton_values::{Result, SqlError, SqlState, sql_error};
+use baton_values::{Result, SqlError, sql_error};
 use futures::FutureExt;
 
 use super::unconfirmed::with_grace;
@@ -82,7 +82,7 @@ impl Block {
     pub fn note_error(&mut self, error: &SqlError) {
         if std::mem::take(&mut self.is_cleaning_up)
             && self.status == Failed
-            && error.state == SqlState::QUERY_CANCELED
+            && error.state.is_trouble_of_cluster()
         {
             self.lost.get_or_insert_with(|| error.clone());
         }
@@ -416,11 +416,14 @@ impl Conversation<'_> {
         let Some(env) = self.block.open.as_ref().map(|_| self.env.clone()) else { return Ok(()) };
         self.portals.clear();
         // Such a commit would only wait for the same round trip, but with its time anew.
+        // A cancel has nothing to undo then, and its error would hide a `FETCH` or a lock that stays.
         if env.transaction().xid_if_assigned().is_none() {
             self.confirm().await?;
+            env.start_clock();
+        } else {
+            env.start_clock();
+            env.connection.check().or_sql()?;
         }
-        env.start_clock();
-        env.connection.check().or_sql()?;
         if !self.cursors.is_empty() || !env.deferred.is_empty() {
             self.expect_data();
             Box::pin(self.finish_deferred_work(&env)).await?;

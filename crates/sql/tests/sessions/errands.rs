@@ -269,6 +269,24 @@ fn an_errand_times_out_while_storage_is_silent() {
 }
 
 #[test]
+fn stopping_an_errand_that_changed_no_row_ends_no_life() {
+    story(async |mut stage| {
+        let debit = "UPDATE account SET balance = balance - $1 WHERE id = 1 AND balance >= $1";
+        stage.origin.exchange([parse("debit", debit), Request::Sync]).await;
+        stage.origin.run("SET statement_timeout = 200").await;
+        let (before, link) =
+            (stage.origin_node.errands(), stage.origin_node.machine.link_to(stage.storage));
+        link.hold();
+        stage.origin.send(call("debit", &["1000"]).into_iter().chain([Request::Sync]));
+        baton_host::sleep(Duration::from_millis(300)).await;
+        link.heal();
+        let answer = stage.origin.answer().await;
+        assert_eq!((stage.origin_node.errands(), &*answer), (before + 1, "ERROR:  57014"));
+        assert_eq!(stage.origin.ask("SELECT balance FROM account").await, "100, SELECT 1");
+    });
+}
+
+#[test]
 fn an_errand_has_only_its_share_of_the_transactions_time() {
     story(async |mut stage| {
         let rows = 2..14;

@@ -21,6 +21,25 @@ fn a_unique_index_whose_concurrent_build_failed_refuses_nothing() {
 }
 
 #[test]
+fn a_unique_index_whose_concurrent_build_was_cancelled_refuses_nothing() {
+    baton_simhost::run(1, async {
+        let node = Cluster::new().start_node(1).await;
+        let [mut builder, mut first, mut second] =
+            [node.connect().await, node.connect().await, node.connect().await];
+        first.run("CREATE TABLE t (id int PRIMARY KEY, email text)").await;
+        // The build waits for one writer before the index takes entries, and for the other afterwards.
+        first.run("BEGIN; INSERT INTO t VALUES (1, 'a')").await;
+        builder.start_waiting("CREATE UNIQUE INDEX CONCURRENTLY ON t (email)").await;
+        second.run("BEGIN; INSERT INTO t VALUES (2, 'b')").await;
+        first.run("COMMIT; SELECT pg_sleep(1)").await;
+        first.run(&format!("SELECT pg_cancel_backend({})", builder.key.pid)).await;
+        assert_eq!(builder.answer().await, "ERROR:  57014");
+        let twice = "INSERT INTO t VALUES (3, 'c'), (4, 'c') ON CONFLICT DO NOTHING";
+        assert_eq!(first.ask(twice).await, "INSERT 0 2");
+    });
+}
+
+#[test]
 fn the_row_that_failed_a_concurrent_build_can_be_mended_or_deleted() {
     with_session(async |session| {
         session.run("CREATE TABLE t (id int PRIMARY KEY, amount text)").await;

@@ -113,6 +113,29 @@ fn a_block_whose_clean_up_has_timed_out_does_not_end_silently() {
 }
 
 #[test]
+fn a_block_whose_clean_up_met_its_abort_does_not_commit_silently() {
+    with_table(async |_, node, session| {
+        session.run("BEGIN; DECLARE c CURSOR FOR TABLE t; UPDATE t SET v = 'a'").await;
+        let id = session.ask("SELECT pg_current_xact_id()").await;
+        let question = format!("SELECT baton_outcome('{}')", id.trim_end_matches(", SELECT 1"));
+        assert_eq!(node.connect().await.ask(&question).await, "aborted, SELECT 1");
+        assert_eq!(session.ask("CLOSE c").await, "ERROR:  40001");
+        assert_eq!(session.ask("COMMIT").await, "ERROR:  40001");
+    });
+}
+
+#[test]
+fn a_chain_does_not_take_a_level_that_was_refused() {
+    with_table(async |_, _, session| {
+        session.run("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1").await;
+        let lower = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED";
+        assert_eq!(session.ask(lower).await, "ERROR:  25001");
+        let shown = session.ask("ROLLBACK AND CHAIN; SHOW transaction_isolation").await;
+        assert_eq!(shown, "ROLLBACK, serializable, SHOW");
+    });
+}
+
+#[test]
 fn a_cancel_that_comes_between_two_statements_stops_the_second() {
     with_table(async |cluster, node, session| {
         // A commit that is being stored takes no notice of it.
@@ -123,6 +146,19 @@ fn a_cancel_that_comes_between_two_statements_stops_the_second() {
         cluster.storage().resume();
         assert_eq!(session.answer().await, "COMMIT, ERROR:  57014");
         assert_eq!(session.ask("SELECT DISTINCT v FROM t").await, "a, SELECT 1");
+    });
+}
+
+#[test]
+fn a_cancel_hides_no_rows_that_a_held_cursor_has_passed() {
+    with_table(async |cluster, node, session| {
+        session.run("DECLARE c CURSOR WITH HOLD FOR SELECT k FROM t ORDER BY k").await;
+        cluster.storage().pause();
+        session.start_waiting("FETCH c").await;
+        cancel(node, session).await;
+        cluster.storage().resume();
+        assert_eq!(session.answer().await, "1, FETCH 1");
+        assert_eq!(session.ask("FETCH c").await, "2, FETCH 1");
     });
 }
 

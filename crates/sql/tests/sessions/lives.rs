@@ -209,11 +209,57 @@ fn a_drain_lets_the_rest_of_a_call_through_and_ends_its_refusal_with_ready_for_q
             session.send(pipeline(&["DISCARD ALL"]));
             assert_eq!(session.answer().await, "DISCARD ALL");
             let refusal = session.exchange(pipeline(&["UPDATE t SET v = 2", "SELECT 1"])).await;
-            assert_eq!(refusal, ["FATAL:  57P01", "<ready>"]);
+            assert_eq!(refusal, ["FATAL:  57P01", "<ready failed>"]);
             assert_eq!(session.answer().await, "FATAL:  57P01, <closed>");
         };
         futures::future::join(drained, client).await;
         assert_eq!(nodes[1].connect().await.ask("SELECT v FROM t").await, "1, SELECT 1");
+    });
+}
+
+#[test]
+fn nothing_runs_behind_a_drains_refusal() {
+    with_nodes(async |_, nodes| {
+        let mut session = nodes[0].connect().await;
+        let engine = nodes[0].engine.clone();
+        let drained = nodes[0].machine.call(async move { engine.drain().await });
+        let client = async {
+            sleep(Duration::from_millis(100)).await;
+            session.send(pipeline(&["BEGIN", "UPDATE t SET v = v - 1"]));
+            session.send(pipeline(&["SELECT 1", "UPDATE t SET v = v + 1", "COMMIT"]));
+            assert_eq!(session.answer().await, "FATAL:  57P01");
+            assert_eq!(session.answer().await, "FATAL:  57P01, <closed>");
+        };
+        futures::future::join(drained, client).await;
+        assert_eq!(nodes[1].connect().await.ask("SELECT v FROM t").await, "0, SELECT 1");
+    });
+}
+
+#[test]
+fn a_reset_that_times_out_closes_its_session_without_an_error() {
+    let reset = "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL";
+    for (requests, expected) in [
+        (vec![query(reset)], "<closed>"),
+        (pipeline(&["SELECT set_config('a.b', '', false)"]), "<closed>"),
+        (pipeline(&["SET search_path = public"]), "<closed>"),
+        (vec![query("SELECT 1")], "ERROR:  57014"),
+        (vec![query("BEGIN; SET search_path = public")], "BEGIN, ERROR:  57014"),
+        (pipeline(&["SET search_path = public", "SELECT v FROM t"]), "ERROR:  57014"),
+    ] {
+        with_nodes(async move |cluster, nodes| {
+            let mut session = nodes[0].connect().await;
+            assert_eq!(time_out(cluster, &mut session, requests).await, expected);
+        });
+    }
+}
+
+#[test]
+fn a_session_whose_lock_is_taken_back_from_a_simple_query_is_closed() {
+    with_nodes(async |cluster, nodes| {
+        let (mut session, lock) = (nodes[0].connect().await, "SELECT pg_try_advisory_lock(7)");
+        session.run(&format!("{lock}; SELECT pg_advisory_unlock(7)")).await;
+        time_out(cluster, &mut session, vec![query(lock)]).await;
+        assert_eq!(nodes[1].connect().await.ask(lock).await, "t, SELECT 1");
     });
 }
 

@@ -144,7 +144,11 @@ impl Connection {
                     Either::Right((delivery, tick)) => {
                         match delivery.as_ref().map_err(Error::clone)? {
                             Delivery::Declined(_) => {}
-                            Delivery::Read(_) => drop(self.interruptible(tick).await??),
+                            Delivery::Read(_) => match self.interruptible(tick).await {
+                                // It has stored nothing, so it is as if it had not been run.
+                                Err(_) => return Ok(Delivery::Declined(Bytes::new())),
+                                Ok(ticked) => drop(ticked?),
+                            },
                             Delivery::Committed(_) => drop(tick.await?),
                         }
                         delivery

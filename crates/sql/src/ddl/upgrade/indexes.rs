@@ -60,12 +60,10 @@ fn suspects(table: &Table) -> Vec<usize> {
     suspects.map(|(at, _)| at).collect()
 }
 
-/// Whether it is a row's values, or damage to its block, that keep it out of an index. Neither may
-/// keep the rest of the database from being served.
+/// Whether it is a row's values that keep it out of an index, which must not keep the rest of the
+/// database from being served.
 fn is_fault_of_row(error: &SqlError) -> bool {
-    [SqlState::UNIQUE_VIOLATION, SqlState::PROGRAM_LIMIT_EXCEEDED, SqlState::DATA_CORRUPTED]
-        .contains(&error.state)
-        || error.state.code().starts_with("22")
+    !error.state.is_trouble_of_cluster() && error.state != SqlState::DATA_CORRUPTED
 }
 
 impl Draft<'_> {
@@ -76,13 +74,24 @@ impl Draft<'_> {
         }
         let expressions = TableExpressions::bind(&**self.env, &self.snapshot()).await?;
         match Rows::new(&alone, &self.env.statement()).verify(&expressions).await {
-            Err(error) if is_fault_of_row(&error) => Ok(false),
+            Err(error) if !error.state.is_trouble_of_cluster() => Ok(false),
             problems => Ok(problems?.is_empty()),
         }
     }
 
     async fn mend_index(&mut self, at: usize) -> Result<()> {
         let index = self.table.indexes[at].name.clone();
+        // It may well be right, and its entries are then all that refuses a duplicate.
+        if let Some(damage) = self.find_damage().await? {
+            self.table.indexes[at].state = IndexState::Building;
+            tracing::warn!(
+                index,
+                cause = damage.message,
+                "an index could not be checked, and no query will use it: \
+                 run REINDEX once its table can be read"
+            );
+            return self.save().await;
+        }
         match self.rebuild_index(at).await {
             Ok(()) => tracing::warn!(index, "an index disagreed with its table, and was rebuilt"),
             Err(error) if is_fault_of_row(&error) => {
@@ -99,6 +108,19 @@ impl Draft<'_> {
         self.save().await
     }
 
+    async fn find_damage(&self) -> Result<Option<SqlError>> {
+        let (table, statement) = (self.snapshot(), self.env.statement());
+        let mut scan =
+            Scan::new(&table, &statement, None, Direction::Forward, Sight::Latest, Wanted::ALL);
+        loop {
+            match scan.next().await {
+                Ok(Some(_)) => baton_query::end_long_turn().await,
+                Err(error) if error.state == SqlState::DATA_CORRUPTED => return Ok(Some(error)),
+                end => return end.map(|_| None),
+            }
+        }
+    }
+
     /// The wrong index has let in rows that the right one refuses. They stay, since only their owner
     /// can choose among them, and the index goes on refusing any more.
     async fn fill_as_far_as_possible(&mut self, at: usize) -> Result<()> {
@@ -110,8 +132,7 @@ impl Draft<'_> {
         let expressions = TableExpressions::bind(&**self.env, &table).await?;
         let mut scan =
             Scan::new(&table, &statement, None, Direction::Forward, Sight::Latest, Wanted::ALL);
-        let stop = |error| if is_fault_of_row(&error) { Ok(None) } else { Err(error) };
-        while let Some(row) = scan.next().await.or_else(stop)? {
+        while let Some(row) = scan.next().await? {
             match Rows::new(&table, &statement).backfill(at, scan.key(), &row, &expressions).await {
                 Err(error) if !is_fault_of_row(&error) => return Err(error),
                 _ => {}
