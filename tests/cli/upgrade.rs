@@ -169,10 +169,11 @@ fn an_index_of_the_whole_row_is_rebuilt_with_the_columns_that_were_added_since()
     assert_eq!(answer(&mut client, whole), "3\n");
 }
 
-/// Overwrites the first `from` in each file of the cluster that has one.
+/// Overwrites the first `from` in each file of blocks that has one.
 fn overwrite(cluster: &Cluster, from: &[u8], to: &[u8]) {
     let mut found = 0;
-    for path in output(Command::new("find").arg(cluster.folder()).args(["-type", "f"])).lines() {
+    for entry in std::fs::read_dir(cluster.folder().join("blocks")).unwrap() {
+        let path = entry.unwrap().path();
         let file = std::fs::File::options().read(true).write(true).open(path).unwrap();
         let mut bytes = Vec::new();
         (&file).take(64 << 20).read_to_end(&mut bytes).unwrap();
