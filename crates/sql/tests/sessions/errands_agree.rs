@@ -148,7 +148,10 @@ async fn compare() {
         }
         sessions.push(session);
     }
-    for _ in 0..ACTIONS {
+    // How many are shipped depends on the draws, so a run that has too few goes on for a while.
+    let errands = || nodes.iter().map(Node::errands).sum::<u64>();
+    let is_enough = || errands() > ACTIONS as u64 / 10;
+    for _ in (0..2 * ACTIONS).take_while(|&done| done < ACTIONS || !is_enough()) {
         let session = &mut sessions[below(SESSIONS)];
         match below(20) {
             0 => owner.agree_on(&ddl()).await,
@@ -164,8 +167,7 @@ async fn compare() {
             }
         }
     }
-    let errands = nodes.iter().map(Node::errands).sum::<u64>();
-    assert!(errands > ACTIONS as u64 / 10, "only {errands} transactions were shipped");
+    assert!(is_enough(), "only {} transactions were shipped", errands());
 }
 
 #[test]
