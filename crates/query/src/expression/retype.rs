@@ -17,14 +17,25 @@ impl Expression {
             let count = |expr| uses(expr, column).into_iter().filter(|used| *used == ty).count();
             return now.is_none_or(|now| count(now) < count(&self.0)).then_some(ty);
         }
+        if !change.to.is_integer()
+            && let Some(ty) = widened_to(&self.0, column, change.from)
+        {
+            return Some(ty);
+        }
         // In `amount / 1000` it is the other operand that was converted, to the column's type. That
         // still decides the operator if the new type is the narrower one.
         Cast::find(change.to, change.from, CastContext::Implicit)?;
         let mut kept = now.map(|now| other_conversions(now, column)).unwrap_or_default();
-        let is_lost = |old: &Expr| {
+        let mut is_lost = |old: &Expr| {
             kept.iter().position(|new| *new == old).map(|at| kept.swap_remove(at)).is_none()
         };
-        other_conversions(&self.0, column).into_iter().any(is_lost).then_some(change.from)
+        let lost = other_conversions(&self.0, column).into_iter().find(|old| is_lost(old))?;
+        // A `real` has operators with `double precision`, which then is what stays.
+        Some(if (change.from, lost.ty) == (Type::Float4, Type::Float8) {
+            lost.ty
+        } else {
+            change.from
+        })
     }
 }
 
@@ -41,6 +52,19 @@ fn converted_to(expr: &Expr, column: Slot, own: Type) -> Option<Type> {
     (ty != own && is_other_family && uses.iter().all(|used| *used == ty)).then_some(ty)
 }
 
+/// The wider integer as which a column is read where no operator takes integers of two sizes.
+fn widened_to(expr: &Expr, column: Slot, own: Type) -> Option<Type> {
+    let takes_one_type = match &expr.kind {
+        Kind::Apply(Op::Call(function), _) => function.name == "%",
+        Kind::Apply(op, _) => matches!(op, Op::Coalesce | Op::Case | Op::Greatest | Op::Least),
+        _ => false,
+    };
+    expr.args().iter().find_map(|arg| match arg.as_slot() == Some(column) {
+        true => Some(arg.ty).filter(|ty| takes_one_type && ty.is_integer() && *ty != own),
+        false => widened_to(arg, column, own),
+    })
+}
+
 /// The type as which each mention of the column is read. A `varchar` has only the operators of `text`.
 fn uses(expr: &Expr, column: Slot) -> Vec<Type> {
     let is_column = |expr: &Expr| expr.as_slot() == Some(column);
@@ -50,6 +74,11 @@ fn uses(expr: &Expr, column: Slot) -> Vec<Type> {
             vec![if cast.to == Type::Varchar { Type::Text } else { cast.to }]
         }
         Kind::Apply(Op::IsNull | Op::WholeRow(_), args) if args.iter().any(is_column) => Vec::new(),
+        // A function that takes any type, such as `concat`, converts nothing.
+        Kind::Apply(Op::Call(_), args) => {
+            let converted = args.iter().filter(|arg| !is_column(arg) || arg.ty != Type::Varchar);
+            converted.flat_map(|arg| uses(arg, column)).collect()
+        }
         _ => expr.args().iter().flat_map(|arg| uses(arg, column)).collect(),
     }
 }

@@ -75,3 +75,21 @@ ALTER TABLE exact ALTER a TYPE int USING a::int;
 -- => ERROR:  42883
 ALTER TABLE exact ALTER b TYPE text;
 -- => ERROR:  42883
+
+-- A small integer that was widened, a real beside a converted operand, and a varchar that nothing converted.
+CREATE TABLE widened (a smallint CHECK (coalesce(a, 0) / 2 > 0), b smallint CHECK (b % 100000 / 2 > 0));
+ALTER TABLE widened ALTER a TYPE numeric, ALTER b TYPE numeric;
+INSERT INTO widened VALUES (1, 2);
+-- => ERROR:  23514
+INSERT INTO widened VALUES (2, 1);
+-- => ERROR:  23514
+INSERT INTO widened VALUES (2, 2);
+-- => INSERT 0 1
+CREATE TABLE inexact (a real, b numeric, CHECK (a / b > 1));
+ALTER TABLE inexact ALTER a TYPE numeric;
+INSERT INTO inexact VALUES (0.1, 0.1);
+-- => ERROR:  23514
+CREATE TABLE padded (a varchar(4) CHECK (concat(a, 'x') = 'ax'));
+ALTER TABLE padded ALTER a TYPE char(4);
+INSERT INTO padded VALUES ('a');
+-- => ERROR:  23514

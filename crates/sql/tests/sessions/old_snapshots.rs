@@ -178,3 +178,36 @@ fn the_system_tables_show_no_label_schema_or_role_from_after_the_snapshot() {
         assert_eq!(dump.ask(COUNTS).await, "2|1|1, SELECT 1");
     });
 }
+
+#[test]
+fn the_system_tables_can_be_read_while_enums_are_dropped() {
+    const MAKE: &str = "CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (k e CHECK (k = 'a'))";
+    const DROP: &str = "DROP TABLE t; DROP TYPE e";
+    const READ: &str = "SELECT conbin FROM pg_constraint";
+    const SHOWN: &str = "k = 'a'::e, SELECT 1";
+    with_two(1, async |_, migration, report| {
+        for own_change in ["", "CREATE TABLE mine ()"] {
+            migration.run(MAKE).await;
+            report.run(&format!("{SNAPSHOT}; {own_change}")).await;
+            migration.run(DROP).await;
+            assert_eq!(report.ask(READ).await, SHOWN, "{own_change}");
+            report.run("ROLLBACK").await;
+        }
+        let is_done = std::cell::Cell::new(false);
+        let migrate = async {
+            for _ in 0..100 {
+                migration.run(MAKE).await;
+                migration.run(DROP).await;
+            }
+            is_done.set(true);
+        };
+        let read = async {
+            while !is_done.get() {
+                let answer = report.ask(READ).await;
+                assert!(answer == SHOWN || answer == "SELECT 0", "{answer}");
+                baton_host::sleep(std::time::Duration::from_micros(100)).await;
+            }
+        };
+        futures::join!(migrate, read);
+    });
+}
