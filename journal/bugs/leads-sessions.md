@@ -14,5 +14,5 @@ Ruled out by reading, since [a session ends with its node's life](reset-after-a-
 Open, and each gives an error or a harmless difference, not a wrong answer:
 
 - pgJDBC's `{? = call f(?)}` gets `42883`. The startup parameter `replication=false` is refused.
-- Idle timeouts fire between a `Flush` and its `Sync`. `current_setting` of a custom name gets `42704` after its `SET LOCAL` has ended.
+- Idle timeouts fire between a `Flush` and its `Sync`.
 - `READ WRITE` is accepted under a savepoint, and an isolation level is refused after `LOCK TABLE`.

@@ -126,9 +126,18 @@ impl StoredSql {
         sources.flat_map(|source| &source.columns).any(|it| it.position == position && it.is_read)
     }
 
+    /// The enums that it has values of.
+    pub fn enums(&self) -> impl Iterator<Item = Oid> {
+        let readings = self.marks().iter().flat_map(|mark| match &mark.meaning {
+            Meaning::Constant { readings, .. } => &readings[..],
+            _ => &[],
+        });
+        readings.filter_map(|(ty, _)| enum_of(ty.oid()))
+    }
+
     /// The enums that it names or has values of, and the relations of its `regclass` constants.
     pub fn objects(&self) -> Vec<Oid> {
-        let mut objects = Vec::new();
+        let mut objects: Vec<_> = self.enums().collect();
         for mark in self.marks() {
             match &mark.meaning {
                 Meaning::Enum(oid) => objects.extend(enum_of(*oid)),
@@ -143,7 +152,6 @@ impl StoredSql {
                             _ => None,
                         });
                         match ty.element().unwrap_or(*ty) {
-                            Type::Enum(oid) => objects.push(oid),
                             Type::RegClass => objects.extend(oids),
                             Type::RegType => objects.extend(oids.filter_map(enum_of)),
                             _ => {}

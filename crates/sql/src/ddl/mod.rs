@@ -39,6 +39,7 @@ use baton_values::{Oid, Result, SqlError, sql_error};
 
 use crate::environment::Environment;
 
+pub(crate) use stored::stored_sql;
 pub(crate) use vacuum::vacuum_full;
 
 type Env = Rc<Environment>;

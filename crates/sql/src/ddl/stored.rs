@@ -109,15 +109,19 @@ async fn pin_objects(env: &Env, sql: &StoredSql) -> Result<()> {
 
 /// Whether a definition's SQL names an enum or has a value of it, or has a relation as a constant.
 pub(super) fn refers_to(relation: &Relation, object: Oid) -> bool {
-    let refers = |sql: &StoredSql| sql.objects().contains(&object);
+    stored_sql(relation).iter().any(|sql| sql.objects().contains(&object))
+}
+
+/// All the SQL that a definition holds.
+pub(crate) fn stored_sql(relation: &Relation) -> Vec<&StoredSql> {
     match relation {
         Relation::Table(table) => {
-            table.columns.iter().filter_map(Column::expression).any(refers)
-                || table.indexes.iter().flat_map(Index::expressions).any(refers)
-                || table.checks.iter().any(|check| refers(&check.expression))
+            let defaults = table.columns.iter().filter_map(Column::expression);
+            let keys = table.indexes.iter().flat_map(Index::expressions);
+            defaults.chain(keys).chain(table.checks.iter().map(|check| &check.expression)).collect()
         }
-        Relation::View(view) => refers(&view.query),
-        Relation::Sequence(_) | Relation::Virtual(_) => false,
+        Relation::View(view) => vec![&view.query],
+        Relation::Sequence(_) | Relation::Virtual(_) => Vec::new(),
     }
 }
 

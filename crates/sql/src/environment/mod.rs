@@ -296,11 +296,7 @@ impl Environment {
         if let Some(listing) = kept.borrow().clone() {
             return Ok(listing);
         }
-        let relations = self.access.all_relations(sight).await?;
-        // They may use schemas and labels that are newer than the statement.
-        self.access.refresh().await?;
-        let known = self.service.listing.lock().clone().filter(|known| known.is_of(&relations));
-        let listing = known.unwrap_or_else(|| Arc::new(Listing::new(&self.access, relations)));
+        let listing = Listing::read_now(&self.access, sight, &self.service.listing).await?;
         if !self.access.has_changes() {
             *self.service.listing.lock() = Some(listing.clone());
         }

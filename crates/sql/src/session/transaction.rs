@@ -317,7 +317,7 @@ impl Conversation<'_> {
         let Savepoint { mark, deferred, settings, epoch, .. } = &savepoints[at];
         self.portals.retain(|_, portal| portal.epoch < *epoch);
         self.cursors.retain(|_, cursor| cursor.epoch < *epoch);
-        self.state.settings.replace(settings.clone());
+        self.state.settings.borrow_mut().roll_back_to(settings.clone());
         env.deferred.roll_back_to(deferred);
         env.last_read.take();
         let (transaction, mark) = (env.transaction(), mark.clone());
@@ -390,7 +390,7 @@ impl Conversation<'_> {
         let Some(open) = self.block.open.take() else { return };
         self.env.transaction().rollback();
         self.env.end();
-        self.state.settings.replace(open.settings);
+        self.state.settings.borrow_mut().roll_back_to(open.settings);
         self.state.settings.borrow_mut().end_transaction();
     }
 

@@ -321,6 +321,7 @@ impl Settings {
         match scope {
             SettingScope::Session if alike => self.lasting = self.current.clone(),
             SettingScope::Session => put(&mut self.lasting)?,
+            SettingScope::Transaction if known.is_none() => self.keep_name(&name),
             SettingScope::Transaction => {}
         }
         if resets_role {
@@ -335,6 +336,26 @@ impl Settings {
         let kept = ["role", "session_authorization", "is_superuser"];
         let mut names = current.texts.keys().filter(|name| !kept.contains(&&***name));
         names.try_for_each(|name| self.set(name, None, SettingScope::Session, directory))
+    }
+
+    /// As in PostgreSQL, a custom setting that has once been set is empty afterwards, and not unknown.
+    fn keep_name(&mut self, name: &str) {
+        for values in [&mut self.current, &mut self.lasting] {
+            if !values.texts.contains_key(name) {
+                let values = Rc::make_mut(values);
+                values.encoded.take();
+                values.texts.insert(name.into(), "".into());
+            }
+        }
+    }
+
+    /// Goes back to what a transaction or a savepoint started with.
+    pub fn roll_back_to(&mut self, earlier: Self) {
+        let later = std::mem::replace(self, earlier).current;
+        if later.texts.len() > self.current.texts.len() {
+            let custom = later.texts.keys().filter(|name| Known::find(name).is_none());
+            custom.for_each(|name| self.keep_name(name));
+        }
     }
 
     /// Drops what was set for the transaction alone.

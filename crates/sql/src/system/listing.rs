@@ -4,13 +4,19 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use baton_catalog::{
-    Access, Check, Column, Directory, ForeignKey, Index, Relation, Sequence, Table, View,
+    Access, Check, Column, Directory, ForeignKey, Index, Relation, Sequence, StoredSql, Table, View,
 };
 use baton_model::HashMap;
 use baton_syntax::{Name, read_name};
+use baton_transactions::Sight;
 use baton_values::{Oid, Result, SqlError, Type, Value, parse_type, quote_ident, sql_error};
+use parking_lot::Mutex;
 
 use super::{Source, built_ins};
+use crate::ddl::stored_sql;
+
+/// After so many listings that lack an enum, whatever needs its labels fails.
+const MAX_ATTEMPTS: u32 = 20;
 
 /// Every relation, the system tables included.
 pub(crate) struct Listing {
@@ -23,6 +29,8 @@ pub(crate) struct Listing {
     by_name: HashMap<Oid, HashMap<String, Oid>>,
     /// For each of `relations`, how many columns those before it have.
     columns_before: Vec<usize>,
+    /// It has the enums of the relations' constants, which may have been dropped since.
+    pub(super) directory: Arc<Directory>,
 }
 
 #[derive(Clone, Copy)]
@@ -82,7 +90,41 @@ pub(super) fn columns_of(relation: &Relation) -> Cow<'_, [Column]> {
 }
 
 impl Listing {
-    pub fn new(access: &Access, stored: Arc<[Relation]>) -> Self {
+    /// It is the `shared` one, if nothing has changed since that was made.
+    pub async fn read_now(
+        access: &Access,
+        sight: Sight,
+        shared: &Mutex<Option<Arc<Self>>>,
+    ) -> Result<Arc<Self>> {
+        let mut attempts = 0;
+        loop {
+            let relations = access.all_relations(sight).await?;
+            // They may use schemas and labels that are newer than the statement.
+            access.refresh().await?;
+            if let Some(known) = shared.lock().clone().filter(|known| known.is_of(&relations)) {
+                return Ok(known);
+            }
+            let mut listing = Self::new(access, relations);
+            attempts += 1;
+            match sight {
+                _ if listing.has_its_enums() => {}
+                Sight::Snapshot => {
+                    listing.directory = Arc::new(access.directory_at_snapshot().await?)
+                }
+                // One was dropped in between, and so was what used it.
+                _ if attempts < MAX_ATTEMPTS => continue,
+                _ => {}
+            }
+            return Ok(Arc::new(listing));
+        }
+    }
+
+    fn has_its_enums(&self) -> bool {
+        let mut enums = self.stored.iter().flat_map(stored_sql).flat_map(StoredSql::enums);
+        enums.all(|oid| self.directory.enum_type(oid).is_some())
+    }
+
+    fn new(access: &Access, stored: Arc<[Relation]>) -> Self {
         let system = access.catalog().virtual_tables().iter().cloned().map(Relation::Virtual);
         let relations: Vec<_> = system.chain(stored.iter().cloned()).collect();
         let (mut places, mut by_name) =
@@ -100,10 +142,17 @@ impl Listing {
         }
         let widths = relations.iter().map(|relation| columns_of(relation).len());
         let before = widths.scan(0, |sum, width| Some(std::mem::replace(sum, *sum + width)));
-        Self { stored, columns_before: before.collect(), relations, places, by_name }
+        Self {
+            stored,
+            columns_before: before.collect(),
+            relations,
+            places,
+            by_name,
+            directory: access.directory(),
+        }
     }
 
-    pub fn is_of(&self, stored: &Arc<[Relation]>) -> bool {
+    fn is_of(&self, stored: &Arc<[Relation]>) -> bool {
         Arc::ptr_eq(&self.stored, stored)
     }
 

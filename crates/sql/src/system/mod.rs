@@ -83,7 +83,8 @@ impl Context for Source<'_> {
     }
 
     fn enum_type(&self, oid: Oid) -> Option<Arc<EnumType>> {
-        Some(self.names.directory.enum_type(oid)?.definition.clone())
+        let found = self.names.directory.enum_type(oid);
+        Some(found.or_else(|| self.listing.directory.enum_type(oid))?.definition.clone())
     }
 
     fn note_missing_label(&self, oid: Oid) {

@@ -90,3 +90,16 @@ SELECT current_setting('app.tenant') = '';
 -- => t
 SELECT set_config(NULL, 'acme', false);
 -- => ERROR:  22004
+
+-- A custom setting is empty once its transaction or its savepoint has ended.
+BEGIN;
+SET LOCAL kept.one = 1;
+SAVEPOINT s;
+SET kept.two = 2;
+ROLLBACK TO s;
+COMMIT;
+BEGIN;
+SET kept.three = 3;
+ROLLBACK;
+SELECT current_setting('kept.one'), current_setting('kept.two', true), current_setting('kept.three'), current_setting('kept.four', true);
+-- => |||NULL

@@ -1,0 +1,34 @@
+# Leads on one session's SQL and on values
+
+Each was run on Baton and on PostgreSQL 15.
+
+Fixed:
+
+- [The `RETURNING` of an unread `WITH`](unread-returning-is-skipped.md), and [a custom setting after its transaction](custom-setting-is-forgotten.md).
+- [Sorts and searches of unlike records](records-of-unlike-types-are-sorted.md).
+- [`regtype` constants, `json_to_record` and made-up index names](names-that-resolve-otherwise.md).
+- [An enum called `text`, and `interval_type`](small-gaps-in-the-catalogs.md).
+- Dumps with [`FETCH FIRST '3' ROWS`](dump-changes-views.md), or with [two tables of one name](dump-rebinds-columns-of-views.md).
+
+Ruled out, since Baton's answer is what the statement means:
+
+- **The regression statements that only PostgreSQL refuses.** `SELECT t1.f1 FROM t1 LEFT JOIN t2 USING (f1) GROUP BY f1` is accepted where
+  the merged column is `t1.f1` as a wider integer, so each group has one value of it. It is refused where the conversion is a real one.
+  A row of `bigint`s is compared with one of `integer`s by value. `->` gives a `json` string with a lone surrogate as it was written, and
+  `->>` refuses it. A pattern that is too complex for PostgreSQL matches rightly. `to_regrole` of a dotted name is NULL. `ALTER CONSTRAINT ...
+  NOT VALID` changes nothing. The two about cursors, the `aclitem` and the `DROP USER` were read and not run.
+- **`RANGE '1 month' PRECEDING` at the ends of months.** Baton's frame holds just the rows within the month. PostgreSQL's never moves back,
+  and so leaves some out.
+- **`to_number` under `FM9,999.9S`.** PostgreSQL drops the decimals and the sign of `1,234.5-`.
+- **A volatile `WITH` in a correlated subquery** runs once for each run of that subquery, which is what PostgreSQL's manual promises.
+  PostgreSQL itself keeps the rows from one run to the next, so a `nextval` there gives other numbers.
+
+Left:
+
+- `"char"` sorts the bytes above 127 by their escapes, so before `a`. Indexes hold that order, and changing it would need them rebuilt.
+- A schema can be dropped under a `regnamespace` constant, which then shows a number. No other schema gets that number.
+- A check with an overload that Baton lacks, such as `timestamptz(date, time)`, is accepted on an empty table. Each insert then gets `0A000`.
+- The column of `(SELECT * FROM t)` is called `?column?`, and that of `(SELECT t.* FROM t)` is called `t`. Stored views may use those names.
+- Of about 1,500 statements with parameters, two are described otherwise. The parameter of `nextval($1)` is `text` and not `regclass`, and
+  that of `RANGE $1 PRECEDING` over a `smallint` is `bigint`. Drivers that check types send those today, and would stop working.
+  The tester's own script for `parameters-are-typed-otherwise` was lost.
