@@ -16,7 +16,7 @@ Ruled out, since Baton's answer is what the statement means:
   the merged column is `t1.f1` as a wider integer, so each group has one value of it. It is refused where the conversion is a real one.
   A row of `bigint`s is compared with one of `integer`s by value. `->` gives a `json` string with a lone surrogate as it was written, and
   `->>` refuses it. A pattern that is too complex for PostgreSQL matches rightly. `to_regrole` of a dotted name is NULL. `ALTER CONSTRAINT ...
-  NOT VALID` changes nothing. The two about cursors, the `aclitem` and the `DROP USER` were read and not run.
+  NO INHERIT` changes nothing. The two about cursors, the `aclitem` and the `DROP USER` were read and not run.
 - **`RANGE '1 month' PRECEDING` at the ends of months.** Baton's frame holds just the rows within the month. PostgreSQL's never moves back,
   and so leaves some out.
 - **`to_number` under `FM9,999.9S`.** PostgreSQL drops the decimals and the sign of `1,234.5-`.
