@@ -13,6 +13,6 @@ Ruled out by reading, since [a session ends with its node's life](reset-after-a-
 
 Open, and each gives an error or a harmless difference, not a wrong answer:
 
-- pgJDBC's `{? = call f(?)}` gets `42883`. The startup parameter `replication=false` is refused.
+- pgJDBC's `{? = call f(?)}` gets `42883`.
 - Idle timeouts fire between a `Flush` and its `Sync`.
-- `READ WRITE` is accepted under a savepoint, and an isolation level is refused after `LOCK TABLE`.
+- An isolation level is refused after `LOCK TABLE`.

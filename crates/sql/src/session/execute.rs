@@ -148,7 +148,7 @@ impl Conversation<'_> {
                 tag.as_str().into()
             }
         };
-        self.keep_isolation_under_savepoint(isolation)?;
+        self.keep_modes_under_savepoint(isolation)?;
         self.block.note_statement();
         Ok(ran)
     }

@@ -36,9 +36,14 @@ impl Session {
             let error = sql_error!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
             return Err(error.with_hint(format!("A cluster has one database, \"{DATABASE}\".")));
         }
+        let is_off = |value: &str| ["false", "off", "no", "0"].contains(&&*value.to_lowercase());
+        if !given("replication").is_none_or(is_off) {
+            return Err(baton_values::SqlError::unsupported("a replication connection"));
+        }
         let mut settings = options(given("options").unwrap_or_default())?;
-        let is_setting =
-            |name: &str| !matches!(name, "database" | "options") && !name.starts_with("_pq_.");
+        let is_setting = |name: &str| {
+            !matches!(name, "database" | "options" | "replication") && !name.starts_with("_pq_.")
+        };
         settings.extend(parameters.iter().filter(|(name, _)| is_setting(name)).cloned());
         let defaults: Vec<_> = directory.settings_of(role.oid).collect();
         let session = Self::for_role(engine, directory, role, &defaults, &settings)?;

@@ -285,10 +285,17 @@ impl Conversation<'_> {
         Ok(())
     }
 
-    /// A rollback to the savepoint would show the old level, and leave the new one in force.
-    pub(super) fn keep_isolation_under_savepoint(&self, before: Isolation) -> Result<()> {
-        let has_savepoint = self.block.open.as_ref().is_some_and(|it| !it.savepoints.is_empty());
-        if has_savepoint && self.state.modes().isolation != before {
+    /// A rollback to the savepoint would show the old level, and leave the new one in force. As in
+    /// PostgreSQL, what was read-only at the savepoint stays so too.
+    pub(super) fn keep_modes_under_savepoint(&self, before: Isolation) -> Result<()> {
+        let Some(savepoint) = self.block.open.as_ref().and_then(|it| it.savepoints.last()) else {
+            return Ok(());
+        };
+        if savepoint.settings.modes.read_only && !self.state.modes().read_only {
+            let message = "cannot set transaction read-write mode inside a read-only transaction";
+            return Err(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}"));
+        }
+        if self.state.modes().isolation != before {
             self.env.transaction().set_isolation(before);
             let message = "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction";
             return Err(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}"));

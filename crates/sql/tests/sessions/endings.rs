@@ -178,3 +178,23 @@ fn the_isolation_level_cannot_change_under_a_savepoint() {
         assert_eq!(session.ask("TABLE t").await, "SELECT 0");
     });
 }
+
+#[test]
+fn nor_can_a_transaction_become_writable_under_one() {
+    with_session(async |session| {
+        session.run("BEGIN READ ONLY; SAVEPOINT s").await;
+        assert_eq!(session.ask("SET TRANSACTION READ WRITE").await, "ERROR:  25001");
+        session.run("ROLLBACK; BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; SAVEPOINT t").await;
+        session.run("ROLLBACK TO s; CREATE TABLE t (k int)").await;
+    });
+}
+
+#[test]
+fn a_client_may_say_that_it_does_not_replicate() {
+    with_two(1, async |nodes, _, _| {
+        for (value, is_admitted) in [("false", true), ("0", true), ("database", false)] {
+            let login = [("user", "baton"), ("replication", value)];
+            assert_eq!(nodes[0].connect_with(&login).await.is_ok(), is_admitted, "{value}");
+        }
+    });
+}
