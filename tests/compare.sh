@@ -27,7 +27,7 @@ trap stop EXIT
 
 compare() {
     local servers=(--baton "$url")
-    [[ $1 == fuzz || $1 == greed ]] || servers+=(--postgres "host=127.0.0.1 port=$port user=postgres")
+    [[ $1 == fuzz || $1 == greed || $1 == scale ]] || servers+=(--postgres "host=127.0.0.1 port=$port user=postgres")
     "$root/target/release/baton-compare" "$@" "${servers[@]}"
 }
 
@@ -54,4 +54,5 @@ else
     compare races --count 400
     compare fuzz --statements 10000 "$root"/crates/sql/tests/scripts/*.sql
     compare greed --sessions 8 --timeout 500
+    compare scale --one-in 20
 fi

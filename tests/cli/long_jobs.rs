@@ -61,3 +61,24 @@ fn a_session_may_hold_many_advisory_locks_but_not_any_number() {
     assert_eq!(number(&mut client, held), 100_000);
     client.batch_execute("SELECT pg_advisory_unlock(1), pg_advisory_lock(0)").unwrap();
 }
+
+#[test]
+fn only_versions_that_a_savepoint_still_needs_count_against_their_limit() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY, stage int, body text)").unwrap();
+    let mut load = |then: &str| {
+        client.batch_execute("ROLLBACK; BEGIN").unwrap();
+        (0..50).try_for_each(|batch| {
+            let first = 1000 * batch;
+            client.batch_execute(&format!(
+                "INSERT INTO t SELECT {first} + n, 0, repeat('x', 1500) FROM generate_series(1, 1000) n;
+                SAVEPOINT s; UPDATE t SET stage = 1 WHERE id > {first};
+                UPDATE t SET stage = 2 WHERE id > {first}; {then}"
+            ))
+        })
+    };
+    assert_eq!(load("").unwrap_err().code().unwrap().code(), "54000");
+    load("RELEASE s").unwrap();
+    assert_eq!(number(&mut client, "SELECT count(*) FROM t WHERE stage = 2"), 50_000);
+}

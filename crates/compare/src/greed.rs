@@ -42,8 +42,13 @@ fn expand(line: &str) -> String {
 }
 
 /// Gives the first error's SQLSTATE. Rows are thrown away as they come.
-async fn send(node: &Config, timeout: u32, statements: &[String]) -> anyhow::Result<String> {
-    let connection = Connection::join(node, SCHEMA).await?;
+pub async fn send(
+    node: &Config,
+    schema: &str,
+    timeout: u32,
+    statements: &[String],
+) -> anyhow::Result<String> {
+    let connection = Connection::join(node, schema).await?;
     connection.must(&format!("SET statement_timeout = {timeout}")).await?;
     for sql in statements {
         let answer = async {
@@ -81,7 +86,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         for (line, statements) in cases.filter(|case| case.0.contains(&options.only)) {
             let (start, mut states) = (Instant::now(), Vec::new());
             for sessions in [1, options.sessions] {
-                let all = (0..sessions).map(|_| send(node, options.timeout, &statements));
+                let all = (0..sessions).map(|_| send(node, SCHEMA, options.timeout, &statements));
                 states.extend(try_join_all(all).await.context(line)?);
             }
             let (states, took) = (states.iter().sorted().dedup().join(" "), start.elapsed());

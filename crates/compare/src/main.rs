@@ -15,6 +15,7 @@ mod migrations;
 mod positions;
 mod races;
 mod regress;
+mod scale;
 mod schedule;
 mod suites;
 mod terminal;
@@ -43,6 +44,8 @@ enum Command {
     Fuzz(fuzz::Options),
     /// Asks for far more memory than a node has, from many sessions at once.
     Greed(greed::Options),
+    /// Makes every list and argument huge, while other sessions must go on.
+    Scale(scale::Options),
     /// Times each kind of statement on both servers.
     Timing(timing::Options),
 }
@@ -59,6 +62,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Regress(options) => regress::run(&options).await,
         Command::Fuzz(options) => fuzz::run(&options).await,
         Command::Greed(options) => greed::run(&options).await,
+        Command::Scale(options) => scale::run(&options).await,
         Command::Timing(options) => timing::run(&options).await,
     }
 }

@@ -7,7 +7,8 @@
 //!
 //! 1. Only code that changes no shared state runs under [`metered`], so unwinding loses nothing.
 //!    Anywhere else, [`spend`] just marks the turn as long.
-//! 2. Time is the thread's own, so a node that is frozen or has no core refuses nothing for that.
+//! 2. Time is the thread's own, so a pause of the node counts for nothing. A thread that is short of
+//!    a core gives up a large computation early, since its node would otherwise be evicted.
 //! 3. Steps decide only how often the meter looks. One stands for some nanoseconds, or 16 bytes.
 
 use std::cell::Cell;
@@ -21,6 +22,10 @@ use crate::{Result, SqlError, Value, sql_error};
 
 /// Half of what gets a node evicted.
 const LONGEST_TURN: Duration = Duration::from_secs(1);
+/// By the clock, for a turn that has computed much on a thread that often has no core.
+const LONGEST_STARVED_TURN: Duration = Duration::from_millis(1300);
+/// Of the time between two looks, any more than this is taken for a pause of the whole node.
+const LONGEST_GAP: Duration = Duration::from_millis(200);
 const STEPS_PER_LOOK: usize = 1 << 16;
 const BYTES_PER_STEP: usize = 16;
 /// Reading the processor time is a system call, so turns share a reading for this long.
@@ -30,6 +35,8 @@ thread_local! {
     static STARTED: Cell<Option<Instant>> = const { Cell::new(None) };
     /// The thread's processor time shortly before this turn, and when it was read.
     static READING: Cell<Option<(Duration, Instant)>> = const { Cell::new(None) };
+    /// The turn's length at the last look, and how much of that was no pause.
+    static AWAKE: Cell<(Duration, Duration)> = const { Cell::new((Duration::ZERO, Duration::ZERO)) };
     static SPENT: Cell<usize> = const { Cell::new(0) };
     static IS_LONG: Cell<bool> = const { Cell::new(false) };
 }
@@ -46,6 +53,7 @@ pub fn turn<T>(start: Instant, poll: impl FnOnce() -> T) -> T {
     STARTED.set(None);
     if IS_LONG.take() {
         READING.set(None);
+        AWAKE.take();
     }
     polled
 }
@@ -101,31 +109,77 @@ fn meet_bulk(values: &[Value]) {
         IS_LONG.set(true);
     }
     // A virtual machine's pause can count as processor time, and small values must not pay for it.
-    if length >= LONGEST_TURN && values.iter().map(Value::memory_size).sum::<usize>() >= 4096 {
-        look();
+    if length >= LONGEST_GAP
+        && baton_host::is_computing()
+        && let Err(error) = check_time()
+        && values.iter().map(Value::memory_size).sum::<usize>() >= 4096
+    {
+        resume_unwind(Box::new(error));
     }
 }
 
 #[cold]
 fn look() {
-    let (Some(_), Some((before, _))) = (STARTED.get(), READING.get()) else { return SPENT.set(0) };
+    if STARTED.get().is_none() {
+        return SPENT.set(0);
+    }
     IS_LONG.set(true);
     if !baton_host::is_computing() {
         // The steps stand, so the first code that may be stopped looks at once.
         return;
     }
     SPENT.set(0);
-    let error = if heap::is_full() {
-        sql_error!(OUT_OF_MEMORY, "out of memory")
-            .with_detail("This node has no room for a large statement or value.")
-    } else if baton_host::processor_time().saturating_sub(before) > LONGEST_TURN {
-        sql_error!(
-            PROGRAM_LIMIT_EXCEEDED,
-            "planning the statement, or computing one row, takes more than {LONGEST_TURN:?}"
-        )
-        .with_hint("Use shorter lists or smaller values.")
-    } else {
-        return;
-    };
-    resume_unwind(Box::new(error))
+    if let Err(error) = check_heap().and_then(|()| check_time()) {
+        resume_unwind(Box::new(error));
+    }
+}
+
+fn check_heap() -> Result<()> {
+    if !heap::is_full() {
+        return Ok(());
+    }
+    Err(sql_error!(OUT_OF_MEMORY, "out of memory")
+        .with_detail("This node has no room for a large statement or value."))
+}
+
+fn check_time() -> Result<()> {
+    let Some((before, _)) = READING.get() else { return Ok(()) };
+    let (used, length) = (baton_host::processor_time().saturating_sub(before), turn_length());
+    let (last_look, awake) = AWAKE.get();
+    let awake = awake + length.saturating_sub(last_look).min(LONGEST_GAP);
+    AWAKE.set((length, awake));
+    judge(used, awake)
+}
+
+/// `used` is the turn's processor time, and `awake` its length without the node's pauses.
+fn judge(used: Duration, awake: Duration) -> Result<()> {
+    const WORK: &str = "planning the statement, or computing one row,";
+    if used > LONGEST_TURN {
+        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{WORK} takes more than {LONGEST_TURN:?}")
+            .with_hint("Use shorter lists or smaller values."));
+    }
+    if used > LONGEST_TURN / 3 && awake > LONGEST_STARVED_TURN {
+        let message =
+            format!("this node is too short of processor time: {WORK} has taken {awake:.1?}");
+        return Err(sql_error!(INSUFFICIENT_RESOURCES, "{message}"));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SqlState;
+
+    #[test]
+    fn only_a_turn_that_has_computed_much_is_refused() {
+        let state = |used, awake| {
+            let [used, awake] = [used, awake].map(Duration::from_millis);
+            judge(used, awake).err().map(|error| error.state)
+        };
+        assert_eq!(state(50, 60_000), None);
+        assert_eq!(state(900, 1000), None);
+        assert_eq!(state(500, 1500), Some(SqlState::INSUFFICIENT_RESOURCES));
+        assert_eq!(state(1100, 1500), Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+    }
 }

@@ -31,7 +31,8 @@ impl Draft<'_> {
     /// schema's other constraints, since `information_schema` knows them by name alone. Any other
     /// differs from the schema's relations.
     pub(super) async fn unused_name(&self, columns: &[String], label: &str) -> Result<String> {
-        let numbered = columns.iter().enumerate().map(|(at, name)| {
+        // Later ones would be cut off anyway.
+        let numbered = columns.iter().take(MAX_NAME_BYTES).enumerate().map(|(at, name)| {
             match columns[..at].iter().filter(|earlier| *earlier == name).count() {
                 0 => name.clone(),
                 repeats => format!("{name}{repeats}"),
@@ -55,6 +56,7 @@ impl Draft<'_> {
                 None => access.name_is_taken(table.schema, &name).await?,
             }
         {
+            baton_query::end_long_turn().await;
             attempt += 1;
             name = compose(&table.name, &columns, &format!("{label}{attempt}"));
         }

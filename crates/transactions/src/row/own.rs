@@ -50,11 +50,19 @@ impl Boundaries {
 #[derive(Default)]
 pub struct Shelf {
     /// Each row's versions, the oldest first. None is newer than any in its cell.
-    rows: BTreeMap<(Tree, Vec<u8>), Vec<Version<'static>>>,
+    rows: BTreeMap<(Tree, Vec<u8>), Vec<Shelved>>,
     bytes: usize,
+    /// Once it holds more than this, it looks for versions that are no longer needed.
+    tidy_at: usize,
     /// The values in overflow of every version that has been here. Versions in the cell may share
     /// them, so whether they are needed is settled once the transaction has ended.
     held: BTreeSet<(Tree, OverflowId)>,
+}
+
+pub struct Shelved {
+    pub version: Version<'static>,
+    /// The step of the version that replaced it.
+    pub until: Step,
 }
 
 fn weight(key: &[u8], version: &Version<'_>) -> usize {
@@ -62,20 +70,33 @@ fn weight(key: &[u8], version: &Version<'_>) -> usize {
 }
 
 impl Shelf {
-    pub fn check_room(&self) -> Result<()> {
+    /// Drops the versions that no live boundary can see. A boundary that opens later sees the cell's.
+    pub fn make_room(&mut self, boundaries: &Boundaries) -> Result<()> {
+        if self.bytes <= self.tidy_at {
+            return Ok(());
+        }
+        self.rows.retain(|(_, key), versions| {
+            let is_needless = |it: &mut Shelved| !boundaries.separate(it.version.step, it.until);
+            let needless = versions.extract_if(.., is_needless);
+            self.bytes -= needless.map(|it| weight(key, &it.version)).sum::<usize>();
+            !versions.is_empty()
+        });
         if self.bytes > MAX_SHELF_BYTES {
             return Err(Error::TooManyOwnVersions { max: MAX_SHELF_BYTES });
         }
+        // Each look reads the whole shelf, so it must grow by a share before the next.
+        self.tidy_at = self.bytes + self.bytes.min(MAX_SHELF_BYTES / 32);
         Ok(())
     }
 
-    pub fn put(&mut self, tree: Tree, key: &[u8], version: Version<'static>) {
+    pub fn put(&mut self, tree: Tree, key: &[u8], shelved: Shelved) {
+        let version = &shelved.version;
         baton_host::rare!("own-version-shelved");
         // It is here already if a rollback has brought it back to the cell since.
         self.remove_from(tree, key, version.step);
-        self.bytes += weight(key, &version);
+        self.bytes += weight(key, version);
         self.held.extend(version.overflows().map(|id| (tree, id)));
-        self.rows.entry((tree, key.to_vec())).or_default().push(version);
+        self.rows.entry((tree, key.to_vec())).or_default().push(shelved);
     }
 
     /// The newest version from before `step`.
@@ -83,7 +104,8 @@ impl Shelf {
         if self.rows.is_empty() {
             return None;
         }
-        self.rows.get(&(tree, key.to_vec()))?.iter().rfind(|version| version.step < step).cloned()
+        let mut versions = self.rows.get(&(tree, key.to_vec()))?.iter().map(|it| &it.version);
+        versions.rfind(|version| version.step < step).cloned()
     }
 
     pub fn keys(&self) -> Vec<(Tree, Vec<u8>)> {
@@ -102,10 +124,10 @@ impl Shelf {
     pub fn remove_from(&mut self, tree: Tree, key: &[u8], step: Step) {
         let row = (tree, key.to_vec());
         let Some(versions) = self.rows.get_mut(&row) else { return };
-        let taken = versions.split_off(versions.partition_point(|version| version.step < step));
+        let taken = versions.split_off(versions.partition_point(|it| it.version.step < step));
         if versions.is_empty() {
             self.rows.remove(&row);
         }
-        self.bytes -= taken.iter().map(|version| weight(key, version)).sum::<usize>();
+        self.bytes -= taken.iter().map(|it| weight(key, &it.version)).sum::<usize>();
     }
 }

@@ -309,7 +309,13 @@ impl NodeState {
         mut next: Option<Spill>,
         mut is_last: impl FnMut(&Cell<'_>, usize) -> bool,
     ) -> Result<()> {
-        while let Some(spill) = next {
+        /// The blocks may all be in the cache, and a hot row has thousands.
+        const CHUNKS_PER_TURN: usize = 32;
+        for count in 1_usize.. {
+            let Some(spill) = next else { break };
+            if count.is_multiple_of(CHUNKS_PER_TURN) {
+                baton_host::yield_now().await;
+            }
             let block = self.read_spill(spill).await?;
             let chunk = Cell::parse(chunk_at(&block, spill.offset)?)?;
             if (0..chunk.versions.len()).any(|index| is_last(&chunk, index)) {

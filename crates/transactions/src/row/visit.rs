@@ -6,6 +6,7 @@ use baton_tree::LeafMut;
 
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::row::cell::{Author, Body, Cell, Kind, Locker, Version};
+use crate::row::own::Shelved;
 use crate::row::tidy::Litter;
 use crate::row::write::{Attempt, Base, Edit, Expects, Next, Origin};
 use crate::{Error, Found, Isolation, Result, RowLock, Xid};
@@ -195,7 +196,7 @@ impl Attempt<'_> {
         let (tree, key, locker) = (self.request.tree, self.request.key, self.locker()?);
         cell.lockers.retain(|old| !(old.waiting && old.xid == locker.xid));
         let own = cell.writers().take_while(|&xid| xid == locker.xid).count();
-        let mut shelved = None;
+        let mut shelved = None::<Shelved>;
         match edit {
             Edit::Leave => unreachable!("nothing is applied"),
             Edit::Lock if baton_host::planted!("rule-22-lock-not-in-block") => {}
@@ -223,14 +224,15 @@ impl Attempt<'_> {
         }
         if !litter.overflows.is_empty() {
             let shelf = self.transaction.0.shelf.borrow();
-            let is_shelved = |id| shelved.iter().flat_map(Version::overflows).any(|it| it == id);
+            let is_shelved =
+                |id| shelved.iter().flat_map(|it| it.version.overflows()).any(|it| it == id);
             litter.overflows.retain(|&id| !is_shelved(id) && !shelf.has_held(tree, id));
         }
         if let Some(next) = self.fit_and_store(leaf, &mut cell, &litter)? {
             return Ok(next);
         }
-        if let Some(version) = shelved {
-            self.transaction.0.shelf.borrow_mut().put(tree, key, version);
+        if let Some(shelved) = shelved {
+            self.transaction.0.shelf.borrow_mut().put(tree, key, shelved);
         }
         let ends_row = cell.versions.first().is_some_and(|new| !new.kind.is_live());
         let has_overflow = cell.versions.iter().skip(1).any(Version::is_big);
@@ -251,7 +253,7 @@ impl Attempt<'_> {
         Locker { xid, step, .. }: Locker,
         kind: Kind,
         value: Cow<'c, [u8]>,
-    ) -> Result<Option<Version<'static>>> {
+    ) -> Result<Option<Shelved>> {
         let own = |cell: &Cell<'_>| cell.writers().take_while(|&writer| writer == xid).count();
         let kind = if own(cell) > 0 { cell.versions[0].kind.then(kind) } else { kind };
         let boundaries = self.transaction.0.boundaries.borrow();
@@ -261,9 +263,12 @@ impl Attempt<'_> {
         if own(cell) > 0 && !boundaries.separate(cell.versions[0].step, step) {
             cell.discard(0, litter);
         }
-        let shelved = (own(cell) == 2).then(|| cell.remove(1).into_owned());
+        let shelved = (own(cell) == 2).then(|| Shelved {
+            until: cell.versions[0].step,
+            version: cell.remove(1).into_owned(),
+        });
         if shelved.is_some() {
-            self.transaction.0.shelf.borrow().check_room()?;
+            self.transaction.0.shelf.borrow_mut().make_room(&boundaries)?;
         }
         cell.push(Version { kind, author: Author::Intent(xid), step, body: Body::Whole(value) });
         Ok(shelved)

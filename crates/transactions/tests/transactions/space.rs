@@ -299,3 +299,30 @@ fn a_small_change_to_a_big_value_does_not_copy_it() {
         assert_eq!(get_big(&old, 7).await, Ok(value(199)));
     });
 }
+
+#[test]
+fn a_long_history_that_is_cached_is_not_walked_in_one_turn() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start(1).await;
+        let ([old], [writer]) =
+            (cluster.clients(RepeatableRead).await, cluster.clients(ReadCommitted).await);
+        assert_eq!(old.get(1).await, Ok(Some(10)));
+        for _ in 0..2000 {
+            assert_eq!(writer.add(1, 1).await, WRITTEN);
+            writer.commit().await.unwrap();
+        }
+        assert_eq!(old.get(1).await, Ok(Some(10)));
+        let turns = old.run(async |statement, tree| {
+            let (key, mut turns) = (key(1), 0);
+            let mut reading = std::pin::pin!(statement.get(tree, &key, Sight::Snapshot));
+            let read = std::future::poll_fn(|cx| {
+                turns += 1;
+                reading.as_mut().poll(cx)
+            });
+            assert_eq!(read.await?.map(|row| number(&row.value)), Some(10));
+            Ok(turns)
+        });
+        let turns = turns.await.unwrap();
+        assert!(turns > 3, "{turns} turns");
+    });
+}
