@@ -1,20 +1,21 @@
-# Updating a row of hundreds of MiB can get its node evicted (still open)
+# A row of hundreds of MiB got its node evicted
 
 **Found by.** The tester of `rows`
 
-**Cases.** `rows/huge-row-evicts-node`, which still fails
+**Cases.** `rows/huge-row-evicts-node`
 
 **How it showed.** Inserting a row of 450 MiB, or updating an integer beside it, held the worker for 3 to 4 s, and the node left the cluster. No data
-is lost. At 250 MiB it passed.
+was lost. At 250 MiB it passed. Sending such a row as text did the same.
 
 **Cause.** The whole value was copied several times in one turn. A profile shows the time going to the kernel, which clears fresh memory for each
 copy.
 
-**Fix.** In part. Storing and reading a long value now yield every 512 pieces, a write of a huge one yields between its visits to the leaf, and two
-needless copies are gone. The insert then passed in three runs of three, and the update failed in all three. One visit still decodes and encodes the
-whole row with its leaf pinned, where it can't yield. That needs values which refer to overflow without being copied. A lower limit was rejected,
-since larger rows that are stored could no longer be updated.
+**Fix.** A turn makes one copy at most. Storing and reading a long value yield every 512 pieces. An update decodes a huge row in one visit to its leaf and
+encodes it in the next, and later visits use that result again unless the row has changed. A huge row is encoded for a client or a `COPY` on another
+thread, and hexadecimal input is read by the block. A lower limit was rejected, since larger rows that are stored could no longer be updated.
 
-**Test.** `crates/tree/tests/trees/space.rs`: `a_long_value_that_is_cached_is_not_read_in_one_turn`, for the part that is fixed.
+**Test.** `crates/tree/tests/trees/space.rs`: `a_long_value_that_is_cached_is_not_read_in_one_turn`. `crates/transactions/tests/transactions/space.rs`:
+`a_huge_value_is_shown_again_in_a_later_turn_and_its_successor_is_made_once`. `tests/cli/huge_rows.rs` checks that such a row stays whole on the new paths. No
+test in CI has a row of the case's size, since what that shows depends on the speed of memory.
 
-**Cost.** None that was measured.
+**Cost.** One more visit to the leaf, for rows of 16 MiB or more.

@@ -8,6 +8,7 @@ mod day_to_day;
 mod errors;
 mod format_3;
 mod harness;
+mod huge_rows;
 mod long_jobs;
 mod monitoring;
 mod nodes;

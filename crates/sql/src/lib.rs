@@ -11,6 +11,7 @@ mod copy;
 mod ddl;
 mod engine;
 mod environment;
+mod huge;
 mod password;
 mod session;
 mod settings;

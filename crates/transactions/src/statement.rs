@@ -229,9 +229,9 @@ impl Statement {
         let (mut at, mut reach) = (Cow::Borrowed(key), approach);
         loop {
             let (has_moved, is_away) = (reach != approach, *at != *key);
-            let decide_here = |Current { value, changed }: Current<'_>| match is_away {
+            let decide_here = |it: Current<'_>| match is_away {
                 true => Ok(Change::Leave),
-                false => decide(Current { value, changed: changed || has_moved }),
+                false => decide(Current { changed: it.changed || has_moved, ..it }),
             };
             match self.change_at(tree, &at, reach, decide_here).await? {
                 // The caller asked for the row by its key, and wants it only if it ends up there.
@@ -261,9 +261,9 @@ impl Statement {
         self.note_read(sight, || Span::point(tree, key));
         let mut left_for = None;
         let edit = |base: Option<Base<'_>>| {
-            let Base { value, changed, origin } = base.expect("a row was expected");
-            let change = decide(Current { value, changed })?;
-            if self.0.is_fresh && !matches!(change, Change::Leave | Change::Lock) {
+            let Base { value, changed, origin, is_repeat } = base.expect("a row was expected");
+            let change = decide(Current { value, changed, is_repeat })?;
+            if self.0.is_fresh && !matches!(change, Change::Later | Change::Leave | Change::Lock) {
                 // It may find a row that is too new for its transaction, but not change it.
                 if origin.is_after(self.transaction().snapshot_if_taken()) {
                     return Err(Error::ConcurrentUpdate.into());
@@ -276,6 +276,7 @@ impl Statement {
                 _ => None,
             };
             Ok::<_, E>(match change {
+                Change::Later => Edit::Later,
                 Change::Leave => Edit::Leave,
                 Change::Lock => Edit::Lock,
                 Change::Put(value) if lock == RowLock::Update => {
@@ -306,7 +307,7 @@ impl Statement {
 
     pub async fn lock(&self, tree: Tree, key: &[u8], approach: Approach) -> Result<Found<Locked>> {
         let mut locked = None;
-        let decide = |Current { value, changed }: Current<'_>| {
+        let decide = |Current { value, changed, .. }: Current<'_>| {
             locked = Some(Locked { value: value.to_vec(), changed });
             Ok::<_, Error>(Change::Lock)
         };

@@ -66,10 +66,15 @@ pub struct Current<'a> {
     /// It is not the version that the snapshot shows, so check the statement's condition again.
     /// Above read committed this is never set: the operation fails instead.
     pub changed: bool,
+    /// The value is a big one that the last call was shown too.
+    pub is_repeat: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
+    /// Let the worker's other tasks run, and ask again. Only for a value of [`crate::HUGE_VALUE`]
+    /// bytes or more, and never for a repeat.
+    Later,
     /// Neither change nor lock the row.
     Leave,
     Lock,

@@ -24,8 +24,9 @@ pub fn check_room(bytes: usize) -> Result<()> {
 }
 
 /// Checks a row before it is encoded. Its values may share their memory, and their copies won't.
+/// Gives its size.
 #[inline]
-pub fn check_row(row: &[Value]) -> Result<()> {
+pub fn check_row(row: &[Value]) -> Result<usize> {
     let bytes = row.iter().map(Value::memory_size).sum::<usize>();
     if bytes > MAX_ROW_SIZE {
         return Err(sql_error!(
@@ -34,7 +35,7 @@ pub fn check_row(row: &[Value]) -> Result<()> {
         ));
     }
     // Text takes up to twice the room, and is copied once.
-    check_room(4 * bytes)
+    check_room(4 * bytes).map(|()| bytes)
 }
 
 pub(crate) fn check_size(bytes: usize) -> Result<()> {

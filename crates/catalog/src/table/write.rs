@@ -160,9 +160,21 @@ impl Rows<'_> {
         let table = self.table;
         let (mut key, mut moved) = (RowKey::from_slice(key), false);
         let (mut outcome, mut new_key) = (Modified::Kept, None);
+        // A huge row is decoded in one turn, and encoded in the next.
+        let mut huge = None;
         loop {
             let found = self.statement.change(table.tree, &key, approach, |current| {
-                let old = layout::decode(table, current.value, Wanted::ALL)?;
+                let old = match huge.as_ref().filter(|_| current.is_repeat) {
+                    Some(decoded) => Vec::clone(decoded),
+                    None => layout::decode(table, current.value, Wanted::ALL)?,
+                };
+                if !current.is_repeat {
+                    huge = None;
+                    if current.value.len() >= HUGE_VALUE {
+                        huge = Some(old);
+                        return Ok(Change::Later);
+                    }
+                }
                 let change;
                 new_key = None;
                 (change, outcome) = match decide(&old, current.changed || moved)? {

@@ -1,6 +1,7 @@
 //! Lists of FROM items, and joins.
 
 use baton_syntax::ast::{self, JoinCondition};
+use baton_values::meter::spend;
 use baton_values::{Result, Text, Type, sql_error};
 
 use super::from::rename;
@@ -144,6 +145,7 @@ impl Binder<'_, '_> {
         };
         let (mut conditions, mut merged) = (Vec::new(), Vec::<Output>::new());
         for name in names {
+            spend(merged.len());
             if merged.iter().any(|column| column.name == name) {
                 return Err(sql_error!(
                     DUPLICATE_COLUMN,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use baton_catalog::{Privileges, Relation, View};
 use baton_syntax::ast;
 use baton_transactions::{RowLock, Wait};
+use baton_values::meter::spend;
 use baton_values::{Oid, Result, SqlError, Text, sql_error};
 
 use super::{Binder, refuse};
@@ -43,6 +44,7 @@ impl Binder<'_, '_> {
     }
 
     fn locked_slots(&mut self, name: &Text) -> Result<Range<usize>> {
+        spend(self.level().items.len());
         let item = self.level().items.iter().find(|item| item.name.as_ref() == Some(name));
         refuse([(item.is_some_and(|item| item.is_join), "FOR UPDATE of a join")])?;
         item.map(|item| item.slots.clone()).ok_or_else(|| {

@@ -1,6 +1,7 @@
 //! The last steps of a query: DISTINCT, ORDER BY, row locks and LIMIT.
 
 use baton_syntax::ast::{self, Literal, Tail};
+use baton_values::meter::spend;
 use baton_values::{Result, SortOrder, Type, Value, sql_error};
 
 use super::scope::Source;
@@ -52,6 +53,7 @@ impl Binder<'_, '_> {
         clause: &str,
     ) -> Result<Option<usize>> {
         let (item, columns) = (item.unnested(), &targets.outputs[..targets.width]);
+        spend(targets.outputs.len());
         let found = match item {
             ast::Expr::Column(parts) if let [ast::Ident { name, span: _ }] = &parts[..] => {
                 self.note_bare_name(name);
@@ -166,12 +168,14 @@ impl Binder<'_, '_> {
         };
         let keys = items.iter().map(|item| self.key_target(item, targets, "DISTINCT ON"));
         let keys = keys.collect::<Result<Vec<_>>>()?;
-        let leading = order.iter().take_while(|(at, _)| keys.contains(at)).count();
+        let set: baton_model::HashSet<_> = keys.iter().copied().collect();
+        let leading = order.iter().take_while(|(at, _)| set.contains(at)).count();
         for key in &keys {
+            spend(order.len());
             if order[..leading].iter().any(|(at, _)| at == key) {
                 continue;
             }
-            if order.iter().any(|(at, _)| !keys.contains(at)) {
+            if order.iter().any(|(at, _)| !set.contains(at)) {
                 return Err(sql_error!(
                     INVALID_COLUMN_REFERENCE,
                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions"

@@ -1,6 +1,7 @@
 //! Window functions, their windows and their frames.
 
 use baton_syntax::ast::{self, Call, FrameBound, FrameUnits};
+use baton_values::meter::spend;
 use baton_values::{
     Category, Comparison, FunctionKind, Result, SqlError, Text, Type, function_kind, sql_error,
 };
@@ -40,6 +41,7 @@ impl Binder<'_, '_> {
             if self.named_window(name).is_ok() {
                 return Err(sql_error!(WINDOWING_ERROR, "window \"{name}\" is already defined"));
             }
+            spend(self.level().calls.named_windows.len());
             let spec = self.complete(spec)?;
             self.level().calls.named_windows.push((name.clone(), spec));
         }
@@ -49,6 +51,7 @@ impl Binder<'_, '_> {
     /// A window that no call uses must still be valid, and an aggregate in it still groups the query.
     pub(super) fn bind_unused_windows(&mut self) -> Result<()> {
         for (name, spec) in std::mem::take(&mut self.level().calls.named_windows) {
+            spend(self.level().calls.used_windows.len());
             if !self.level().calls.used_windows.contains(&name) {
                 let (partition, order) =
                     self.in_place(Place::WindowDefinition, |binder| binder.window_keys(&spec))?;
@@ -60,6 +63,8 @@ impl Binder<'_, '_> {
     }
 
     fn named_window(&mut self, name: &Text) -> Result<ast::Window> {
+        // The copy may be as large as the statement.
+        spend(8192 + self.level().calls.named_windows.len());
         let found = self.level().calls.named_windows.iter().find(|(known, _)| known == name);
         let missing = || sql_error!(UNDEFINED_OBJECT, "window \"{name}\" does not exist");
         found.map(|(_, spec)| spec.clone()).ok_or_else(missing)

@@ -2,6 +2,7 @@
 
 use baton_syntax::ast;
 use baton_transactions::TableLock;
+use baton_values::meter::spend;
 use baton_values::{Result, SqlError, Text, Type, sql_error};
 
 use super::from::rename;
@@ -36,6 +37,7 @@ impl Binder<'_, '_> {
             binder.deepen(2 * written.len())?;
             let declare = |binder: &mut Self, cte: &ast::Cte| {
                 let name = cte.alias.name.clone();
+                spend(binder.level().ctes.len());
                 if binder.level().ctes.iter().any(|other| other.name == name) {
                     return Err(sql_error!(
                         DUPLICATE_ALIAS,
@@ -179,6 +181,7 @@ impl Binder<'_, '_> {
     /// A scan of the CTE of this name, if one is in sight.
     pub(super) fn cte_scan(&mut self, name: &str) -> Result<Option<Bound>> {
         let found = self.visible_levels().find_map(|level| {
+            spend(self.levels[level].ctes.len());
             Some((level, self.levels[level].ctes.iter().position(|cte| cte.name == name)?))
         });
         let Some((level, at)) = found else { return Ok(None) };

@@ -1,5 +1,6 @@
 //! Proves that conditions imply a partial index's predicate. A proof may be missed, but never made up.
 
+use baton_values::meter::spend;
 use baton_values::{Comparison, Value};
 
 use super::term::rejects_null;
@@ -64,6 +65,7 @@ impl<'e> Claim<'e> {
 
     fn implies(&self, other: &Claim) -> bool {
         use Claim::*;
+        spend(1);
         match (self, other) {
             (_, All(wanted)) => wanted.iter().all(|part| self.implies(part)),
             (Any(cases), _) => cases.iter().all(|case| case.implies(other)),

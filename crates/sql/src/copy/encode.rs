@@ -38,6 +38,11 @@ impl<'o> Encoder<'o> {
         &self.record
     }
 
+    /// The last row.
+    pub fn into_record(self) -> Vec<u8> {
+        self.record
+    }
+
     fn line(&mut self, cx: &dyn Context, types: &[Type], row: &[Value], quoted: &[bool]) -> &[u8] {
         self.record.clear();
         for (at, (ty, value)) in types.iter().zip(row).enumerate() {

@@ -24,6 +24,7 @@ use options::{Header, Layout, Options};
 use crate::client::MAX_REPLY_BYTES;
 use crate::ddl::column_position;
 use crate::environment::Environment;
+use crate::huge;
 use crate::session::{Conversation, Outcome, Plan, Stop};
 use crate::{Format, Reply, Request};
 
@@ -132,8 +133,13 @@ async fn copy_out(
         false => session.reply(Reply::CopyData(&[&std::mem::take(&mut opening), data].concat())),
     };
     while let Some(row) = rows.next().await? {
-        baton_values::check_row(row)?;
-        let record = metered(|| Result::<_>::Ok(encoder.row(&**env, &types, row)))?;
+        let apart;
+        let record = if huge::is_huge(row)? {
+            apart = Box::pin(encode_huge(env, &options, &types, row)).await?;
+            &apart
+        } else {
+            metered(|| Result::<_>::Ok(encoder.row(&**env, &types, row)))?
+        };
         record.chunks(MAX_REPLY_BYTES / 2).for_each(|piece| send(session, piece));
         count += 1;
         session.flush_if_full().await?;
@@ -143,6 +149,22 @@ async fn copy_out(
     }
     session.reply(Reply::CopyDone);
     Ok(count)
+}
+
+async fn encode_huge(
+    env: &Environment,
+    options: &Options,
+    types: &[Type],
+    row: &[Value],
+) -> Result<Vec<u8>> {
+    let fields = types.iter().zip(row).map(|(ty, value)| (*ty, value, format(options)));
+    let options = options.clone();
+    let encoding = huge::encode_apart(env, fields, move |cx, types, row| {
+        let mut encoder = Encoder::new(&options);
+        encoder.row(cx, types, row);
+        encoder.into_record()
+    });
+    encoding.await
 }
 
 struct Import<'a> {
@@ -247,6 +269,9 @@ impl Import<'_> {
         }
         let mut values = Vec::with_capacity(self.table.columns.len());
         for (field, &at) in record.fields().zip(self.columns) {
+            if field.is_some_and(|field| field.len() >= 1 << 20) {
+                baton_query::end_long_turn().await;
+            }
             values.push(field.map_or(Ok(Value::Null), |field| self.parse(at, field))?);
         }
         self.require_width(record)?;

@@ -132,11 +132,13 @@ impl Attempt<'_> {
         let Body::Whole(value) = inline else { unreachable!("it is inline") };
         let suits = |stored: &&Stored| {
             let is_used = stored.own.iter().any(|&id| cell.refers_to(id));
-            (shares || !stored.shares) && !is_used && stored.value == *value
+            (shares || !stored.shares)
+                && !is_used
+                && (std::ptr::eq(&stored.value[..], &*value) || stored.value[..] == *value)
         };
         match self.stored.iter().filter(suits).find_map(|stored| stored.body.clone()) {
             Some(body) => cell.move_to_overflow(index, body),
-            None => return Some(Next::Store(value.into_owned(), shares)),
+            None => return Some(Next::Store(value.into_owned().into(), shares)),
         }
         None
     }

@@ -6,9 +6,10 @@ use baton_tree::LeafMut;
 
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::row::cell::{Author, Body, Cell, Kind, Locker, Version};
+use crate::row::fit::HUGE_VALUE;
 use crate::row::own::Shelved;
 use crate::row::tidy::Litter;
-use crate::row::write::{Attempt, Base, Edit, Expects, Next, Origin};
+use crate::row::write::{Attempt, Base, Decided, Edit, Expects, Next, Origin};
 use crate::{Error, Found, Isolation, Result, RowLock, Xid};
 
 /// How the newest committed version relates to the row that a snapshot shows.
@@ -46,6 +47,7 @@ impl Attempt<'_> {
         let stored = smallvec::SmallVec::<[u8; 256]>::from_slice(
             leaf.get(self.request.key).unwrap_or_default(),
         );
+        let value_decided;
         let mut cell = Cell::parse(&stored)?;
         // Whoever has been written over is no longer open, whatever an earlier answer said.
         let newest = cell.writers().next();
@@ -113,14 +115,37 @@ impl Attempt<'_> {
                 (Some(big), _) => return Ok(Next::Fetch(big.clone().into_owned())),
                 (None, _) => (&[][..], false),
             };
-            match decide(live.map(|(_, origin)| Base { value, origin, changed }))? {
+            let seen = live.filter(|_| is_fetched).map(|(_, origin)| (origin, changed));
+            let decided = self.decided.take().filter(|it| Some(it.seen) == seen);
+            if let Some(decided) = decided {
+                let kind = decided.kind;
+                value_decided = decided.value.clone();
+                (self.builds_on_fetched, self.decided) = (true, Some(decided));
+                return Ok(self.apply(
+                    leaf,
+                    cell,
+                    litter,
+                    Edit::Write(kind, value_decided[..].into()),
+                )?);
+            }
+            let is_repeat = std::mem::replace(&mut self.has_shown, is_fetched) && is_fetched;
+            match decide(live.map(|(_, origin)| Base { value, origin, changed, is_repeat }))? {
+                Edit::Later => return Ok(Next::Later),
                 Edit::Leave => return Ok(Next::Done(Found::Row(()))),
                 Edit::Write(kind, _) if !self.request.mode.covers(kind.lock()) => {
                     self.request.mode = kind.lock();
                 }
                 edit => {
-                    self.builds_on_fetched = is_fetched && matches!(edit, Edit::Write(..));
-                    return Ok(self.apply(leaf, cell, litter, edit)?);
+                    let kind = if let Edit::Write(kind, _) = edit { Some(kind) } else { None };
+                    self.builds_on_fetched = is_fetched && kind.is_some();
+                    let next = self.apply(leaf, cell, litter, edit)?;
+                    // No other version of a cell can have a huge value still to be stored.
+                    if let (Next::Store(value, _), Some(seen), Some(kind)) = (&next, seen, kind)
+                        && value.len() >= HUGE_VALUE
+                    {
+                        self.decided = Some(Decided { seen, kind, value: value.clone() });
+                    }
+                    return Ok(next);
                 }
             }
         }
@@ -198,7 +223,7 @@ impl Attempt<'_> {
         let own = cell.writers().take_while(|&xid| xid == locker.xid).count();
         let mut shelved = None::<Shelved>;
         match edit {
-            Edit::Leave => unreachable!("nothing is applied"),
+            Edit::Later | Edit::Leave => unreachable!("nothing is applied"),
             Edit::Lock if baton_host::planted!("rule-22-lock-not-in-block") => {}
             Edit::Lock => {
                 let held =

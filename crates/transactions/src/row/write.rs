@@ -90,6 +90,8 @@ pub struct Base<'a> {
     pub origin: Origin,
     /// It differs from what the request's snapshot shows, in a way that the lock mode cares about.
     pub changed: bool,
+    /// As [`crate::Current::is_repeat`].
+    pub is_repeat: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +109,8 @@ impl Origin {
 }
 
 pub enum Edit<'v> {
+    /// As [`crate::Change::Later`].
+    Later,
     Leave,
     Lock,
     Write(Kind, Cow<'v, [u8]>),
@@ -131,8 +135,10 @@ pub enum Next {
     AwaitRecord(Xid),
     Fetch(Body<'static>),
     /// Put this value in overflow. With `true`, it may share parts with the one that was fetched.
-    Store(Vec<u8>, bool),
+    Store(Arc<Vec<u8>>, bool),
     Split(usize),
+    /// Only end the turn.
+    Later,
     ReadyHistory,
     /// Some leaf or row of the pipeline is not at hand.
     Gather,
@@ -155,6 +161,10 @@ pub struct Attempt<'a> {
     /// Where the row was at the last visit.
     leaf: Option<BlockId>,
     pub fetched: Option<(Body<'static>, Vec<u8>)>,
+    /// The caller has been shown that one.
+    pub has_shown: bool,
+    /// What the caller made of it, if that is too large to make again.
+    pub decided: Option<Decided>,
     /// This visit is adding a version on top of that one.
     pub builds_on_fetched: bool,
     missing: Option<Body<'static>>,
@@ -167,8 +177,15 @@ pub struct Attempt<'a> {
     pub is_urgent: bool,
 }
 
+pub struct Decided {
+    /// [`Base::origin`] and [`Base::changed`], as the caller saw them.
+    pub seen: (Origin, bool),
+    pub kind: Kind,
+    pub value: Arc<Vec<u8>>,
+}
+
 pub struct Stored {
-    pub value: Vec<u8>,
+    pub value: Arc<Vec<u8>>,
     /// `None` if it could not be stored, or shares parts with a version that has been replaced.
     pub body: Option<Body<'static>>,
     pub shares: bool,
@@ -206,6 +223,8 @@ impl Transaction {
             let_through: false,
             leaf: None,
             fetched: None,
+            has_shown: false,
+            decided: None,
             builds_on_fetched: false,
             missing: None,
             stored: Vec::new(),
@@ -255,7 +274,7 @@ impl<'a> Attempt<'a> {
         let (forest, Request { tree, key, .. }) = (node.forest(), self.request);
         let since = self.since();
         // One of a crowd that was let through goes back to its place, and has not had its turn yet.
-        if !matches!(next, Next::Queue | Next::Spin(_) | Next::Learn)
+        if !matches!(next, Next::Queue | Next::Spin(_) | Next::Learn | Next::Later)
             && !std::mem::take(&mut self.let_through)
         {
             self.setbacks += 1;
@@ -284,7 +303,9 @@ impl<'a> Attempt<'a> {
                     connection.interruptible(logged).await?;
                 }
             }
+            Next::Later => {}
             Next::Fetch(body) => {
+                (self.has_shown, self.decided) = (false, None);
                 self.stored.iter_mut().filter(|it| it.shares).for_each(|it| it.body = None);
                 // If it has been freed, the row has changed, and the next visit will see that.
                 let value = connection.interruptible(node.read_big_value(tree, &body)).await??;
@@ -311,7 +332,7 @@ impl<'a> Attempt<'a> {
             }
             Next::ReadyHistory => connection.interruptible(node.ready_history()).await??,
         }
-        let values = self.stored.iter().map(|it| &it.value);
+        let values = self.stored.iter().map(|it| &*it.value);
         let is_huge = |value: &Vec<u8>| value.len() >= HUGE_VALUE;
         if values.chain(self.fetched.iter().map(|(_, value)| value)).any(is_huge) {
             baton_host::yield_now().await;

@@ -326,3 +326,26 @@ fn a_long_history_that_is_cached_is_not_walked_in_one_turn() {
         assert!(turns > 3, "{turns} turns");
     });
 }
+
+#[test]
+fn a_huge_value_is_shown_again_in_a_later_turn_and_its_successor_is_made_once() {
+    baton_simhost::run(1, async {
+        let bed = baton_testbed::Cluster::new(8192, baton_cache::Config::default());
+        let cluster = Cluster::start_on(bed, 1, Config::default()).await;
+        let [client] = cluster.clients(ReadCommitted).await;
+        let fill = client.run(async |it, tree| it.put(tree, &key(1), &vec![7; HUGE_VALUE]).await);
+        fill.await.unwrap();
+        let calls = client.run(async |statement, tree| {
+            let mut calls = Vec::new();
+            let decide = |current: Current<'_>| {
+                calls.push(current.is_repeat);
+                let put = || Change::Put([&[8], &current.value[1..]].concat());
+                Ok::<_, Error>(if current.is_repeat { put() } else { Change::Later })
+            };
+            statement.change(tree, &key(1), by_key(RowLock::NoKeyUpdate), decide).await?;
+            let new = statement.get(tree, &key(1), Sight::Latest).await?.expect("a row").value;
+            Ok((calls, new[..2].to_vec(), new.len()))
+        });
+        assert_eq!(calls.await, Ok((vec![false, true], vec![8, 7], HUGE_VALUE)));
+    });
+}

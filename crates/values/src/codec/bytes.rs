@@ -1,11 +1,28 @@
 //! The text forms of byte strings: hex, the escape format, and UUIDs.
 
 use crate::error::invalid_input;
+use crate::meter::spend;
 use crate::{Result, sql_error};
 
 pub fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {
     let digit = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
+    // A little more, so that what follows a huge value doesn't make the buffer move.
+    out.reserve(2 * bytes.len() + bytes.len() / 16);
     out.extend(bytes.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]));
+}
+
+/// Quickly reads whole blocks that hold nothing but digits, and says how many bytes those were.
+fn parse_plain_hex(text: &[u8], out: &mut Vec<u8>) -> usize {
+    let nibble = |digit: u8| (digit & 15) + 9 * (digit >> 6);
+    let blocks = text.as_chunks::<256>().0.iter();
+    let is_plain =
+        |block: &&[u8; 256]| block.iter().fold(true, |all, it| all & it.is_ascii_hexdigit());
+    let read = blocks.take_while(is_plain).map(|block| {
+        spend(16);
+        out.extend(block.as_chunks().0.iter().map(|&[high, low]| nibble(high) << 4 | nibble(low)));
+        block.len()
+    });
+    read.sum()
 }
 
 /// White space may separate the pairs of digits.
@@ -16,7 +33,8 @@ pub fn parse_hex(text: &str) -> Result<Vec<u8>> {
         })
     };
     let mut bytes = Vec::with_capacity(text.len() / 2);
-    let mut chars = text.chars();
+    let plain = parse_plain_hex(text.as_bytes(), &mut bytes);
+    let mut chars = text[plain..].chars().inspect(|_| spend(1));
     while let Some(high) = chars.find(|c| !matches!(c, ' ' | '\t' | '\n' | '\r')) {
         let high = digit(high)?;
         let low = chars.next().ok_or_else(|| {
@@ -40,6 +58,7 @@ pub fn parse_escaped(text: &str) -> Result<Vec<u8>> {
             [b'\\', ..] => return Err(invalid_input("bytea", text)),
             [byte, ..] => (byte, 1),
         };
+        spend(1);
         bytes.push(byte);
         rest = &rest[length..];
     }

@@ -58,6 +58,10 @@ fn write_tag(kind: u8, mut length: usize, out: &mut Vec<u8>) {
 #[inline]
 fn write_field(kind: u8, payload: &[u8], out: &mut Vec<u8>) {
     write_tag(kind, payload.len(), out);
+    if payload.len() >= 1 << 20 {
+        // Room for the columns after it, so that they don't make the buffer move.
+        out.reserve(payload.len() + payload.len() / 16);
+    }
     out.extend_from_slice(payload);
 }
 

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use super::{bytes, composite};
 use crate::error::invalid_input;
-use crate::meter::spend_bytes;
+use crate::meter::{spend, spend_bytes};
 use crate::time::output::{self, Style};
 use crate::{
     CastContext, Context, Interval, Jsonb, NO_TYPMOD, Numeric, Oid, Result, SqlError, Text, Type,
@@ -14,6 +14,8 @@ use crate::{
 
 /// The longest `name`, in bytes.
 const NAME_LENGTH: usize = 63;
+/// What a search of the catalog counts as.
+const LOOK_UP_STEPS: usize = 64;
 
 /// Checks that bytes from a client are UTF-8 without a NUL (`22021`).
 pub fn check_utf8(bytes: &[u8]) -> Result<&str> {
@@ -66,10 +68,12 @@ fn parse_alias(cx: &dyn Context, ty: Type, text: &str) -> Result<i64> {
     {
         return Ok(built_in.oid().into());
     }
+    spend(LOOK_UP_STEPS);
     cx.object_oid(ty, text).map(i64::from)
 }
 
 fn alias_name(cx: &dyn Context, ty: Type, oid: Oid) -> Option<String> {
+    spend(LOOK_UP_STEPS);
     match Type::from_oid(oid).filter(|_| ty == Type::RegType) {
         _ if oid == 0 => Some("-".into()),
         Some(named) if oid < crate::FIRST_USER_OID => Some(format_type(cx, named, NO_TYPMOD)),

@@ -1,0 +1,43 @@
+//! Rows so large that they are decoded, changed and sent over several turns of the worker.
+
+use std::io::{Read, Write};
+
+use crate::harness::{Cluster, number};
+
+#[test]
+fn a_huge_row_is_updated_by_rivals_and_comes_back_whole_in_each_format() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let content = Vec::from_iter((0..5_000_000u32).flat_map(u32::to_le_bytes));
+    let table = "CREATE TABLE t (id int PRIMARY KEY, n int, content bytea, note text, tags date[])";
+    client.batch_execute(table).unwrap();
+    let insert = "INSERT INTO t VALUES (1, 0, $1, E'a\\t\"b', '{2020-01-02,NULL}')";
+    client.execute(insert, &[&content]).unwrap();
+    std::thread::scope(|scope| {
+        for mut rival in [cluster.connect(0), cluster.connect(0)] {
+            let add = "UPDATE t SET n = n + 1 WHERE id = 1; UPDATE t SET n = n + 1 WHERE n >= 0";
+            scope.spawn(move || (0..3).for_each(|_| rival.batch_execute(add).unwrap()));
+        }
+    });
+    for format in ["text", "csv", "binary"] {
+        let (mut copied, options) = (Vec::new(), format!("(FORMAT {format})"));
+        let mut reader = client.copy_out(&format!("COPY t TO STDOUT {options}")).unwrap();
+        reader.read_to_end(&mut copied).unwrap();
+        drop(reader);
+        assert_eq!(
+            number(&mut client, "WITH d AS (DELETE FROM t RETURNING n) SELECT sum(n) FROM d"),
+            12
+        );
+        let mut writer = client.copy_in(&format!("COPY t FROM STDIN {options}")).unwrap();
+        writer.write_all(&copied).unwrap();
+        assert_eq!(writer.finish().unwrap(), 1);
+    }
+    let row = client.query_one("SELECT n, content, note, tags::text FROM t", &[]).unwrap();
+    assert!(row.get::<_, &[u8]>(1) == content);
+    assert_eq!((row.get(0), row.get(2), row.get(3)), (12, "a\t\"b", "{2020-01-02,NULL}"));
+    let replies = client.simple_query("SELECT tags, content, NULL FROM t").unwrap();
+    let postgres::SimpleQueryMessage::Row(row) = &replies[1] else { panic!("no row") };
+    assert_eq!((row.get(0), row.get(2)), (Some("{2020-01-02,NULL}"), None));
+    let hex = row.get(1).unwrap();
+    assert_eq!((&hex[..18], hex.len()), ("\\x0000000001000000", 2 + 2 * content.len()));
+}
