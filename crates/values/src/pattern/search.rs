@@ -15,7 +15,7 @@ use crate::meter::spend;
 
 /// What reading one byte counts as. At worst, the automaton visits all of the pattern's states.
 pub fn steps_per_byte(dfa: &DFA) -> usize {
-    1 + dfa.get_nfa().states().len() / 128
+    1 + dfa.get_nfa().states().len() / 32
 }
 
 /// Reads a text forwards to find where matches end, or backwards to find where they start.
