@@ -4,7 +4,7 @@
 
 **Cases.** None.
 
-**How it showed.** A pattern such as `[0-7]([0-9a-f]{250}){8}x` on some megabytes of text ran for many seconds in one call.
+**How it showed.** A pattern that repeats a class of characters 2,000 times, on some megabytes of text, ran for many seconds in one call.
 
 **Cause.** The library's search can take the product of the text's and the pattern's sizes, and can't be stopped. The budget of steps counted bytes alone.
 
