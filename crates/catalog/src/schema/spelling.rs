@@ -32,7 +32,7 @@ impl Spelling<'_> {
         let (mut spelled, mut copied) = (String::new(), bytes.start);
         // SQL needs no space between a word and a quote or a star, but a name does.
         let mut push = |piece: &str| {
-            let is_word = |c: char| c.is_alphanumeric() || matches!(c, '_' | '"' | '\'');
+            let is_word = |c: char| c.is_alphanumeric() || matches!(c, '_' | '"');
             if spelled.ends_with(is_word) && piece.starts_with(is_word) {
                 spelled.push(' ');
             }

@@ -63,6 +63,14 @@ fn a_spelled_cast_names_no_column() {
     );
 }
 
+#[test]
+fn a_literal_keeps_to_the_word_before_it() {
+    check(
+        "SELECT",
+        &["SELECT N'open', date'2030-01-01', id FROM orders WHERE'x'IN(note)AND text<>E'\\t'"],
+    );
+}
+
 const SAME_NAMES: &[&str] = &[
     "SELECT id FROM public.orders WHERE NOT EXISTS \
      (SELECT FROM archive.orders WHERE archive.orders.id = public.orders.id)",
