@@ -92,6 +92,13 @@ impl Changes {
 }
 
 impl Report {
+    /// The work for the last view that lost a member, and for those after it. A life that has seen no
+    /// loss begins with its first view, in which it may have replayed the logs of a cold start.
+    pub fn since_last_loss(&self) -> &[baton_cache::RecoveryReport] {
+        let is_loss = |view| self.changes.iter().any(|it| it.view == view && !it.gone.is_empty());
+        &self.recoveries[self.recoveries.iter().rposition(|it| is_loss(it.view)).unwrap_or(0)..]
+    }
+
     pub fn of(state: &State) -> Self {
         let (parts, view) = (state.current(), state.view());
         let parts = parts.as_ref();

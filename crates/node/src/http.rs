@@ -46,7 +46,15 @@ pub fn page_key(secret: &Secret) -> String {
 struct Server {
     state: Arc<State>,
     tls: Option<Tls>,
-    next_metrics: Mutex<Instant>,
+    metrics: Mutex<Metrics>,
+}
+
+/// The last answer to `/metrics`.
+#[derive(Default)]
+struct Metrics {
+    text: String,
+    counted_at: Instant,
+    rests_until: Instant,
 }
 
 struct Request {
@@ -101,7 +109,7 @@ pub(crate) fn start(listener: TcpListener, state: Arc<State>, tls: Option<Tls>) 
 }
 
 async fn serve(listener: TcpListener, state: Arc<State>, tls: Option<Tls>) {
-    let server = Arc::new(Server { state, tls, next_metrics: Mutex::default() });
+    let server = Arc::new(Server { state, tls, metrics: Mutex::default() });
     let lobby = Lobby::new("http");
     loop {
         let ((stream, stranger), server) = (lobby.admit(&listener).await, server.clone());
@@ -178,15 +186,21 @@ impl Server {
         response
     }
 
+    /// All who are waiting when the figures are counted get the same answer. A silent mirror holds each
+    /// count up for a second, so a queue of them would outlast [`REQUEST_TIME`].
     async fn metrics(&self) -> String {
-        let mut next = self.next_metrics.lock().await;
-        baton_host::sleep_until(*next).await;
+        let asked_at = baton_host::now();
+        let mut last = self.metrics.lock().await;
+        if last.counted_at > asked_at {
+            return last.text.clone();
+        }
+        baton_host::sleep_until(last.rests_until).await;
         let mirrors = self.state.mirrors().await;
         let started = baton_host::now();
         let text = metrics::render(&Report::of(&self.state), &self.state.engine.waits(), &mirrors);
         let rest = (9 * started.elapsed()).clamp(*METRICS_REST.start(), *METRICS_REST.end());
-        *next = baton_host::now() + rest;
-        text
+        *last = Metrics { text, counted_at: started, rests_until: baton_host::now() + rest };
+        last.text.clone()
     }
 }
 

@@ -91,13 +91,17 @@ pub(crate) fn render(report: &Report, waits: &Waits, mirrors: &[Mirror]) -> Stri
         }
     }
 
-    if let Some(last) = report.recoveries.last() {
+    if let steps @ [first, ..] = report.since_last_loss() {
         let name = "last_recovery_seconds";
-        text.family(name, "gauge", "When each phase ended, from the adoption of its view");
-        let ends = [last.remaster_ms, last.scan_ms, last.replay_ms];
-        for (phase, end) in ["remaster", "scan", "replay"].into_iter().zip(ends) {
-            if let Some(millis) = end {
-                text.sample(name, &format!("{{phase=\"{phase}\"}}"), millis / 1e3);
+        text.family(name, "gauge", "When each phase ended, from the view that lost a member");
+        for (index, phase) in ["remaster", "scan", "replay"].into_iter().enumerate() {
+            // A later view takes over the phases that it finds unfinished.
+            let end = steps.iter().find_map(|step| {
+                let late = step.started_us.saturating_sub(first.started_us) as f64 / 1e6;
+                Some(late + [step.remaster_ms, step.scan_ms, step.replay_ms][index]? / 1e3)
+            });
+            if let Some(seconds) = end {
+                text.sample(name, &format!("{{phase=\"{phase}\"}}"), seconds);
             }
         }
     }

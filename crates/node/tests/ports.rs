@@ -7,14 +7,19 @@ use std::time::Duration;
 use baton_model::NodeId;
 use baton_node::{Config, Node};
 use baton_simhost::{Machine, Stuck};
+use baton_storage::{Server, ServerConfig};
 use baton_testbed::Cluster;
+use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const SQL: u16 = 5433;
 const HTTP: u16 = 8433;
 
 async fn start_node(cluster: &Cluster, id: u16) -> Machine {
-    let machine = Machine::new(&format!("node {id}"));
+    start_on(Machine::new(&format!("node {id}")), cluster, id).await
+}
+
+async fn start_on(machine: Machine, cluster: &Cluster, id: u16) -> Machine {
     let (storage, peer) = (cluster.storage_address(), machine.address(7433).to_string());
     let mut config = Config::new(baton_membership::Config {
         sql: machine.address(SQL).to_string(),
@@ -30,11 +35,11 @@ async fn start_node(cluster: &Cluster, id: u16) -> Machine {
     machine
 }
 
-/// Sends some bytes, and returns all that comes back within a second.
+/// Sends some bytes, and returns all that comes back within two seconds.
 async fn exchange(address: SocketAddr, request: &[u8]) -> String {
     let (mut stream, mut response) = (baton_host::connect(address).await.unwrap(), Vec::new());
     stream.write_all(request).await.unwrap();
-    let _ = baton_host::timeout(Duration::from_secs(1), stream.read_to_end(&mut response)).await;
+    let _ = baton_host::timeout(Duration::from_secs(2), stream.read_to_end(&mut response)).await;
     String::from_utf8_lossy(&response).into()
 }
 
@@ -107,5 +112,54 @@ fn all_nodes_give_an_unknown_user_the_same_salt() {
         };
         assert_eq!(salt(nodes[0], b'x').await, salt(nodes[1], b'x').await);
         assert_ne!(salt(nodes[0], b'x').await, salt(nodes[0], b'y').await);
+    });
+}
+
+async fn scrape(node: Machine) -> String {
+    exchange(node.address(HTTP), b"GET /metrics HTTP/1.1\r\n\r\n").await
+}
+
+#[test]
+fn a_frozen_mirror_costs_no_scraper_its_answer() {
+    baton_simhost::run(1, async {
+        let mirrors = ["a", "b", "c"].map(Machine::new);
+        let addresses = mirrors.map(|mirror| mirror.address(7000).to_string());
+        for (mirror, address) in mirrors.iter().zip(&addresses) {
+            let alone = ServerConfig::tiny("/data", address, baton_testbed::secret(), 8192);
+            let config = ServerConfig { mirrors: addresses.to_vec(), ..alone };
+            mirror
+                .start(2, async { panic!("{}", Server::start(config).await.unwrap().run().await) });
+        }
+        let node =
+            start_node(&Cluster { storage: mirrors[0], config: Default::default() }, 1).await;
+        mirrors[2].pause();
+        let scrapes = (0..20).map(async |turn| {
+            baton_host::sleep(Duration::from_millis(130) * turn).await;
+            scrape(node).await
+        });
+        let frozen = format!("baton_storage_in_sync{{address={:?}}} 0\n", addresses[2]);
+        for (turn, text) in join_all(scrapes).await.iter().enumerate() {
+            assert!(text.contains(&frozen), "scrape {turn}: {text}");
+        }
+    });
+}
+
+#[test]
+fn the_last_recovery_is_still_shown_when_its_node_is_back() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new(8192, Default::default());
+        let nodes = [start_node(&cluster, 1).await, start_node(&cluster, 2).await];
+        let phases = async || {
+            let text = scrape(nodes[0]).await;
+            let lines = text.lines().filter(|it| it.starts_with("baton_last_recovery_seconds"));
+            Vec::from_iter(lines.map(str::to_owned))
+        };
+        nodes[1].kill();
+        baton_host::sleep(Duration::from_secs(3)).await;
+        let before = phases().await;
+        assert!(before.len() == 3 && !before.iter().any(|it| it.ends_with(" 0")), "{before:?}");
+        start_on(nodes[1], &cluster, 2).await;
+        assert!(scrape(nodes[0]).await.contains("\nbaton_members 2\n"));
+        assert_eq!(phases().await, before);
     });
 }
