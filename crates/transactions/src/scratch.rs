@@ -252,7 +252,8 @@ impl NodeState {
         while low < high {
             let probe = low + step.min((high - low) / 2);
             let id = address(self.scratch.slot, probe);
-            if patiently(async || self.cache.read(id).await).await?.version() == Version(0) {
+            let block = unless_damaged(patiently(async || self.cache.read(id).await).await)?;
+            if block.is_some_and(|block| block.version() == Version(0)) {
                 high = probe;
             } else {
                 (low, step) = (probe + 1, step.saturating_mul(2));
@@ -263,7 +264,10 @@ impl NodeState {
 
     /// Returns the block's expiry if it is still in use.
     async fn restock(&self, id: BlockId) -> Result<Option<Timestamp>> {
-        let block = patiently(async || self.cache.write(id).await).await?;
+        let Some(block) = unless_damaged(patiently(async || self.cache.write(id).await).await)?
+        else {
+            return Ok(None);
+        };
         if expiry(&block) > self.horizon.get() {
             baton_host::rare!("scratch-block-of-earlier-life-in-use");
             self.scratch.retire(id, expiry(&block));
@@ -272,6 +276,16 @@ impl NodeState {
         self.scratch.spare.update(|spare| spare.push_back(id));
         Ok(None)
     }
+}
+
+/// A scratch block that can't be read is left alone, since any other will do.
+fn unless_damaged<T>(block: Result<T>) -> Result<Option<T>> {
+    if let Err(Error::Damaged(cause)) = &block {
+        baton_host::rare!("scratch-block-is-damaged");
+        tracing::warn!(cause, "passing over a scratch block");
+        return Ok(None);
+    }
+    block.map(Some)
 }
 
 /// Waits out a full disk, for work that cannot be refused.

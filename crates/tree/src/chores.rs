@@ -30,6 +30,8 @@ const REPAIRERS: usize = 16;
 const SPLITTERS_TURN: Duration = Duration::from_millis(500);
 const MERGE_PAUSE: Duration = Duration::from_millis(1);
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
+/// How long a dropped tree that could not be read is left, before it is tried again.
+const UNREADABLE_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Chores {
@@ -41,6 +43,8 @@ pub struct Chores {
     repairs: Queue<(Link, Instant)>,
     merges: Queue<(Tree, Vec<u8>)>,
     fellings: Queue<Tree>,
+    /// Those that met a block that could not be read, and when to try again.
+    unreadable: Queue<(Tree, Instant)>,
     /// The newest view whose leftovers have yet to be looked for.
     view: Mutex<Option<Arc<View>>>,
     view_changed: Notify,
@@ -135,6 +139,11 @@ impl Forest {
             try_join_all((0..REPAIRERS).map(repairer)),
             chores.merges.serve(async |(tree, key)| self.merge(tree, 0, &key).await.map(drop)),
             chores.fellings.serve(async |tree| self.fell_patiently(tree).await),
+            chores.unreadable.serve(async |(tree, due)| {
+                baton_host::sleep_until(due).await;
+                self.fell_later(tree);
+                Ok(())
+            }),
         );
     }
 
@@ -215,6 +224,11 @@ impl Forest {
         loop {
             match self.fell(tree).await {
                 Err(DISK_FULL) => baton_host::sleep(FULL_DISK_PAUSE).await,
+                Err(error @ TreeError::Cache(CacheError::Damaged(_))) => {
+                    let due = baton_host::now() + UNREADABLE_PAUSE;
+                    self.0.chores.unreadable.push(tree.root, (tree, due));
+                    return Err(error);
+                }
                 result => return result,
             }
         }
