@@ -1,20 +1,21 @@
 # Leads in storage, its copies and its network
 
-None of the open ones was reproduced, and by reading none loses data or answers wrongly.
+The open ones cost time, and none loses data or answers wrongly. Each has a test that is expected to fail. Each test that is named for a fix was seen
+to fail without it.
 
 | Lead | Verdict |
 | --- | --- |
-| Two sets that grew from one lone server share an ID. | Reproduced and [fixed](set-shares-its-id-with-copies.md), but for sets that grew before this release. |
+| Two sets that grew from one lone server share an ID. | Reproduced and [fixed](set-shares-its-id-with-copies.md). |
 | New mirrors on copies of a lone folder make three holders of seat 0. | [Fixed](folder-from-before-growth-serves-alone.md): all wait until the copies are emptied. `new_mirrors_on_copies_of_the_lone_folder_take_no_seat_from_it` shows it. |
 | A lone server's journal is older than its blocks. | Reproduced and [fixed](blocks-ahead-of-a-rolled-back-journal.md). |
 | A returning mirror's blocks may be ahead of an epoch's cut. | Ruled out by reading. A cut drops only what depends on an append that the founders lack. A mirror stores a block only with all that it depends on, so it has that append, and is `forked`. If it has retired that log, the decree's witnesses show up the older founder first. |
-| A mirror's older snapshot at a new address exits as replaced. | Open. It refuses, and an empty folder is the way on. |
-| A retired log that an epoch brings back may "leave a gap" at a restart. | Open. That mirror refuses to start, and an empty folder is the way on. |
-| With one mirror full and another down, a reservation waits. | Open. It is a wait, which ends when either is back. |
-| A mirror that was down while both others moved isn't told of them. | Open. Correcting its `--mirrors` is the way on. |
-| On btrfs, a full disk with no ballast stops saves. | Open. Everything waits until there is room. |
-| A damaged scratch block ends the life that reaches it. | Open. |
-| A dropped table's blocks are not freed after a passing read error. | Open. They stay taken until the next sweep of unfinished drops. |
-| Joiners with a closed UDP port stop a cluster of one. | Open. That is rule 4, and stopping one of them ends it. |
-| A wrong MTU at storage puts out some of the nodes that share it. | Open. Half of the nodes stay. |
+| A mirror's older snapshot at a new address exits as replaced. | Reproduced and fixed: a folder that has just moved is rebuilt instead. `a_mirror_that_moves_with_an_older_snapshot_is_rebuilt` |
+| A retired log that an epoch brings back may "leave a gap" at a restart. | Reproduced and fixed: pieces of the dropped copy are passed over when the journal is read back. `a_mirror_restarts_on_a_log_that_it_had_dropped_and_an_epoch_brought_back` |
+| With one mirror full and another down, a reservation waits. | Reproduced and fixed: it gets `53100` after a second. `a_reservation_is_refused_while_one_mirror_is_full_and_another_down` |
+| A mirror that was down while both others moved isn't told of them. | Reproduced and fixed: they tell it where to ask. `a_mirror_that_was_down_while_both_others_moved_finds_them` |
+| On btrfs, a full disk with no ballast stops saves. | Open. A view can't be saved on a disk that takes no write, so no fix is possible. Room ends the wait. `a_life_is_evicted_while_a_copy_on_write_disk_is_kept_full` |
+| A damaged scratch block ends the life that reaches it. | Reproduced and fixed: it is passed over. `damaged_scratch_blocks_end_no_life` |
+| A dropped table's blocks are not freed after a passing read error. | Reproduced and fixed: the drop is tried again every 10 s. `a_dropped_table_that_could_not_be_read_at_first_gives_its_room_back` |
+| Joiners with a closed UDP port stop a cluster of one. | Open, with no fix tried. That is rule 4, and stopping one of them ends it. `joiners_whose_heartbeats_are_blocked_do_not_stop_a_cluster_of_one` |
+| A wrong MTU at storage puts out some of the nodes that share it. | Open, with no fix tried. A node that meets the fault first can't tell that the others share it. Half of the nodes stay. `a_path_to_storage_that_is_bad_for_all_nodes_puts_none_of_them_out` |
 | A table's growth may hang behind a lost log read. | [Fixed](blocked-blocks-go-unnoticed.md) with that bug, which watches the same connection. |

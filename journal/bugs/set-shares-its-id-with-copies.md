@@ -15,5 +15,11 @@ nowhere.
 
 **Test:** `crates/storage/tests/storage/growth.rs`. Its three tests of copies and originals failed without the fix.
 
-**Cost:** The folder's format and the storage protocol are now 4. Sets that grew before this release keep their IDs, so two such sets from one lone
-server still pass for each other.
+**Cost:** The folder's format and the storage protocol are now 4.
+
+## Sets that grew under 0.2.0
+
+They keep their IDs, since a new one would need all three mirrors at the upgrade. They are told apart by their
+[notes of restarts](later-snapshot-is-merged.md) instead, of which the upgrade makes the first. A client refuses addresses of two sets that share no
+note, and isn't led from one to the other. A folder of the one is `forked` in the other. A server of such a set also refuses a client that expected its
+seat at another address. `crates/storage/tests/storage/siblings.rs` has the tests. Its three of clients failed without this.

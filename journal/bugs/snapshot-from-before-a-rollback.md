@@ -20,6 +20,6 @@ such a mirror if any other answers.
 The third there covers the refusal, with the planted bug `mirrors-copy-from-an-unjudged-folder`, and the fourth the client, with
 `clients-believe-a-forked-mirror`.
 
-**Cost:** Up to two more saves of the control record a second. A restarted mirror starts to copy up to 1 s later if another is frozen. The evidence is
-gone if both other mirrors have been rebuilt since the rollback, or if the two snapshots were under a second apart. Only dropping a doubted folder's
-data would cover that, and would make every rebuild a full copy.
+**Cost:** Up to two more saves of the control record a second. A restarted mirror starts to copy up to 1 s later if another is frozen.
+
+Witnesses were not enough: see [the second fix](later-snapshot-is-merged.md).

@@ -27,6 +27,35 @@ pub const HOLE: &str = "the other two mirrors were still copying, or had full di
     that they hold a consistent state: bring back the third or restore a backup, or, if neither of \
     their disks was rolled back, run `baton abandon --trust-folders`";
 
+/// How far some folders had got together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// The newest decree that they had accepted.
+    pub decree: u64,
+    /// The parts of the logs that they did not have.
+    missing: Wanted,
+}
+
+impl Reach {
+    pub fn of(reports: &[&Report]) -> Self {
+        let (view, holdings) = combine(reports);
+        let (ends, mut from) = (holdings.ends(), holdings.short_logs(view));
+        from.extend(view.lives().map(|life| (life, ends.get(&life).copied().unwrap_or_default())));
+        Self {
+            decree: reports.iter().map(|report| report.accepted).max().unwrap_or_default(),
+            missing: Wanted { from, last_life: view.last_life },
+        }
+    }
+
+    /// Whether a folder with this decree and these logs may hold acknowledged writes that those
+    /// folders lacked. No mirror knows if its last appends were acknowledged, so they count too.
+    pub fn is_passed_by(&self, decree: u64, ends: &Positions) -> bool {
+        let is_longer = |(&life, &end)| self.missing.start_of(life).is_some_and(|had| end > had);
+        (decree > self.decree || ends.iter().any(is_longer))
+            && !planted!("mirrors-rejoin-from-a-fork")
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
     pub id: u64,
@@ -37,10 +66,7 @@ pub struct Epoch {
     pub vacancy: Seat,
     /// The folders that went on.
     pub founders: Vec<Witness>,
-    /// The newest decree that they had accepted.
-    decree: u64,
-    /// The parts of the logs that they did not have.
-    missing: Wanted,
+    pub reach: Reach,
     /// Lives up to this one may have been admitted without them, and are never admitted again.
     pub last_life: LifeId,
 }
@@ -48,11 +74,10 @@ pub struct Epoch {
 impl Epoch {
     /// The epoch in which the mirrors that gave `reports` go on without a seat.
     pub fn new(without: usize, reports: &[&Report]) -> Self {
-        let (view, holdings) = combine(reports);
+        let reach = Reach::of(reports);
+        let last_life = reach.missing.last_life;
         let holder = reports.iter().find_map(|report| report.seats.get(without));
         let address = holder.expect("a mirror waits only for a seat that it knows").address.clone();
-        let (ends, mut from) = (holdings.ends(), holdings.short_logs(view));
-        from.extend(view.lives().map(|life| (life, ends.get(&life).copied().unwrap_or_default())));
         let holders = reports.iter().flat_map(|report| report.seats.iter());
         let highest = holders.map(|seat| seat.incarnation).max().unwrap_or_default();
         let incarnation = Incarnation(highest.0 + INCARNATION_LEAD).successor(random_u64() as u32);
@@ -61,9 +86,8 @@ impl Epoch {
             without,
             vacancy: Seat { incarnation, address },
             founders: reports.iter().map(|report| report.witness).collect(),
-            decree: reports.iter().map(|report| report.accepted).max().unwrap_or_default(),
-            missing: Wanted { from, last_life: view.last_life },
-            last_life: view.last_life.skip_ahead(random_u64()).unwrap_or(view.last_life),
+            reach,
+            last_life: last_life.skip_ahead(random_u64()).unwrap_or(last_life),
         }
     }
 
@@ -77,16 +101,9 @@ impl Epoch {
 
     /// Whether `life` is one that the founders had not admitted, and never will.
     pub fn skips(&self, life: LifeId) -> bool {
-        self.missing.last_life < life
+        self.reach.missing.last_life < life
             && life <= self.last_life
             && !planted!("skipped-lives-count-as-lost")
-    }
-
-    /// Whether a folder with this decree and these logs may hold acknowledged writes that the
-    /// founders lacked. No mirror knows if its last appends were acknowledged, so they count too.
-    pub fn is_passed_by(&self, decree: u64, ends: &Positions) -> bool {
-        let is_longer = |(&life, &end)| self.missing.start_of(life).is_some_and(|had| end > had);
-        decree > self.decree || ends.iter().any(is_longer)
     }
 
     /// The same for any two lists of the same epochs. Mirrors copy from each other only then.

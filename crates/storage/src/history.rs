@@ -108,8 +108,12 @@ impl History {
         self.runs.last().expect("a run has begun").began_at
     }
 
+    pub fn includes(&self, run: &Run) -> bool {
+        self.runs.contains(run)
+    }
+
     pub fn has_run(&self, witness: &Witness) -> bool {
-        witness.folder == self.folder && self.runs.contains(&witness.run)
+        witness.folder == self.folder && self.includes(&witness.run)
     }
 
     /// Whether `witness` saw only an older copy of this folder, in a run that had stored nothing.

@@ -21,6 +21,7 @@ mod hold;
 mod holdings;
 mod origin;
 mod protocol;
+mod restarts;
 mod roster;
 pub mod seats;
 mod server;

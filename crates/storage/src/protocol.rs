@@ -18,6 +18,7 @@ use crate::history::{History, Progress, Witness, Witnesses, WrongFolder};
 use crate::hold::{Account, Wanted};
 use crate::holdings::Holdings;
 use crate::origin::Origin;
+use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
 use crate::{Contact, DiskUse, Error, Frontier, Joiner, MirrorState};
 
@@ -87,6 +88,8 @@ pub enum Hello {
     Enter(u64, Box<Epoch>),
     /// Answered by a [`Greeting`].
     Open(Opening),
+    /// A seat of this database is held at this address. Answered by a [`Report`].
+    Introduce(u64, usize, String),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -96,6 +99,8 @@ pub struct Opening {
     /// The ID that the set had before it grew, if the client dials the address that the set has for
     /// the seat. Any other address may be that of a copy.
     pub first_database: Option<u64>,
+    /// If the client of a set dials any other address, the checksum of the seat's.
+    pub expected_at: Option<u32>,
     /// The digest of another mirror's epochs.
     pub epochs: u64,
     pub seat: usize,
@@ -120,6 +125,7 @@ pub struct Report {
     /// The folders that became this database when they were found at new addresses.
     pub moved_together: Vec<Witness>,
     pub epochs: Vec<Epoch>,
+    pub restarts: Restarts,
     pub block_size: usize,
     pub seat: Option<usize>,
     pub seats: Seats,

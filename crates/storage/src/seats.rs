@@ -67,6 +67,12 @@ impl Seats {
         true
     }
 
+    /// The same addresses, with incarnations that any holder's supersedes.
+    #[must_use]
+    pub fn as_hearsay(&self) -> Self {
+        Self(self.iter().map(|seat| Seat { incarnation: Incarnation(1), ..seat.clone() }).collect())
+    }
+
     /// Says whether anything changed.
     pub fn merge(&mut self, other: &Self) -> bool {
         other.iter().enumerate().filter(|(index, seat)| self.offer(*index, seat)).count() > 0

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use baton_host::{now, planted, rare, sleep};
 use baton_model::{BlockId, Damage, Page, Version};
-use baton_storage::Error;
 
 use super::Run;
 use crate::Cache;
@@ -67,14 +66,12 @@ impl Cache {
         }
     }
 
-    /// Only a lone server's checks prove a loss. A disk that fails to read may yet do so, and so may a
+    /// Only the checks of all servers prove a loss. A disk that fails to read may yet do so, and so may a
     /// mirror that is away. The lost page has the last version, so the block is never served without
     /// those changes.
     async fn give_up_if_lost(&self, block: BlockId, last: Version) {
         let storage = self.0.life.storage();
-        let is_lost = storage.is_alone()
-            && storage.stored_versions(vec![block]).await.is_ok_and(|stored| stored[0] < last)
-            && matches!(storage.read_block(block).await, Err(Error::DamagedBlock(_)))
+        let is_lost = storage.lost_version(block).await.is_some_and(|stored| stored < last)
             && !planted!("recovery-waits-for-a-lost-block");
         if is_lost
             && storage

@@ -96,3 +96,45 @@ fn a_node_that_loses_its_connections_one_by_one_does_not_outlast_the_others() {
         expose_in("heartbeats-alone-make-a-half", |seed| shipped(nodes, seed), story);
     }
 }
+
+/// Expected to fail. The joiners count towards half (rule 4), and the member can't hear them.
+#[test]
+#[should_panic(expected = "the only member has stopped")]
+fn joiners_whose_heartbeats_are_blocked_do_not_stop_a_cluster_of_one() {
+    tell_once(shipped(3, 0), async |stage| {
+        for node in [1, 2] {
+            stage.ask_to_leave(node);
+            evicted(stage, node).await;
+        }
+        millis(1000).await;
+        for node in [1, 2] {
+            let link = stage.machine(0).link_to(stage.machine(node));
+            [link, link.reverse()].into_iter().for_each(|link| link.lose_datagrams(1));
+            stage.start_node(node);
+        }
+        millis(5000).await;
+        assert!(stage.current(0).is_some(), "the only member has stopped");
+    });
+}
+
+/// Expected to fail. Each node takes the fault for its own, until only half of them are left.
+#[test]
+#[should_panic(expected = "a node was put out")]
+fn a_path_to_storage_that_is_bad_for_all_nodes_puts_none_of_them_out() {
+    tell_once(shipped(4, 0), async |stage| {
+        millis(4000).await;
+        let before = stage.view().await;
+        for node in 0..4 {
+            put(stage, node, node as u64).await;
+        }
+        for machine in stage.machines() {
+            machine.link_to(stage.storage).hold_large_writes(SMALLEST_BLOCK);
+        }
+        let stores = join_all((0..4).map(async |node| {
+            millis(3000 * node as u64).await;
+            checkpoint(stage, node).await
+        }));
+        let _ = baton_host::timeout(std::time::Duration::from_secs(20), stores).await;
+        assert_eq!(stage.view().await.members, before.members, "a node was put out");
+    });
+}

@@ -1,12 +1,12 @@
-//! A lone server's disk fails to read, or has a damaged block, and the rest must go on.
+//! Storage's disks fail to read, or have a damaged block, and the rest must go on.
 
 use std::path::PathBuf;
 
 use baton_cache::CacheError;
 use baton_host::timeout;
-use baton_sim::Stack;
 use baton_sim::blocks::{self, block_of};
 use baton_sim::sql::{self, Query};
+use baton_sim::{Scenario, Stack};
 use baton_simhost::{DiskImage, Machine};
 
 use crate::stage::*;
@@ -109,6 +109,34 @@ fn a_block_that_stays_damaged_pins_no_log_and_is_never_served() {
 }
 
 #[test]
+fn a_block_that_is_damaged_on_all_mirrors_is_given_up_only_once_all_have_said_so() {
+    let story = async |stage: &Stage| {
+        let ((file, offset), mirrors) = (crash_with_a_change(stage).await, stage.mirrors());
+        let sound = Vec::from_iter(mirrors.iter().map(|mirror| mirror.disk().image()));
+        mirrors.iter().for_each(|mirror| mirror.disk().flip_bit(&file, offset + 100, 0));
+        stage.heal();
+        millis(3000).await;
+        mirrors[2].pause();
+        assert!(timeout(std::time::Duration::from_secs(15), stage.whole()).await.is_err());
+        mirrors[2].resume();
+        within(5000, stage.whole()).await;
+        let read = async |_: &_, cache: &baton_cache::Cache, _: &_| {
+            Ok(cache.read(block_of(KEY)).await.map(drop))
+        };
+        let result = blocks::on_node(stage, 1, read).await;
+        assert!(matches!(result, Some(Err(CacheError::Damaged(_)))), "{result:?}");
+        // The checkers read every register, so the operator ends by bringing back the whole disks.
+        stage.servers().into_iter().for_each(Machine::cut_power);
+        stage.disconnect_observer();
+        stage.data_is_lost.set(true);
+        mirrors.iter().zip(sound).for_each(|(mirror, disk)| mirror.disk().restore(disk));
+        stage.heal();
+        stage.connect_observer().await;
+    };
+    tell_once(Scenario { storage_servers: 3, ..Scenario::story(Stack::Blocks, 2, 0) }, story);
+}
+
+#[test]
 fn free_blocks_that_are_damaged_stop_no_insert() {
     let story = async |stage: &Stage| {
         let run = async |text: &str| {
@@ -144,4 +172,65 @@ fn free_blocks_that_are_damaged_stop_no_insert() {
     };
     tell(Stack::Sql, 1, story);
     expose("tree-insists-on-a-damaged-free-block", Stack::Sql, 1, story);
+}
+
+#[test]
+fn damaged_scratch_blocks_end_no_life() {
+    tell(Stack::Sql, 1, async |stage| {
+        stage.write_through(0, 0..8).await;
+        sql::connect(stage, Some(0)).await.query(&Query::new("CHECKPOINT"), &[]).await.unwrap();
+        flush_staging(stage).await;
+        stage.servers().into_iter().for_each(Machine::cut_power);
+        // Scratch blocks have the highest addresses.
+        let disk = stage.storage.disk();
+        let places = disk.written_pieces("/data/blocks".as_ref(), stage.scenario.block_size as u64);
+        let (last, _) = places.iter().max().expect("blocks are stored");
+        let harmed = Vec::from_iter(places.iter().filter(|(file, _)| file == last));
+        harmed.iter().for_each(|(file, at)| disk.spoil_sector(file, *at));
+        // One of the next lives takes the first one's slot.
+        for lives in 2..5 {
+            within(5000, cold_start(stage)).await;
+            within(5000, stage.write_through(0, 0..8)).await;
+            assert_eq!(stage.view().await.last_life.0, lives, "a life has ended");
+        }
+        assert!(baton_simhost::times_reached("scratch-block-is-damaged") > 0);
+        disk.mend_sectors();
+    });
+}
+
+#[test]
+fn a_dropped_table_that_could_not_be_read_at_first_gives_its_room_back() {
+    tell(Stack::Sql, 1, async |stage| {
+        let run = async |text: &str| {
+            sql::connect(stage, Some(0)).await.query(&Query::new(text), &[]).await.unwrap();
+        };
+        let fill = "CREATE TABLE t (k int PRIMARY KEY, s text);
+            INSERT INTO t SELECT g, repeat('x', 150) FROM generate_series(1, 6000) g";
+        let (disk, size) = (stage.storage.disk(), stage.scenario.block_size as u64);
+        let stored = async || {
+            run("CHECKPOINT").await;
+            flush_staging(stage).await;
+            disk.written_pieces("/data/blocks".as_ref(), size)
+        };
+        for text in fill.split(';') {
+            run(text).await;
+        }
+        let mut places = stored().await;
+        let before = places.len();
+        places.retain(|(file, at)| {
+            disk.read_part(file, *at..at + size).windows(150).any(|it| it == [b'x'; 150])
+        });
+        cold_start(stage).await;
+        millis(2000).await;
+        places.iter().for_each(|(file, at)| disk.spoil_sector(file, *at));
+        run("DROP TABLE t").await;
+        millis(3000).await;
+        disk.mend_sectors();
+        millis(15_000).await;
+        for text in fill.split(';') {
+            run(text).await;
+        }
+        let grown = stored().await.len() - before;
+        assert!(grown < places.len() / 2, "{grown} more blocks, for a table of {}", places.len());
+    });
 }

@@ -164,6 +164,7 @@ impl FileOps for OpenFile {
             let mut contents = self.inode.lock();
             let fits = match disk.take_room(&contents, offset..offset + bytes.len() as u64) {
                 true => bytes.len(),
+                false if disk.full && disk.quirk == Some(Quirk::CopyOnWrite) => 0,
                 false => contents.space_held(offset, bytes.len()),
             };
             contents.write(&bytes[..fits], offset);

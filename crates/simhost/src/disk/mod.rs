@@ -50,6 +50,8 @@ pub enum Quirk {
     RefusesHeldRoom,
     /// It has no direct I/O, so the writes that a sync failed on stay in the page cache.
     Buffered,
+    /// While it is kept full, it can't overwrite either, as on btrfs.
+    CopyOnWrite,
 }
 
 #[derive(Default)]

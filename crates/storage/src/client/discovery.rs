@@ -38,7 +38,12 @@ fn has_seat(report: &Report) -> bool {
 fn is_same_database(one: &Report, other: &Report) -> bool {
     let has_only_seat = |report: &Report| report.seat == Some(0) && report.seats.len() == 1;
     let are_alone = one.is_alone || other.is_alone || has_only_seat(one) && has_only_seat(other);
-    one.database == other.database && (!are_alone || one.witness.run == other.witness.run)
+    // Sets that grew from one server under 0.2.0 share their ID.
+    let are_siblings =
+        !one.may_be_forked && !other.may_be_forked && one.restarts.are_foreign_to(&other.restarts);
+    one.database == other.database
+        && !are_siblings
+        && (!are_alone || one.witness.run == other.witness.run)
 }
 
 /// Whether the server at `address` has the place of a mirror in a set that does without it, and a
@@ -71,9 +76,13 @@ pub(super) async fn find_database(link: &Link) -> Result<(), ConnectError> {
         known.block_size = report.block_size;
     }
     // The seats and the view of another history would supersede those of the mirrors that serve.
-    if reports.iter().any(|(_, it)| !it.may_be_forked)
-        && !planted!("clients-believe-a-forked-mirror")
-    {
+    if !planted!("clients-believe-a-forked-mirror") {
+        if reports.iter().all(|(_, it)| it.may_be_forked) {
+            link.learn_seats(&reports[0].1.seats.as_hearsay());
+            reports
+                .iter()
+                .for_each(|(at, it)| it.seat.into_iter().for_each(|it| link.reached(it, at)));
+        }
         reports.retain(|(_, report)| !report.may_be_forked);
     }
     // A mirror that has missed an epoch may show a view that the others went on without.
@@ -85,6 +94,7 @@ pub(super) async fn find_database(link: &Link) -> Result<(), ConnectError> {
         if report.witness.incarnation >= link.incarnation(seat) {
             link.reached(seat, address);
         }
+        link.known().restarts.take_over(&report.restarts);
         link.saw(seat, &report.witness);
         link.roster_pushed(seat, Some(report.decree), Vec::new());
     }
@@ -151,7 +161,10 @@ impl Storage {
         let known = self.link.known();
         let has_our_id = report.database == Some(known.database);
         match (&report.origin, &known.mirrors[0].witness) {
-            _ if known.seats.len() > 1 => has_our_id,
+            _ if known.seats.len() > 1 => {
+                let is_sibling = known.restarts.are_foreign_to(&report.restarts);
+                has_our_id && (report.origin.is_some() || !is_sibling)
+            }
             (Some(origin), Some(seen)) if has_our_id => origin.history.has_run(seen),
             (Some(origin), Some(seen)) => origin.covers(seen),
             _ => false,

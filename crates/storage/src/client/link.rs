@@ -20,6 +20,7 @@ use crate::origin::Origin;
 use crate::protocol::{
     Greeting, Hello, Opening, PROTOCOL, Purpose, Refusal, Report, Request, Voucher,
 };
+use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats, quorum};
 use crate::{Joiner, Roster, VectorClock};
 
@@ -82,6 +83,8 @@ pub struct Known {
     pub database: u64,
     /// The ID that the database had before it grew to mirrors, or else the same.
     pub first_database: u64,
+    /// On a client, those of the set as it first found it.
+    pub restarts: Restarts,
     /// On a mirror, the digest of its epochs.
     pub epochs: u64,
     /// A mirror has no connection with the others until it has found that its folder is of their history,
@@ -204,6 +207,17 @@ impl Link {
         self.ask_once(address, &Hello::Enter(database, Box::new(epoch.clone()))).await
     }
 
+    /// Tells the server at `address` where the holder of a seat is.
+    pub async fn introduce(
+        &self,
+        address: &str,
+        seat: usize,
+        at: &str,
+    ) -> Result<Report, ConnectError> {
+        let database = self.known().database;
+        self.ask_once(address, &Hello::Introduce(database, seat, at.to_owned())).await
+    }
+
     async fn ask_once(&self, address: &str, hello: &Hello) -> Result<Report, ConnectError> {
         in_time(async {
             let (sender, mut receiver) =
@@ -240,7 +254,18 @@ impl Link {
                 let is_the_seats = known.seats.get(seat).is_some_and(|it| it.address == address)
                     || mirror.reached_at.as_deref() == Some(address);
                 let first_database = is_the_seats.then_some(known.first_database);
-                Opening { purpose, database, first_database, epochs, seat, witness: mirror.witness }
+                let holder =
+                    known.seats.get(seat).filter(|_| !is_the_seats && known.seats.len() > 1);
+                let expected_at = holder.map(|it| baton_model::checksum(it.address.as_bytes()));
+                Opening {
+                    purpose,
+                    database,
+                    first_database,
+                    expected_at,
+                    epochs,
+                    seat,
+                    witness: mirror.witness,
+                }
             };
             sender.send(&Hello::Open(opening));
             let greeting = receiver.recv::<Greeting>().await?;

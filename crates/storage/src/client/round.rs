@@ -252,7 +252,7 @@ impl Round {
     }
 
     /// One of the errors, if `enough` mirrors have failed.
-    fn failure(&self, enough: usize) -> Option<Error> {
+    pub fn failure(&self, enough: usize) -> Option<Error> {
         let failed = self.questions.iter().filter(|question| question.error.is_some());
         let seats = failed.clone().fold(0u8, |seats, question| seats | 1 << question.seat);
         let error = failed.filter_map(|question| question.error.as_deref()).next()?;

@@ -8,10 +8,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_host::{Instant, until_true};
+use baton_host::{Instant, timeout, until_true};
 use baton_model::{BlockId, LifeId, Lsn, Page, Version};
 use bytes::Bytes;
-use futures::future::{Either, select, try_join_all};
+use futures::future::{Either, join_all, select, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
@@ -19,9 +19,10 @@ use super::clock::Clock;
 use super::lane::Lane;
 use super::link::Link;
 use super::reading;
-use super::round::Fan;
+use super::round::{Fan, Round};
 use crate::agreement::furthest;
 use crate::protocol::{Answer, BEAT, MAX_APPEND, MAX_VERSIONS, MAX_WRITE, Purpose, Request};
+use crate::seats::quorum;
 use crate::{Error, Ticks, VectorClock};
 
 /// How many parts of big reads and writes are under way at a time.
@@ -30,6 +31,8 @@ const WINDOW: usize = 8;
 const LOG_PART: u64 = 64 << 10;
 /// How long one mirror may take over a part of a log before another is asked.
 const LOG_PATIENCE: Duration = Duration::from_millis(40);
+/// A mirror that takes longer than this to look at a block, or to come back and reserve room, is absent.
+const ABSENCE: Duration = Duration::from_secs(1);
 
 /// Closes when the last clone is dropped.
 #[derive(Clone)]
@@ -82,11 +85,6 @@ impl Session {
     /// Fails every present and future call with [`Error::Fenced`].
     pub fn close(&self) {
         self.0.close();
-    }
-
-    /// Whether storage is one server, which has no other copy of a block.
-    pub fn is_alone(&self) -> bool {
-        self.0.link.mirrors() == 1
     }
 
     /// Whether storage is out of room. New writing transactions should then be refused.
@@ -236,6 +234,26 @@ impl Session {
         reading::block(&self.0.reads[baton_host::worker()], id, self.0.block_size).await
     }
 
+    /// The lowest version that a server has recorded of a block, if none of them has a sound copy that
+    /// may be read. That takes an answer from each, since an absent one may have it.
+    pub async fn lost_version(&self, id: BlockId) -> Option<Version> {
+        let Fans { link, recovery, .. } = &*self.0;
+        let look = async |seat| {
+            let versions = recovery.ask(seat, Request::StoredVersions(vec![id])).await.ok()?;
+            let Answer::Versions(versions) = versions else { versions.mismatched() };
+            match recovery.ask(seat, Request::ReadBlock(id)).await {
+                Ok(Answer::Block(page)) => Some((page.version, true)),
+                Err(Error::DamagedBlock(_)) => Some((versions[0], false)),
+                _ => None,
+            }
+        };
+        let copies = timeout(ABSENCE, join_all((0..link.mirrors()).map(look))).await.ok()?;
+        let mut copies: Vec<_> = copies.into_iter().collect::<Option<_>>()?;
+        copies.sort();
+        let least = copies[quorum(copies.len()) - 1].0;
+        copies.iter().all(|&(version, is_sound)| !is_sound || version < least).then(|| copies[0].0)
+    }
+
     /// Succeeds once storage durably holds each page's version or a later one.
     pub async fn write_blocks(&self, pages: Vec<Page>) -> Result<(), Error> {
         let frontier = self.vector_clock().frontier();
@@ -249,7 +267,20 @@ impl Session {
 
     /// Makes sure of room for blocks that have never been stored. Urgent ones may get it on a full disk.
     pub async fn reserve(&self, blocks: Range<BlockId>, is_urgent: bool) -> Result<(), Error> {
-        self.0.recovery.on_majority(Request::Reserve { blocks, is_urgent }).await.map(drop)
+        let Fans { link, recovery, .. } = &*self.0;
+        let mut round = recovery.ask_all(Request::Reserve { blocks, is_urgent });
+        loop {
+            let has_majority = |it: &mut Round| (it.answers().count() >= it.quorum()).then_some(());
+            if let Ok(result) = timeout(ABSENCE, round.until(has_majority)).await {
+                return result;
+            }
+            // One mirror has no room, and the one that could make up for it is away.
+            let is_one_away =
+                recovery.lanes()[..link.mirrors()].iter().any(|it| !it.is_connected());
+            if let Some(error) = round.failure(1).filter(|_| is_one_away) {
+                return Err(error);
+            }
+        }
     }
 
     /// The version that storage durably holds of each block.

@@ -28,6 +28,7 @@ use crate::agreement::Acceptor;
 use crate::history::{History, Progress, Witness, Witnesses};
 use crate::hold::Positions;
 use crate::origin::Origin;
+use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS};
 
 /// The format of the whole folder.
@@ -65,6 +66,7 @@ pub struct Record {
     pub trims: Positions,
     /// Whether `copied` is a guess. A mirror of format 2 dropped logs before it had their blocks.
     pub is_unchecked: bool,
+    pub restarts: Restarts,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -98,6 +100,7 @@ impl Record {
             rebuilt_in: Incarnation::default(),
             trims: Positions::new(),
             is_unchecked: false,
+            restarts: Restarts::default(),
         }
     }
 
@@ -199,7 +202,7 @@ fn decode(path: &Path, payload: &[u8]) -> Result<Record, ServerError> {
 
 /// Format 3 is the same, but for the fields from `origin` on.
 fn upgrade_format_3(record: &[u8]) -> postcard::Result<Record> {
-    let blank = <(Option<Origin>, Witnesses, Incarnation, Positions, bool)>::default();
+    let blank = <(Option<Origin>, Witnesses, Incarnation, Positions, bool, Restarts)>::default();
     let record: Record = postcard::from_bytes(&postcard::to_extend(&blank, record.to_vec())?)?;
     Ok(Record { witnesses: record.cursors, rebuilt_in: record.place.restored_in, ..record })
 }

@@ -42,6 +42,7 @@ impl Record {
             rebuilt_in: self.place.restored_in,
             trims: BTreeMap::new(),
             is_unchecked: self.place.needs_others(),
+            restarts: Default::default(),
             history: self.history,
             progress: self.progress,
             block_size: self.block_size,

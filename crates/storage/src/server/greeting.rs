@@ -41,6 +41,13 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
             }
             Err(None)
         }
+        Hello::Introduce(database, seat, address) => {
+            if service.record.lock().place.database == Some(database) {
+                service.mirroring.introduce(seat, address);
+            }
+            sender.send(&service.report());
+            Err(None)
+        }
         Hello::Open(opening) => {
             check(&service, opening).await.map(|()| opening.purpose).map_err(Some)
         }
@@ -73,7 +80,15 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
 async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> {
     let Opening { purpose, database, epochs, seat, witness, .. } = opening;
     if service.is_undecided() {
-        // Its ID may be about to change.
+        // Its ID may be about to change, but an older folder must be found out before it is copied.
+        let record = service.record.lock().clone();
+        let lone_id = record.origin.map(|origin| origin.database).or(record.place.database);
+        let is_its_client = lone_id == Some(database) && seat == 0 && !purpose.is_between_mirrors();
+        if let Some(witness) =
+            witness.filter(|it| is_its_client && !service.history.is_ahead_of(it))
+        {
+            service.check_witness(&witness);
+        }
         return Err(Refusal::NotSeated);
     }
     let is_of_another_epoch = purpose.is_between_mirrors() && epochs != service.link.known().epochs;
@@ -86,9 +101,16 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
         is_of_another_epoch || is_unjudged || is_forked || service.mirroring.is_displaced();
     let place = service.record.lock().place.clone();
     let is_seated = service.clients.lock().is_seated();
+    // Sets that grew from one server under 0.2.0 have no origin, and share their ID.
+    let is_in_another_set = service.record.lock().origin.is_none()
+        && opening.expected_at.is_some_and(|digest| !service.mirroring.is_at(digest));
     if let Some(ours) = place.database.filter(|&ours| ours != database) {
         return Err(refuse_other_id(service, &opening, ours));
-    } else if is_apart || place.seat != Some(seat) || !place.is_whole && !is_seated {
+    } else if is_apart
+        || is_in_another_set
+        || place.seat != Some(seat)
+        || !place.is_whole && !is_seated
+    {
         return Err(Refusal::NotSeated);
     } else if !place.needs_others() && witness.is_some_and(|it| service.history.is_ahead_of(&it)) {
         return Err(WrongFolder::SawOlder.into());

@@ -73,6 +73,11 @@ pub enum ServerError {
     BlockSize(usize),
     #[error("a mirror set has three different addresses, one of which must be this server's, {0}")]
     Mirrors(String),
+    #[error(
+        "--mirrors lists only {0}, and this server is at {1}, so it makes no database: list all three \
+         mirrors, or this server alone"
+    )]
+    Unlisted(String, String),
     #[error("{} is the folder of a mirror: give --mirrors with the addresses of its set, or \
          --sole-survivor if both other folders are lost for good", .0.display())]
     NeedsMirrors(PathBuf),

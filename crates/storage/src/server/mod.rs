@@ -129,6 +129,16 @@ impl ServerConfig {
         if !self.is_mirrored() {
             return Ok(bound.to_string());
         }
+        let distinct = BTreeSet::from_iter(&self.mirrors).len();
+        match self.entries_for(bound).await[..] {
+            [own] if (self.mirrors.len(), distinct) == (MAX_MIRRORS, MAX_MIRRORS) => {
+                Ok(own.clone())
+            }
+            _ => Err(ServerError::Mirrors(self.listen.clone())),
+        }
+    }
+
+    async fn entries_for(&self, bound: SocketAddr) -> Vec<&String> {
         let is_own = |address: &SocketAddr| {
             let is_local = || baton_host::bind_udp(SocketAddr::new(address.ip(), 0)).is_ok();
             *address == bound
@@ -139,13 +149,7 @@ impl ServerConfig {
             let resolved = baton_host::resolve(address).await.unwrap_or_default();
             own.extend(resolved.iter().any(is_own).then_some(address));
         }
-        let distinct = BTreeSet::from_iter(&self.mirrors).len();
-        match own[..] {
-            [own] if (self.mirrors.len(), distinct) == (MAX_MIRRORS, MAX_MIRRORS) => {
-                Ok(own.clone())
-            }
-            _ => Err(ServerError::Mirrors(self.listen.clone())),
-        }
+        own
     }
 }
 
@@ -170,9 +174,16 @@ impl Server {
 
         let address = listener.local_addr();
         let own_address = config.own_address(address).await?;
-        let opening = config.clone();
-        let service = baton_host::blocking(move || Service::open(&opening, own_address)).await?;
-        let service = Arc::new(service);
+        // Several machines may share options that list one server, and only that one is to create.
+        let is_unlisted = config.mirrors.len() == 1 && config.entries_for(address).await.is_empty();
+        let opening = ServerConfig { create: config.create && !is_unlisted, ..config.clone() };
+        let service = match baton_host::blocking(move || Service::open(&opening, own_address)).await
+        {
+            Err(ServerError::NoDatabase(_)) if is_unlisted && config.create => {
+                return Err(ServerError::Unlisted(config.mirrors.concat(), config.listen));
+            }
+            opened => Arc::new(opened?),
+        };
         if config.sole_survivor || config.accept_older {
             service.secede().await?;
         }

@@ -109,3 +109,20 @@ fn a_restore_keeps_few_files_open_though_each_block_has_its_own() {
         assert!(most < 300, "{most} files were open");
     });
 }
+
+/// Expected to fail. A view must be saved, and such a disk takes no write at all.
+#[test]
+#[should_panic(expected = "the view waits for room")]
+fn a_life_is_evicted_while_a_copy_on_write_disk_is_kept_full() {
+    baton_simhost::run(7, async {
+        let (rig, storage, session) = start_with(Quirk::CopyOnWrite).await;
+        rig.machine.disk().set_full(true);
+        let mut eviction = Box::pin(evict(&storage, session.life()));
+        let is_in_time = timeout(A_WHILE, &mut eviction).await.is_ok();
+        rig.machine.disk().set_full(false);
+        if !is_in_time {
+            timeout(A_WHILE, eviction).await.expect("room is a way on");
+        }
+        assert!(is_in_time, "the view waits for room");
+    });
+}

@@ -65,3 +65,19 @@ fn a_folder_that_lacks_one_block_write_is_refused() {
 fn a_folder_whose_clock_is_behind_is_refused() {
     is_refused(false, async |session| assert!(session.tick(100_000).await.is_ok()), "older copy");
 }
+
+#[test]
+fn servers_that_all_list_one_address_make_one_database() {
+    baton_simhost::run(1, async {
+        let mut rigs = ["a", "b"].map(Rig::new);
+        let only = rigs[0].address();
+        for rig in &mut rigs {
+            rig.mirrors = vec![only.clone()];
+            rig.restart();
+        }
+        pause(1000).await;
+        assert_eq!(rigs[0].stopped_by(), None);
+        assert!(rigs[1].stopped_by().is_some_and(|why| why.contains(&only)));
+        assert_eq!(rigs[1].machine.disk().files(), []);
+    });
+}

@@ -8,19 +8,19 @@ use baton_simhost::{DiskImage, Machine};
 use baton_storage::{ConnectError, Error, Storage};
 
 use crate::load::passes;
-use crate::rig::{Rig, Set, admit, flush_staging, in_sync, page, pause, secret};
+use crate::rig::{BLOCK_SIZE, Rig, Set, admit, flush_staging, in_sync, page, pause, secret};
 
 const A_WHILE: Duration = Duration::from_secs(5);
 
 /// A lone server that holds version 1 of block 1, and a snapshot of it.
-async fn original() -> (Rig, DiskImage) {
+pub async fn original() -> (Rig, DiskImage) {
     let (rig, _, session) = Rig::with_session().await;
     session.write_blocks(vec![page(1, 1)]).await.unwrap();
     let snapshot = rig.machine.disk().image();
     (rig, snapshot)
 }
 
-async fn grow(first: &Rig, newcomers: [&str; 2]) -> Set {
+pub async fn grow(first: &Rig, newcomers: [&str; 2]) -> Set {
     let [second, third] = newcomers.map(Rig::new);
     let set = Set::of([first.clone(), second, third]);
     set.0.iter().for_each(Rig::restart);
@@ -28,7 +28,7 @@ async fn grow(first: &Rig, newcomers: [&str; 2]) -> Set {
     set
 }
 
-fn start_copy(snapshot: DiskImage) -> Rig {
+pub fn start_copy(snapshot: DiskImage) -> Rig {
     let copy = Rig::new("copy");
     copy.restart_on(snapshot);
     copy
@@ -206,5 +206,64 @@ fn a_client_of_a_grown_copy_that_also_has_the_originals_address_does_not_stop_it
         first.restart();
         pause(3000).await;
         assert_eq!(first.stopped_by(), None);
+    });
+}
+
+#[test]
+fn a_server_with_an_unreadable_sector_grows_and_all_get_the_block_once_it_can_be_read() {
+    baton_simhost::run(8, async {
+        let (first, storage, session) = Rig::with_session().await;
+        session.write_blocks(vec![page(1, 7), page(2, 7)]).await.unwrap();
+        flush_staging(&session, 3).await;
+        first.machine.disk().spoil_sector(&first.files_in("blocks")[0], BLOCK_SIZE as u64);
+        timeout(A_WHILE * 6, grow(&first, ["b", "c"])).await.expect("it grows");
+        assert!(session.read_block(BlockId(1)).await.is_err());
+
+        first.machine.disk().mend_sectors();
+        pause(10_000).await;
+        assert_eq!(storage.verify().await.unwrap().problems, [""; 0]);
+        first.machine.kill();
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 7)));
+    });
+}
+
+#[test]
+fn an_older_folder_that_is_to_grow_is_stopped_by_a_member_that_saw_more() {
+    for seed in 0..8 {
+        baton_simhost::run(seed, async move {
+            let (first, _storage, session) = Rig::with_session().await;
+            let older = first.machine.disk().image();
+            session.write_blocks(vec![page(1, 2)]).await.unwrap();
+            first.machine.kill();
+            let Set([a, b, c]) = Set::of([first, Rig::new("b"), Rig::new("c")]);
+            [&b, &c].into_iter().for_each(Rig::restart);
+            pause(1000 + 13 * seed).await;
+            a.restart_on(older);
+            pause(3000).await;
+            assert!(a.stopped_by().is_some_and(|why| why.contains("older copy")), "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_rollback_to_before_a_growth_that_was_put_off_is_found_out() {
+    baton_simhost::run(9, async {
+        let (first, _storage, session) = Rig::with_session().await;
+        pause(100).await;
+        let older = first.machine.disk().image();
+        let Set([a, mut b, mut c]) = Set::of([first.clone(), Rig::new("b"), Rig::new("c")]);
+        // The newcomers answer, and never join, since they wait for a server that doesn't exist.
+        let nobody = Rig::new("nobody").address();
+        (b.mirrors[2], c.mirrors[1]) = (nobody.clone(), nobody);
+        [&a, &b, &c].into_iter().for_each(Rig::restart);
+        pause(2000).await;
+        assert_eq!(baton_simhost::times_reached("storage-begins-to-grow"), 1);
+        [&b, &c].into_iter().for_each(|rig| rig.machine.kill());
+        first.restart();
+        session.write_blocks(vec![page(1, 2)]).await.unwrap();
+
+        first.restart_on(older);
+        pause(3000).await;
+        assert!(first.stopped_by().is_some_and(|why| why.contains("older copy")));
     });
 }

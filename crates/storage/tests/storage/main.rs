@@ -18,5 +18,6 @@ mod real_disk;
 mod renames;
 mod rig;
 mod rollbacks;
+mod siblings;
 mod stuck_mirrors;
 mod views;

@@ -174,3 +174,100 @@ fn a_client_that_is_given_a_forked_mirrors_address_too_is_served_by_the_others()
     assert!((0..8).all(|seed| passes(seed, None, story())));
     assert!((0..8).any(|seed| !passes(seed, Some("clients-believe-a-forked-mirror"), story())));
 }
+
+/// The snapshot stays out, and nothing of it is served even once another mirror is lost.
+async fn stays_out(set: &Set, snapshot: DiskImage) {
+    set.0[2].restart_on(snapshot);
+    pause(5000).await;
+    let storage = set.0[0].connect().await;
+    assert_eq!(states(&storage).await, [InSync, InSync, Forked]);
+    assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 2)));
+}
+
+#[test]
+fn a_snapshot_from_before_a_rollback_stays_out_after_both_others_have_been_rebuilt() {
+    let story = async |seed: u64| {
+        let (set, _) = Set::start().await;
+        let tuesday = roll_back(&set, seed % 2 == 1, seed / 2).await;
+        for (rebuilt, other) in [(0, 1), (1, 2)] {
+            set.0[rebuilt].restart_on(DiskImage::default());
+            pause(100).await;
+            in_sync(&set.0[other].connect().await).await;
+        }
+        stays_out(&set, tuesday).await;
+    };
+    assert!((0..4).all(|seed| passes(seed, None, story(seed))));
+    assert!(!passes(0, Some("mirrors-forget-where-they-restarted"), story(0)));
+}
+
+#[test]
+fn a_snapshot_from_a_moment_after_the_one_that_the_set_went_back_to_stays_out() {
+    let story = async || {
+        let (set, storage) = Set::start().await;
+        let session = admit(&storage).await;
+        pause(1000).await;
+        let monday = set.0.each_ref().map(|rig| rig.machine.disk().image());
+        session.append(Lsn(0), "a change".into()).await.unwrap();
+        session.write_blocks(vec![page(1, 9)]).await.unwrap();
+        pause(10).await;
+        let tuesday = set.0[2].machine.disk().image();
+        drop((session, storage));
+        set.0.iter().for_each(|rig| rig.machine.cut_power());
+        set.0.iter().zip(monday).for_each(|(rig, disk)| rig.restart_on(disk));
+        store(&set, 2).await;
+        stays_out(&set, tuesday).await;
+    };
+    assert!((0..4).all(|seed| passes(seed, None, story())));
+    assert!((0..4).any(|seed| !passes(seed, Some("mirrors-forget-where-they-restarted"), story())));
+}
+
+#[test]
+fn a_snapshot_of_the_sets_own_past_is_rebuilt_as_long_as_the_set_can_prove_that() {
+    for (restarts, state) in [(30, InSync), (40, Forked)] {
+        baton_simhost::run(1, async move {
+            let (set, _) = Set::start().await;
+            store(&set, 1).await;
+            let monday = set.0[2].machine.disk().image();
+            for _ in 0..restarts {
+                set.0.iter().for_each(Rig::restart);
+                store(&set, 2).await;
+            }
+            set.0[2].restart_on(monday);
+            pause(5000).await;
+            assert_eq!(states(&set.0[0].connect().await).await, [InSync, InSync, state]);
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_from_before_a_rollback_stays_out_after_its_mirror_was_abandoned() {
+    let story = async || {
+        let (set, _) = Set::start().await;
+        let (tuesday, [a, b, c]) = (roll_back(&set, false, 0).await, &set.0);
+        c.machine.kill();
+        [a, b].into_iter().for_each(Rig::restart);
+        pause(3000).await;
+        a.connect().await.abandon(&c.address(), false).await.unwrap();
+        pause(3000).await;
+        stays_out(&set, tuesday).await;
+    };
+    assert!(passes(0, None, story()));
+    assert!(!passes(0, Some("mirrors-forget-where-they-restarted"), story()));
+}
+
+#[test]
+fn a_client_that_starts_beside_only_a_forked_mirror_is_served_once_the_others_are_back() {
+    let story = async || {
+        let (set, _) = Set::start().await;
+        let (tuesday, [a, b, c]) = (roll_back(&set, true, 0).await, &set.0);
+        c.restart_on(tuesday);
+        pause(3000).await;
+        [a, b].into_iter().for_each(|rig| rig.machine.pause());
+        let storage = c.connect().await;
+        [a, b].into_iter().for_each(|rig| rig.machine.resume());
+        let read = async { admit(&storage).await.read_block(BlockId(1)).await };
+        assert_eq!(timeout(A_WHILE, read).await, Ok(Ok(page(1, 2))));
+        assert_eq!(states(&storage).await, [InSync, InSync, Forked]);
+    };
+    assert!((0..8).all(|seed| passes(seed, None, story())));
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_host::timeout;
 use baton_model::{BlockId, Lsn};
 use baton_simhost::{Delay, DiskImage, Machine};
-use baton_storage::{MirrorState, Session, Storage};
+use baton_storage::{Error, MirrorState, Session, Storage};
 
 use crate::rig::{BLOCK_SIZE, Rig, Set, admit, in_sync, page, pause, states};
 
@@ -86,5 +86,54 @@ fn a_new_disk_is_rebuilt_with_options_from_before_another_mirror_moved() {
         in_sync(&storage).await;
         a.restart_on(DiskImage::default());
         assert!(timeout(A_WHILE, in_sync(&storage)).await.is_ok());
+    });
+}
+
+#[test]
+fn a_reservation_is_refused_while_one_mirror_is_full_and_another_down() {
+    baton_simhost::run(6, async {
+        let (Set([a, ..]), _storage, session) = fill_the_third().await;
+        a.machine.kill();
+        let reserve = session.reserve(BlockId(8192)..BlockId(9216), false);
+        assert_eq!(timeout(A_WHILE, reserve).await, Ok(Err(Error::DiskFull)));
+    });
+}
+
+/// Starts the mirror in `seat` on a new machine, with this disk.
+async fn move_mirror(set: &Set, seat: usize, disk: DiskImage) -> Set {
+    let mut rigs = set.0.clone();
+    std::mem::replace(&mut rigs[seat], Rig::new(&format!("moved {seat}"))).machine.kill();
+    let set = Set::of(rigs);
+    set.0[seat].restart_on(disk);
+    pause(3000).await;
+    set
+}
+
+#[test]
+fn a_mirror_that_moves_with_an_older_snapshot_is_rebuilt() {
+    baton_simhost::run(7, async {
+        let (set, storage) = Set::start().await;
+        let older = set.0[2].machine.disk().image();
+        set.0[2].restart();
+        admit(&storage).await.write_blocks(vec![page(1, 7)]).await.unwrap();
+        pause(1000).await;
+        let set = move_mirror(&set, 2, older).await;
+        assert_eq!(set.0[2].stopped_by(), None);
+        assert!(timeout(A_WHILE, in_sync(&storage)).await.is_ok());
+    });
+}
+
+#[test]
+fn a_mirror_that_was_down_while_both_others_moved_finds_them() {
+    baton_simhost::run(8, async {
+        let (mut set, storage) = Set::start().await;
+        let (_session, absent) = (admit(&storage).await, set.0[2].clone());
+        pause(1000).await;
+        absent.machine.kill();
+        for seat in 0..2 {
+            set = move_mirror(&set, seat, set.0[seat].machine.disk().image()).await;
+        }
+        absent.restart();
+        assert!(timeout(A_WHILE, in_sync(&set.0[0].connect().await)).await.is_ok());
     });
 }

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
-use baton_host::{random_u64, rare};
+use baton_host::{planted, random_u64, rare};
 
 use super::seating::Obstacle;
 use super::survey::Survey;
@@ -14,6 +15,9 @@ use crate::origin::Origin;
 use crate::protocol::Report;
 use crate::server::ServerError;
 use crate::server::service::Service;
+
+/// How long the members get to reconnect to a server that is to grow, and show its folder to be older.
+const TIME_TO_OBJECT: Duration = Duration::from_millis(500);
 
 impl Service {
     /// Whether this server has yet to find out what its lone server's folder is.
@@ -51,7 +55,10 @@ impl Service {
             return Err(Obstacle::SameSeat(address.clone()));
         } else if survey.len() + 1 < self.link.seeds.len() {
             return Err(Obstacle::NeedsNewcomers);
-        } else if !self.is_whole() {
+        } else if !self.mirroring.may_create || self.fence.read().newest().number > 0 {
+            baton_host::sleep_until(self.started + TIME_TO_OBJECT).await;
+        }
+        if !self.is_whole() {
             self.health.fail(ServerError::Older);
             return std::future::pending().await;
         }
@@ -65,7 +72,10 @@ impl Service {
             let has_begun = earlier.as_ref().is_some_and(|earlier| earlier.mirrors == mirrors)
                 || survey.iter().any(|(_, report)| report.database.is_some());
             let database = earlier.map_or(current, |earlier| earlier.database);
-            record.origin = Some(Origin { database, history, decree, mirrors });
+            let is_as_of_old = planted!("sets-keep-the-lone-servers-id");
+            let has_begun = has_begun || is_as_of_old;
+            record.origin =
+                (!is_as_of_old).then_some(Origin { database, history, decree, mirrors });
             *record.place.database.insert(if has_begun { current } else { random_u64() })
         };
         self.link.known().database = database;

@@ -154,8 +154,7 @@ impl Service {
     /// Whether this folder may hold acknowledged writes that `epoch` went on without.
     pub(super) fn is_past(&self, epoch: &Epoch) -> bool {
         !epoch.founders.iter().any(|founder| self.has_been(founder))
-            && epoch.is_passed_by(self.decree().number, &self.log_ends())
-            && !planted!("mirrors-rejoin-from-a-fork")
+            && epoch.reach.is_passed_by(self.decree().number, &self.log_ends())
     }
 
     /// Joins an epoch, unless this folder is past its beginning. Either way, the seat is given up.
@@ -205,7 +204,20 @@ impl Service {
         loop {
             baton_host::sleep(WATCH_PERIOD).await;
             if self.others().into_iter().any(|seat| !self.agreement.lanes()[seat].is_connected()) {
-                self.survey().await;
+                self.introduce_itself(&self.survey().await).await;
+            }
+        }
+    }
+
+    /// A mirror that was down while both others moved has no address at which to ask.
+    async fn introduce_itself(&self, survey: &Survey) {
+        let (place, own) = (self.record.lock().place.clone(), &self.mirroring.address);
+        let Some(seat) = place.seat.filter(|_| self.mirroring.votes()) else { return };
+        for (address, report) in survey {
+            let has_another = report.seats.get(seat).is_some_and(|it| it.address != *own);
+            if report.database == place.database && has_another {
+                // The next survey shows whether it arrived.
+                let _ = self.link.introduce(address, seat, own).await;
             }
         }
     }

@@ -81,6 +81,10 @@ pub struct Mirroring {
     votes: AtomicBool,
     /// While it may be a copy, it talks to no address but those that the operator listed.
     is_displaced: AtomicBool,
+    /// It has started at a new address, and has yet to claim its seat from there.
+    is_arriving: AtomicBool,
+    /// Where other mirrors have said that they are, since this one had older addresses for them.
+    introduced: Mutex<[Option<String>; MAX_MIRRORS]>,
     /// It has found that its lone server's folder is to grow ([`growth`]).
     is_growing: AtomicBool,
     /// It has waited in vain for the members to vouch for its folder.
@@ -103,7 +107,20 @@ pub struct Mirroring {
 
 impl Mirroring {
     pub fn new(address: String, may_create: bool, is_displaced: bool) -> Self {
-        Self { address, may_create, is_displaced: is_displaced.into(), ..Self::default() }
+        let (is_displaced, is_arriving) = (is_displaced.into(), is_displaced.into());
+        Self { address, may_create, is_displaced, is_arriving, ..Self::default() }
+    }
+
+    /// Whether this is the checksum of the address at which the others reach it.
+    pub fn is_at(&self, digest: u32) -> bool {
+        baton_model::checksum(self.address.as_bytes()) == digest
+    }
+
+    /// Has the next survey ask `address` too.
+    pub fn introduce(&self, seat: usize, address: String) {
+        if let Some(known) = self.introduced.lock().get_mut(seat) {
+            *known = Some(address);
+        }
     }
 
     pub fn is_displaced(&self) -> bool {
@@ -208,9 +225,9 @@ impl Service {
     pub fn report(&self) -> Report {
         // This is read first, so that the ID is at least as new as the decision.
         let has_decided = self.mirroring.is_growing.load(SeqCst);
-        let (place, Lineage { epochs, moved_together, .. }, departed, origin) = {
-            let Record { place, lineage, copied, origin, .. } = &*self.record.lock();
-            (place.clone(), lineage.clone(), copied.departed, origin.clone())
+        let (place, Lineage { epochs, moved_together, .. }, departed, origin, restarts) = {
+            let Record { place, lineage, copied, origin, restarts, .. } = &*self.record.lock();
+            (place.clone(), lineage.clone(), copied.departed, origin.clone(), restarts.clone())
         };
         let accepted = self.fence.read().newest().number;
         let (witnesses, rebuilt_in) = (self.link.witnesses(), self.record.lock().rebuilt_in);
@@ -227,6 +244,7 @@ impl Service {
             is_displaced: self.mirroring.is_displaced(),
             moved_together,
             epochs,
+            restarts,
             block_size: self.blocks.block_size(),
             seat: place.seat,
             seats,

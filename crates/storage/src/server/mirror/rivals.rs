@@ -1,7 +1,8 @@
 //! A folder from a history that the set has left, by being rolled back as a whole.
 //!
 //! Within one history, the newer of two folders may have seen more of the older, but never the other
-//! way round too. So two folders that each saw what the other lacks are *rivals*. Merging them by block
+//! way round too. So two folders that each saw what the other lacks are *rivals*. So are two of which
+//! one has passed a restart that only the other knows of ([`crate::restarts`]). Merging them by block
 //! version would corrupt both, so they take no notice of each other, and one that is outnumbered is
 //! forked.
 
@@ -33,14 +34,17 @@ impl Service {
     ) -> BTreeSet<usize> {
         let own = self.report();
         let saw_more = |other: &Report| lacks(&own, &other.witnesses);
+        let has_parted = |other: &Report| other.restarts.disown(&own) || own.restarts.disown(other);
         let is_rival = |other: &Report| {
-            saw_more(other) && lacks(other, seen) && !planted!("mirrors-merge-with-a-rival")
+            (has_parted(other) || saw_more(other) && lacks(other, seen))
+                && !planted!("mirrors-merge-with-a-rival")
         };
         let seats_where = |chosen: &dyn Fn(&Report) -> bool| {
             let seats = others.iter().filter(|other| chosen(other)).filter_map(|other| other.seat);
             BTreeSet::from_iter(seats)
         };
-        let is_outnumbered = seats_where(&|it| it.is_whole && saw_more(it)).len() > 1;
+        let is_outnumbered =
+            seats_where(&|it| it.is_whole && (saw_more(it) || has_parted(it))).len() > 1;
         let must_yield = |other: &Report| other.votes || other.is_whole && is_outnumbered;
         let serve_without_it = seats_where(&|it| it.votes && lacks(it, seen)).len() > 1
             && !planted!("mirrors-merge-with-a-rival");
@@ -54,13 +58,23 @@ impl Service {
             }
             return seats_where(&|_| true);
         }
-        let rivals = seats_where(&is_rival);
-        if rivals.is_empty()
-            && !others.is_empty()
-            && std::mem::take(&mut self.link.known().is_muted)
-        {
+        seats_where(&is_rival)
+    }
+
+    /// Takes over what mirrors of this history know of its restarts.
+    pub(super) fn learn_restarts<'a>(&self, kin: impl Iterator<Item = &'a Report>) {
+        let restarts = &mut self.record.lock().restarts;
+        kin.for_each(|report| restarts.take_over(&report.restarts));
+    }
+
+    /// Lets this folder be copied to and from, unless it is forked. What it copies may take it past the restarts that it
+    /// has just learned of, so those are saved first.
+    pub(super) async fn unmute(self: &Arc<Self>) {
+        if self.link.known().is_muted {
+            self.save_apart().await;
+            let is_forked = self.record.lock().lineage.is_forked;
+            self.link.known().is_muted &= is_forked;
             self.link.seats_changed.notify_waiters();
         }
-        rivals
     }
 }

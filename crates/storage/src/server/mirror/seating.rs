@@ -119,6 +119,7 @@ impl Service {
         match place.own_seat() {
             Some(holder) if holder.incarnation <= place.claimed => {}
             Some(holder) if holder.address == self.mirroring.address => self.doubt(),
+            Some(_) if self.mirroring.is_arriving.load(SeqCst) => self.doubt(),
             Some(holder) => {
                 self.step_down();
                 self.health.fail(ServerError::Replaced(holder.address.clone()));
@@ -173,6 +174,9 @@ impl Service {
             // The next survey enters them.
             return Err(Obstacle::NotNext);
         }
+        // An empty folder had no database when it asked.
+        self.learn_restarts(survey.iter().map(|(_, report)| report));
+        let own = self.report();
         for (address, report) in &survey {
             report.seat.inspect(|&seat| self.link.reached(seat, address));
             self.hear_of(&report.seats).await;
@@ -223,10 +227,14 @@ impl Service {
                 // Until an epoch's cut, the logs that a mirror holds back may be all there is.
                 let due = (!self.awaits_cut()).then(|| self.due_to_be_copied());
                 self.copy_from(&helpers).await;
-                if let Some(due) = due {
-                    if !survey.iter().any(|(_, report)| report.votes) {
+                if !survey.iter().any(|(_, report)| report.votes) {
+                    if due.is_some() {
                         self.await_consistency(&helpers).await;
                     }
+                    let folders = survey.iter().map(|(_, report)| report).chain([&own]);
+                    self.record.lock().restarts.note(&Vec::from_iter(folders));
+                }
+                if let Some(due) = due {
                     self.blocks_copied(due).await;
                 }
             };
@@ -341,6 +349,7 @@ impl Service {
             (place.seat, place.claimed) = (Some(seat), newest.successor(random_u64() as u32));
             (place.seats.clone(), place.claimed)
         };
+        self.mirroring.is_arriving.store(false, SeqCst);
         seats.offer(seat, &Seat { incarnation, address: self.mirroring.address.clone() });
         self.save_apart().await;
         let asked =

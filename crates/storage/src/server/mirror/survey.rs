@@ -30,6 +30,7 @@ impl Service {
         addresses.extend(
             held.filter(|_| place.own_seat().is_some()).map(|(_, seat)| seat.address.clone()),
         );
+        addresses.extend(self.mirroring.introduced.lock().iter().flatten().cloned());
         let is_apart = |report: &Report| report.is_displaced || report.state == MirrorState::Forked;
         let is_ours = |report: &Report| {
             place.database.is_some() && report.database == place.database && !is_apart(report)
@@ -54,8 +55,12 @@ impl Service {
         let ours = survey.iter().map(|(_, report)| report).filter(|report| is_ours(report));
         let rivals = self.find_rivals(&Vec::from_iter(ours), &seen);
         survey.retain(|(_, it)| !is_ours(it) || it.seat.is_none_or(|seat| !rivals.contains(&seat)));
-        let ours = survey.iter().filter(|(_, report)| is_ours(report));
-        ours.flat_map(|(_, report)| &report.epochs).for_each(|epoch| self.enter(epoch));
+        let ours = Vec::from_iter(survey.iter().map(|(_, it)| it).filter(|it| is_ours(it)));
+        self.learn_restarts(ours.iter().copied());
+        ours.iter().flat_map(|report| &report.epochs).for_each(|epoch| self.enter(epoch));
+        if rivals.is_empty() && !ours.is_empty() {
+            self.unmute().await;
+        }
         let epochs = self.link.known().epochs;
         let is_behind =
             |report: &Report| is_ours(report) && Epoch::digest(&report.epochs) != epochs;

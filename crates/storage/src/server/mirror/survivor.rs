@@ -54,7 +54,7 @@ impl Service {
         record.place =
             Place { database, seat: Some(0), claimed, is_whole: true, ..Place::default() };
         (record.lineage, record.cursors, record.origin) = Default::default();
-        record.rebuilt_in = Default::default();
+        (record.rebuilt_in, record.restarts) = Default::default();
         tracing::warn!("going on from this folder alone: restart the nodes, and run `baton check`");
         Ok(())
     }

@@ -1,0 +1,23 @@
+# A snapshot from before a rollback was still merged, and misled a node that started beside it
+
+**Found by:** the tester of the operator's tools, and the [first fix](snapshot-from-before-a-rollback.md)'s own list of what it left open.
+
+**Cases:** `t-operator/later-snapshot-is-merged-after-abandon`, `t-operator/later-snapshot-unseats-a-mirror`
+
+**How it showed:** Undone transfers came back, half of an acknowledged one was gone, and `baton check` found nothing. It took a rollback of the whole set,
+a mirror that later started on a snapshot from before it, and one of these: an `abandon` in between, both other mirrors rebuilt, one rebuilt and the
+other paused, or two snapshots under a second apart. A node that reached only that mirror at its start never found a majority.
+
+**Cause:** The only evidence of a fork was what two folders had seen of each other. A rebuild or an epoch voids that, and it is saved late. The node took
+the forked mirror's incarnations for the latest.
+
+**Fix:** Three mirrors that all restart note how far they had got together, as an epoch does (`restarts.rs`). Every folder saves these notes before it
+copies anything, so they outlast rebuilds. A folder that has passed a note that it doesn't know is a rival. So is one that is older than all 32 notes.
+A client that finds only a mirror that may be forked takes nothing from it but addresses.
+Dropping a doubted folder's data would have destroyed the only copy of a history, and made each rebuild a full copy.
+
+**Test:** The last five in `crates/storage/tests/storage/rollbacks.rs`. Four were seen to fail without the fix, and the one with `abandon` fails with the
+planted bug `mirrors-forget-where-they-restarted`.
+
+**Cost:** One more save at a mirror's start, and a few KiB more in the control record, whose format 4 has a new field. A harmless snapshot from before the
+last 32 restarts of the whole set needs an empty folder. A rollback that was done under 0.2.0 left no note, so only the first fix covers it.
