@@ -45,6 +45,8 @@ pub struct Cluster {
     pub(crate) disk_has_failed: Cell<bool>,
     /// A server's blocks have been harmed, and it has not been seen without damage since.
     pub may_be_rotten: Cell<bool>,
+    /// Several mirrors' disks have failed to read at once.
+    pub(crate) majority_was_unreadable: Cell<bool>,
     /// The server that may refuse to start, because it has lost files.
     pub lacks_files: Cell<Option<Machine>>,
     /// The mirror that has been given an older folder, until it is whole again.
@@ -97,6 +99,7 @@ impl Cluster {
             storage: mirrors[0],
             mirrors: RefCell::new(mirrors),
             may_be_rotten: Cell::new(false),
+            majority_was_unreadable: Cell::new(false),
             lacks_files: Cell::new(None),
             rolled_back: Cell::new(None),
             saved_lives: RefCell::default(),

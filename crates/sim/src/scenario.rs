@@ -21,6 +21,8 @@ pub enum Weather {
     Storm,
     /// One long fault at a time, during which the majority must go on serving.
     Outages,
+    /// One long spell of a full, hung or unreadable disk at a time. No seed draws this by itself.
+    BadDisks,
 }
 
 #[derive(Clone, Debug)]

@@ -1,5 +1,6 @@
 //! The faults of a random run. Each one strikes in the midst of a rush, lasts a while, and heals.
 
+mod bad_disks;
 mod disks;
 mod network;
 mod nodes;
@@ -60,6 +61,7 @@ const OF_MIRRORS: &[Fault] = faults![
 const OUTAGES: &[Fault] = faults![node_outage: 3, sick_node_outage: 3, slow_disks_outage: 1];
 const MIRROR_OUTAGES: &[Fault] =
     faults![mirror_outage: 3, mirror_and_node_outage: 6, majority_outage: 3];
+const BAD_DISKS: &[Fault] = faults![long_full_disk: 1, hung_disk: 1, failing_reads: 1];
 /// These come alone. Each says why.
 const SPECIAL: &[Fault; 3] = faults![empty_folder: 1, roll_back_mirror: 1, grow: 1];
 
@@ -81,6 +83,8 @@ pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
         };
         if scenario.weather == Weather::Outages {
             injector.suffer(choose(&[OUTAGES], MIRROR_OUTAGES)).await;
+        } else if scenario.weather == Weather::BadDisks {
+            injector.suffer(draw([BAD_DISKS])).await;
         } else if cluster.is_mirrored() && one_in(16) {
             join_all(under_way.drain(..)).await;
             injector.suffer(roll_back_mirror).await;

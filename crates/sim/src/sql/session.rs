@@ -64,7 +64,7 @@ impl Session {
     pub async fn open(cluster: &Rc<Cluster>, node: usize) -> Option<Self> {
         let patience = match cluster.scenario.weather {
             Weather::Storm => Duration::from_millis(pick(&[200, 1000, 8000])),
-            Weather::Outages => LONGEST_STALL * 2,
+            Weather::Outages | Weather::BadDisks => LONGEST_STALL * 2,
         };
         use Habit::*;
         let habit = match cluster.scenario.has_drivers {
@@ -116,6 +116,7 @@ impl Session {
             && !RETRYABLE.contains(&code)
             && !excused.contains(&code)
             && !(code == DAMAGED && self.cluster.may_be_rotten.get() && !self.cluster.is_mirrored())
+            && !(code == DAMAGED && self.cluster.majority_was_unreadable.get())
             && !(code == DISK_FULL && self.cluster.disk_has_been_full.get())
         {
             let detail = format!("node {} said {failure:?}", self.node + 1);
