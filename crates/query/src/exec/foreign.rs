@@ -78,6 +78,7 @@ impl Cx<'_> {
             (0..old.len()).any(|at| table.is_key_column(at) && !is_kept(&[at], identical))
         });
         if let Some(old) = old.filter(|_| changes_key) {
+            let mut events = Vec::new();
             for &child in &table.referenced_by {
                 let referring = env.access().table(child, TableLock::RowShare).await?;
                 let refers = |key: &&ForeignKey| {
@@ -88,10 +89,13 @@ impl Cx<'_> {
                     let mut keys = pick(old, columns);
                     if !is_kept(columns, identical) && !keys.iter().any(Value::is_null) {
                         keys.extend(new.iter().flat_map(|new| pick(new, columns)));
-                        references.push(env, Event::of_parent(child, foreign, &keys))?;
+                        events.push(Event::of_parent(child, foreign, &keys));
                     }
                 }
             }
+            // As in PostgreSQL, the oldest constraint acts first, which can decide the outcome.
+            events.sort_by_key(|event| event.constraint);
+            events.into_iter().try_for_each(|event| references.push(env, event))?;
         }
         let Some(new) = new else { return Ok(()) };
         let (deferred, rows) = (env.deferred_checks(), Rows::new(table, self.statement()));
@@ -99,12 +103,9 @@ impl Cx<'_> {
             let event = |row| {
                 Event::of_child(table.oid, foreign, rows.key_of(row).as_deref().unwrap_or(row_id))
             };
-            // A check that is queued for a row must follow it to a new primary key. Under a valid
-            // constraint, checking a row once more does no harm and spares the search.
-            let was_queued = |old| match foreign.validated {
-                true => !deferred.is_empty() || !references.is_empty(),
-                false => deferred.has(&event(old)) || references.has(&event(old)),
-            };
+            // A check that is queued for a row must follow it to a new primary key. No other row
+            // may get one, since it could run before the action that its parent's new key causes.
+            let was_queued = |old| deferred.has(&event(old)) || references.has(&event(old));
             if is_kept(&foreign.columns, Value::eq) && !(changes_key && old.is_some_and(was_queued))
                 || foreign.columns.iter().all(|at| new[*at].is_null())
                 || table.disabled_as_child.contains(&foreign.oid)

@@ -1,7 +1,8 @@
 //! Foreign-key checks and actions that wait for the end of their statement or transaction.
 
 use std::cell::{Cell, RefCell};
-use std::collections::LinkedList;
+use std::collections::{BTreeMap, LinkedList};
+use std::sync::Arc;
 
 use baton_catalog::{Deferral, ForeignKey};
 use baton_values::{Oid, Result, Value, decode_whole_row, encode_row};
@@ -21,7 +22,7 @@ pub(super) struct Event {
     /// The round of `SET CONSTRAINTS` that has checked it, or zero.
     checked_in: u32,
     /// Encoded as a row, since a transaction may have millions of events.
-    values: Box<[u8]>,
+    values: Arc<[u8]>,
 }
 
 impl Event {
@@ -46,9 +47,30 @@ impl Event {
         decode_whole_row(&self.values)
     }
 
-    /// With its links, and the allocator's share of its two allocations.
+    /// With its links, the allocator's share of its two allocations, and its entry in [`Children`].
     fn size(&self) -> usize {
-        size_of::<Self>() + self.values.len() + 48
+        size_of::<Self>() + self.values.len() + if self.side == Side::Child { 128 } else { 64 }
+    }
+}
+
+/// How many queued events name each child's row, by constraint.
+#[derive(Default)]
+struct Children(BTreeMap<(Oid, Arc<[u8]>), usize>);
+
+impl Children {
+    fn add(&mut self, event: &Event) {
+        if event.side == Side::Child {
+            *self.0.entry((event.constraint, event.values.clone())).or_default() += 1;
+        }
+    }
+
+    fn remove(&mut self, event: &Event) {
+        if event.side == Side::Child {
+            let row = (event.constraint, event.values.clone());
+            if let Some(count @ 2..) = self.0.remove(&row) {
+                self.0.insert(row, count - 1);
+            }
+        }
     }
 }
 
@@ -56,21 +78,33 @@ impl Event {
 #[derive(Default)]
 struct Queue {
     events: LinkedList<Event>,
+    /// Kept only from the first question on, since most children keep their keys.
+    children: Option<Children>,
     memory: Reservation,
 }
 
 impl Queue {
     fn push(&mut self, env: &dyn Environment, event: Event) -> Result<()> {
         self.memory.grow(env.memory(), event.size())?;
+        self.children.iter_mut().for_each(|children| children.add(&event));
         self.events.push_back(event);
         Ok(())
     }
 
-    fn has(&self, sought: &Event) -> bool {
-        self.events.iter().rev().any(|event| {
-            (event.constraint, event.side, &event.values)
-                == (sought.constraint, sought.side, &sought.values)
-        })
+    /// Accounts for an event that has left the list.
+    fn forget(&mut self, event: &Event) {
+        self.children.iter_mut().for_each(|children| children.remove(event));
+        self.memory.shrink(event.size());
+    }
+
+    /// `sought` is a child's.
+    fn has(&mut self, sought: &Event) -> bool {
+        let children = self.children.get_or_insert_with(|| {
+            let mut children = Children::default();
+            self.events.iter().for_each(|event| children.add(event));
+            children
+        });
+        children.0.contains_key(&(sought.constraint, sought.values.clone()))
     }
 }
 
@@ -93,12 +127,12 @@ impl References {
 
     pub fn pop(&self) -> Option<Event> {
         let mut queue = self.0.borrow_mut();
-        let Queue { events, memory } = &mut **queue.as_mut()?;
-        events.pop_front().inspect(|event| memory.shrink(event.size()))
+        let queue = queue.as_mut()?;
+        queue.events.pop_front().inspect(|event| queue.forget(event))
     }
 
     pub fn has(&self, event: &Event) -> bool {
-        self.0.borrow().as_ref().is_some_and(|queue| queue.has(event))
+        self.0.borrow_mut().as_mut().is_some_and(|queue| queue.has(event))
     }
 
     pub fn take(&self) -> Self {
@@ -139,12 +173,12 @@ impl DeferredChecks {
     }
 
     pub fn roll_back_to(&self, mark: &DeferredMark) {
-        let Queue { events, memory } = &mut *self.queue.borrow_mut();
-        let undone = events.split_off(mark.queued.min(events.len()));
-        undone.iter().for_each(|event| memory.shrink(event.size()));
+        let queue = &mut *self.queue.borrow_mut();
+        let undone = queue.events.split_off(mark.queued.min(queue.events.len()));
+        undone.iter().for_each(|event| queue.forget(event));
         // What satisfied a check since the savepoint may be undone now.
         if self.rounds.replace(mark.rounds) > mark.rounds {
-            let since = events.iter_mut().filter(|event| event.checked_in > mark.rounds);
+            let since = queue.events.iter_mut().filter(|event| event.checked_in > mark.rounds);
             since.for_each(|event| event.checked_in = 0);
         }
         self.modes.borrow_mut().clone_from(&mark.modes);
@@ -212,6 +246,6 @@ impl DeferredChecks {
     }
 
     pub(super) fn has(&self, event: &Event) -> bool {
-        self.queue.borrow().has(event)
+        self.queue.borrow_mut().has(event)
     }
 }

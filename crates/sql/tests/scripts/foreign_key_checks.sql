@@ -164,3 +164,50 @@ SELECT * FROM tenant, fallback;
 -- => 1|NULL|1|1
 SELECT pg_get_constraintdef(oid), confdelsetcols FROM pg_constraint WHERE conrelid = 'tenant'::regclass;
 -- => FOREIGN KEY (a, b) REFERENCES pair(a, b) ON DELETE SET NULL (b)|{2}
+
+-- A parent's constraints act oldest first, whichever tables have them.
+CREATE TABLE client (id int PRIMARY KEY);
+CREATE TABLE shipment (id int PRIMARY KEY, client int REFERENCES client ON DELETE CASCADE);
+CREATE TABLE address (id int PRIMARY KEY, client int REFERENCES client ON DELETE CASCADE);
+CREATE TABLE stop (shipment int REFERENCES shipment ON DELETE CASCADE, address int REFERENCES address);
+INSERT INTO client VALUES (1), (2);
+-- => INSERT 0 2
+INSERT INTO shipment VALUES (1, 1), (2, 2);
+-- => INSERT 0 2
+INSERT INTO address VALUES (1, 1), (2, 2);
+-- => INSERT 0 2
+INSERT INTO stop VALUES (1, 1), (2, 2);
+-- => INSERT 0 2
+ALTER TABLE shipment ADD broker int REFERENCES client;
+DELETE FROM client WHERE id = 1;
+-- => DELETE 1
+ALTER TABLE shipment DROP broker;
+DELETE FROM client WHERE id = 2;
+-- => DELETE 1
+
+-- A child that moves before its parent does is not checked ahead of the parent's action.
+CREATE TABLE crew (id int PRIMARY KEY, boss int REFERENCES crew ON UPDATE CASCADE, mentor int REFERENCES crew ON UPDATE SET NULL);
+INSERT INTO crew VALUES (1, 2, 3), (2, 3, NULL), (3, NULL, 1);
+-- => INSERT 0 3
+UPDATE crew SET id = id + 10;
+-- => UPDATE 3
+SELECT * FROM crew ORDER BY id;
+-- => 11|12|NULL
+-- => 12|13|NULL
+-- => 13|NULL|NULL
+
+-- A queued check follows its row through several moves, and through a rollback of one.
+ALTER TABLE crew ADD ship int REFERENCES client INITIALLY DEFERRED;
+BEGIN;
+UPDATE crew SET ship = 9 WHERE id = 11;
+-- => UPDATE 1
+UPDATE crew SET id = 21 WHERE id = 11;
+-- => UPDATE 1
+SAVEPOINT s;
+UPDATE crew SET ship = 8 WHERE id = 21;
+-- => UPDATE 1
+ROLLBACK TO s;
+UPDATE crew SET id = 31 WHERE id = 21;
+-- => UPDATE 1
+COMMIT;
+-- => ERROR:  23503
