@@ -88,14 +88,16 @@ pub(super) async fn run(env: &Env, table: &Table, changes: &[TableChange]) -> Re
         Box::pin(draft.change(change)).await?;
     }
     let (stored, mut refill) = (draft.table.clone(), Refill::default());
+    let mut referring = Vec::new();
     if !retypes.is_empty() {
         Box::pin(draft.retype(&retypes, &mut refill)).await?;
+        referring = Box::pin(draft.lock_foreign_keys(&retypes)).await?;
     }
     let of_new_columns = Box::pin(draft.add_columns(changes, &mut refill)).await?;
     Box::pin(draft.refill(refill, table, stored)).await?;
     if !retypes.is_empty() {
         draft.save().await?;
-        Box::pin(draft.recheck_foreign_keys(&retypes)).await?;
+        Box::pin(draft.recheck_foreign_keys(&retypes, &referring)).await?;
     }
     for now in [Pass::NotNull, Pass::KeysUsingIndex, Pass::Keys, Pass::Constraints, Pass::Rest] {
         for (constraint, contents) in &of_new_columns {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::{
     Check, ForeignKey, Index, IndexKind, IndexPart, IndexState, Key, Privileges, ReferentialAction,
-    Table,
+    Relation, Table,
 };
 use baton_query::Purpose;
 use baton_syntax::{Constraint, ConstraintKind, Reference};
@@ -12,7 +12,7 @@ use baton_transactions::TableLock;
 use baton_values::{Oid, Result, SortOrder, SqlError, sql_error};
 
 use super::naming::has_constraint;
-use super::{Draft, drop, granted_table};
+use super::{Draft, Env, drop, granted_table};
 
 /// Whether the table may have rows.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -385,4 +385,22 @@ pub(super) fn check_key_types(child: &Table, key: &ForeignKey, parent: &Table) -
             .with_detail(format!("Key columns are of incompatible types: {from} and {to}.")));
     }
     Ok(())
+}
+
+/// The tables with a foreign key to `parent` that passes a test. They are not locked, since their
+/// writers hold them while they wait for the parent. Its own lock keeps those keys as they are.
+pub(super) async fn children(
+    env: &Env,
+    parent: &Table,
+    test: impl Fn(&ForeignKey) -> bool,
+) -> Result<Vec<Arc<Table>>> {
+    let mut children = Vec::new();
+    for &child in &parent.referenced_by {
+        if let Some(Relation::Table(child)) = env.access.peek_at(child).await?
+            && child.foreign_keys.iter().any(|key| key.parent == parent.oid && test(key))
+        {
+            children.push(child);
+        }
+    }
+    Ok(children)
 }

@@ -13,6 +13,7 @@ use baton_syntax::{Kind, Name};
 use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
+use super::constraint::children;
 use super::{
     Draft, Env, directory, find_allowed, is_owned_by, is_view_of, no_schema, relations_where,
     require_kind, require_owner, resolve, role, skip_or_fail, stored,
@@ -98,8 +99,7 @@ pub(super) async fn require_unneeded(env: &Env, table: &Table, at: usize) -> Res
     let index = &table.indexes[at];
     let dropping = Dropping::new(format!("index {}", index.name), false);
     dropping.require_no_constraint(table, index)?;
-    for &child in &table.referenced_by {
-        let child = env.access.table(child, TableLock::AccessShare).await?;
+    for child in children(env, table, |key| key.parent_index == index.oid).await? {
         if let Some(key) = child.foreign_keys.iter().find(|key| key.parent_index == index.oid) {
             return Err(
                 dropping.refusal(&format!("constraint {} on table {}", key.name, child.name))
@@ -286,8 +286,8 @@ impl Dropping {
         let refers = |key: &baton_catalog::ForeignKey| {
             key.parent == parent && index.is_none_or(|index| key.parent_index == index)
         };
-        for &child in &env.access.table(parent, LOCK).await?.referenced_by {
-            let mut child = Draft::of(env, &*env.access.table(child, LOCK).await?);
+        for child in children(env, &*env.access.table(parent, LOCK).await?, refers).await? {
+            let mut child = Draft::of(env, &*env.access.table(child.oid, LOCK).await?);
             for key in child.table.foreign_keys.iter().filter(|key| refers(key)) {
                 if !self.listed.contains(&child.table.oid) {
                     self.allow(

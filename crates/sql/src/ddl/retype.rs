@@ -1,14 +1,14 @@
 //! `ALTER COLUMN ... TYPE`, which rewrites the table only if some value would change.
 
-use baton_catalog::{Column, ColumnDefault, Key, StoredSql, Table};
+use baton_catalog::{Column, ColumnDefault, ForeignKey, Key, StoredSql, Table};
 use baton_query::{Expression, Purpose};
 use baton_syntax::ast::{Expr, TypeName};
 use baton_syntax::{ColumnChange, SequenceOption, TableChange};
 use baton_transactions::TableLock;
-use baton_values::{Cast, Result, SqlError, SqlState, Type, Typmod, Value, sql_error};
+use baton_values::{Cast, Oid, Result, SqlError, SqlState, Type, Typmod, Value, sql_error};
 
 use super::column::{admit_type, column_type, require_collatable, require_identity_type};
-use super::constraint::check_key_types;
+use super::constraint::{check_key_types, children};
 use super::refill::Refill;
 use super::{Draft, column_position, stored, view};
 
@@ -161,10 +161,30 @@ impl Draft<'_> {
         self.bind(sql, purpose, None).await
     }
 
-    /// Checks the foreign keys from and to retyped columns.
-    pub(super) async fn recheck_foreign_keys(&self, retypes: &[Retype<'_>]) -> Result<()> {
+    /// Locks the other ends of the foreign keys from and to retyped columns, and returns the tables
+    /// that have those keys. It comes before the rewrite, which a deadlock would waste.
+    pub(super) async fn lock_foreign_keys(&self, retypes: &[Retype<'_>]) -> Result<Vec<Oid>> {
+        let has_one = |columns: &[usize]| retypes.iter().any(|it| columns.contains(&it.at));
+        let refers = |key: &ForeignKey| has_one(&key.parent_columns);
+        let children = children(self.env, &self.table, refers).await?;
+        let mut tables: Vec<_> =
+            children.iter().map(|child| child.oid).filter(|it| *it != self.table.oid).collect();
+        let own = self.table.foreign_keys.iter().filter(|key| has_one(&key.columns));
+        for table in tables.iter().copied().chain(own.map(|key| key.parent)) {
+            self.env.access.table(table, TableLock::AccessExclusive).await?;
+        }
+        tables.push(self.table.oid);
+        Ok(tables)
+    }
+
+    /// Checks the foreign keys that `tables` have from and to retyped columns.
+    pub(super) async fn recheck_foreign_keys(
+        &self,
+        retypes: &[Retype<'_>],
+        tables: &[Oid],
+    ) -> Result<()> {
         let (access, me) = (&self.env.access, self.table.oid);
-        for &child in self.table.referenced_by.iter().filter(|it| **it != me).chain([&me]) {
+        for &child in tables {
             let child =
                 Draft::of(self.env, &*access.table(child, TableLock::AccessExclusive).await?);
             for key in &child.table.foreign_keys {

@@ -197,3 +197,27 @@ fn a_child_that_waited_for_its_parent_does_not_take_a_new_one() {
         assert_eq!(b.answer().await, "ERROR:  23503", "it took the new parent");
     });
 }
+
+#[test]
+fn a_change_that_no_foreign_key_depends_on_leaves_the_children_unlocked() {
+    near_and_far(FAMILY, async |[mut a, mut b, _]| {
+        refer(&mut a, "").await;
+        a.run("ALTER TABLE parent ADD note int; CREATE INDEX by_note ON parent (note)").await;
+        a.run("CREATE INDEX again ON parent (note); CREATE INDEX last ON parent (note)").await;
+        a.run("SET lock_timeout = '1s'").await;
+        b.run("BEGIN; LOCK child").await;
+        for change in [
+            "ALTER TABLE parent ALTER note TYPE text",
+            "ALTER TABLE parent ALTER code TYPE bigint",
+            "DROP INDEX by_note",
+            "ALTER TABLE parent DROP CONSTRAINT parent_code_key",
+            "DROP INDEX CONCURRENTLY again",
+            "ALTER TABLE parent DROP note",
+        ] {
+            a.run(change).await;
+        }
+        // The key is locked before the rewrite, which would divide by zero.
+        let retype = "ALTER TABLE parent ALTER id TYPE bigint USING id / (id - 1)";
+        assert_eq!(a.ask(retype).await, "ERROR:  55P03");
+    });
+}
