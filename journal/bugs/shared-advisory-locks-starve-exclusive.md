@@ -8,7 +8,7 @@
 
 **Cause:** A compatible request was granted without a look at the queue, which is PostgreSQL's rule only for rows.
 
-**Fix:** A newcomer to an advisory lock queues behind its waiters. `LOCK TABLE IN SHARE MODE` still joins its sharers at once.
+**Fix:** A newcomer to an advisory lock queues behind its waiters. See also [tries and tables](sharers-pass-the-waiter.md).
 
 **Test:** `crates/sql/tests/sessions/rechecks/turns.rs`: `sharers_of_an_advisory_lock_queue_behind_a_waiter`.
 

@@ -1,4 +1,5 @@
-//! Gates: this node's waiters for one row, in order of arrival. Only the first visits the leaf.
+//! Gates: this node's waiters for one row, in order of arrival. Only the first visits the leaf,
+//! and those that are let through because nobody is in their way.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -9,6 +10,8 @@ use baton_model::HashMap;
 use baton_tree::Tree;
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::locks::mode::{Mode, Modes};
+use crate::row::write::Request;
 use crate::session::SessionId;
 use crate::watched::Watched;
 
@@ -24,6 +27,7 @@ pub struct Gates(Vec<Mutex<Shard>>);
 struct Waiter {
     session: SessionId,
     since: Instant,
+    mode: Mode,
     is_dashing: bool,
     turn: Watched<Turn>,
 }
@@ -49,17 +53,42 @@ fn name(tree: Tree, key: &[u8]) -> u64 {
     Shard::default().hasher().hash_one((tree.id, key))
 }
 
+/// Lets through the followers that conflict with nobody ahead, and whose mode is not `barred`.
+fn admit(queue: &VecDeque<Arc<Waiter>>, mut barred: Modes) {
+    for (at, waiter) in queue.iter().enumerate() {
+        if at > 0 && !barred.has(waiter.mode) {
+            waiter.turn.update(|turn| turn.is_let_through = true);
+        }
+        barred = barred.union(waiter.mode.rivals());
+    }
+}
+
 impl Gates {
     fn shard(&self, gate: u64) -> MutexGuard<'_, Shard> {
         self.0[gate as usize % SHARDS].lock()
     }
 
-    /// Whether a newcomer who finds the row free must queue all the same.
-    pub fn holds_back(&self, tree: Tree, key: &[u8], is_dashing: bool) -> bool {
-        let gate = name(tree, key);
+    /// Whether a request that no holder is in the way of must queue all the same, because a waiter
+    /// ahead of it wants a lock that conflicts. It passes a waiter that it overrides, and the rest.
+    pub fn holds_back(
+        &self,
+        request: &Request<'_>,
+        session: SessionId,
+        since: impl FnOnce() -> Instant,
+        is_dashing: bool,
+    ) -> bool {
+        let gate = name(request.tree, request.key);
         let shard = self.shard(gate);
-        let first = shard.get(&gate).and_then(VecDeque::front);
-        first.is_some_and(|first| !is_dashing || first.turn.lock().is_urgent)
+        let Some(queue) = shard.get(&gate) else { return false };
+        let since = since();
+        let is_ahead = |&(at, waiter): &(usize, &Arc<Waiter>)| {
+            waiter.session != session
+                && (at == 0 || waiter.since <= since)
+                && !request.overrides.has(waiter.mode)
+        };
+        let mut ahead = queue.iter().enumerate().take_while(is_ahead);
+        (!is_dashing || queue[0].turn.lock().is_urgent)
+            && ahead.any(|(_, waiter)| waiter.mode.conflicts_with(request.mode))
     }
 
     pub fn first(&self, gate: u64) -> Option<SessionId> {
@@ -69,14 +98,14 @@ impl Gates {
     /// One who has waited `since` some time goes ahead of later arrivals, but not of the first.
     pub fn join(
         &self,
-        tree: Tree,
-        key: &[u8],
+        request: &Request<'_>,
         session: SessionId,
         since: Instant,
         is_dashing: bool,
     ) -> Place<'_> {
-        let gate = name(tree, key);
-        let waiter = Arc::new(Waiter { session, since, is_dashing, turn: Watched::default() });
+        let (gate, mode, turn) =
+            (name(request.tree, request.key), request.mode, Watched::default());
+        let waiter = Arc::new(Waiter { session, since, mode, is_dashing, turn });
         let mut shard = self.shard(gate);
         let queue = shard.entry(gate).or_default();
         waiter.turn.lock().is_first = queue.is_empty();
@@ -114,6 +143,12 @@ impl Place<'_> {
         self.waiter.turn.until(|turn| (turn.is_first || turn.is_let_through).then_some(())).await;
     }
 
+    /// For the first, as it begins a wait that those behind it need not share. `barred` has the
+    /// modes that conflict with the row's holders.
+    pub fn admit_followers(&self, barred: Modes) {
+        admit(&self.gates.shard(self.gate)[&self.gate], barred);
+    }
+
     /// Leaves from the head of the gate, with the row free. If this begins the node's turn at the
     /// row, those waiting now may follow within it. Dashing waiters behind a dashing one all go at
     /// once, since waking one takes longer than its work.
@@ -142,7 +177,9 @@ impl Drop for Place<'_> {
         match queue.front() {
             None => drop(shard.remove(&self.gate)),
             Some(next) if index == Some(0) => next.turn.update(|turn| turn.is_first = true),
-            Some(_) => {}
+            Some(_) if self.waiter.turn.lock().is_let_through => {}
+            // It has given up, and may have been all that those behind it were waiting for.
+            Some(_) => admit(queue, Modes::default()),
         }
     }
 }

@@ -4,6 +4,9 @@
 //! leaves a *claim* in the cell, and a free row goes to the oldest claim. So nodes take turns, and
 //! within its turn a node serves those who were already waiting, which lets them share a flush.
 //!
+//! As in PostgreSQL, a newcomer may join a row's sharers at once, but passes no waiter for an
+//! advisory or table lock that conflicts with it. Their first waiter thus always leaves a claim.
+//!
 //! A dashing pipeline takes a free row ahead of all this, except when a waiter has become urgent.
 
 use std::cell::RefMut;
@@ -55,11 +58,15 @@ impl Attempt<'_> {
         }
     }
 
+    fn is_for_row(&self) -> bool {
+        ![system::ADVISORY_LOCKS, system::TABLE_LOCKS].contains(&self.request.tree)
+    }
+
     /// Whether a locker is this transaction, or holds an advisory or table lock for its connection.
     fn is_friend(&self, xid: Xid) -> bool {
         let session = self.transaction.connection().0.session.id;
         Some(xid) == self.transaction.xid_if_assigned()
-            || [system::ADVISORY_LOCKS, system::TABLE_LOCKS].contains(&self.request.tree)
+            || !self.is_for_row()
                 && self.node.writers.get(xid).is_some_and(|writer| writer.session == session)
     }
 
@@ -73,15 +80,19 @@ impl Attempt<'_> {
     fn reach_gate(&mut self) -> bool {
         let session = self.transaction.connection().0.session.id;
         let (since, is_dashing) = (self.since(), self.is_dashing());
-        let join = || {
-            self.node.gates.join(self.request.tree, self.request.key, session, since, is_dashing)
-        };
+        let join = || self.node.gates.join(&self.request, session, since, is_dashing);
         let place = self.place.get_or_insert_with(join);
         if self.is_urgent {
             baton_host::rare!("row-waiter-becomes-urgent");
             place.make_urgent();
         }
         place.is_first()
+    }
+
+    fn is_held_back(&mut self, is_dashing: bool) -> bool {
+        let (node, request) = (self.node, self.request);
+        let session = self.transaction.connection().0.session.id;
+        node.gates.holds_back(&request, session, || self.since(), is_dashing)
     }
 
     fn is_dashing(&self) -> bool {
@@ -106,36 +117,38 @@ impl Attempt<'_> {
             !locker.waiting && !self.is_friend(locker.xid) && !self.look(locker.xid).has_let_go()
         };
         let lockers = cell.lockers.iter().filter(holds).map(|locker| (locker.xid, locker.mode));
-        let lockers: SmallVec<[_; 2]> = lockers.collect();
-        let mut holders = writer.into_iter().chain(lockers).peekable();
-        let is_free = holders.peek().is_none();
-        let holder = holders.find(|&(_, held)| mode.conflicts_with(held) && !overrides.has(held));
-        let queues = self.request.wait == Wait::Block && !self.has_a_lock(cell);
-        let is_dashing = self.is_dashing();
+        let holders: SmallVec<[_; 3]> = writer.into_iter().chain(lockers).collect();
+        let holder =
+            holders.iter().find(|&&(_, held)| mode.conflicts_with(held) && !overrides.has(held));
+        let (blocks, is_for_row) = (self.request.wait == Wait::Block, self.is_for_row());
+        let is_newcomer = !self.has_a_lock(cell);
+        let (queues, is_dashing) = (blocks && is_newcomer, self.is_dashing());
         if queues && self.is_urgent {
             if !self.reach_gate() {
                 return Ok(Some(Next::Queue));
             }
             self.claim(leaf, cell, litter)?;
-        } else if self.is_urgent && self.request.wait == Wait::Block {
+        } else if self.is_urgent && blocks {
             self.claim(leaf, cell, litter)?;
         }
 
-        // As in PostgreSQL, a newcomer may join a row's sharers at once, but not an advisory lock's.
-        let skips_queue = !queues || !is_free && self.request.tree != system::ADVISORY_LOCKS;
+        let skips_queue = !is_newcomer || is_for_row && !(blocks && holders.is_empty());
         let rival = match holder {
-            Some((xid, _)) => xid,
+            Some(&(xid, _)) => xid,
             None if skips_queue => match self.urgent_claim_ahead(cell) {
                 Some(xid) => xid,
                 None => return Ok(None),
             },
             None => {
-                let held_back =
-                    self.node.gates.holds_back(self.request.tree, self.request.key, is_dashing);
-                if held_back && !self.reach_gate() {
-                    return Ok(Some(Next::Queue));
+                let overtakes = is_dashing && is_for_row;
+                if self.is_held_back(overtakes) {
+                    if !blocks {
+                        return self.decline().map(Some);
+                    } else if !self.reach_gate() {
+                        return Ok(Some(Next::Queue));
+                    }
                 }
-                match self.claim_ahead(cell, is_dashing) {
+                match self.claim_ahead(cell, overtakes) {
                     Some(xid) => xid,
                     None => return Ok(None),
                 }
@@ -150,8 +163,12 @@ impl Attempt<'_> {
             }
             Wait::Block if queues && !self.reach_gate() => Next::Queue,
             Wait::Block => {
-                if queues && rival.life() != self.node.id {
+                if queues && (rival.life() != self.node.id || !is_for_row) {
                     self.claim(leaf, cell, litter)?;
+                }
+                if let Some(place) = self.place.as_ref().filter(|_| queues) {
+                    let barred = holders.iter().map(|(_, held)| held.rivals());
+                    place.admit_followers(barred.fold(Modes::default(), Modes::union));
                 }
                 Next::Await(rival)
             }
@@ -162,9 +179,12 @@ impl Attempt<'_> {
 
     /// What a request that doesn't block does about a rival.
     pub fn decline_to_wait(&mut self, rival: Xid) -> Result<Next> {
-        match (self.look(rival), self.request.wait) {
-            (Standing::Unknown, _) => Ok(Next::Learn),
-            (_, Wait::SkipLocked) => Ok(Next::Done(Found::Skipped)),
+        if self.look(rival) == Standing::Unknown { Ok(Next::Learn) } else { self.decline() }
+    }
+
+    fn decline(&self) -> Result<Next> {
+        match self.request.wait {
+            Wait::SkipLocked => Ok(Next::Done(Found::Skipped)),
             _ => Err(Error::LockNotAvailable),
         }
     }
@@ -175,8 +195,10 @@ impl Attempt<'_> {
             return None;
         }
         let claims = cell.lockers.iter().filter(|locker| locker.waiting);
-        let ahead =
-            claims.take_while(|claim| Some(claim.xid) != self.transaction.xid_if_assigned());
+        let ahead = claims.take_while(|claim| {
+            Some(claim.xid) != self.transaction.xid_if_assigned()
+                && !self.request.overrides.has(claim.mode)
+        });
         let foreign =
             ahead.filter(|claim| claim.xid.life() != self.node.id && (claim.urgent || !is_dashing));
         foreign

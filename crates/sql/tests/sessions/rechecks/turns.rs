@@ -78,6 +78,110 @@ fn sharers_of_an_advisory_lock_queue_behind_a_waiter() {
 }
 
 #[test]
+fn sharers_of_a_table_queue_behind_a_waiter() {
+    for node in [0, 1] {
+        for waiter in ["BEGIN; LOCK account; COMMIT", ADD[0]] {
+            check(&["LOCK account IN SHARE MODE"; 4], 150, node, async move |session| {
+                session.run(waiter).await;
+            });
+        }
+    }
+}
+
+/// Tells a story with sessions on the nodes of each of these placements.
+fn placed<const N: usize>(
+    placements: &[[usize; N]],
+    story: impl AsyncFn([Connection; N]) + Copy + 'static,
+) {
+    for &placement in placements {
+        baton_simhost::run(1, async move {
+            let cluster = Cluster::new();
+            let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+            let mut sessions = Vec::new();
+            for node in placement {
+                sessions.push(nodes[node].connect().await);
+            }
+            sessions[0].run(ACCOUNTS).await;
+            story(sessions.try_into().ok().unwrap()).await;
+        });
+    }
+}
+
+#[test]
+fn a_try_passes_no_waiter_but_those_that_it_holds_up() {
+    let placements = &[[0, 0, 0], [0, 0, 1], [0, 1, 0], [0, 1, 1]];
+    placed(placements, async |[mut holder, mut waiter, mut late]| {
+        const TRY: &str = "SELECT pg_try_advisory_lock_shared(7)";
+        holder.run("SELECT pg_advisory_lock_shared(7)").await;
+        waiter.start_waiting("SELECT FROM pg_advisory_lock(7)").await;
+        assert_eq!(late.ask(TRY).await, "f, SELECT 1");
+        assert_eq!(holder.ask("SELECT pg_try_advisory_xact_lock_shared(7)").await, "t, SELECT 1");
+        holder.run("SELECT pg_advisory_unlock_all()").await;
+        waiter.answer().await;
+        waiter.run("SELECT pg_advisory_unlock_all()").await;
+        assert_eq!(late.ask(TRY).await, "t, SELECT 1");
+    });
+    placed(placements, async |[mut holder, mut waiter, mut late]| {
+        const TRY: &str = "BEGIN; LOCK account IN SHARE MODE NOWAIT";
+        holder.run(TRY).await;
+        waiter.start_waiting("BEGIN; LOCK account").await;
+        assert_eq!(late.ask(TRY).await, "BEGIN, ERROR:  55P03");
+        late.run("ROLLBACK").await;
+    });
+}
+
+#[test]
+fn a_waiter_that_gave_up_holds_back_no_try() {
+    placed(&[[0, 0, 0], [0, 0, 1], [0, 1, 0]], async |[mut holder, mut waiter, mut late]| {
+        holder.run("SELECT pg_advisory_lock_shared(7)").await;
+        waiter
+            .run("BEGIN; SET lock_timeout = '1s'; INSERT INTO entry VALUES (1); SAVEPOINT s")
+            .await;
+        assert_eq!(waiter.ask("SELECT pg_advisory_xact_lock(7)").await, "ERROR:  55P03");
+        assert_eq!(late.ask("SELECT pg_try_advisory_lock_shared(7)").await, "t, SELECT 1");
+    });
+}
+
+#[test]
+fn a_reader_does_not_wait_behind_builders_of_indexes() {
+    placed(&[[0; 5], [0, 0, 1, 0, 0]], async |[mut a, mut b, mut c, mut d, mut reader]| {
+        a.run("BEGIN; LOCK account").await;
+        b.start_waiting("BEGIN; LOCK account").await;
+        c.start_waiting("BEGIN; CREATE INDEX ON account (balance)").await;
+        d.start_waiting("BEGIN; CREATE INDEX ON account (balance, id)").await;
+        reader.start_waiting("SET lock_timeout = '30s'; SELECT count(*) FROM account").await;
+        a.run("COMMIT").await;
+        b.answer().await;
+        sleep(Duration::from_millis(200)).await;
+        b.run("COMMIT").await;
+        assert_eq!(reader.answer().await, "SET, 2, SELECT 1");
+    });
+}
+
+#[test]
+fn a_child_does_not_wait_behind_updates_of_its_parents_other_columns() {
+    placed(&[[0; 4], [0, 1, 0, 0], [1, 0, 0, 0]], async |[mut a, mut b, mut c, mut child]| {
+        a.run("BEGIN; SELECT FROM account FOR UPDATE").await;
+        b.start_waiting(&format!("BEGIN; {}", ADD[0])).await;
+        c.start_waiting(&format!("BEGIN; {}", ADD[0])).await;
+        child.start_waiting("SET lock_timeout = '30s'; INSERT INTO entry VALUES (1)").await;
+        a.run("COMMIT").await;
+        assert_eq!(child.answer().await, "SET, INSERT 0 1");
+    });
+}
+
+#[test]
+fn a_sharer_goes_on_when_the_waiter_ahead_of_it_gives_up() {
+    placed(&[[0; 3], [0, 0, 1], [0, 1, 0]], async |[mut holder, mut waiter, mut late]| {
+        const SHARE: &str = "BEGIN; SET lock_timeout = '30s'; LOCK account IN SHARE MODE";
+        holder.run(SHARE).await;
+        waiter.start_waiting("BEGIN; SET lock_timeout = '10s'; LOCK account").await;
+        late.start_waiting(SHARE).await;
+        assert_eq!(late.answer().await, "BEGIN, SET, LOCK TABLE");
+    });
+}
+
+#[test]
 fn a_reader_gets_its_turn_among_lockers_of_a_table() {
     check(&["LOCK account"; 3], 20, 1, async |session| session.run("TABLE account").await);
 }
