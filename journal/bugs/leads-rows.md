@@ -8,6 +8,11 @@ Ruled out by reading:
 - `keys_before` scans with no snapshot. A row that moves behind it is written by a transaction that already keeps the new index.
 - A freed unique value hid its old row from that index at repeatable read. That is [the retaken key](retaken-key-answers-for-the-old-row.md).
 
+Ruled out by running both systems:
+
+- `t IN (SELECT u FROM u)` over records of unlike types. Baton gives `42804`. It is PostgreSQL that accepts most of them, and calls the records unequal because their hashes differ.
+  Baton accepts only fields that [compare by value](records-of-unlike-types.md), such as `integer` with `bigint`.
+
 Not attempted:
 
 - `histories/k3-conditional-debit-collapses` and `histories/k4-hot-row-crawls-between-nodes`, which are waits and not wrong answers.

@@ -145,6 +145,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             outputs: bound.columns.into_iter().map(|output| output.expr).collect(),
             subqueries: std::mem::take(&mut self.subqueries),
             joined: Vec::new(),
+            earlier: Vec::new(),
             slots: self.slots.len(),
             sets: 0,
         };

@@ -72,6 +72,7 @@ pub(crate) struct Run<'a> {
     statement: Option<Statement>,
     parameters: Vec<Value>,
     subqueries: &'a [Subquery],
+    earlier: &'a [(Slot, Slot)],
     frame: RefCell<Vec<Value>>,
     /// Each subquery's last result.
     results: RefCell<Vec<Option<wait::Kept>>>,
@@ -108,6 +109,7 @@ impl<'a> Run<'a> {
             statement: None,
             parameters: Vec::new(),
             subqueries: &[],
+            earlier: &[],
             frame: RefCell::default(),
             results: RefCell::default(),
             references: pending::References::default(),
@@ -135,6 +137,7 @@ impl<'a> Run<'a> {
             statement: Some(statement),
             parameters,
             subqueries: &plan.subqueries,
+            earlier: &plan.earlier,
             frame: RefCell::new(vec![Value::Null; plan.slots]),
             results: RefCell::new(plan.subqueries.iter().map(|_| None).collect()),
             writes_in_with: matches!(&plan.root.operator, Operator::With { ctes, .. } if ctes.iter().any(|cte| cte.writes)),

@@ -30,6 +30,9 @@ impl<'a> Cx<'a> {
     fn displace(self, input: &Node) -> Displaced {
         let mut displaced = Displaced(input.row_slots(), Vec::new());
         self.save(&displaced.0, &mut displaced.1);
+        for &(now, earlier) in self.run.earlier.iter().filter(|(it, _)| displaced.0.contains(it)) {
+            self.set(earlier, self.get(now));
+        }
         displaced
     }
 

@@ -27,6 +27,8 @@ pub struct Plan {
     pub subqueries: Vec<Subquery>,
     /// The subqueries that the planner has made joins of. Only a re-check still runs them.
     pub joined: Vec<SubqueryId>,
+    /// Slots that a re-check reads, each with the one that keeps its value from before the wait.
+    pub earlier: Vec<(Slot, Slot)>,
     pub slots: usize,
     /// How many [`Op::FixedSet`]s there are.
     pub sets: usize,

@@ -15,6 +15,7 @@ mod fold;
 mod group;
 mod implication;
 mod join;
+mod matched;
 mod path;
 mod prune;
 mod push;
@@ -47,18 +48,20 @@ struct Planner<'a> {
     /// Those that the tree may use, not yet planned.
     subqueries: &'a [Subquery],
     joined: &'a mut Vec<SubqueryId>,
+    earlier: &'a mut Vec<(Slot, Slot)>,
+    slots: &'a mut usize,
 }
 
 /// Fails if a constant can't be computed.
 pub(crate) fn plan(context: &dyn Context, plan: &mut Plan) -> Result<()> {
     prune::prune(context, plan)?;
     batch::allow_batches(plan);
-    let mut planner = Planner { subqueries: &plan.subqueries, joined: &mut plan.joined };
-    plan.root = planner.plan_whole(plan.root.take());
-    for at in (0..plan.subqueries.len()).rev() {
-        let (inner, rest) = plan.subqueries.split_at_mut(at);
+    let Plan { root, subqueries, joined, earlier, slots, .. } = plan;
+    *root = Planner { subqueries, joined, earlier, slots }.plan_whole(root.take());
+    for at in (0..subqueries.len()).rev() {
+        let (inner, rest) = subqueries.split_at_mut(at);
         rest[0].node =
-            Planner { subqueries: inner, joined: &mut plan.joined }.plan_whole(rest[0].node.take());
+            Planner { subqueries: inner, joined, earlier, slots }.plan_whole(rest[0].node.take());
     }
     let mut sets = 0;
     plan.each_expr(&mut |expr| fold::fix_sets(expr, &mut sets));
@@ -97,10 +100,11 @@ impl Planner<'_> {
                 let keys: Vec<_> = targets.iter().map(|target| target.row.key()).collect();
                 let narrowing = conditions.extract_if(.., |it| push::narrows_lock(it)).collect();
                 node.inputs[0] = node.inputs[0].take().filter(narrowing);
-                node.inputs.push(recheck::recheck(&node.inputs[0], &keys));
+                node.inputs.push(self.keep_matches(recheck::recheck(&node.inputs[0], &keys)));
             }
             Operator::Change(change) => {
-                node.inputs.push(recheck::recheck(&node.inputs[0], &[change.old.key()]))
+                let recheck = recheck::recheck(&node.inputs[0], &[change.old.key()]);
+                node.inputs.push(self.keep_matches(recheck));
             }
             Operator::Aggregate { keys, calls, .. } if keys.is_empty() => {
                 if let Some(extremes) = group::extremes(&node.inputs[0], calls) {

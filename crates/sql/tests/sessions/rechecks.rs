@@ -2,6 +2,7 @@
 
 mod foreign_keys;
 mod moved_rows;
+mod subqueries;
 mod taken_keys;
 mod turns;
 

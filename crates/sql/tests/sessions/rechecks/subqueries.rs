@@ -1,0 +1,56 @@
+//! PostgreSQL joins a row to an `IN` or an `EXISTS`, and a re-check keeps the row that it matched.
+//! The expected answers are PostgreSQL 15's.
+
+use super::check;
+
+/// Moves the first row from one row of `u` to another, which it then takes away.
+const MOVE: &str = "UPDATE t SET v = 11 WHERE id = 1; DELETE FROM u WHERE v = 11";
+
+#[test]
+fn a_row_is_not_matched_with_another_row_of_the_old_snapshot() {
+    for statement in [
+        "DELETE FROM t WHERE v IN (SELECT v FROM u) RETURNING id",
+        "DELETE FROM t WHERE (v, 0) IN (SELECT v, 0 FROM u GROUP BY v) RETURNING id",
+        "DELETE FROM t WHERE v::text LIKE ANY (SELECT v::text FROM u) RETURNING id",
+        "DELETE FROM t WHERE EXISTS (SELECT FROM u WHERE u.v = t.v) RETURNING id",
+        "DELETE FROM t WHERE EXISTS (SELECT FROM u WHERE u.v = t.v LIMIT 1) RETURNING id",
+        "DELETE FROM t WHERE EXISTS (SELECT FROM u WHERE u.v BETWEEN t.v AND t.v + 0) RETURNING id",
+        "DELETE FROM t WHERE id IN (SELECT id FROM t WHERE v IN (SELECT v FROM u) FOR UPDATE)
+         RETURNING id",
+    ] {
+        check(MOVE, statement, "2, DELETE 1");
+    }
+    let join = "SELECT id FROM t JOIN child ON v IN (SELECT v FROM u) FOR UPDATE OF t";
+    check(MOVE, join, "2, SELECT 1");
+}
+
+#[test]
+fn a_row_that_had_no_match_gets_none_from_the_old_snapshot() {
+    let unmatched = "NOT EXISTS (SELECT FROM u WHERE u.v = t.v AND name = 'eleven')";
+    check(MOVE, format!("DELETE FROM t WHERE {unmatched}").leak(), "DELETE 2");
+}
+
+#[test]
+fn a_row_that_still_matches_the_same_row_is_kept() {
+    for condition in [
+        "id IN (SELECT v - 9 FROM u)",
+        "v < ANY (SELECT v FROM u WHERE v = 20)",
+        "EXISTS (SELECT FROM u WHERE u.v > t.v AND name = 'twenty')",
+        "EXISTS (SELECT FROM u WHERE u.v = t.id * 10 AND t.v < 12)",
+    ] {
+        let statement = format!("UPDATE t SET v = v + 1 WHERE id < 2 AND {condition} RETURNING v");
+        check(MOVE, statement.leak(), "12, UPDATE 1");
+    }
+}
+
+#[test]
+fn a_subquery_that_is_no_join_runs_again() {
+    for (condition, expected) in [
+        ("v IN (SELECT v FROM u) OR id = 7", "DELETE 2"),
+        ("v IN (SELECT v FROM u WHERE u.v > t.id)", "DELETE 2"),
+        ("EXISTS (SELECT FROM u WHERE u.v = t.v OFFSET 0)", "DELETE 2"),
+        ("v NOT IN (SELECT v FROM u WHERE name = 'eleven')", "DELETE 1"),
+    ] {
+        check(MOVE, format!("DELETE FROM t WHERE {condition}").leak(), expected);
+    }
+}

@@ -1,0 +1,15 @@
+# A re-check matched a new row with a subquery's old rows
+
+**Found by:** the tester of the fixes to rows, locks and definitions. It was a lead: 33 of 1,103 schedules differed from PostgreSQL.
+
+**Cases:** None.
+
+**How it showed:** `DELETE FROM t WHERE v IN (SELECT v FROM u)` waited for a transaction that changed `t.v` from 10 to 11 and deleted 11 from `u`. It then deleted the row, and returned 11. No schedule gives that in PostgreSQL. `EXISTS`, `NOT EXISTS` and `ANY` had the same fault.
+
+**Cause:** Read committed's re-check ran the subquery again, for the newest version but at the statement's snapshot. PostgreSQL makes a join of it, and keeps the row that had matched.
+
+**Fix:** `planner/matched.rs`. Where PostgreSQL would make a join, one row of the subquery must match both versions, and a `NOT EXISTS` that held still holds. Of several rows that matched, PostgreSQL keeps whichever its plan met first, and here any will do. An `EXISTS` over a grouped query, and a link that is itself a subquery, are still run again.
+
+**Test:** `crates/sql/tests/sessions/rechecks/subqueries.rs`, whose answers were checked on PostgreSQL 15.
+
+**Cost:** As in PostgreSQL, a row that goes from one match to another during the wait is now passed over. An `EXISTS` in a locking statement is planned once more.
