@@ -32,7 +32,7 @@ pub struct Options {
     /// Memory for blocks [default: a quarter of the memory]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<1>)]
     cache: Option<u64>,
-    /// Worker threads [default: one for each core, up to 12]
+    /// Worker threads [default: one for each core and 64 MiB of memory, up to 12]
     #[arg(long, value_name = "N", value_parser = options::threads)]
     threads: Option<usize>,
     /// How long a node may be silent before it is evicted. Give all nodes the same
@@ -54,7 +54,7 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let threads = options.threads.unwrap_or(baton_host::cores().min(12));
+    let threads = options.threads.unwrap_or_else(|| memory::workers_for(baton_host::cores()));
     let certificate_files = options.tls_cert.clone().zip(options.tls_key.clone());
     let mut config = configure(options)?;
     machine::become_server()?;

@@ -133,7 +133,9 @@ impl Plan {
             _running,
             nodes: nodes.collect::<Result<_>>()?,
             cache: options.cache.unwrap_or_else(|| memory::available() / 4 / count as u64),
-            threads: options.threads.unwrap_or((baton_host::cores() * 3 / 5 / count).clamp(1, 12)),
+            threads: options
+                .threads
+                .unwrap_or_else(|| memory::workers_for(baton_host::cores() * 3 / 5 / count)),
         })
     }
 

@@ -67,13 +67,25 @@ const HUGE_PAGE: usize = 2 << 20;
 const MOST_AHEAD: usize = 64 << 20;
 const PERIOD: Duration = Duration::from_millis(25);
 
+/// What the stacks of a few threads count against `ulimit -d`, though they are hardly used.
+const STACK_BYTES: u64 = 40 << 20;
+/// A worker has a stack, and its own share of the allocator's free memory.
+const BYTES_PER_WORKER: u64 = 64 << 20;
+/// What the allocator reserves at a time, unless it is told otherwise.
+const USUAL_ARENA: u64 = 1 << 30;
+
+/// How many workers a node has by default, given so many cores.
+pub fn workers_for(cores: usize) -> usize {
+    cores.min((available() / BYTES_PER_WORKER) as usize).clamp(1, 12)
+}
+
 /// The memory that this process may use: the least of the machine's, its cgroups' and `ulimit -d`.
 pub fn available() -> u64 {
     let info = rustix::system::sysinfo();
     let machine = info.totalram * u64::from(info.mem_unit);
     let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limits =
-        [cgroup_limit(Path::new("/sys/fs/cgroup"), &membership), getrlimit(Resource::Data).current];
+    let data = getrlimit(Resource::Data).current.map(|limit| limit.saturating_sub(STACK_BYTES));
+    let limits = [cgroup_limit(Path::new("/sys/fs/cgroup"), &membership), data];
     limits.into_iter().flatten().fold(machine, u64::min)
 }
 
@@ -103,6 +115,9 @@ pub fn prepare(cache_bytes: usize) {
     let spare = (available() as usize).saturating_sub(cache_bytes) / 3;
     heap::set_limit(cache_bytes + spare.min(WORK_BYTES + cache_bytes / 4));
     keep_freed_memory();
+    if available() < USUAL_ARENA {
+        use_small_arenas();
+    }
     fault_in_ahead(cache_bytes);
 }
 
@@ -116,6 +131,17 @@ fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, NEVER) };
 }
 
+/// Once `ulimit -d` has no room for another arena, the allocator maps its pages one by one, and then
+/// takes about three times as much of the limit as it hands out. Its last resort is an arena of
+/// 128 MiB, which could leave half of a small limit to that.
+#[allow(unsafe_code)]
+fn use_small_arenas() {
+    const ARENA_RESERVE: libmimalloc_sys::mi_option_t = 23;
+    const LEAST_KIB: std::ffi::c_long = 32 << 10;
+    // SAFETY: setting an option races only with other threads, and none has been started yet.
+    unsafe { libmimalloc_sys::mi_option_set(ARENA_RESERVE, LEAST_KIB) };
+}
+
 /// Starts a thread that keeps the next stretch of the heap resident.
 fn fault_in_ahead(cache_bytes: usize) {
     let ahead = (cache_bytes / 8).min(MOST_AHEAD);
@@ -123,10 +149,12 @@ fn fault_in_ahead(cache_bytes: usize) {
         loop {
             // The allocator fills its arenas from the front, so a large block lands where the heap
             // is about to grow.
-            let block = std::hint::black_box(Vec::<u8>::with_capacity(2 * HUGE_PAGE));
-            let first = block.as_ptr().addr() / HUGE_PAGE * HUGE_PAGE;
-            drop(block);
-            (first..first + ahead).step_by(HUGE_PAGE).for_each(fault_in);
+            let mut block = Vec::<u8>::new();
+            if block.try_reserve_exact(2 * HUGE_PAGE).is_ok() {
+                let first = std::hint::black_box(block.as_ptr()).addr() / HUGE_PAGE * HUGE_PAGE;
+                drop(block);
+                (first..first + ahead).step_by(HUGE_PAGE).for_each(fault_in);
+            }
             std::thread::sleep(PERIOD);
         }
     });

@@ -9,7 +9,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, assert_advises, baton, free_address, output};
+use crate::harness::{Cluster, assert_advises, baton, free_address, output, under_ulimit};
 
 fn node(storage: &str, sql: &str, peer: &str) -> Command {
     baton(&format!("node --id 9 --threads 1 --storage {storage} --sql {sql} --peer {peer}"))
@@ -67,10 +67,7 @@ fn a_low_file_limit() {
     let storage = format!("storage --listen {} --dir {}", free_address(), dir.path().display());
     let node = node(&free_address(), &free_address(), &free_address());
     for command in [baton(&storage), node] {
-        let mut limited = Command::new("sh");
-        limited.args(["-c", "ulimit -n 200 && exec \"$@\"", "sh"]).arg(command.get_program());
-        limited.args(command.get_args()).env("BATON_SECRET", "the tests' secret");
-        assert_advises(&mut limited, "raise `ulimit -Hn`");
+        assert_advises(&mut under_ulimit("-n 200", &command), "raise `ulimit -Hn`");
     }
 }
 

@@ -25,6 +25,15 @@ pub fn baton(words: &str) -> Command {
     command
 }
 
+/// The same command, under the limit that these options of `ulimit` set.
+pub fn under_ulimit(options: &str, command: &Command) -> Command {
+    let mut limited = Command::new("sh");
+    limited.args(["-c", &format!("ulimit {options} && exec \"$@\""), "sh"]);
+    limited.arg(command.get_program()).args(command.get_args());
+    limited.env("BATON_SECRET", SECRET).env("BATON_PASSWORD", PASSWORD);
+    limited
+}
+
 /// Runs a command that must succeed, and returns what it prints.
 pub fn output(command: &mut Command) -> String {
     let output = command.output().unwrap();

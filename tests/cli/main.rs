@@ -10,6 +10,7 @@ mod format_3;
 mod harness;
 mod huge_rows;
 mod long_jobs;
+mod memory;
 mod monitoring;
 mod nodes;
 mod security;

@@ -1,0 +1,47 @@
+//! A node with little memory fills its cache under ordinary work, and lives.
+
+use crate::harness::{Cluster, Process, baton, number, under_ulimit};
+
+const ROWS: i64 = 130_000;
+
+fn works_within_256_mib(options: &str) {
+    let mut cluster = Cluster::plan(1);
+    cluster.start_storage();
+    let (storage, node) = (&cluster.storage, &mut cluster.nodes[0]);
+    let command = baton(&format!(
+        "node --id 0 --storage {storage} --sql {} --peer {} --http {} --silence-ms 5000 {options}",
+        node.sql, node.peer, node.http
+    ));
+    node.process = Some(Process::start(&mut under_ulimit("-d 262144", &command)));
+    cluster.await_health(0, 200);
+    let mut client = cluster.connect(0);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY, body text)").unwrap();
+    let fill = format!("INSERT INTO t SELECT generate_series(1, {ROWS}), repeat('x', 900)");
+    client.batch_execute(&fill).unwrap();
+    std::thread::scope(|scope| {
+        for writer in 0..8 {
+            let mut client = cluster.connect(0);
+            scope.spawn(move || {
+                for turn in 0..500 {
+                    let first = (turn * 8 + writer) * 7919 % (ROWS / 20) * 20;
+                    let update = format!(
+                        "UPDATE t SET body = repeat(md5(random()::text), 28)
+                         WHERE id > {first} AND id <= {first} + 20"
+                    );
+                    client.batch_execute(&update).unwrap();
+                }
+            });
+        }
+    });
+    assert_eq!(number(&mut client, "SELECT count(*) FROM t WHERE body NOT LIKE 'x%'"), 80_000);
+}
+
+#[test]
+fn a_cache_may_take_over_a_third_of_a_small_limit() {
+    works_within_256_mib("--cache 96MiB --threads 3");
+}
+
+#[test]
+fn the_default_threads_fit_a_small_limit() {
+    works_within_256_mib("");
+}
