@@ -8,6 +8,8 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Updating a row beside a big value](big-values.md)
 - [Telling a lost write from one that was never made](block-versions.md)
 - [The catalog and its cache](catalog.md)
+- [Tests that were changed, and their check](changed-tests.md)
+- [What the repairs cost](cost-of-the-repairs.md)
 - [Copies, older folders and the sole survivor](copies-and-older-folders.md)
 - [Where the pause goes](failover-pause.md)
 - [A way out of a full disk](full-disk.md)

@@ -1,6 +1,7 @@
 //! Nodes that start, stop, die and freeze.
 
 use postgres::error::SqlState;
+use postgres::fallible_iterator::FallibleIterator;
 use rustix::process::Signal;
 
 use crate::harness::{Cluster, PASSWORD, Process, baton, free_address, number, output};
@@ -55,9 +56,9 @@ fn a_session_ends_when_its_node_is_evicted_and_the_node_rejoins() {
     cluster.signal_node(0, Signal::CONT);
     cluster.await_members(&[0, 1, 2]);
 
-    let refusal = client.batch_execute("COMMIT").unwrap_err();
-    assert!(refusal.code().is_none_or(|code| *code == SqlState::ADMIN_SHUTDOWN), "{refusal:?}");
-    assert!(client.batch_execute("SELECT").unwrap_err().is_closed());
+    let last_word = client.notifications().blocking_iter().next().unwrap_err();
+    assert_eq!(last_word.code(), Some(&SqlState::ADMIN_SHUTDOWN), "{last_word:?}");
+    assert!(client.batch_execute("COMMIT").unwrap_err().is_closed());
     cluster.await_health(0, 200);
     assert_eq!(number(&mut cluster.connect(0), ADD), 2);
 }

@@ -225,6 +225,37 @@ def test_haproxy_frees_the_locks_of_a_client_that_vanishes(
         assert other.execute(lock).rowcount == 1
 
 
+@pytest.mark.xfail(raises=EOFError, reason="HAProxy turns a reset into an orderly end")
+def test_haproxy_passes_on_the_reset_of_a_killed_node(tmp_path: Path) -> None:
+    """After an orderly end, lib/pq sends a statement again, though it may have committed."""
+    with (
+        baton_up() as nodes,
+        haproxy(nodes, [nodes[0]] * len(nodes), tmp_path) as front,
+        closing(psycopg.connect(front.url(), sslmode="disable")) as db,
+        socket.socket(fileno=os.dup(db.fileno())) as line,
+    ):
+        line.settimeout(30)
+        os.kill(nodes[0].pid(), signal.SIGKILL)
+        with pytest.raises(ConnectionResetError):
+            if not line.recv(1):
+                raise EOFError
+
+
+@pytest.mark.xfail(raises=EOFError, reason="HAProxy takes a slow reader for one that has vanished")
+def test_haproxy_waits_for_a_slow_reader(bank: list[Node], tmp_path: Path) -> None:
+    with (
+        haproxy(bank, bank, tmp_path) as front,
+        closing(psycopg.connect(front.url(), autocommit=True)) as db,
+    ):
+        rows = db.cursor().stream("SELECT repeat('x', 1000) FROM generate_series(1, 50000)")
+        next(rows)
+        time.sleep(40)
+        try:
+            assert sum(1 for _ in rows) == 49999
+        except psycopg.OperationalError as error:
+            raise EOFError from error
+
+
 def test_the_python_example_leaves_a_node_that_freezes_after_an_error(bank: list[Node]) -> None:
     session = runpy.run_path(str(EXAMPLES / "pay.py"))["session"]
     node, victim = bank[0], bank[0].pid()

@@ -129,5 +129,6 @@ fn what_was_renamed_is_out_of_its_waiters_reach() {
 fn a_name_that_is_not_resolved_again_is_noticed() {
     // In many seeds a false error gives it away before any loss does.
     let run = |seed| run(seed, Some("names-resolved-before-a-wait")).err();
-    assert!((0..200).filter_map(run).any(|violation| violation.checker == Checker::Durability));
+    assert!((0..8).all(|seed| run(seed).is_some()));
+    assert!((0..40).filter_map(run).any(|violation| violation.checker == Checker::Durability));
 }

@@ -42,6 +42,14 @@ async fn prepare(stage: &Stage, source: Id) -> (Session, AttemptId, Vec<Statemen
 /// Sends the commit, and calls `race` at a later moment in each round, until the commit has won a
 /// few times. Both outcomes must occur, and the checkers hold each answer to the data.
 fn race_the_commit(race: impl AsyncFn(&Stage, Session, AttemptId) -> Outcome + Copy + 'static) {
+    race_the_commit_with("40001", race);
+}
+
+/// `in_block` is the one error that a commit may get whose block has already been given its ID.
+fn race_the_commit_with(
+    in_block: &'static str,
+    race: impl AsyncFn(&Stage, Session, AttemptId) -> Outcome + Copy + 'static,
+) {
     const LEAD: Duration = Duration::from_micros(800);
     for source in [Id::Current, Id::Next] {
         let (commits, mut rounds) = (Rc::new(Cell::new(0)), 0);
@@ -59,7 +67,10 @@ fn race_the_commit(race: impl AsyncFn(&Stage, Session, AttemptId) -> Outcome + C
                 let outcome = race(stage, asker, id).await;
                 commits.update(|commits| commits + u32::from(outcome == Outcome::Committed));
                 if let Some(code) = commit.await.as_ref().err().and_then(sql::Failure::code) {
-                    assert!(["40001", "57P01"].contains(&code), "{code}");
+                    assert_eq!(
+                        code,
+                        if matches!(source, Id::Current) { in_block } else { "40001" }
+                    );
                     assert_eq!(outcome, Outcome::Aborted);
                 }
             });
@@ -104,7 +115,7 @@ fn a_look_up_races_a_cold_start() {
 
 #[test]
 fn a_look_up_waits_for_a_frozen_node_to_be_fenced() {
-    race_the_commit(async |stage, mut asker, id| {
+    race_the_commit_with("57P01", async |stage, mut asker, id| {
         stage.machine(0).pause();
         asker.patience = Duration::from_secs(5);
         let outcome = asker.ask("baton_outcome", id).await.unwrap();

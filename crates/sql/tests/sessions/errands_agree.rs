@@ -125,7 +125,8 @@ impl Twins {
     }
 }
 
-async fn compare() {
+/// Returns how many transactions its first `ACTIONS` shipped.
+async fn compare() -> u64 {
     let (alone, cluster) = (Cluster::new().start_node(1).await, Cluster::new());
     let mut nodes = Vec::new();
     for id in 2..5 {
@@ -151,7 +152,11 @@ async fn compare() {
     // How many are shipped depends on the draws, so a run that has too few goes on for a while.
     let errands = || nodes.iter().map(Node::errands).sum::<u64>();
     let is_enough = || errands() > ACTIONS as u64 / 10;
-    for _ in (0..2 * ACTIONS).take_while(|&done| done < ACTIONS || !is_enough()) {
+    let mut shipped_in_time = None;
+    for done in (0..2 * ACTIONS).take_while(|&done| done < ACTIONS || !is_enough()) {
+        if done == ACTIONS {
+            shipped_in_time = Some(errands());
+        }
         let session = &mut sessions[below(SESSIONS)];
         match below(20) {
             0 => owner.agree_on(&ddl()).await,
@@ -168,12 +173,18 @@ async fn compare() {
         }
     }
     assert!(is_enough(), "only {} transactions were shipped", errands());
+    shipped_in_time.unwrap_or_else(errands)
 }
 
 #[test]
 fn shipped_work_means_what_local_work_does() {
+    let mut shipped = 0;
     for seed in 0..SEEDS {
         println!("seed {seed}");
-        baton_simhost::run(seed, compare());
+        shipped += baton_simhost::run(seed, compare());
     }
+    assert!(
+        shipped > SEEDS * ACTIONS as u64 / 8,
+        "only {shipped} transactions were shipped in all"
+    );
 }

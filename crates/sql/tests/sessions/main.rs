@@ -12,6 +12,7 @@ mod errands_agree;
 mod fresh_definitions;
 mod full_disk;
 mod harness;
+mod hot_rows;
 mod index_builds;
 mod interruptions;
 mod lives;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_host::timeout;
 use baton_model::{BlockId, Lsn};
 use baton_simhost::{DiskImage, Machine};
-use baton_storage::{AbandonError, ConnectError, Error, MirrorState, Storage};
+use baton_storage::{AbandonError, ConnectError, Error, MirrorState, Session, Storage};
 
 use crate::load::passes;
 use crate::rig::{BLOCK_SIZE, Rig, Set, admit, evict, in_sync, page, pause, secret, states};
@@ -74,44 +74,65 @@ fn members_that_kept_running_vouch_for_two_restarted_mirrors() {
     });
 }
 
+/// Only a and c get a block, from a life that then ends. Both lose power, and a comes back on a folder
+/// from before the block. If `is_unheard`, no other mirror can tell how far that folder had got.
+async fn roll_back_behind_a_former_member(is_unheard: bool) -> (Set, Storage, Session) {
+    let (set, storage) = Set::start().await;
+    let (member, [a, b, c]) = (admit(&storage).await, &set.0);
+    let (writer, local) = (Machine::new("writer"), a.clone());
+    writer.start(1, std::future::pending());
+    let former = writer.call(async move { admit(&local.connect().await).await }).await.unwrap();
+    pause(1000).await;
+    let (older, life) = (a.machine.disk().image(), former.life());
+    let others = [Machine::current(), b.machine];
+    others.iter().for_each(|it| it.link_to(a.machine).cut_both_ways());
+    if is_unheard {
+        c.machine.link_to(a.machine).cut_both_ways();
+    }
+    writer.link_to(b.machine).cut();
+    let write = async move { former.write_blocks(vec![page(1, 7)]).await };
+    writer.call(write).await.unwrap().unwrap();
+    writer.cut_power();
+    evict(&storage, life).await;
+    [a.machine, c.machine].into_iter().for_each(Machine::cut_power);
+    if is_unheard {
+        // What a sent into the cut would otherwise arrive now.
+        others.iter().for_each(|&it| a.machine.link_to(it).reset_connections());
+    }
+    a.restart_on(older);
+    baton_simhost::heal_network();
+    (set, storage, member)
+}
+
 #[test]
 fn members_cannot_vouch_for_what_a_former_member_was_told() {
-    let story = async || {
-        let (Set([a, b, c]), storage) = Set::start().await;
-        let member = admit(&storage).await;
-        let (writer, local) = (Machine::new("writer"), a.clone());
-        writer.start(1, std::future::pending());
-        let former = writer.call(async move { admit(&local.connect().await).await }).await.unwrap();
-        pause(1000).await;
-        // Only a and c get the block, and nobody else hears from a meanwhile.
-        let (older, life) = (a.machine.disk().image(), former.life());
-        [Machine::current(), b.machine, c.machine]
-            .iter()
-            .for_each(|it| it.link_to(a.machine).cut_both_ways());
-        writer.link_to(b.machine).cut();
-        let write = async move { former.write_blocks(vec![page(1, 7)]).await };
-        writer.call(write).await.unwrap().unwrap();
-        writer.cut_power();
-        evict(&storage, life).await;
-        [a.machine, c.machine].into_iter().for_each(Machine::cut_power);
-        // What a sent into the cut would otherwise arrive now, and tell how far its folder had got.
-        [Machine::current(), b.machine]
-            .iter()
-            .for_each(|&it| a.machine.link_to(it).reset_connections());
-        a.restart_on(older);
-        baton_simhost::heal_network();
-
-        // With some seeds, b has just had time to copy the block.
-        let read = || member.read_block(BlockId(1));
-        if let Ok(early) = timeout(A_WHILE * 2, read()).await {
-            return assert_eq!(early, Ok(page(1, 7)));
-        }
-        assert_eq!(states(&storage).await[0], MirrorState::Unproven);
-        c.restart();
-        assert_eq!(read().await, Ok(page(1, 7)));
-    };
-    assert!((0..6).all(|seed| passes(seed, None, story())));
-    assert!((0..6).any(|seed| !passes(seed, Some("mirrors-forget-former-members"), story())));
+    for is_unheard in [true, false] {
+        let story = move || async move {
+            let (Set([_, _, c]), storage, member) =
+                roll_back_behind_a_former_member(is_unheard).await;
+            // With some seeds, b has just had time to copy the block.
+            let read = || member.read_block(BlockId(1));
+            if let Ok(early) = timeout(A_WHILE * 2, read()).await {
+                return assert_eq!(early, Ok(page(1, 7)));
+            }
+            let state = states(&storage).await[0];
+            assert!(
+                state == MirrorState::Unproven
+                    || !is_unheard && matches!(state, MirrorState::Rebuilding { .. })
+            );
+            c.restart();
+            // The other two go on without a folder that is found out, which ends every life.
+            let read = match read().await {
+                Err(Error::Fenced) if !is_unheard => {
+                    admit(&storage).await.read_block(BlockId(1)).await
+                }
+                read => read,
+            };
+            assert_eq!(read, Ok(page(1, 7)));
+        };
+        assert!((0..6).all(|seed| passes(seed, None, story())));
+        assert!((0..6).any(|seed| !passes(seed, Some("mirrors-forget-former-members"), story())));
+    }
 }
 
 #[test]

@@ -1,0 +1,43 @@
+# Changed tests, checked by a model that wrote none of them
+
+This covers every line that was removed or changed in tests, checkers and CI from 18f433c to 52ebf06, also in tests that were added in between.
+`.ci` is unchanged, and no test was switched off. *Ran* means that the earlier or stricter form was run on the new code. The rest was read.
+
+## Weaker, and since restored as each row says
+
+| Test | Commit | What changed | Verdict | Reason, and what restores it |
+|-|-|-|-|-|
+| `race_the_commit` | 0a60837 | Any race may end in `57P01`. | Weaker | `a_look_up_races_the_commit` has no fault, yet now passes if a question ends the session. **Restore:** allow `57P01` only for `Id::Current` in `a_look_up_waits_for_a_frozen_node_to_be_fenced`, and only `40001` elsewhere. Ran: those are the codes that occur. |
+| `members_cannot_vouch_…` | 2ac54d0, 08c0402 | A further link is cut, and late packets are dropped, so nobody can tell that the folder is older. | Weaker: the first story is gone | The new story is sound, and catches the planted bug. Ran the first: it fails, and not only on `Unproven`. The folder is now found out, the other two begin an epoch, and the running member gets `Fenced` in 5 of 6 seeds, where it used to read on. No data is lost. **Restore:** keep the first story too. Allow `Unproven` or `Rebuilding`, let the member's read give the block or `Fenced`, and require a new life to read the block. That passes 6 seeds and catches the planted bug. Record the ended lives as a cost. |
+| `a_name_that_is_not_resolved_again_is_noticed` | 443eb9b | It searches 200 seeds for a loss, not 8. | Weaker | The limit was raised to make it pass. **Restore:** `0..8`. Ran: seeds 1, 4 and 7 show a loss. Only 12 of 40 do, so 8 seeds miss by luck about once in 17 changes. A lasting form requires a violation in *each* of 8 seeds (all 40 have one), and a loss within the 40 that the sound code runs. |
+| `shipped_work_means_what_local_work_does` | 52ebf06 | A seed with too few errands runs on, up to 800 actions. | The comparison is as strict. Its floor is weaker | All earlier actions are still compared, and 41 errands still required. But a share of 5% now passes, where 10% was needed. Ran: 400 actions ship 40 to 82, and 1,452 over the 24 seeds, so the 40 was chance. **Restore:** also require over 1,200 in all, counting each seed's first 400 actions. The old floor implied 984. |
+| cli `a_session_ends_when_its_node_is_evicted_…` | 0a60837 | It wanted exactly `40001`. It now takes `57P01` or any error with no code. | Weaker | The session rightly ends, but `57P01` is promised inside a block, and this passes without it. The simulated tests do require it. **Restore:** read before sending `COMMIT`, as with `client.notifications().blocking_iter().next()`, and require `ADMIN_SHUTDOWN`. Not run. |
+
+## As strict, or rightly changed
+
+| Test | Commit | What changed | Verdict | Reason |
+|-|-|-|-|-|
+| `every_planted_bug_is_caught`, `ticks.rs` | e20cbd1 | The tick bug has a workload of its own, and an assertion catches it. | As strict | The seeds and limits are unchanged. The old test took an assertion as a catch too, and this one now guards every simulated run. No test shows any more that a client's checker would notice that bug. |
+| `lives.rs`: idle session, open block, implicit transaction, tied session, node that stays out, unknown outcome | 0a60837 | A closed session replaces `40001` and going on. | Rightly changed | A session ends with its node's life. Each answer is still exact, the data is still read back, and there are more cases. |
+| `lives::a_node_that_is_cut_off_shows_nothing_…` | 0a60837 | One exact answer, not two prefixes. | Stricter | |
+| `lives::replies_that_are_taken_back_…`, `a_session_whose_unlock_is_taken_back_…` | 0a60837 | A timeout under silent storage replaces an eviction. | As strict | No session outlives an eviction. The same effects are checked. |
+| The drain's tests in `lives.rs` | 0a60837, e08a603 | `ReadyForQuery` follows the first `57P01`, and says "failed". | Rightly changed | Exact answers, and the close is still required. |
+| `an_evicted_node_…`, both rule-5 planted bugs | 0a60837 | New answers, and two new bugs for the two old. | As strict | The old bugs lay in deleted code. Each half of the new rule has one. `Lost` could also be a hang, but `lives.rs` requires the close. |
+| transactions `the_next_id_goes_…`, `an_advisory_lock_outlasts_…` | 0a60837 | `is_tied_to_life` is gone. | As strict | They ask for the same ID, and for the lock itself. |
+| The simulator's SQL client | 0a60837, 6df838e, f39cedb, 1dbfe17 | Drivers' habits and migrations are added. An orderly close counts as an abort. | Stricter | Any `COMMIT` tag counts as an acknowledgement, and no retryable error may follow one, but for a drain's. |
+| The same | 35892a3 | No second `Sync` just before `ROLLBACK TO`. | The test was wrong | That rightly revives the block. Only this one place is left out, of a habit that is new. |
+| `checks/rules.rs`, rule 2 | 08c0402 | A repair may lower a damaged block's version on one mirror. | The checker was wrong | Only down to the version that a majority had, which the checker counts itself. 18f433c repaired in the same way. It takes the server's word that the block was damaged. No entry in `journal/bugs/` gives the reason. |
+| `faults/disks.rs` | 08c0402 | A flip stays inside its file. | As strict | The same draws, and each still flips a bit. |
+| `lose_the_third_while_one_catches_up` | 08c0402 | A variant hides one mirror from the other, and waits 2 s. | As strict | The variant keeps `Hole`, the override and the planted bug. The first story stays as a test of its own. Ran: it is still refused, now with `TooFew`. |
+| `two_mirrors_bring_back_a_retired_log_…` | 08c0402 | The planted bug moved to a scripted story. | As strict | The random test stays under a new name, with its seeds and checks. The script also requires that the two go on, and have the write. |
+| `disasters.rs`, `cluster.rs`, the simulated disk and sockets | 08c0402, 2ac54d0, aa227c1, 7141979, 0a60837 | New faults, and a shared helper. | As strict | The new faults are off unless a test asks. Only the new disaster forgives IDs, of lives that no folder had heard of. |
+| `test_haproxy_keeps_the_clients_…` | f5af146 | "not serving" replaces "closed the connection". | Rightly changed | A cancel must pass, so the node refuses the log-in in place of the proxy. |
+| `compare races` | abe6458 | A trigger gives PostgreSQL Baton's `40001` for a retaken key. | Rightly changed | No schedule is dropped, and a missing or a needless `40001` still differs. One more read is compared. |
+| `compare calls` | 257df74 | It skips `right(…, -2147483648)`. | The reference was wrong | Only that argument, and only if the server shows the overflow. A recorded case covers it. |
+| wire `a_frames_length_says_nothing_…` | ce29fdc | It replaces the test of compression. | Rightly changed | Nothing is compressed. `messages_of_every_size_…` still sends long encrypted messages. |
+| `a_connection_that_waits_for_a_slow_disk_is_kept` | 76832f0, a53967f | A slow read replaces a slow write. | The test was wrong | Ran: the write's form fails in just the same way under the old rule, so it said nothing of the fix. The read waits longer, and its time is checked. |
+| `a_transaction_whose_id_was_called_aborted_…` | c77db04, 1ee709f | A case was dropped, and put back with its fix. | As strict | |
+| `a_stopped_setval_…`, `a_pipeline_does_not_wait_…`, `a_pipeline_keeps_its_turn_…`, `a_long_text_of_cheap_statements_…` | c77db04, dd0c424, 5853b1e, 4ad68be | New tests were given other set-ups. | As strict | Their limits and the properties that they require are the same. |
+| `what_was_renamed_…`, `an_index_of_the_whole_row_…`, `savepoints_and_settings_need_room` | 6e05862, 655b2c8, a43879e | More seeds or cases. | Stricter | |
+| `a_damaged_table_does_not_keep_…` | b71bf48 | It damages only files of blocks. | As strict | It still requires damage, and `XX001`. |
+| The backup's stage, harnesses, imports, comments | cc9c393, c5c5b75, b49dcb3 and others | Helpers moved, and signatures changed. | As strict | Every assertion is kept. |
