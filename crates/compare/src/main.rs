@@ -8,6 +8,7 @@ mod answers;
 mod calls;
 mod client;
 mod differences;
+mod dumps;
 mod fuzz;
 mod generate;
 mod greed;
@@ -34,6 +35,8 @@ enum Command {
     Positions(positions::Options),
     /// Has two ordinary roles run random DDL, and compares what succeeds and what it leaves.
     Migrations(migrations::Options),
+    /// Dumps generated tables and views after many renames, and loads them into both servers.
+    Dumps(dumps::Options),
     /// Interleaves generated transactions, and compares who waits and what each one gets.
     Races(races::Options),
     /// Runs Hermitage, PostgreSQL's isolation specs and sqllogictest from a folder.
@@ -57,6 +60,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Calls(options) => calls::run(&options).await,
         Command::Positions(options) => positions::run(&options).await,
         Command::Migrations(options) => migrations::run(&options).await,
+        Command::Dumps(options) => dumps::run(&options).await,
         Command::Races(options) => races::run(&options).await,
         Command::Suites(options) => suites::run(&options).await,
         Command::Regress(options) => regress::run(&options).await,
