@@ -23,8 +23,11 @@ Ruled out, since Baton's answer is what the statement means:
 - **A volatile `WITH` in a correlated subquery** runs once for each run of that subquery, which is what PostgreSQL's manual promises.
   PostgreSQL itself keeps the rows from one run to the next, so a `nextval` there gives other numbers.
 
-Left:
+Open. Each has a test that is expected to fail, in `crates/sql/tests/sessions/open_differences.rs`:
 
+- A literal in a row that is the operand of a `CASE` is dumped as it was written, if the branches read it as two types.
+- A generated column with a stable assignment cast gets `42P17`. PostgreSQL 15 accepts it, though its value may depend on the session.
+- An isolation level is refused after `LOCK TABLE`.
 - `"char"` sorts the bytes above 127 by their escapes, so before `a`. Indexes hold that order, and changing it would need them rebuilt.
 - A schema can be dropped under a `regnamespace` constant, which then shows a number. No other schema gets that number.
 - A check with an overload that Baton lacks, such as `timestamptz(date, time)`, is accepted on an empty table. Each insert then gets `0A000`.

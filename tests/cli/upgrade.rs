@@ -128,6 +128,22 @@ fn a_name_in_a_views_constant_is_found_in_public() {
     }
 }
 
+#[test]
+fn a_stored_nullif_keeps_the_type_that_its_release_gave_it() {
+    for backup in ["first", "second"] {
+        let (_cluster, mut client) = open("stored-nullif", backup);
+        client.batch_execute("ALTER TABLE bill ADD extra int").unwrap();
+        let insert = "INSERT INTO bill VALUES ('2030-01-01', '2030-01-03') RETURNING hour";
+        assert_eq!(answer(&mut client, insert), "0\n", "{backup}");
+        let view = answer(&mut client, "SELECT pg_get_viewdef('late')");
+        for query in ["TABLE late", &view] {
+            assert_eq!(answer(&mut client, query), "2030-01-01 00:00:00\n", "{backup}: {query}");
+        }
+        let hour = answer(&mut client, "SELECT adbin FROM pg_attrdef");
+        assert_eq!(answer(&mut client, &format!("SELECT {hour} FROM bill")), "0\n", "{backup}");
+    }
+}
+
 const FIRST_TRIP: &str = "SELECT id FROM trip WHERE at AT TIME ZONE 'MSK' = '2012-06-02 04:00'";
 const REPEAT_TRIP: &str = "INSERT INTO trip SELECT 1000, at FROM trip WHERE id = 50";
 

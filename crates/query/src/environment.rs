@@ -30,6 +30,9 @@ pub trait Environment: Context {
         identity: Option<baton_catalog::Identity>,
     ) -> LocalBoxFuture<'_, Result<i64>>;
 
+    /// Whether the definitions that are being made are those of an earlier release.
+    fn is_upgrading(&self) -> bool;
+
     /// A guess at whether all nodes draw this sequence's values in one order.
     fn seems_ordered(&self, sequence: Oid) -> bool;
 

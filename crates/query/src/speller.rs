@@ -51,7 +51,8 @@ impl<'a> Speller<'a> {
         table: &Table,
     ) -> Result<String> {
         let has_several = |mark: &Mark| matches!(&mark.meaning, Meaning::Constant { readings, .. } if readings.len() > 1);
-        let notes = match sql.marks().iter().any(has_several) {
+        let may_need_cast = sql.text.to_ascii_lowercase().contains("nullif");
+        let notes = match may_need_cast || sql.marks().iter().any(has_several) {
             true => unless_broken(Notes::of_expression(env, sql, &Arc::new(table.clone())))?,
             false => Notes::default(),
         };
@@ -134,6 +135,7 @@ impl<'a> Speller<'a> {
                     }
                     format!("{} AS {}", spelling.of(bytes.clone()), quote_ident(name))
                 }
+                Rewrite::Cast(ty) => format!("CAST({} AS {ty})", spelling.of(bytes.clone())),
                 Rewrite::Split { value, negated, terms } => {
                     let mut all = String::new();
                     for term in terms {

@@ -58,6 +58,9 @@ pub enum Meaning {
     Constant { readings: Vec<(Type, Value)>, is_cast: bool },
     /// It follows the text, and says what a new column would do to the text's meaning.
     Implied(Implied),
+    /// The word `NULLIF`, where it keeps the type of a date or a time that it compares with one of
+    /// another type. In text from earlier releases it gives the wider of the two.
+    KeepsType,
 }
 
 /// What a query takes from its relations without naming columns. Each relation is given by the

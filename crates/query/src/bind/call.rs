@@ -29,7 +29,7 @@ impl Binder<'_, '_> {
         refuse([(!call.within_group.is_empty() && call.over.is_some(), "WITHIN GROUP with OVER")])?;
         match (call.form, &call.over) {
             (CallForm::Keyword, _) => self.keyword_function(name, call.args.first()),
-            (CallForm::Special, _) => self.special_call(name, &call.args),
+            (CallForm::Special, _) => self.special_call(name, call),
             (CallForm::Plain, Some(over)) => self.window_call(call, over),
             (CallForm::Plain, None) => match function_kind(name) {
                 Some(FunctionKind::Aggregate) => self.aggregate_call(call),
@@ -69,13 +69,13 @@ impl Binder<'_, '_> {
     }
 
     /// COALESCE, TRIM and the like.
-    fn special_call(&mut self, name: &str, args: &[ast::Expr]) -> Result<Expr> {
-        let mut args = self.exprs(args)?;
+    fn special_call(&mut self, name: &str, call: &Call) -> Result<Expr> {
+        let mut args = self.exprs(&call.args)?;
         let op = match name {
             "coalesce" => self.no_set_functions(&args, "COALESCE").map(|()| Op::Coalesce)?,
             "greatest" => Op::Greatest,
             "least" => Op::Least,
-            "nullif" => return self.null_if(args),
+            "nullif" => return self.null_if(args, call.span),
             _ => return self.scalar(name, args),
         };
         let (ty, typmod) = self.unify(&name.to_uppercase(), args.iter_mut().collect())?;

@@ -177,12 +177,15 @@ impl Binder<'_, '_> {
         })
     }
 
-    pub(super) fn null_if(&mut self, args: Vec<Expr>) -> Result<Expr> {
+    pub(super) fn null_if(&mut self, args: Vec<Expr>, written: ast::Span) -> Result<Expr> {
         let function = self.find_operator("=", &args)?;
         // The result has the type that the operator takes. PostgreSQL has one for each pair of these.
         let is_time =
             |arg: &Expr| matches!(arg.ty, Type::Date | Type::Timestamp | Type::Timestamptz);
-        let args = match args.iter().all(is_time) {
+        let args = match args.iter().all(is_time)
+            && args[0].ty != function.arg_types[0]
+            && self.keeps_type(written, function.arg_types[0])
+        {
             true => args,
             false => self.coerce_each(args, &function.arg_types)?,
         };

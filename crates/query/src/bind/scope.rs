@@ -228,8 +228,9 @@ impl Binder<'_, '_> {
 
     /// `schema.table` passes over an alias of that name, unless nothing else could be meant.
     fn find_item(&self, schema: Option<&str>, name: &str) -> Result<Option<&Item>> {
-        match self.find_among(schema, name, |item| schema.is_none() || !item.has_alias)? {
-            None if schema.is_some() => self.find_among(schema, name, |_| true),
+        let is_strict = schema.is_some() && !self.has_loose_schemas();
+        match self.find_among(schema, name, |item| !(is_strict && item.has_alias))? {
+            None if is_strict => self.find_among(schema, name, |_| true),
             found => Ok(found),
         }
     }

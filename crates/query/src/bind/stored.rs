@@ -22,7 +22,7 @@ use super::from::rename;
 use super::scope::{Item, column_among};
 use super::{Binder, Output};
 use crate::plan::{Expr, Kind, Op, Shape};
-use crate::speller::notes::{Notes, StarColumn};
+use crate::speller::notes::{Notes, Rewrite, StarColumn};
 
 /// The stored text that is being bound.
 pub(super) struct StoredText {
@@ -483,6 +483,29 @@ impl Binder<'_, '_> {
         let is_cast = context == CastContext::Explicit;
         recording.mark(bytes, Meaning::Constant { readings, is_cast });
         Ok(value)
+    }
+
+    /// Whether a `NULLIF` keeps the type of its date or time, where earlier releases gave a `wider`.
+    pub(super) fn keeps_type(&mut self, call: Span, wider: Type) -> bool {
+        let (start, is_new) = (call.bytes().start, !self.env.is_upgrading());
+        if let Some(recording) = self.recorder().filter(|_| is_new) {
+            recording.mark(start..start + "NULLIF".len(), Meaning::KeepsType);
+        }
+        let keeps = match &self.stored {
+            Some(StoredText { mode: Mode::Recording(_), .. }) => is_new,
+            Some(replayed) => replayed.recorded(start).is_some(),
+            None => true,
+        };
+        if let Some(notes) = self.notes().filter(|_| !keeps) {
+            notes.rewrite(call.bytes(), Rewrite::Cast(wider));
+        }
+        keeps
+    }
+
+    /// Whether it is text in which an earlier release let `schema.table` stand for any alias.
+    pub(super) fn has_loose_schemas(&self) -> bool {
+        let mut marks = self.replayed().into_iter().flat_map(|binding| &binding.marks);
+        marks.any(|mark| matches!(mark.meaning, Meaning::SchemaOf(_)))
     }
 
     /// In stored text, a literal that names a sequence means the one that has the name at first.

@@ -67,6 +67,8 @@ pub(crate) struct Reading {
 pub(crate) enum Rewrite {
     /// An expression that has this name without an alias to say so.
     Named { expr: Range<usize>, name: Text },
+    /// A call that gives this type here, but would not if it were written today.
+    Cast(Type),
     /// An `IN` or a `BETWEEN` whose comparisons read a literal in its value as different types.
     Split { value: Range<usize>, negated: bool, terms: Vec<Term> },
 }

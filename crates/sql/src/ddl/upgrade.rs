@@ -19,6 +19,7 @@ use super::{Draft, Env, relations_where, stored, view};
 /// Leaves its transaction for the caller to commit.
 pub(crate) async fn run(env: &Env) -> Result<()> {
     env.access.set_viewpoint(Arc::new(Viewpoint::default()));
+    env.is_upgrading.set(true);
     env.access.lock_directory().await?;
     if env.access.has_first_format().await? {
         bind_tables(env).await?;

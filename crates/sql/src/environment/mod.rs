@@ -67,6 +67,8 @@ pub(crate) struct Environment {
     pub consulted: Cell<Consulted>,
     /// Whether the transaction has run a query, after which its modes are fixed.
     pub queried: Cell<bool>,
+    /// Set in the session that upgrades an earlier release's definitions.
+    pub is_upgrading: Cell<bool>,
     /// The point of view of the last statement, if that only read, and nothing has been done or
     /// received since it started.
     pub last_read: RefCell<Option<Statement>>,
@@ -141,6 +143,7 @@ impl Environment {
             snapshots_directory: RefCell::default(),
             new_labels: RefCell::default(),
             missing_label: Cell::new(None),
+            is_upgrading: Cell::new(false),
             read_by_cursors: RefCell::default(),
         })
     }
@@ -411,6 +414,10 @@ impl baton_query::Environment for Environment {
         identity: Option<Identity>,
     ) -> LocalBoxFuture<'_, Result<i64>> {
         self.draw_default(sequence, identity).boxed_local()
+    }
+
+    fn is_upgrading(&self) -> bool {
+        self.is_upgrading.get()
     }
 
     fn seems_ordered(&self, sequence: Oid) -> bool {

@@ -188,6 +188,8 @@ pub struct Call {
     pub within_group: Vec<SortItem>,
     pub filter: Option<Expr>,
     pub over: Option<Over>,
+    /// It is set only in a special form that has parentheses.
+    pub span: Span,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -213,6 +215,7 @@ impl Call {
             within_group: Vec::new(),
             filter: None,
             over: None,
+            span: Span::default(),
         }
     }
 

@@ -153,8 +153,12 @@ impl Parser<'_> {
             }
             _ => return Ok(None),
         };
-        let name = self.text();
-        self.in_parens(|this| read(this, &name)).map(Some)
+        let (start, name) = (self.place(), self.text());
+        let mut expr = self.in_parens(|this| read(this, &name))?;
+        if let Expr::Call(call) = &mut expr {
+            call.span = self.span_since(start);
+        }
+        Ok(Some(expr))
     }
 
     fn extract(&mut self, name: &str) -> Result<Expr> {
