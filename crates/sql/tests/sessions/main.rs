@@ -20,6 +20,7 @@ mod metering;
 mod migrations;
 mod observing;
 mod old_snapshots;
+mod open_differences;
 mod parameters;
 mod plans;
 mod portals;
