@@ -65,7 +65,7 @@ So the margin is thin. A cure needs faster block writes, a trim that needs one r
 The hub. It runs about a quarter of all transactions, at 300 µs of processor time each with a flat profile, and its link carries a leaf each way for each. With uniform keys, and so no hub, the same machines make 109,000 to 125,000.
 
 Additions that wait at a leaf's holder would remove the hub, and are the only known way to serve statement-by-statement clients on hot rows. They are not built.
-A debit that is conditional on the balance collapses too: it reads its row once more before it locks it, while the pipeline holds its first lock. That cause is from reading the code.
+A debit that is conditional on the balance collapses too: it reads its row once more before it locks it, while the pipeline holds its first lock. It served 13,800 of 45,000 a second offered. It has since been [mended](bugs/conditional-debit-collapses.md).
 
 Pipelines can also starve on rows that statement-by-statement clients hold. The audit had 88 waits of over 5 s in 196,000 transactions. Ending a pipeline's gathering after four such holders, in place of 64,
 left 51 in 239,000. That is no cure, and one run on 16 machines fell behind with it, so it was not kept.

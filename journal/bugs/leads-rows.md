@@ -15,7 +15,7 @@ Ruled out by running both systems:
 
 Not attempted:
 
-- `histories/k3-conditional-debit-collapses` and `histories/k4-hot-row-crawls-between-nodes`, which are waits and not wrong answers.
+- `histories/k4-hot-row-crawls-between-nodes`, which is a wait and not a wrong answer.
 - `Spill::rekeyed` never clears, so above read committed a foreign key's check may get a needless `40001`.
 - In a cell that is full of lockers, a holder's own update waits for another holder, which can give `40P01`.
 - `REINDEX CONCURRENTLY` can give upserts `40P01`, since they claim an index and its twin in opposite orders.

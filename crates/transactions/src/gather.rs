@@ -103,10 +103,16 @@ impl Connection {
     }
 
     /// Brings a leaf here and keeps it. `known` is where the key was last seen.
-    async fn fetch(&self, tree: Tree, key: &[u8], known: Option<BlockId>) -> Result<BlockId> {
+    async fn fetch(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        known: Option<BlockId>,
+        blocks_others: bool,
+    ) -> Result<BlockId> {
         self.0.leaves.borrow_mut().fetching += 1;
         let _fetching = Fetching(self);
-        let mut pinning = std::pin::pin!(self.pin_leaf(tree, key, known, false));
+        let mut pinning = std::pin::pin!(self.pin_leaf(tree, key, known, blocks_others));
         let (leaf, was_away) = match pinning.as_mut().now_or_never() {
             Some(leaf) => (leaf?, false),
             None => (self.interruptible(pinning).await??, true),
@@ -125,8 +131,18 @@ impl Connection {
         Ok(leaf.block().id())
     }
 
-    async fn fetch_for_write(&self, tree: Tree, key: &[u8]) -> Result<()> {
-        let leaf = self.fetch(tree, key, None).await?;
+    /// A leaf that has been gathered is taken as the write would take it. To ask for it anew would
+    /// be to give it up to whoever wants it, and wait for its return with rows locked.
+    async fn fetch_for_write(&self, tree: Tree, key: &[u8], blocks_others: bool) -> Result<()> {
+        let leaf_of = |gathering: &Gathering| {
+            let wanted = gathering.wanted.iter().find(|it| it.tree == tree && *it.key == *key);
+            wanted.map(|wanted| wanted.leaf)
+        };
+        let known = self.0.leaves.borrow().gathering.as_ref().and_then(leaf_of);
+        let leaf = self.fetch(tree, key, known, blocks_others).await?;
+        if known.is_some() {
+            return Ok(());
+        }
         let gathering = &mut self.0.leaves.borrow_mut().gathering;
         gathering.take_if(|gathering| gathering.wanted.len() == MAX_GATHERED);
         if let Some(gathering) = gathering {
@@ -186,7 +202,7 @@ impl Connection {
 
     async fn fetch_again(&self) -> Result<()> {
         let wanted = self.gathering(|gathering| gathering.wanted.clone());
-        let fetches = wanted.iter().map(|it| self.fetch(it.tree, &it.key, Some(it.leaf)));
+        let fetches = wanted.iter().map(|it| self.fetch(it.tree, &it.key, Some(it.leaf), false));
         let found = try_join_all(fetches).await?;
         self.gathering(|gathering| {
             gathering.wanted.iter_mut().zip(found).for_each(|(wanted, leaf)| wanted.leaf = leaf);
@@ -237,7 +253,8 @@ impl Statement {
         let connection = self.transaction().connection();
         // Whatever goes wrong will go wrong again for the real read or write.
         if for_write {
-            drop(connection.fetch_for_write(tree, key).await);
+            let blocks_others = self.transaction().0.has_locked.get();
+            drop(connection.fetch_for_write(tree, key, blocks_others).await);
         } else {
             drop(connection.interruptible(connection.node().forest().read(tree, key)).await);
         }

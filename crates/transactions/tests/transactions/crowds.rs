@@ -26,6 +26,8 @@ struct Crowd {
     pipelines: usize,
     /// Clients that wait for each statement's reply.
     walkers: usize,
+    /// Each row is fetched and read before it is written, as for an update with a condition.
+    tests_rows: bool,
 }
 
 impl Crowd {
@@ -84,6 +86,11 @@ impl Crowd {
                 .await;
         }
         for (at, amount) in rows.into_iter().zip([1, -1]) {
+            if self.tests_rows {
+                let statement = transaction.statement();
+                statement.prefetch(tree, &key(at), true).await;
+                statement.get(tree, &key(at), Sight::Latest).await.unwrap();
+            }
             assert_eq!(
                 add(&transaction.statement(), tree, at, Sight::ByKey, amount).await,
                 WRITTEN
@@ -108,17 +115,24 @@ fn serve(crowd: Crowd) -> [(usize, Duration); 2] {
 #[test]
 fn no_pipeline_starves_on_sixteen_nodes() {
     let [(commits, longest), _] =
-        serve(Crowd { nodes: 16, hot_rows: 12, pipelines: 1000, walkers: 0 });
+        serve(Crowd { nodes: 16, hot_rows: 12, pipelines: 1000, walkers: 0, tests_rows: false });
     assert!(commits > 5000 && longest < PROMISED, "{commits} commits, one after {longest:?}");
 }
 
 #[test]
 fn slow_holders_do_not_turn_a_crowd_of_pipelines_into_a_convoy() {
     for (nodes, hot_rows, pipelines, walkers) in [(16, 12, 1000, 16), (5, 4, 28, 4)] {
-        let served = serve(Crowd { nodes, hot_rows, pipelines, walkers });
+        let served = serve(Crowd { nodes, hot_rows, pipelines, walkers, tests_rows: false });
         assert!(
             served.iter().all(|&(commits, longest)| commits > 50 && longest < PROMISED),
             "{served:?}"
         );
     }
+}
+
+#[test]
+fn pipelines_that_test_their_rows_first_keep_their_leaves() {
+    let crowd = Crowd { nodes: 16, hot_rows: 6, pipelines: 1000, walkers: 0, tests_rows: true };
+    let [(commits, longest), _] = serve(crowd);
+    assert!(commits > 5000 && longest < PROMISED, "{commits} commits, one after {longest:?}");
 }
