@@ -93,6 +93,10 @@ impl Statement {
         }
     }
 
+    pub fn has_snapshot(&self) -> bool {
+        self.0.snapshot.get().is_some()
+    }
+
     /// Takes the snapshot now, unless it has been taken. Reads do this by themselves.
     pub async fn snapshot(&self) -> Result<Timestamp> {
         if let Some(snapshot) = self.0.snapshot.get() {

@@ -14,7 +14,7 @@ use baton_model::HashSet;
 use baton_transactions::{Direction, Sight, Statement, TableLock, Wait};
 use baton_values::{Oid, Result, Value};
 
-use super::link::{Link, Side, pick};
+use super::link::{Link, Parent, Side, pick};
 use super::memory::row_size;
 use super::pending::{Event, References};
 use super::{Cx, Run};
@@ -122,7 +122,13 @@ impl Cx<'_> {
             let (link, key) = (Link::new(env, table, foreign).await?, pick(new, &foreign.columns));
             let is_settled = match link.needs_parent(&key) {
                 Ok(true) if may_lose_parent => false,
-                Ok(true) => link.lock_parent(self.statement(), &key, Side::Child).await?,
+                Ok(true) => match link.lock_parent(&key, Side::Child).await? {
+                    // A later row of the statement may be the parent, if it is of the same table.
+                    Parent::Lost if foreign.parent != table.oid => {
+                        return Err(link.violation(&key, Side::Child));
+                    }
+                    parent => parent == Parent::Locked,
+                },
                 other => other.is_ok(),
             };
             if !is_settled {
@@ -243,13 +249,13 @@ impl<'a> Settler<'a> {
         side: Side,
         values: &[Value],
     ) -> Result<()> {
-        let statement = self.env.access().transaction().statement();
         if side == Side::Child {
+            let statement = self.env.access().transaction().statement();
             return link.check_row(&statement, values[0].as_bytes()).await;
         }
         // Another row may have taken the key over.
         let lost = &values[..link.key.columns.len()];
-        if link.lock_parent(&statement, lost, side).await? {
+        if link.lock_parent(lost, side).await? == Parent::Locked {
             return Ok(());
         }
         self.refuse_children(child, link, lost).await

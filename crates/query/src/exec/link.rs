@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, ForeignKey, KeyRange, OrSqlError, RowKey, Rows, Scan, Table, Wanted};
+use baton_catalog::{Column, ForeignKey, KeyRange, RowKey, Rows, Scan, Table, Wanted};
 use baton_transactions::{
     Approach, Direction, Isolation, RowLock, Sight, Statement, TableLock, Wait,
 };
@@ -16,6 +16,15 @@ use crate::Environment;
 pub(super) enum Side {
     Child,
     Parent,
+}
+
+/// What came of a search for a parent to lock.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Parent {
+    Locked,
+    Missing,
+    /// It went during a wait. As in PostgreSQL, a new row that has its key by now doesn't count.
+    Lost,
 }
 
 pub(super) struct Link<'a> {
@@ -171,43 +180,45 @@ impl<'a> Link<'a> {
         let wanted = wanted.collect();
         let Some(found) = rows.get(row, Sight::Latest, wanted).await? else { return Ok(()) };
         let values = pick(&found, &self.key.columns);
-        if !self.needs_parent(&values)? || self.lock_parent(statement, &values, Side::Child).await?
+        if !self.needs_parent(&values)?
+            || self.lock_parent(&values, Side::Child).await? == Parent::Locked
         {
             return Ok(());
         }
         Err(self.violation(&values, Side::Child))
     }
 
-    /// Locks the parent with this key, and says whether there is one.
-    pub async fn lock_parent(
-        &self,
-        statement: &Statement,
-        values: &[Value],
-        side: Side,
-    ) -> Result<bool> {
-        let Some((at, prefix)) = self.sought(values, side)? else { return Ok(false) };
-        let (range, transaction) = (KeyRange::with_prefix(at, &prefix), statement.transaction());
-        let index = &self.parent.indexes[at];
+    /// Locks the parent with this key.
+    pub async fn lock_parent(&self, values: &[Value], side: Side) -> Result<Parent> {
+        let Some((at, prefix)) = self.sought(values, side)? else { return Ok(Parent::Missing) };
+        let (range, transaction) =
+            (KeyRange::with_prefix(at, &prefix), self.env.access().transaction());
+        // At read committed, it takes a snapshot only to keep hold of a row that it waits for.
+        let (statement, index) = (&transaction.statement(), &self.parent.indexes[at]);
         let is_fresh = transaction.isolation() == Isolation::ReadCommitted;
-        let sight = if is_fresh { Sight::Latest } else { Sight::Snapshot };
-        if index.tree == self.parent.tree {
-            let key = Rows::new(&self.parent, statement).key(&prefix);
-            return self.lock_if_in(statement, &key, range, sight).await;
+        let key = if index.tree == self.parent.tree {
+            Rows::new(&self.parent, statement).key(&prefix)
+        } else {
+            // An index that is newer than the snapshot can still say which row to try.
+            let is_newer = transaction.snapshot_if_taken() < index.complete_since;
+            let sight = if is_fresh || is_newer { Sight::Latest } else { Sight::Snapshot };
+            let found = self.look_up(statement, range, sight).await?;
+            let Some(key) = found else { return Ok(Parent::Missing) };
+            key
+        };
+        if self.lock_if_in(statement, &key, range, Sight::ByKey).await? {
+            return Ok(Parent::Locked);
         }
-        // An index that is newer than the snapshot can still say which row to try.
-        let is_newer = transaction.snapshot_if_taken() < index.complete_since;
-        let found = self.look_up(statement, range, if is_newer { Sight::Latest } else { sight });
-        let Some(key) = found.await? else { return Ok(false) };
-        let is_locked = self.lock_if_in(statement, &key, range, sight).await?;
-        if is_locked || !is_fresh {
-            return Ok(is_locked);
-        }
+        let has_waited = is_fresh && statement.has_snapshot();
         // The parent may have got another primary key, and only a snapshot's row can be followed.
-        let statement = transaction.fresh_statement().await.or_sql()?;
-        match Box::pin(self.look_up(&statement, range, Sight::Snapshot)).await? {
-            Some(key) => Box::pin(self.lock_if_in(&statement, &key, range, Sight::Snapshot)).await,
-            None => Ok(false),
+        if is_fresh
+            && index.tree != self.parent.tree
+            && let Some(key) = Box::pin(self.look_up(statement, range, Sight::Snapshot)).await?
+            && Box::pin(self.lock_if_in(statement, &key, range, Sight::Snapshot)).await?
+        {
+            return Ok(Parent::Locked);
         }
+        Ok(if has_waited { Parent::Lost } else { Parent::Missing })
     }
 
     /// Locks a row of the parent, and says whether it is still there and has the range's values.
@@ -220,7 +231,7 @@ impl<'a> Link<'a> {
     ) -> Result<bool> {
         let rows = Rows::new(&self.parent, statement);
         if baton_host::planted!("rule-22-parent-not-locked") {
-            return Ok(rows.get(key, sight, Wanted::NONE).await?.is_some());
+            return Ok(rows.get(key, Sight::Latest, Wanted::NONE).await?.is_some());
         }
         let locked =
             rows.lock(key, Approach { sight, lock: RowLock::KeyShare, wait: Wait::Block }).await?;

@@ -168,7 +168,8 @@ impl Attempt<'_> {
                 }
                 if let Some(place) = self.place.as_ref().filter(|_| queues) {
                     let barred = holders.iter().map(|(_, held)| held.rivals());
-                    place.admit_followers(barred.fold(Modes::default(), Modes::union));
+                    let barred = barred.fold(Modes::default(), Modes::union);
+                    place.begin_wait(barred, self.knowledge.may_await_client(self.node, rival));
                 }
                 Next::Await(rival)
             }

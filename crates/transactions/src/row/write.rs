@@ -34,7 +34,7 @@ const ROWS_PER_BLOCK: usize = 16;
 /// alone would make a whole queue urgent after a pause, and it would then never drain.
 const SETBACKS: u32 = 3;
 const URGENT_AFTER: Duration = Duration::from_millis(200);
-/// How long a dashing pipeline waits for a row before it spends a tick on a snapshot.
+/// How long a dashing pipeline waits for others like it before it spends a tick on a snapshot.
 const BRIEF_WAIT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -347,7 +347,12 @@ impl<'a> Attempt<'a> {
         let Request { tree, key, mode, holds_to_row, snapshot, .. } = self.request;
         self.leaves().loosen();
         self.transaction.connection().announce_wait(tree, key, mode, since);
-        if holds_to_row.is_some() && snapshot.is_none() && self.leaves().is_dashing() {
+        let is_behind_client = || match rival {
+            Some(xid) => self.knowledge.may_await_client(self.node, xid),
+            None => self.place.as_ref().is_some_and(Place::is_behind_client),
+        };
+        let lacks_snapshot = holds_to_row.is_some() && snapshot.is_none();
+        if lacks_snapshot && self.leaves().is_dashing() && !is_behind_client() {
             let briefly = baton_host::timeout_at(since + BRIEF_WAIT, self.wait_for(rival, since));
             if let Ok(outcome) = briefly.await {
                 return outcome;

@@ -185,14 +185,58 @@ fn an_action_runs_with_the_rights_of_the_childs_owner() {
     }
 }
 
-/// A known difference from PostgreSQL, which `docs/sql.md` states.
+const REPLACE: &str = "BEGIN; DELETE FROM parent WHERE id = 3; INSERT INTO parent VALUES (3, 3)";
+
+#[test]
+fn a_child_that_waited_for_its_parent_does_not_take_a_new_one() {
+    for how in ["", "(code)", "INITIALLY DEFERRED", "(code) INITIALLY DEFERRED"] {
+        near_and_far(FAMILY, async move |[mut a, mut b, _]| {
+            refer(&mut a, how).await;
+            a.run(REPLACE).await;
+            b.start_waiting("INSERT INTO child VALUES (3, 3)").await;
+            a.run("COMMIT").await;
+            assert_eq!(b.answer().await, "ERROR:  23503", "{how}");
+            b.run("INSERT INTO child VALUES (3, 3)").await;
+        });
+    }
+}
+
+#[test]
+fn a_child_that_waited_keeps_a_parent_that_is_newer_than_its_statement() {
+    for how in ["", "(code)"] {
+        near_and_far(FAMILY, async move |[mut a, mut b, mut c]| {
+            refer(&mut a, how).await;
+            a.run("BEGIN; SELECT FROM parent WHERE id = 1 FOR UPDATE").await;
+            b.start_waiting("INSERT INTO child SELECT id + 2, id * id FROM child").await;
+            c.run("INSERT INTO parent VALUES (4, 4)").await;
+            c.run("BEGIN; SELECT FROM parent WHERE id = 4 FOR UPDATE").await;
+            a.run("COMMIT").await;
+            sleep(Duration::from_millis(200)).await;
+            c.run("COMMIT").await;
+            assert_eq!(b.answer().await, "INSERT 0 2", "{how}");
+        });
+    }
+}
+
+#[test]
+fn a_statement_may_bring_a_parent_in_place_of_the_one_that_it_waited_for() {
+    near_and_far(FAMILY, async |[mut a, mut b, _]| {
+        a.run("ALTER TABLE parent ADD up int REFERENCES parent").await;
+        a.run("BEGIN; DELETE FROM parent WHERE id = 3").await;
+        b.start_waiting("INSERT INTO parent VALUES (4, 4, 3), (3, 3, NULL)").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "INSERT 0 2");
+    });
+}
+
+/// A known difference from PostgreSQL, which `docs/sql.md` states, and so expected to fail.
 #[test]
 #[should_panic(expected = "took the new parent")]
-fn a_child_that_waited_for_its_parent_does_not_take_a_new_one() {
+fn an_insert_that_waited_for_a_parent_in_its_own_table_does_not_take_a_new_one() {
     near_and_far(FAMILY, async |[mut a, mut b, _]| {
-        refer(&mut a, "").await;
-        a.run("BEGIN; DELETE FROM parent WHERE id = 3; INSERT INTO parent VALUES (3, 9)").await;
-        b.start_waiting("INSERT INTO child VALUES (3, 3)").await;
+        a.run("ALTER TABLE parent ADD up int REFERENCES parent").await;
+        a.run(REPLACE).await;
+        b.start_waiting("INSERT INTO parent VALUES (4, 4, 3)").await;
         a.run("COMMIT").await;
         assert_eq!(b.answer().await, "ERROR:  23503", "it took the new parent");
     });

@@ -95,6 +95,44 @@ fn a_pipeline_that_waited_for_a_client_leaves_a_new_row_with_the_same_key_alone(
 }
 
 #[test]
+fn a_prepared_write_that_waited_briefly_for_a_client_leaves_a_new_row_alone() {
+    const VOTE: &str = "UPDATE list SET votes = 1 WHERE place = 1";
+    near_and_far(LIST, async |[mut a, mut b, mut c]| {
+        for session in [&mut b, &mut c] {
+            session.exchange(pipeline(&[VOTE])).await;
+        }
+        let pause = || baton_host::sleep(std::time::Duration::from_millis(10));
+        a.run(&format!("BEGIN; {VOTE}")).await;
+        for session in [&mut b, &mut c] {
+            session.send(pipeline(&[VOTE]));
+            pause().await;
+        }
+        a.run("DELETE FROM list WHERE place = 1; INSERT INTO list VALUES (1, 'new'); COMMIT").await;
+        assert_eq!([b.answer().await, c.answer().await], ["UPDATE 0"; 2]);
+    });
+}
+
+/// A known difference from PostgreSQL, which `docs/sql.md` states, and so expected to fail.
+#[test]
+#[should_panic(expected = "changed the new row")]
+fn a_prepared_write_that_waited_briefly_for_a_pipeline_leaves_a_new_row_alone() {
+    const VOTE: &str = "UPDATE list SET votes = 1 WHERE place = 1";
+    const REPLACE: [&str; 3] = [
+        "DELETE FROM list WHERE place = 1",
+        "SELECT pg_sleep(0.03)",
+        "INSERT INTO list VALUES (1, 'new')",
+    ];
+    near_and_far(LIST, async |[mut a, mut b, _]| {
+        a.exchange(pipeline(&REPLACE)).await;
+        b.exchange(pipeline(&[VOTE])).await;
+        a.send(pipeline(&REPLACE));
+        baton_host::sleep(std::time::Duration::from_millis(10)).await;
+        b.send(pipeline(&[VOTE]));
+        assert_eq!(b.answer().await, "UPDATE 0", "it changed the new row");
+    });
+}
+
+#[test]
 fn a_statement_does_not_see_what_commits_while_it_waits_before_its_first_read() {
     let count = "SELECT pg_advisory_xact_lock(1)::text, (SELECT count(*) FROM list)";
     check("SELECT pg_advisory_xact_lock(1); DELETE FROM list", count, "|4, SELECT 1");
