@@ -8,7 +8,9 @@
 
 **Cause:** Read committed's re-check ran the subquery again, for the newest version but at the statement's snapshot. PostgreSQL makes a join of it, and keeps the row that had matched.
 
-**Fix:** `planner/matched.rs`. Where PostgreSQL would make a join, one row of the subquery must match both versions, and a `NOT EXISTS` that held still holds. Of several rows that matched, PostgreSQL keeps whichever its plan met first, and here any will do. An `EXISTS` over a grouped query, and a link that is itself a subquery, are still run again.
+**Fix:** `planner/matched.rs`. Where PostgreSQL would make a join, one row of the subquery must match both versions, and a `NOT EXISTS` that held still holds. Of several rows that matched, PostgreSQL keeps whichever its plan met first, and here any will do.
+
+**Open:** An `EXISTS` over a grouped query is still run again, since the planner can't tell it from one with `HAVING`. So is a match on the value of a correlated subquery, which can't be pointed at the earlier row. `a_match_on_the_value_of_a_correlated_subquery_is_kept` is expected to fail.
 
 **Test:** `crates/sql/tests/sessions/rechecks/subqueries.rs`, whose answers were checked on PostgreSQL 15. The tester's generator then gave 311 schedules with no difference.
 

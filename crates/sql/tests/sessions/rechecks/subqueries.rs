@@ -54,3 +54,11 @@ fn a_subquery_that_is_no_join_runs_again() {
         check(MOVE, format!("DELETE FROM t WHERE {condition}").leak(), expected);
     }
 }
+
+/// A known difference from PostgreSQL, which `docs/sql.md` states, and so expected to fail.
+#[test]
+#[should_panic(expected = "1, 2, DELETE 2")]
+fn a_match_on_the_value_of_a_correlated_subquery_is_kept() {
+    let statement = "DELETE FROM t WHERE (SELECT t.v) IN (SELECT v FROM u) RETURNING id";
+    check(MOVE, statement, "2, DELETE 1");
+}
