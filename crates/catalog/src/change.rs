@@ -175,7 +175,7 @@ impl Access {
         let outcome = change(&mut directory)?;
         self.require_room("roles, schemas and enums", &*self.directory(), &directory)?;
         // A new database has no indexes of an earlier release.
-        if self.directory().roles.is_empty() {
+        if self.directory().roles.is_empty() && !baton_host::planted!("stale-indexes") {
             self.note_indexes_checked().await?;
         }
         let settings_changed = directory.settings != self.directory().settings;

@@ -136,7 +136,9 @@ impl Draft<'_> {
             }));
         }
         if self.table.columns.len() > width {
-            refill.indexes.extend(self.follow_whole_rows().await?);
+            if !baton_host::planted!("stale-indexes") {
+                refill.indexes.extend(self.follow_whole_rows().await?);
+            }
             self.save().await?;
             view::require_room_for_column(self.env, self.table.oid).await?;
             view::require_none_broken(self.env, self.table.oid, Some(&self.table.columns)).await?;

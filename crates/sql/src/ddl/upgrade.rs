@@ -16,8 +16,9 @@ use baton_values::{NO_TYPMOD, Result, SqlError, Type, Typmod, sql_error};
 
 use super::{Draft, Env, relations_where, stored, view};
 
-/// Leaves its transaction for the caller to commit.
-pub(crate) async fn run(env: &Env) -> Result<()> {
+/// Leaves its transaction for the caller to commit. Unless it `may_rebuild`, it only sets wrong
+/// indexes aside.
+pub(crate) async fn run(env: &Env, may_rebuild: bool) -> Result<()> {
     env.access.set_viewpoint(Arc::new(Viewpoint::default()));
     env.is_upgrading.set(true);
     env.access.lock_directory().await?;
@@ -28,7 +29,7 @@ pub(crate) async fn run(env: &Env) -> Result<()> {
     if env.access.has_unchecked_indexes().await? {
         // An earlier upgrade may have left some unbound, since it didn't look in `public`.
         Box::pin(bind_views(env)).await?;
-        Box::pin(indexes::mend(env)).await?;
+        Box::pin(indexes::mend(env, may_rebuild)).await?;
         env.access.note_indexes_checked().await?;
     }
     Ok(())

@@ -268,11 +268,19 @@ impl Service {
         if !self.begin().needs_upgrade().await? {
             return Ok(());
         }
-        let env = Session::unlisted(engine, self.clone());
-        env.begin();
-        env.start_statement().await?;
-        Box::pin(crate::ddl::upgrade::run(&env)).await?;
-        commit(&env.access).await
+        let attempt = async |may_rebuild| {
+            let env = Session::unlisted(engine, self.clone());
+            env.begin();
+            env.start_statement().await?;
+            let upgraded = Box::pin(crate::ddl::upgrade::run(&env, may_rebuild)).await;
+            upgraded.inspect_err(|_| env.transaction().rollback())?;
+            commit(&env.access).await
+        };
+        match attempt(true).await {
+            // Nobody can make room until a node serves.
+            Err(error) if error.state == SqlState::DISK_FULL => attempt(false).await,
+            outcome => outcome,
+        }
     }
 }
 

@@ -91,3 +91,37 @@ fn versions_that_an_old_snapshot_keeps_are_refused_until_it_ends() {
         }
     });
 }
+
+/// The planted bug leaves the database as an earlier release would, so the next node upgrades it.
+#[test]
+fn an_upgrade_with_no_room_to_rebuild_an_index_sets_it_aside() {
+    let planted = Some("stale-indexes".to_owned());
+    let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
+    baton_simhost::run_with(config, async {
+        let cluster = Cluster::with_large_journal();
+        let first = cluster.start_node(1).await;
+        let mut session = first.connect().await;
+        let schema = "CREATE TABLE big (id bigserial PRIMARY KEY, pad text);
+            CREATE TABLE form (pad text); CREATE INDEX ON form (pad) WHERE NOT (form IS NOT NULL);
+            INSERT INTO form SELECT repeat('x', 1000) || g FROM generate_series(1, 5000) g";
+        session.run(schema).await;
+        session.run("ALTER TABLE form ADD signed date").await;
+        cluster.storage().disk().set_room(Some(64 << 20));
+        session.run("CHECKPOINT").await;
+        for _ in 0..3 {
+            fill(&mut session).await;
+            baton_host::sleep(Duration::from_secs(20)).await;
+        }
+
+        let mut session = cluster.start_node(2).await.connect().await;
+        let unsigned = "SELECT count(*) FROM form WHERE NOT (form IS NOT NULL) AND pad > ''";
+        let invalid = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
+        assert_eq!(session.ask(unsigned).await, "5000, SELECT 1");
+        assert_eq!(session.ask(invalid).await, "1, SELECT 1");
+        session.run("DROP TABLE big").await;
+        baton_host::sleep(Duration::from_secs(20)).await;
+        session.run("REINDEX TABLE form").await;
+        assert_eq!(session.ask(unsigned).await, "5000, SELECT 1");
+        assert_eq!(session.ask(invalid).await, "0, SELECT 1");
+    });
+}

@@ -13,7 +13,7 @@ use super::require_fault_of_text;
 use crate::ddl::refill::may_read_whole_row;
 use crate::ddl::{Draft, Env};
 
-pub(super) async fn mend(env: &Env) -> Result<()> {
+pub(super) async fn mend(env: &Env, may_rebuild: bool) -> Result<()> {
     for listed in env.access.all_relations(Sight::Latest).await?.iter() {
         if !matches!(listed, Relation::Table(table) if !suspects(table).is_empty()) {
             continue;
@@ -35,7 +35,7 @@ pub(super) async fn mend(env: &Env) -> Result<()> {
         for at in suspects(&table) {
             tracing::info!(index = table.indexes[at].name, "checking an earlier release's index");
             if !draft.index_agrees(at).await? {
-                Box::pin(draft.mend_index(at)).await?;
+                Box::pin(draft.mend_index(at, may_rebuild)).await?;
             }
         }
     }
@@ -79,7 +79,7 @@ impl Draft<'_> {
         }
     }
 
-    async fn mend_index(&mut self, at: usize) -> Result<()> {
+    async fn mend_index(&mut self, at: usize, may_rebuild: bool) -> Result<()> {
         let index = self.table.indexes[at].name.clone();
         // It may well be right, and its entries are then all that refuses a duplicate.
         if let Some(damage) = self.find_damage().await? {
@@ -89,6 +89,15 @@ impl Draft<'_> {
                 cause = damage.message,
                 "an index could not be checked, and no query will use it: \
                  run REINDEX once its table can be read"
+            );
+            return self.save().await;
+        }
+        if !may_rebuild {
+            self.table.indexes[at].state = IndexState::Building;
+            tracing::warn!(
+                index,
+                "an index disagrees with its table, and no query will use it: \
+                 make room on the disk and run REINDEX"
             );
             return self.save().await;
         }
