@@ -83,3 +83,18 @@ fn any_other_panic_aborts() {
         assert_eq!((status.signal(), status.success()), (signal, signal.is_none()), "{case}");
     }
 }
+
+#[test]
+fn the_log_has_a_contained_bugs_place_but_not_its_data() {
+    const CHILD: &str = "BATON_TEST_PANIC_WITH_DATA";
+    if std::env::var(CHILD).is_ok() {
+        abort_on_panic(SESSION_CRATES, || {});
+        let work = async { baton_values::Value::text("a card's number").as_int() };
+        return assert!(contain(pin!(work)).now_or_never().unwrap().is_err());
+    }
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    let output = child.args(["but_not_its_data", "--nocapture"]).env(CHILD, "").output().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && log.contains("tests/bugs.rs:"), "{log}");
+    assert!(!log.contains("a card's number"), "{log}");
+}

@@ -13,6 +13,8 @@ use crate::{Index, OrSqlError, Table, to_sql_error};
 
 /// The most rows that are fetched at once through an index. Their blocks travel together.
 const MAX_BATCH: usize = 64;
+/// A batch is made smaller if rows like the last ones would take more than this.
+const BATCH_BYTES: usize = 16 << 20;
 
 /// Keys whose leading parts equal `prefix`, where NULL equals NULL, and whose next part is within
 /// the bounds. The bounds are in the order of values, whatever the index's, and either of them
@@ -200,6 +202,8 @@ impl Lookups {
         self.batch = (self.batch * 2).min(MAX_BATCH);
         let rows = keys.iter().map(|key| self.statement.get(table.tree, key, self.sight));
         let rows = futures::future::join_all(rows).await;
+        let largest = rows.iter().flatten().flatten().map(|row| row.value.len()).max();
+        self.batch = self.batch.min(BATCH_BYTES.div_ceil(1 + largest.unwrap_or(0)));
         for (key, row) in keys.into_iter().zip(rows) {
             match row.or_sql()? {
                 Some(row) => self.fetched.push_back((key, row.value)),

@@ -10,10 +10,11 @@ use baton_values::{LikeRecords, Result, SortOrder, SqlError, Value};
 use super::chunks::Chunks;
 use super::memory::row_size;
 use super::{Cx, Reservation};
-use crate::plan::{Node, SortKey};
+use crate::plan::{Node, SortKey, has_null, make_set, sort_set};
 
 const RUN_ROWS: usize = 4096;
 const RUN_KEY_BYTES: usize = 2 << 20;
+const SET_RUN_BYTES: usize = 1 << 20;
 
 /// A row's sort keys, followed by whatever goes with them.
 pub(super) type Row = Box<[Value]>;
@@ -149,5 +150,44 @@ impl<'a> Cx<'a> {
             self.emit().await?;
         }
         Ok(())
+    }
+}
+
+impl Cx<'_> {
+    /// Gives what [`make_set`] would, but in short steps.
+    pub(super) async fn make_set(self, mut items: Vec<Value>, rows: bool) -> Result<Value> {
+        let mut runs = Vec::new();
+        while !items.is_empty() {
+            let mut bytes = 0;
+            let start = items.iter().rposition(|item| {
+                bytes += item.memory_size();
+                bytes >= SET_RUN_BYTES
+            });
+            if start.is_none() && runs.is_empty() {
+                break;
+            }
+            let run = items.split_off(start.unwrap_or(0));
+            runs.push(metered(|| Result::<_>::Ok(sort_set(run, rows).into_iter()))?);
+            self.end_turn().await?;
+        }
+        if runs.is_empty() {
+            return metered(|| Ok(make_set(items, rows)));
+        }
+        let count = runs.len();
+        let mut head_of =
+            |run: usize| runs[run].next().map(|item| Reverse((has_null(&item, rows), item, run)));
+        let mut heads = BinaryHeap::new();
+        for head in (0..count).filter_map(&mut head_of) {
+            heads.push(head);
+            self.step().await?;
+        }
+        while let Some(Reverse((_, item, run))) = heads.pop() {
+            heads.extend(head_of(run));
+            if items.last() != Some(&item) {
+                items.push(item);
+            }
+            self.step().await?;
+        }
+        Ok(Value::array(items))
     }
 }

@@ -1,11 +1,10 @@
 //! Computes expressions within a statement, waiting for subqueries and the session's functions.
 
-use baton_values::meter::metered;
-use baton_values::{Result, SqlError, Value, sql_error};
+use baton_values::{Result, Value, sql_error};
 
 use super::eval::{Inputs, Progress, Stop};
 use super::{Cx, Reservation, end_long_turn};
-use crate::plan::{Expr, Kind, Op, Subquery, SubqueryKind, SubqueryUse, identical, make_set};
+use crate::plan::{Expr, Kind, Op, Subquery, SubqueryKind, SubqueryUse, identical};
 
 /// A subquery's result, which holds as long as the outer slots that it read don't change.
 pub(super) struct Kept {
@@ -138,9 +137,7 @@ impl<'a> Cx<'a> {
                 }
                 (SubqueryKind::Scalar, false) => break items.pop().unwrap_or_default(),
                 (SubqueryKind::Array, false) => break Value::array(items).checked()?,
-                (SubqueryKind::Set { rows }, false) => {
-                    break metered(|| Ok::<_, SqlError>(make_set(items, *rows)))?;
-                }
+                (SubqueryKind::Set { rows }, false) => break self.make_set(items, *rows).await?,
             }
         };
         let mut outer = Vec::new();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_values::meter::spend;
+use baton_values::meter::{spend, spend_bytes};
 use baton_values::{
     Cast, CastContext, Comparison, Function, NO_TYPMOD, Oid, Text, Type, Typmod, Value, Volatility,
 };
@@ -148,10 +148,22 @@ pub fn has_null(value: &Value, rows: bool) -> bool {
 }
 
 /// An array without duplicates and in order, except that whatever has a NULL comes last.
-pub fn make_set(mut items: Vec<Value>, rows: bool) -> Value {
-    items.sort_unstable_by(|a, b| (has_null(a, rows), a).cmp(&(has_null(b, rows), b)));
+pub fn make_set(items: Vec<Value>, rows: bool) -> Value {
+    Value::array(sort_set(items, rows))
+}
+
+/// The items of [`make_set`].
+pub fn sort_set(mut items: Vec<Value>, rows: bool) -> Vec<Value> {
+    items.sort_unstable_by(|a, b| match (a, b) {
+        // An array may have millions, and must be sorted in one turn.
+        (Value::Text(a), Value::Text(b)) => {
+            spend_bytes(a.len());
+            a.cmp(b)
+        }
+        _ => (has_null(a, rows), a).cmp(&(has_null(b, rows), b)),
+    });
     items.dedup();
-    Value::array(items)
+    items
 }
 
 impl Expr {

@@ -98,7 +98,7 @@ impl Conversation<'_> {
                 "RESET"
             }
             Command::Show(name) => {
-                self.show(env, command, name.as_deref(), sink).map(|()| "SHOW")?
+                Box::pin(self.show(env, command, name.as_deref(), sink)).await.map(|()| "SHOW")?
             }
             Command::Prepare { name, types, query } => {
                 let declared = types.iter().map(|ty| Ok(Some(resolve_type(&**env, ty)?.0)));
@@ -178,7 +178,7 @@ impl Conversation<'_> {
         Ok(tag.into())
     }
 
-    fn show(
+    async fn show(
         &mut self,
         env: &Environment,
         command: &Command,
@@ -189,12 +189,13 @@ impl Conversation<'_> {
         let settings = self.state.settings.borrow().clone();
         self.begin_rows(&columns, sink);
         if let Some(name) = name {
-            return self.send_row(env, &columns, &[settings.get(name)?.1.into()], sink);
+            return self.send_row(env, &columns, &[settings.get(name)?.1.into()], sink).await;
         }
-        KNOWN.iter().try_for_each(|Known { name, .. }| {
+        for Known { name, .. } in KNOWN.iter() {
             let row = [(*name).into(), settings.get(name)?.1.into(), "".into()];
-            self.send_row(env, &columns, &row, sink)
-        })
+            self.send_row(env, &columns, &row, sink).await?;
+        }
+        Ok(())
     }
 
     async fn execute_prepared(

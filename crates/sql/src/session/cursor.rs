@@ -293,7 +293,7 @@ impl Conversation<'_> {
         let mut visited = 0;
         while visited < count && cursor.seek(target).await? {
             if let Some(sink) = &mut sink {
-                self.send_row(env, columns, cursor.current(), sink)?;
+                self.send_row(env, columns, cursor.current(), sink).await?;
                 self.flush_if_full().await?;
             }
             (target, visited) = (target + step, visited + 1);

@@ -239,7 +239,7 @@ impl Conversation<'_> {
                 return Ok(Ran::Suspended(Box::new(execution), plan));
             }
             let Some(row) = execution.next().await? else { break };
-            self.send_row(env, columns, row, sink)?;
+            self.send_row(env, columns, row, sink).await?;
             sent += 1;
             self.flush_if_full().await?;
         }

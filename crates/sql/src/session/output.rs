@@ -11,7 +11,7 @@ use super::Conversation;
 use crate::client::MAX_REPLY_BYTES;
 use crate::environment::Environment;
 use crate::settings::KNOWN;
-use crate::{Client, Field, Format, Formats, Reply};
+use crate::{Client, Field, Format, Formats, Reply, huge};
 
 /// A long result is sent in pieces of about this size.
 pub(crate) const FLUSH_BYTES: usize = 32 << 10;
@@ -47,6 +47,20 @@ pub(crate) fn write_value(
         }
         let length = (out.len() - start) as i32;
         out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    }
+}
+
+#[inline]
+fn write_row(
+    cx: &dyn Context,
+    types: impl Iterator<Item = Type>,
+    row: &[Value],
+    formats: &[Format],
+    out: &mut Vec<u8>,
+) {
+    out.extend((row.len() as u16).to_be_bytes());
+    for (at, (ty, value)) in types.zip(row).enumerate() {
+        write_value(cx, ty, value, format_of(formats, at), out);
     }
 }
 
@@ -102,23 +116,32 @@ impl Conversation<'_> {
         }
     }
 
-    pub(super) fn send_row(
+    pub(super) async fn send_row(
         &mut self,
         env: &Environment,
         columns: &[Column],
         row: &[Value],
         sink: &mut Sink,
     ) -> Result<()> {
-        baton_values::check_row(row)?;
+        let (is_huge, types) = (huge::is_huge(row)?, columns.iter().map(|column| column.ty));
         self.send_notices();
         self.scratch.clear();
-        self.scratch.extend((row.len() as u16).to_be_bytes());
-        let written = metered(|| {
-            for (at, (column, value)) in columns.iter().zip(row).enumerate() {
-                write_value(env, column.ty, value, format_of(&sink.formats, at), &mut self.scratch);
-            }
-            Ok(())
-        });
+        let written = if is_huge {
+            let formats = sink.formats.clone();
+            let fields = types.zip(row).enumerate();
+            let fields = fields.map(|(at, (ty, value))| (ty, value, format_of(&sink.formats, at)));
+            let encoding = huge::encode_apart(env, fields, move |cx, types, row| {
+                let mut out = Vec::new();
+                write_row(cx, types.iter().copied(), row, &formats, &mut out);
+                out
+            });
+            Box::pin(encoding).await.map(|encoded| self.scratch = encoded)
+        } else {
+            metered(|| {
+                write_row(env, types, row, &sink.formats, &mut self.scratch);
+                Ok(())
+            })
+        };
         let sent = env.require_labels().and(written).and_then(|()| match self.scratch.len() {
             ..=MAX_REPLY_BYTES => sink.put(self.client, &self.scratch),
             _ => Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "a row's text may have at most 2 GiB")),

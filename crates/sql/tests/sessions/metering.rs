@@ -92,6 +92,21 @@ fn many_rows_may_together_take_far_longer_than_one_may() {
 }
 
 #[test]
+fn the_set_of_a_subquery_may_take_many_turns_to_sort() {
+    with_session(async |session| {
+        let keys = "SELECT lpad((n * 79 % 200000)::text, 200), nullif(n % 200000, 0) * 0
+            FROM generate_series(1, 300000) n";
+        let test = |key: &str| format!("(lpad('{key}', 200), 0) IN ({keys}) IS UNKNOWN");
+        let found = format!(
+            "SELECT count(*) FROM generate_series(199000, 201000) k
+            WHERE ((lpad(k::text, 200), 0) IN ({keys})) IS TRUE"
+        );
+        assert_eq!(session.ask(&found).await, "1000, SELECT 1");
+        assert_eq!(session.ask(&format!("SELECT {}", test("0"))).await, "t, SELECT 1");
+    });
+}
+
+#[test]
 fn settings_have_limits_on_their_size() {
     with_session(async |session| {
         let set = |name, bytes| {

@@ -368,3 +368,27 @@ fn a_dead_nodes_locks_are_void() {
         assert_eq!(c.get(1).await, Ok(Some(15)));
     });
 }
+
+#[test]
+fn a_cell_that_is_full_of_a_dead_nodes_lockers_has_room() {
+    baton_simhost::run(1, async {
+        let bed = baton_testbed::Cluster::new(BLOCK_SIZE, baton_cache::Config::default());
+        let cluster = Cluster::start_on(bed, 3, Config::default()).await;
+        let [first, _, late] = cluster.clients(ReadCommitted).await;
+        assert!(matches!(first.lock(1, Share, Wait::Block).await, Ok(Found::Row(_))));
+        let mut doomed = Vec::new();
+        loop {
+            let client = cluster.client(1).await;
+            client.begin(ReadCommitted);
+            let locked = client.lock(1, Share, Wait::NoWait).await;
+            doomed.push(client);
+            if locked.is_err() {
+                break;
+            }
+        }
+        doomed[0].machine.kill();
+        baton_host::sleep(millis(3000)).await;
+        let locked = baton_host::timeout(millis(1000), late.lock(1, Share, Wait::Block)).await;
+        assert!(matches!(locked, Ok(Ok(Found::Row(_)))), "{locked:?}");
+    });
+}
