@@ -25,28 +25,35 @@ pub struct Bug {
     place: String,
 }
 
-/// The panic's message is left to the log, because it may show data.
+/// The panic's message is left out, because it may show data.
 impl std::fmt::Display for Bug {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "a bug at {}", self.place)
     }
 }
 
-/// From now on a panic is reported as before, and then aborts the process, unless it can be
+/// From now on a panic is reported, and then aborts the process, unless it can be
 /// contained. `harmless` names the folders of `crates/` whose code works for one client alone.
 /// `last_act` runs just before the abort.
 pub fn abort_on_panic(harmless: &'static [&'static str], last_act: fn()) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
         let is_harmless = |file: &str| match file.strip_prefix("crates/") {
             Some(path) => path.split('/').next().is_some_and(|name| harmless.contains(&name)),
             // A library's panic says nothing of who called it.
             None => COMPUTING.get(),
         };
         match panic.location().filter(|place| CONTAINING.get() && is_harmless(place.file())) {
-            Some(place) => CONTAINED.set(Some(Bug { place: place.to_string() })),
+            Some(place) => {
+                // A message that was put together may show a client's data, and a fixed one can't.
+                match panic.payload().is::<&str>() {
+                    true => report(panic),
+                    false => eprintln!("a session panicked at {place}"),
+                }
+                CONTAINED.set(Some(Bug { place: place.to_string() }));
+            }
             None => {
+                report(panic);
                 last_act();
                 std::process::abort()
             }

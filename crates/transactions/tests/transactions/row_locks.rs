@@ -386,6 +386,8 @@ fn a_cell_that_is_full_of_a_dead_nodes_lockers_has_room() {
                 break;
             }
         }
+        // The leaf leaves that node with all of its locks.
+        assert_eq!(late.lock(1, Share, Wait::NoWait).await, Err(Error::LockNotAvailable));
         doomed[0].machine.kill();
         baton_host::sleep(millis(3000)).await;
         let locked = baton_host::timeout(millis(1000), late.lock(1, Share, Wait::Block)).await;
