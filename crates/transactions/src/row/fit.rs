@@ -112,7 +112,11 @@ impl Attempt<'_> {
             }
             (_, Some(xid)) => {
                 baton_host::rare!("cell-full-of-lockers");
+                // Any that has ended makes room, and a dead node does not clear its own away.
+                let unknown = cell.parties().filter(|&it| self.look(it) == Standing::Unknown);
+                let are_all_known = unknown.count() == 0;
                 match self.request.wait {
+                    _ if !are_all_known => Ok(Some(Next::Learn)),
                     Wait::Block => Ok(Some(Next::Await(xid))),
                     _ => self.decline_to_wait(xid).map(Some),
                 }
