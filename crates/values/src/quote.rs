@@ -90,10 +90,21 @@ pub fn quote_ident(name: &str) -> String {
     let is_plain = name.starts_with(|c| matches!(c, 'a'..='z' | '_'))
         && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'))
         && keyword_class(name) == KeywordClass::Unreserved;
-    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+    if is_plain { name.to_owned() } else { format!("\"{}\"", doubling(name, b"\"")) }
 }
 
 pub fn quote_literal(text: &str) -> String {
     let prefix = if text.contains('\\') { "E" } else { "" };
-    format!("{prefix}'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
+    format!("{prefix}'{}'", doubling(text, b"\\'"))
+}
+
+/// The text with each of these ASCII characters written twice.
+fn doubling(text: &str, marks: &[u8]) -> String {
+    crate::written(|out| {
+        for byte in text.bytes() {
+            crate::meter::spend(1);
+            out.extend(marks.contains(&byte).then_some(byte));
+            out.push(byte);
+        }
+    })
 }

@@ -74,7 +74,10 @@ fn split_part(c: &Call<'_>) -> Result<Value> {
     if place == 0 {
         return Err(sql_error!(INVALID_PARAMETER_VALUE, "field position must not be zero"));
     }
-    let parts = || text.splitn(if separator.is_empty() { 1 } else { usize::MAX }, separator);
+    let parts = || {
+        text.splitn(if separator.is_empty() { 1 } else { usize::MAX }, separator)
+            .inspect(|_| spend(4))
+    };
     let index = if place > 0 { place - 1 } else { parts().count() as i64 + place };
     Ok(usize::try_from(index).ok().and_then(|index| parts().nth(index)).unwrap_or("").into())
 }
@@ -84,8 +87,14 @@ fn replace(c: &Call<'_>) -> Result<Value> {
     if from.is_empty() {
         return Ok(c.args[0].clone());
     }
-    check_size(text.matches(from).count() * to.len())?;
-    joined(&[&text.replace(from, to)])
+    let (mut result, mut pieces) = (String::new(), text.split(from));
+    result.extend(pieces.next());
+    for piece in pieces {
+        spend(4);
+        check_size(result.len() + to.len() + piece.len())?;
+        result.extend([to, piece]);
+    }
+    joined(&[&result])
 }
 
 fn translate(c: &Call<'_>) -> Result<String> {
