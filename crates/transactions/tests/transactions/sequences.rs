@@ -1,7 +1,9 @@
 //! Sequences across nodes and crashes.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use baton_simhost::random::below;
 use baton_transactions::Isolation::ReadCommitted;
 use baton_transactions::*;
 use futures::future::join_all;
@@ -173,4 +175,28 @@ fn a_reader_is_answered_after_the_borrower_has_replaced_the_sequence() {
         let state = reader.call(async |connection| connection.sequence_state(&ORDERED).await);
         assert!(matches!(baton_host::timeout(millis(2000), state).await, Ok(Ok(_))));
     });
+}
+
+#[test]
+fn draws_stay_in_order_among_readers_that_time_out_at_random() {
+    for seed in seeds(10) {
+        baton_simhost::run(seed, async {
+            let cluster = Cluster::start(3).await;
+            let clients: [_; 6] = cluster.clients(ReadCommitted).await;
+            let (drawers, readers) = clients.split_at(3);
+            let mut next = 1;
+            for _ in 0..50 {
+                let (drawer, count) = (&drawers[below(3)], 1 + below(20));
+                let patience = Duration::from_micros(below(600) as u64);
+                let read = readers[below(3)].call(async move |connection| {
+                    connection.start_request(Some(patience));
+                    connection.sequence_state(&ORDERED).await
+                });
+                let drawn = baton_host::timeout(millis(2000), draw(drawer, ORDERED, count)).await;
+                assert_eq!(drawn, Ok(Ok(Vec::from_iter((next..).take(count)))));
+                assert!(matches!(read.await, Ok(_) | Err(Error::StatementTimeout)));
+                next += count as i64;
+            }
+        });
+    }
 }
