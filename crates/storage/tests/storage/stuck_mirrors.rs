@@ -125,15 +125,22 @@ fn a_mirror_that_moves_with_an_older_snapshot_is_rebuilt() {
 
 #[test]
 fn a_mirror_that_was_down_while_both_others_moved_finds_them() {
-    baton_simhost::run(8, async {
-        let (mut set, storage) = Set::start().await;
-        let (_session, absent) = (admit(&storage).await, set.0[2].clone());
-        pause(1000).await;
-        absent.machine.kill();
-        for seat in 0..2 {
-            set = move_mirror(&set, seat, set.0[seat].machine.disk().image()).await;
-        }
-        absent.restart();
-        assert!(timeout(A_WHILE, in_sync(&set.0[0].connect().await)).await.is_ok());
-    });
+    for is_cold_start in [false, true] {
+        baton_simhost::run(8, async move {
+            let (mut set, storage) = Set::start().await;
+            let (session, absent) = (admit(&storage).await, set.0[2].clone());
+            pause(1000).await;
+            absent.machine.kill();
+            for seat in 0..2 {
+                set = move_mirror(&set, seat, set.0[seat].machine.disk().image()).await;
+            }
+            if is_cold_start {
+                drop((session, storage));
+                set.0[..2].iter().for_each(Rig::restart);
+            }
+            absent.restart();
+            let whole = async { in_sync(&set.0[0].connect().await).await };
+            assert!(timeout(A_WHILE * 2, whole).await.is_ok(), "cold start: {is_cold_start}");
+        });
+    }
 }

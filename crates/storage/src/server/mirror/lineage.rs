@@ -15,6 +15,7 @@ use crate::epoch::{CLOCK_LEAD, Epoch};
 use crate::history::Witness;
 use crate::hold::Positions;
 use crate::protocol::Report;
+use crate::seats::Seat;
 use crate::server::service::Service;
 
 /// How often a mirror that cannot reach another asks whether the others have gone on without it.
@@ -212,10 +213,11 @@ impl Service {
     /// A mirror that was down while both others moved has no address at which to ask.
     async fn introduce_itself(&self, survey: &Survey) {
         let (place, own) = (self.record.lock().place.clone(), &self.mirroring.address);
-        let Some(seat) = place.seat.filter(|_| self.mirroring.votes()) else { return };
+        let Some(seat) = place.seat.filter(|_| self.is_whole()) else { return };
         for (address, report) in survey {
-            let has_another = report.seats.get(seat).is_some_and(|it| it.address != *own);
-            if report.database == place.database && has_another {
+            // If it knows of a later holder, this mirror is the one that has been replaced.
+            let is_former = |it: &Seat| it.address != *own && it.incarnation < place.claimed;
+            if report.database == place.database && report.seats.get(seat).is_some_and(is_former) {
                 // The next survey shows whether it arrived.
                 let _ = self.link.introduce(address, seat, own).await;
             }
