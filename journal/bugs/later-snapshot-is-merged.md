@@ -12,12 +12,13 @@ other paused, or two snapshots under a second apart. A node that reached only th
 the forked mirror's incarnations for the latest.
 
 **Fix:** Three mirrors that all restart note how far they had got together, as an epoch does (`restarts.rs`). Every folder saves these notes before it
-copies anything, so they outlast rebuilds. A folder that has passed a note that it doesn't know is a rival. So is one that is older than all 32 notes.
+copies anything, so they outlast rebuilds. A folder that has passed a note that it doesn't know is a rival. So is one that is older than all 32 notes, or than the upgrade from 0.2.0, which made none.
 A client that finds only a mirror that may be forked takes nothing from it but addresses.
 Dropping a doubted folder's data would have destroyed the only copy of a history, and made each rebuild a full copy.
 
-**Test:** The last five in `crates/storage/tests/storage/rollbacks.rs`. Four were seen to fail without the fix, and the one with `abandon` fails with the
+**Test:** The last six in `crates/storage/tests/storage/rollbacks.rs`, and the last in `siblings.rs`. All were seen to fail without their part of the fix, but
+the one with `abandon`, which fails with the
 planted bug `mirrors-forget-where-they-restarted`.
 
 **Cost:** One more save at a mirror's start, and a few KiB more in the control record, whose format 4 has a new field. A harmless snapshot from before the
-last 32 restarts of the whole set needs an empty folder. A rollback that was done under 0.2.0 left no note, so only the first fix covers it.
+last 32 restarts of the whole set, or from before the upgrade, needs an empty folder.

@@ -62,18 +62,22 @@ impl Restarts {
     pub fn are_foreign_to(&self, other: &Self) -> bool {
         !self.0.is_empty() && !other.0.is_empty() && !self.overlap(other)
     }
+}
 
-    /// Whether the folder that gave `report` holds writes that one of these went on without, or is
-    /// too old for them to tell.
-    pub fn disown(&self, report: &Report) -> bool {
-        if self.0.len() == KEPT && !self.overlap(&report.restarts) {
-            return report.seat.is_some();
-        }
-        let ends = report.holdings.ends();
-        self.0.iter().any(|restart| {
-            !report.restarts.knows(restart)
-                && !restart.runs.iter().any(|run| report.history.includes(run))
-                && restart.reach.is_passed_by(report.decree.number, &ends)
-        })
+/// Whether the `folder` holds writes that a restart which `judge` knows of went on without, or is too
+/// old for `judge` to tell.
+pub fn disowns(judge: &Report, folder: &Report) -> bool {
+    let (Restarts(all), ends) = (&judge.restarts, folder.holdings.ends());
+    let took_part = |restart: &Restart| restart.runs.iter().any(|run| folder.history.includes(run));
+    // A set with no origin may be from 0.2.0, which noted none of its restarts.
+    let may_have_forgotten = all.len() == KEPT || !all.is_empty() && judge.origin.is_none();
+    if may_have_forgotten && !judge.restarts.overlap(&folder.restarts) && !all.iter().any(took_part)
+    {
+        return folder.seat.is_some();
     }
+    all.iter().any(|restart| {
+        !folder.restarts.knows(restart)
+            && !took_part(restart)
+            && restart.reach.is_passed_by(folder.decree.number, &ends)
+    })
 }

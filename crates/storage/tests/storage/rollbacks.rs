@@ -271,3 +271,27 @@ fn a_client_that_starts_beside_only_a_forked_mirror_is_served_once_the_others_ar
     };
     assert!((0..8).all(|seed| passes(seed, None, story())));
 }
+
+#[test]
+fn the_right_folder_is_not_called_forked_beside_two_that_are_too_old_to_judge() {
+    baton_simhost::run(1, async {
+        let (set, _) = Set::start().await;
+        store(&set, 1).await;
+        let ([a, b, c], monday) = (&set.0, set.0.each_ref().map(|rig| rig.machine.disk().image()));
+        for _ in 0..40 {
+            set.0.iter().for_each(Rig::restart);
+            store(&set, 2).await;
+        }
+        set.0.iter().for_each(|rig| rig.machine.cut_power());
+        let right = [a, b].map(|rig| rig.machine.disk().image());
+        [a, b].into_iter().zip(monday).for_each(|(rig, disk)| rig.restart_on(disk));
+        c.restart();
+        pause(5000).await;
+        assert!(timeout(A_WHILE, async { a.connect().await.view().await }).await.is_err());
+
+        [a, b].into_iter().zip(right).for_each(|(rig, disk)| rig.restart_on(disk));
+        let storage = a.connect().await;
+        assert!(timeout(A_WHILE, in_sync(&storage)).await.is_ok(), "{:?}", states(&storage).await);
+        assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 2)));
+    });
+}

@@ -84,3 +84,18 @@ fn a_folder_of_the_one_stays_out_of_the_other() {
         assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 2)));
     });
 }
+
+#[test]
+fn a_folder_from_before_the_upgrade_stays_out_since_a_rollback_may_have_followed_it() {
+    let story = async || {
+        let set = grow(&original().await.0, ["b", "c"]).await;
+        let older = set.0[2].machine.disk().image();
+        set.0.iter().for_each(Rig::restart);
+        let storage = set.0[0].connect().await;
+        in_sync(&storage).await;
+        set.0[2].restart_on(older);
+        pause(5000).await;
+        assert_eq!(states(&storage).await, [InSync, InSync, Forked]);
+    };
+    assert!(passes(0, Some("sets-keep-the-lone-servers-id"), story()));
+}

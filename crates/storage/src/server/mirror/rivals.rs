@@ -14,6 +14,7 @@ use baton_host::{planted, rare};
 use super::seating::Obstacle;
 use crate::history::Witnesses;
 use crate::protocol::Report;
+use crate::restarts::disowns;
 use crate::server::service::Service;
 
 /// Whether the folder that gave `report` lacks some of what was `seen` of it earlier, and has not been
@@ -34,7 +35,7 @@ impl Service {
     ) -> BTreeSet<usize> {
         let own = self.report();
         let saw_more = |other: &Report| lacks(&own, &other.witnesses);
-        let has_parted = |other: &Report| other.restarts.disown(&own) || own.restarts.disown(other);
+        let has_parted = |other: &Report| disowns(other, &own) || disowns(&own, other);
         let is_rival = |other: &Report| {
             (has_parted(other) || saw_more(other) && lacks(other, seen))
                 && !planted!("mirrors-merge-with-a-rival")
@@ -43,8 +44,9 @@ impl Service {
             let seats = others.iter().filter(|other| chosen(other)).filter_map(|other| other.seat);
             BTreeSet::from_iter(seats)
         };
+        // Two folders that this one disowns may simply be old, and this one the only right one.
         let is_outnumbered =
-            seats_where(&|it| it.is_whole && (saw_more(it) || has_parted(it))).len() > 1;
+            seats_where(&|it| it.is_whole && (saw_more(it) || disowns(it, &own))).len() > 1;
         let must_yield = |other: &Report| other.votes || other.is_whole && is_outnumbered;
         let serve_without_it = seats_where(&|it| it.votes && lacks(it, seen)).len() > 1
             && !planted!("mirrors-merge-with-a-rival");
