@@ -1,15 +1,18 @@
-# An unreadable sector stopped a growth
+# An unreadable sector stops a growth
 
-**Found by:** the tester of the operator's tools.
+**Open.** A fix was tried and undone, because it could lose data.
 
-**Cases:** `t-operator/bad-sector-stops-growth`
+**Found by:** the tester of the operator's tools. The tester of storage broke the fix.
 
-**How it showed:** A new mirror stayed at 99% for ever, and logged nothing.
+**Cases:** `t-operator/bad-sector-stops-growth`, `t-storage/passing-read-error-empties-new-mirrors`
 
-**Cause:** It gave up a block only if the others called it damaged, and a failed read is not that.
+**How it shows:** A new mirror stays at 99% for as long as the lone server's disk fails to read a block. It now logs which.
 
-**Fix:** After 10 s it stores a lost page for that block too, and logs it. Nothing is given up by that: the repair fetches the block once it can be read.
+**Cause:** It gives up a block only if the others call it damaged, and a failed read is not that.
 
-**Test:** `a_server_with_an_unreadable_sector_grows_and_all_get_the_block_once_it_can_be_read` failed without the fix.
+**What was tried:** Storing a lost page after 10 s of failed reads, for the repair to replace. A read error that passed then left the new mirrors
+`in sync` without hundreds of blocks, and replacing the first disk destroyed them. No release had that. Storage can't tell a sector that is bad for
+good from one that will be read again, so a fix needs the operator's word.
 
-**Cost:** None.
+**Test:** `a_server_with_a_sector_that_is_bad_for_good_grows` is expected to fail.
+`new_mirrors_are_not_in_sync_while_they_lack_a_block_that_may_yet_be_read` failed with the fix that was undone.

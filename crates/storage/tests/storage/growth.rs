@@ -209,21 +209,37 @@ fn a_client_of_a_grown_copy_that_also_has_the_originals_address_does_not_stop_it
     });
 }
 
-#[test]
-fn a_server_with_an_unreadable_sector_grows_and_all_get_the_block_once_it_can_be_read() {
-    baton_simhost::run(8, async {
-        let (first, storage, session) = Rig::with_session().await;
-        session.write_blocks(vec![page(1, 7), page(2, 7)]).await.unwrap();
-        flush_staging(&session, 3).await;
-        first.machine.disk().spoil_sector(&first.files_in("blocks")[0], BLOCK_SIZE as u64);
-        timeout(A_WHILE * 6, grow(&first, ["b", "c"])).await.expect("it grows");
-        assert!(session.read_block(BlockId(1)).await.is_err());
+/// Begins to grow a server whose disk can't read block 1. Says whether all are in sync after 30 s.
+async fn grow_with_a_bad_sector() -> (Set, Storage, bool) {
+    let (first, storage, session) = Rig::with_session().await;
+    session.write_blocks(vec![page(1, 7), page(2, 7)]).await.unwrap();
+    flush_staging(&session, 3).await;
+    first.machine.disk().spoil_sector(&first.files_in("blocks")[0], BLOCK_SIZE as u64);
+    let set = Set::of([first, Rig::new("b"), Rig::new("c")]);
+    set.0.iter().for_each(Rig::restart);
+    pause(30_000).await;
+    let is_in_sync = timeout(A_WHILE, in_sync(&storage)).await.is_ok();
+    (set, storage, is_in_sync)
+}
 
+#[test]
+fn new_mirrors_are_not_in_sync_while_they_lack_a_block_that_may_yet_be_read() {
+    baton_simhost::run(8, async {
+        let (Set([first, ..]), storage, is_in_sync) = grow_with_a_bad_sector().await;
+        assert!(!is_in_sync, "the only copy of a block could now be given up");
         first.machine.disk().mend_sectors();
-        pause(10_000).await;
-        assert_eq!(storage.verify().await.unwrap().problems, [""; 0]);
+        timeout(A_WHILE, in_sync(&storage)).await.expect("it grows");
         first.machine.kill();
-        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 7)));
+        assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 7)));
+    });
+}
+
+/// Expected to fail. Storage can't tell a sector that is bad for good from one that will be read again.
+#[test]
+#[should_panic(expected = "the growth has stopped")]
+fn a_server_with_a_sector_that_is_bad_for_good_grows() {
+    baton_simhost::run(8, async {
+        assert!(grow_with_a_bad_sector().await.2, "the growth has stopped");
     });
 }
 

@@ -5,9 +5,8 @@
 //! other's disk to its commits.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use baton_host::{Instant, planted, rare};
+use baton_host::{planted, rare};
 use baton_model::{BlockId, Page, Version};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -22,8 +21,6 @@ use crate::server::service::Service;
 
 /// How many fetches are under way at a time.
 const WINDOW: usize = 4;
-/// How long a block that the other mirrors' disks fail to read is waited for.
-const READ_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Service {
     pub(super) async fn follow_blocks(self: Arc<Self>, fan: Fan, seat: usize) {
@@ -77,13 +74,16 @@ impl Service {
             }
             None => self.compare_all(fan, seat).await?,
         };
-        let began = baton_host::now();
+        if let Some(block) = unreadable.first() {
+            let count = unreadable.len();
+            tracing::warn!(%block, count, "waiting for blocks that another mirror cannot read");
+        }
         while !unreadable.is_empty() {
             rare!("storage-copy-meets-damage");
             baton_host::sleep(PERIOD).await;
             let source = self.stand_in(fan, seat, &changes.through).await.unwrap_or(seat);
             unreadable = self.copy_blocks(fan, source, &unreadable).await?;
-            unreadable = self.copy_as_lost(fan, seat, unreadable, began).await?;
+            unreadable = self.copy_as_lost(fan, seat, unreadable).await?;
         }
         self.record.lock().cursors[seat] = Some(changes.through);
         if changes.written.is_none() {
@@ -93,23 +93,19 @@ impl Service {
     }
 
     /// A block that this mirror never had, and that is damaged on all the others, can't be waited for.
-    /// It is stored as lost, at the version that `seat` has recorded. So is one that they have failed to
-    /// read `since` long enough ago, and the repair fetches it if they ever do. Returns the rest of `ids`.
+    /// It is stored as lost, at the version that `seat` has recorded. Returns the rest of `ids`.
     async fn copy_as_lost(
         &self,
         fan: &Fan,
         seat: usize,
         ids: Vec<BlockId>,
-        since: Instant,
     ) -> Result<Vec<BlockId>, Error> {
         let mut rest = Vec::new();
         for id in ids {
             let is_damaged_on = async |other| {
                 let fetch = baton_host::timeout(PERIOD * 4, self.fetch(fan, other, &[id])).await;
-                fetch.is_ok_and(|pages| match pages.as_deref() {
-                    Ok([Err(Error::DamagedBlock(_))]) => true,
-                    Ok([Err(Error::ReadFailed(_))]) => since.elapsed() >= READ_PATIENCE,
-                    _ => false,
+                fetch.is_ok_and(|pages| {
+                    matches!(pages.as_deref(), Ok([Err(Error::DamagedBlock(_))]))
                 })
             };
             // The version is asked for first, so that it is not one that has replaced the damage.
