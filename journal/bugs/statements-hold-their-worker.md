@@ -15,7 +15,7 @@ and the conversion of values to and from text are such regions. A thread that is
 a busy machine, one second of processor time took over two by the clock, and the node was still evicted.
 
 What had no need to be slow now works: `factorial`, the trims, `jsonb - text[]`, and `CREATE TYPE` with many labels. Arrays and `jsonb_pretty` check their
-size before they have grown. `LOCK` visits each view once. A made-up name takes only the columns that fit in it, which `scale` found with an index of 70,000 keys.
+size before they have grown. `LOCK` visits each view once. `quote_literal` nested 40 deep, which the fuzzer sends, showed that quoting had to count its steps too. A made-up name takes only the columns that fit in it, which `scale` found with an index of 70,000 keys.
 
 The binder's searches of its lists are still linear, so tens of thousands of aggregates or keys are refused, where PostgreSQL takes its time and answers.
 

@@ -41,3 +41,20 @@ fn a_huge_row_is_updated_by_rivals_and_comes_back_whole_in_each_format() {
     let hex = row.get(1).unwrap();
     assert_eq!((&hex[..18], hex.len()), ("\\x0000000001000000", 2 + 2 * content.len()));
 }
+
+#[test]
+fn the_largest_array_of_times_is_dumped_and_loaded_in_the_sessions_zone() {
+    let cluster = Cluster::start(1);
+    let mut client = cluster.connect(0);
+    let item = "\"2020-01-02 03:04:05.678901\"";
+    let line = format!("{{{}}}\n", vec![item; 4_000_000].join(","));
+    client
+        .batch_execute("CREATE TABLE t (times timestamptz[]); SET timezone = 'Asia/Tokyo'")
+        .unwrap();
+    let mut writer = client.copy_in("COPY t FROM STDIN").unwrap();
+    writer.write_all(line.as_bytes()).unwrap();
+    assert_eq!(writer.finish().unwrap(), 1);
+    let mut copied = String::new();
+    client.copy_out("COPY t TO STDOUT").unwrap().read_to_string(&mut copied).unwrap();
+    assert!(copied == line.replace("678901", "678901+09"), "{copied:.80}");
+}

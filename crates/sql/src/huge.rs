@@ -1,10 +1,60 @@
-//! Encodes a row for a client when that takes too long for one turn of the worker.
+//! Converts values for a client or a `COPY` on another thread, if that could take too long for one
+//! turn of the worker. Whatever is stored must be fit to be dumped and loaded again.
 
 use baton_transactions::HUGE_VALUE;
-use baton_values::meter::metered;
-use baton_values::{Context, NoSession, Result, Type, Value, write_binary, write_text};
+use baton_values::meter::{self, metered};
+use baton_values::{
+    Context, IntervalStyle, Result, TimeZone, Type, Value, write_binary, write_text,
+};
 
 use crate::Format;
+
+/// Input of this length can take a good part of a second to read.
+const LONG_INPUT: usize = 4 << 20;
+
+/// What of a session another thread may know. It has no catalog.
+struct Detached {
+    zone: TimeZone,
+    style: IntervalStyle,
+    now: i64,
+}
+
+impl Context for Detached {
+    fn time_zone(&self) -> TimeZone {
+        self.zone.clone()
+    }
+
+    fn interval_style(&self) -> IntervalStyle {
+        self.style
+    }
+
+    fn transaction_time(&self) -> i64 {
+        self.now
+    }
+
+    fn statement_time(&self) -> i64 {
+        unreachable!("no conversion asks")
+    }
+
+    fn clock_time(&self) -> i64 {
+        unreachable!("no conversion asks")
+    }
+
+    fn random_u64(&self) -> u64 {
+        unreachable!("no conversion asks")
+    }
+}
+
+fn may_need_catalog(ty: Type) -> bool {
+    let ty = ty.element().unwrap_or(ty);
+    ty.is_oid_alias() || matches!(ty, Type::Enum(_) | Type::Record)
+}
+
+/// Whether input should be read through [`apart`].
+#[inline]
+pub(crate) fn is_long_input(ty: Type, input: &[u8]) -> bool {
+    input.len() >= LONG_INPUT && !may_need_catalog(ty)
+}
 
 /// Whether a row must go through [`encode_apart`]. Fails if it is too large to be sent at all.
 #[inline]
@@ -12,8 +62,17 @@ pub(crate) fn is_huge(row: &[Value]) -> Result<bool> {
     Ok(baton_values::check_row(row)? >= HUGE_VALUE)
 }
 
-/// Runs `encode` on another thread. That has no session, so each value but a string is first turned
-/// into the bytes that stand for it, in a turn of its own.
+/// Runs a conversion that needs no catalog on another thread.
+pub(crate) async fn apart<T: Send + 'static>(
+    cx: &dyn Context,
+    convert: impl FnOnce(&dyn Context) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (zone, style, now) = (cx.time_zone(), cx.interval_style(), cx.transaction_time());
+    baton_host::blocking(move || meter::apart(|| convert(&Detached { zone, style, now }))).await
+}
+
+/// Runs `encode` on another thread. Each value that may need the catalog is first turned into the
+/// bytes that stand for it, in a turn of its own.
 pub(crate) async fn encode_apart(
     cx: &dyn Context,
     row: impl Iterator<Item = (Type, &Value, Format)>,
@@ -24,15 +83,13 @@ pub(crate) async fn encode_apart(
         baton_query::end_long_turn().await;
         let mut bytes = Vec::new();
         let (ty, value) = metered(|| {
-            Result::<_>::Ok(match (value, format) {
-                (Value::Null | Value::Text(_) | Value::Bpchar(_) | Value::Bytea(_), _) => {
-                    (ty, value.clone())
-                }
-                (_, Format::Text) => {
+            Result::<_>::Ok(match format {
+                _ if value.is_null() || !may_need_catalog(ty) => (ty, value.clone()),
+                Format::Text => {
                     write_text(cx, ty, value, &mut bytes);
                     (Type::Text, String::from_utf8(bytes).expect("text forms are UTF-8").into())
                 }
-                (_, Format::Binary) => {
+                Format::Binary => {
                     write_binary(cx, ty, value, &mut bytes);
                     (Type::Bytea, bytes.into())
                 }
@@ -41,5 +98,5 @@ pub(crate) async fn encode_apart(
         types.push(ty);
         values.push(value);
     }
-    Ok(baton_host::blocking(move || encode(&NoSession, &types, &values)).await)
+    apart(cx, move |cx| Ok(encode(cx, &types, &values))).await
 }

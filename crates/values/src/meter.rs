@@ -26,6 +26,7 @@ const LONGEST_TURN: Duration = Duration::from_secs(1);
 const LONGEST_STARVED_TURN: Duration = Duration::from_millis(1300);
 /// Of the time between two looks, any more than this is taken for a pause of the whole node.
 const LONGEST_GAP: Duration = Duration::from_millis(200);
+const LONGEST_APART: Duration = Duration::from_secs(30);
 const STEPS_PER_LOOK: usize = 1 << 16;
 const BYTES_PER_STEP: usize = 16;
 /// Reading the processor time is a system call, so turns share a reading for this long.
@@ -37,6 +38,7 @@ thread_local! {
     static READING: Cell<Option<(Duration, Instant)>> = const { Cell::new(None) };
     /// The turn's length at the last look, and how much of that was no pause.
     static AWAKE: Cell<(Duration, Duration)> = const { Cell::new((Duration::ZERO, Duration::ZERO)) };
+    static IS_APART: Cell<bool> = const { Cell::new(false) };
     static SPENT: Cell<usize> = const { Cell::new(0) };
     static IS_LONG: Cell<bool> = const { Cell::new(false) };
 }
@@ -56,6 +58,14 @@ pub fn turn<T>(start: Instant, poll: impl FnOnce() -> T) -> T {
         AWAKE.take();
     }
     polled
+}
+
+/// Like [`metered`], on a thread that nothing else waits for, and so with far more time.
+pub fn apart<T>(compute: impl FnOnce() -> Result<T>) -> Result<T> {
+    IS_APART.set(true);
+    let computed = turn(baton_host::now(), || metered(compute));
+    IS_APART.set(false);
+    computed
 }
 
 /// How long this turn has lasted by the clock.
@@ -145,6 +155,13 @@ fn check_heap() -> Result<()> {
 fn check_time() -> Result<()> {
     let Some((before, _)) = READING.get() else { return Ok(()) };
     let (used, length) = (baton_host::processor_time().saturating_sub(before), turn_length());
+    if IS_APART.get() {
+        let message = "converting one row or value takes more than";
+        return match used > LONGEST_APART {
+            true => Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message} {LONGEST_APART:?}")),
+            false => Ok(()),
+        };
+    }
     let (last_look, awake) = AWAKE.get();
     let awake = awake + length.saturating_sub(last_look).min(LONGEST_GAP);
     AWAKE.set((length, awake));

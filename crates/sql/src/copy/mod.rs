@@ -13,7 +13,7 @@ use baton_syntax::{Copy, CopySource, Name, Query};
 use baton_transactions::TableLock;
 use baton_values::meter::metered;
 use baton_values::{
-    CastContext, Result, SqlError, Type, Value, apply_typmod, check_utf8, parse_binary,
+    CastContext, Context, Result, SqlError, Type, Value, apply_typmod, check_utf8, parse_binary,
     parse_literal, quote_ident, sql_error,
 };
 
@@ -269,10 +269,11 @@ impl Import<'_> {
         }
         let mut values = Vec::with_capacity(self.table.columns.len());
         for (field, &at) in record.fields().zip(self.columns) {
-            if field.is_some_and(|field| field.len() >= 1 << 20) {
-                baton_query::end_long_turn().await;
-            }
-            values.push(field.map_or(Ok(Value::Null), |field| self.parse(at, field))?);
+            values.push(match field {
+                None => Value::Null,
+                Some(field) if field.len() < 1 << 20 => self.parse(at, field)?,
+                Some(field) => Box::pin(self.parse_long(at, field)).await?,
+            });
         }
         self.require_width(record)?;
         if let Some(condition) = &self.condition {
@@ -285,20 +286,45 @@ impl Import<'_> {
         Ok(Some(values))
     }
 
-    fn parse(&self, at: usize, field: &[u8]) -> Result<Value> {
+    /// What reads a field of a column.
+    fn reader(&self, at: usize) -> impl Fn(&dyn Context, &[u8]) -> Result<Value> + Send + use<> {
         let (column, binary) = (&self.table.columns[at], self.options.layout == Layout::Binary);
-        baton_values::check_room(field.len())?;
-        let text = (!binary).then(|| check_utf8(field)).transpose()?;
         let (ty, typmod, context) = (column.ty, column.typmod, CastContext::Assignment);
-        let value = metered(|| match text {
-            None => apply_typmod(parse_binary(self.env, ty, field)?, ty, typmod, context),
-            Some(text) => parse_literal(self.env, ty, typmod, text, context),
-        });
-        value.map_err(|error| {
-            let shown = String::from_utf8_lossy(&field[..field.len().min(100)]).replace('\0', "");
-            let shown = if binary { String::new() } else { format!(": \"{shown}\"") };
-            error.with_context(format!("column {}{shown}", column.name))
-        })
+        move |cx, field| match binary {
+            true => apply_typmod(parse_binary(cx, ty, field)?, ty, typmod, context),
+            false => parse_literal(cx, ty, typmod, check_utf8(field)?, context),
+        }
+    }
+
+    fn parse(&self, at: usize, field: &[u8]) -> Result<Value> {
+        baton_values::check_room(field.len())?;
+        let value = metered(|| self.reader(at)(self.env, field));
+        value.map_err(|error| self.at_column(at, field, error))
+    }
+
+    async fn parse_long(&self, at: usize, field: &[u8]) -> Result<Value> {
+        baton_query::end_long_turn().await;
+        let ty = self.table.columns[at].ty;
+        // A string is only copied, and another copy for the thread would cost as much.
+        let is_string = matches!(ty, Type::Text | Type::Varchar | Type::Bytea);
+        if is_string || !huge::is_long_input(ty, field) {
+            return self.parse(at, field);
+        }
+        baton_values::check_room(2 * field.len())?;
+        let (read, copy) = (self.reader(at), field.to_vec());
+        let value = huge::apart(self.env, move |cx| read(cx, &copy)).await;
+        value.map_err(|error| self.at_column(at, field, error))
+    }
+
+    fn at_column(&self, at: usize, field: &[u8], error: SqlError) -> SqlError {
+        let binary = self.options.layout == Layout::Binary;
+        // As in PostgreSQL, bad encoding is a fault of the line.
+        if !binary && check_utf8(field).is_err() {
+            return error;
+        }
+        let shown = String::from_utf8_lossy(&field[..field.len().min(100)]);
+        let shown = if binary { String::new() } else { format!(": \"{shown}\"") };
+        error.with_context(format!("column {}{shown}", self.table.columns[at].name))
     }
 
     fn require_width(&self, record: &Decoder<'_>) -> Result<()> {

@@ -119,7 +119,18 @@ pub(crate) async fn rows(
             let scope = narrowed.as_deref().unwrap_or(listing.relations());
             let mut source = Source { scope, ..Source::new(env, &listing) };
             source.names.directory = env.snapshots_directory().await?;
-            catalog_rows(&source, out).await?
+            if !matches!(out.name(), "pg_attribute" | "columns") {
+                catalog_rows(&source, out).await?;
+                return Ok(output.rows);
+            }
+            // There may be millions of columns, and each relation's rows depend on no other's.
+            let mut pace = baton_catalog::Pace::start();
+            for some in scope.chunks(16) {
+                source.scope = some;
+                catalog_rows(&source, out).await?;
+                baton_values::check_room(size_of_val(&out.rows[..]))?;
+                pace.step(&env.connection).await?;
+            }
         }
     }
     Ok(output.rows)

@@ -107,6 +107,16 @@ fn the_set_of_a_subquery_may_take_many_turns_to_sort() {
 }
 
 #[test]
+fn a_row_may_take_longer_to_send_than_to_compute() {
+    with_session(async |session| {
+        let big = "array_fill(1e-16383, ARRAY[2500])";
+        assert_eq!(session.ask(&format!("SELECT length({big}::text)")).await, "ERROR:  54000");
+        let answer = session.ask(&format!("SELECT {big}, repeat('a', 17000000)")).await;
+        assert!(answer.len() > 2500 * 16383 && answer.ends_with("SELECT 1"), "{answer:.40}");
+    });
+}
+
+#[test]
 fn settings_have_limits_on_their_size() {
     with_session(async |session| {
         let set = |name, bytes| {
