@@ -13,3 +13,5 @@
 **Test.** transactions `row_locks::a_deadlock_through_a_question_about_another_users_transaction_is_found`, whose first form timed out without the fix.
 
 **Cost.** A message between nodes changed.
+
+The tester of this fix (`t-log`) read that the search could open a link to a life that does not exist, for an ID from the future. The question now waits for that life first. That has no test.

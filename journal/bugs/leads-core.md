@@ -2,12 +2,12 @@
 
 | Lead | What became of it |
 | --- | --- |
-| Equal nodes may meet a sliced replay. | [Fixed](long-log-is-read-for-each-block.md) for two dead logs at one reader. With more, a request for a hot block can still cost a reading of each log that did not fit. |
+| Equal nodes may meet a sliced replay. | [Fixed](long-log-is-read-for-each-block.md) for two dead logs at one reader. For more, see [a log that does not fit](unfitting-log-of-updates-stalls.md). |
 | A node aborts under a small `ulimit -d`. | Reproduced and [fixed](small-ulimit-aborts-node.md). |
 | `baton_outcome` waits outside the search for deadlocks. | Reproduced and [fixed](deadlock-through-a-look-up.md). |
 | A stale hint gives "tree maintenance failed". | Reproduced and [fixed](stale-hint-is-called-damage.md). |
 | A pipeline that turns into an errand leaves its session gathering. | Ruled out by reading. Its `ReadyForQuery` is sent through `Connection::confirm`, which ends the gathering before the next transaction begins. |
-| `Spill::rekeyed` never clears. | Not fixed. By reading, it counts only for a snapshot that is older than every version in the cell, and makes a key-share lock take the row for updated. That is a needless `40001`, which a retry's newer snapshot does not meet. |
+| `Spill::rekeyed` never clears. | Reproduced, and open. transactions `isolation::a_key_share_lock_passes_a_change_of_key_from_before_its_snapshot` is expected to fail. A fix needs the time of that change in the cell, or a walk through its history. It counts only for a snapshot that is older than every version in the cell, and makes a key-share lock take the row for updated. That is a needless `40001`, which a retry's newer snapshot does not meet. |
 | The vacuum waits for an open transaction that has a big value on its shelf. | Not fixed. No client waits for that pass, and it goes on when the transaction ends. An open transaction holds back the horizon anyway. |
 | `ROLLBACK TO` can't be interrupted while storage is silent. | [Fixed](timeout-lost-under-savepoint.md). |
 | Long keys in other orders grow a tree without bound. | [Fixed](tree-grows-past-255-levels.md). |

@@ -13,7 +13,7 @@
 - A dead log's copy no longer gives way to a live one's.
 - A log that still does not fit, at a cold start or after many deaths, leaves a Bloom filter for each 32 KiB. A request reads only the parts that may change its block, and does not queue behind the background's slices.
 
-The filters alone would not have been enough: a hot block's changes lie in every part.
+The filters alone are not enough, since [a hot block's changes lie in every part](unfitting-log-of-updates-stalls.md).
 
 **Test.** cache `long_logs::a_log_is_kept_short_enough_for_the_member_with_the_least_memory`, `two_dead_logs_at_their_bound_fit_in_one_reader` and `requests_for_a_long_dead_logs_blocks_do_not_each_read_all_of_it`,
 which read 44 parts for each block without the fix. sim `long_logs::survivors_answer_promptly_after_the_death_of_a_node_with_a_long_log`.

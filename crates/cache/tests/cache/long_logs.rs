@@ -79,6 +79,27 @@ fn requests_for_a_long_dead_logs_blocks_do_not_each_read_all_of_it() {
     });
 }
 
+/// Expected to fail: every block's changes lie all over the dead log.
+#[test]
+#[should_panic(expected = "the log was read again for each hot block")]
+fn hot_blocks_of_a_log_that_does_not_fit_do_not_each_cost_a_reading_of_it() {
+    run(1, async {
+        let (horizon, replay_bytes) = (Duration::from_secs(3600), 256 << 10);
+        let (cluster, nodes) =
+            start(Config { horizon, replay_bytes, ..Config::default() }, 3).await;
+        let parts = churn(&nodes[1], 100, 100).await / Config::default().read_bytes;
+        cluster.storage.disk().set_write_rate("/data/blocks".as_ref(), Some(1));
+        nodes[1].machine.kill();
+        baton_host::sleep(Duration::from_secs(1)).await;
+        let before = times_reached("a part of a dead log is read");
+        for id in (0..100).map(BlockId) {
+            assert_eq!(read(&nodes[2], id).await, 100);
+        }
+        let readings = (times_reached("a part of a dead log is read") - before) / parts;
+        assert!(readings < 10, "the log was read again for each hot block");
+    });
+}
+
 #[test]
 fn a_log_is_kept_short_enough_for_the_member_with_the_least_memory() {
     run(1, async {

@@ -131,6 +131,8 @@ impl Connection {
     /// Like [`Self::outcome`], but it waits for another user's transaction and never aborts it.
     pub async fn outcome_sparing_others(&self, xid: Xid) -> Result<Status> {
         let inquiry = Inquiry::Decide(Some(self.0.session.user.load(Ordering::Relaxed)));
+        // The search for deadlocks asks the transaction's life, so that life must exist.
+        self.await_life_of(xid).await?;
         // This wait is for no lock, so observers must not be shown the last one that was wanted.
         *self.0.session.wanted.lock() = Default::default();
         self.unless_deadlocked(Party::End(xid), self.look_up(xid, inquiry)).await
@@ -141,11 +143,16 @@ impl Connection {
         self.0.session.user.store(user, Ordering::Relaxed);
     }
 
-    async fn look_up(&self, xid: Xid, inquiry: Inquiry) -> Result<Status> {
-        let node = self.node();
-        let admitted = node.life.wait_for_view(|view| xid.life() <= view.last_life);
+    async fn await_life_of(&self, xid: Xid) -> Result<()> {
+        let admitted = self.node().life.wait_for_view(|view| xid.life() <= view.last_life);
         let admitted = self.interruptible(baton_host::timeout(VIEW_LAG, admitted)).await?;
         admitted.map_err(|_| Error::FutureXid(xid))??;
+        Ok(())
+    }
+
+    async fn look_up(&self, xid: Xid, inquiry: Inquiry) -> Result<Status> {
+        let node = self.node();
+        self.await_life_of(xid).await?;
         self.note_data();
         let mut report = self.interruptible(node.inquire(xid, inquiry)).await??;
         if report == Report::Ended(Verdict::Aborted) && node.life.view().fences(xid.life()) {

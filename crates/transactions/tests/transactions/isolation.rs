@@ -242,6 +242,32 @@ fn a_serializable_transaction_that_only_locks_is_not_checked() {
     });
 }
 
+/// Expected to fail: a row's history says that its key was changed, but not when.
+#[test]
+#[should_panic(expected = "a change of key from before the snapshot refused the lock")]
+fn a_key_share_lock_passes_a_change_of_key_from_before_its_snapshot() {
+    near_and_far(async |cluster| {
+        let [oldest, locker] = cluster.clients(RepeatableRead).await;
+        let writer = cluster.client(0).await;
+        let update_often = async || {
+            for value in 0..50 {
+                assert_eq!(writer.set(1, value).await, WRITTEN);
+                writer.commit().await.unwrap();
+            }
+        };
+        // It keeps the row's history from being pruned.
+        assert_eq!(oldest.get(2).await, Ok(Some(20)));
+        let rekey = baton_transactions::Change::Put(row(11));
+        assert_eq!(writer.change(1, by_key(RowLock::Update), rekey).await, WRITTEN);
+        writer.commit().await.unwrap();
+        update_often().await;
+        assert_eq!(locker.get(1).await, Ok(Some(49)));
+        update_often().await;
+        let locked = locker.lock(1, RowLock::KeyShare, baton_transactions::Wait::Block).await;
+        assert!(locked.is_ok(), "a change of key from before the snapshot refused the lock");
+    });
+}
+
 #[test]
 fn a_key_that_was_read_as_free_fails_serialization_and_not_uniqueness() {
     near_and_far(async |cluster| {
