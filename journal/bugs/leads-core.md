@@ -10,6 +10,7 @@
 | `Spill::rekeyed` never clears. | Reproduced, and open. transactions `isolation::a_key_share_lock_passes_a_change_of_key_from_before_its_snapshot` is expected to fail. A fix needs the time of that change in the cell, or a walk through its history. It counts only for a snapshot that is older than every version in the cell, and makes a key-share lock take the row for updated. That is a needless `40001`, which a retry's newer snapshot does not meet. |
 | The vacuum waits for an open transaction that has a big value on its shelf. | Not fixed. No client waits for that pass, and it goes on when the transaction ends. An open transaction holds back the horizon anyway. |
 | `ROLLBACK TO` can't be interrupted while storage is silent. | [Fixed](timeout-lost-under-savepoint.md). |
+| `ROLLBACK TO` goes through all of the shelf without yielding, and `Moves::undo` has no bound. | Not fixed. The shelf's limit of 64 MiB bounds the first: rollbacks with a full shelf took 0.6 to 1.8 s, and evicted nobody. The second was not tried. |
 | Long keys in other orders grow a tree without bound. | [Fixed](tree-grows-past-255-levels.md). |
 | A full cell makes `NOWAIT` wait. | [Fixed](full-cell-makes-a-try-wait.md). |
 | A value of 400 MB evicts its node. | See [huge-row-evicts-node](huge-row-evicts-node.md). |
