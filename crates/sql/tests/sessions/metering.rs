@@ -3,7 +3,9 @@
 //! The simulated clock of a thread advances whenever the meter looks at it, so these tests repeat
 //! exactly. `baton-compare scale` tries far more statements, on real nodes.
 
-use crate::harness::with_session;
+use baton_sql::Request;
+
+use crate::harness::{bind, execute, parse, with_session};
 
 fn list(length: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
     Vec::from_iter((0..length).map(item)).join(separator)
@@ -129,5 +131,33 @@ fn settings_have_limits_on_their_size() {
         assert_eq!(session.ask(&set("my.b", 10_000_000)).await, "ERROR:  54000");
         session.run("RESET ALL").await;
         assert_eq!(session.ask(&set("my.b", 10_000_000)).await, "10000000, SELECT 1");
+    });
+}
+
+/// It is expected to fail: a parameter is read in one turn.
+#[test]
+#[should_panic(expected = "the parameter was refused")]
+fn a_parameter_may_be_as_large_as_a_stored_value() {
+    with_session(async |session| {
+        let times = format!("{{{}}}", vec!["2020-01-02 03:04"; 4_000_000].join(","));
+        let sql = "SELECT cardinality($1::timestamptz[])";
+        let requests = [parse("", sql), bind("", "", &[&times]), execute("", 0), Request::Sync];
+        let replies = session.exchange(requests).await.join(" ");
+        assert!(replies.contains("4000000") || replies.contains("54000"), "{replies}");
+        assert!(replies.contains("4000000"), "the parameter was refused");
+    });
+}
+
+/// It is expected to fail: the planner's work grows faster than the chain.
+#[test]
+#[should_panic(expected = "the statement was refused")]
+fn the_longest_chain_of_subqueries_is_planned() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (id int PRIMARY KEY, a int)").await;
+        let exists = |i| format!("EXISTS (SELECT FROM t x WHERE x.id = t.a + {i})");
+        let answer =
+            session.ask(&format!("SELECT FROM t WHERE {}", list(5900, " AND ", exists))).await;
+        assert!(["SELECT 0", "ERROR:  54000"].contains(&&*answer), "{answer}");
+        assert!(answer == "SELECT 0", "the statement was refused");
     });
 }
