@@ -2,7 +2,7 @@
 
 **Found by.** The tester of the clients and of the fixes to sessions.
 
-**Cases.** `cancelled-fetch-skips-rows`
+**Cases.** `cancelled-fetch-skips-rows`, `cancel-keeps-an-advisory-lock`
 
 **How it showed.** A `FETCH` from a held cursor got `57014` and had moved on, so the client never saw those rows. No release had it.
 

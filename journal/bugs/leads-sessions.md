@@ -16,3 +16,11 @@ Open, and each gives an error or a harmless difference, not a wrong answer:
 - pgJDBC's `{? = call f(?)}` gets `42883`.
 - Idle timeouts fire between a `Flush` and its `Sync`.
 - An isolation level is refused after `LOCK TABLE`.
+
+Leads of the later testers, which there was no time for:
+
+- A simple query that writes, and ends in an advisory lock, a `FETCH` or a `CLOSE`, can get `57014` from a cancel at its commit while that last step stays
+  done: 10 times in 8,800. PostgreSQL may have a like window, which the same load never hit.
+- A read that is sent behind a `COMMIT` can get `57014` while storage is silent, and `DECLARE ... WITH HOLD` can time out at its commit.
+- A cancel that HAProxy sends to a frozen node is probably lost.
+- `ALTER CONSTRAINT` is accepted while deferred checks are pending, where PostgreSQL says `55006`.

@@ -41,3 +41,15 @@ fn savepoints_and_settings_need_room() {
         baton_model::heap::set_limit(usize::MAX);
     });
 }
+
+#[test]
+fn a_text_that_finds_no_room_to_be_parsed_is_told_so() {
+    let _turn = LIMIT.lock();
+    harness::with_session(async |session| {
+        let long = format!("VALUES (0){}", ", (1)".repeat(100_000));
+        baton_model::heap::set_limit(0);
+        let answer = session.ask(&long).await;
+        baton_model::heap::set_limit(usize::MAX);
+        assert_eq!(answer, "ERROR:  53200");
+    });
+}

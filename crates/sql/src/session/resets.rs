@@ -9,9 +9,18 @@ use baton_syntax::{Command, Control, Statement};
 use baton_values::SqlError;
 
 use super::{Conversation, Outcome, Stop};
-use crate::TransactionStatus;
+use crate::{Request, TransactionStatus};
+
+const LONGEST_RESET: usize = 4096;
 
 impl Conversation<'_> {
+    /// Call this before a request's text is parsed, for which a long one may find no room.
+    pub(super) fn note_length(&mut self, request: &Request) {
+        if let Request::Query(sql) | Request::Parse { sql, .. } = request {
+            self.has_worked |= sql.len() > LONGEST_RESET;
+        }
+    }
+
     /// Call this before anything is done for a statement.
     pub(super) fn note_purpose(&mut self, statement: Option<&Statement>) {
         self.has_worked = self.has_worked || !statement.is_none_or(only_resets);

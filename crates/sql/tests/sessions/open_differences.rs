@@ -2,7 +2,7 @@
 
 use baton_sql::Request;
 
-use crate::harness::{bytes, parse, with_session};
+use crate::harness::{bind, bytes, execute, parse, with_session};
 
 const OPEN: &str = "it still differs";
 
@@ -74,4 +74,14 @@ fn a_literal_in_the_row_of_a_case_is_shown_with_its_zone() {
     let setup = "CREATE TABLE t (day date, moment timestamptz); CREATE VIEW v AS SELECT \
                  CASE (1, '2030-01-01') WHEN (1, day) THEN 1 WHEN (1, moment) THEN 2 END FROM t";
     check(setup, "SELECT pg_get_viewdef('v') LIKE '%+00%'", "t, SELECT 1");
+}
+
+#[test]
+#[should_panic(expected = "it still differs")]
+fn create_table_as_takes_a_parameter() {
+    with_session(async |session| {
+        let sql = "CREATE TABLE t AS SELECT $1::int";
+        session.send([parse("", sql), bind("", "", &["1"]), execute("", 0), Request::Sync]);
+        assert_eq!(session.answer().await, "SELECT 1", "{OPEN}");
+    });
 }
