@@ -18,3 +18,5 @@
 **Left.** A node that is given more `--cache` or `--threads` than its memory holds still aborts once it uses them.
 
 **Cost.** With under 768 MiB a node may start fewer workers. Under `ulimit -d` its default cache is 10 MiB smaller.
+
+`test_a_node_with_too_many_workers_is_refused_or_does_not_abort` in `tests/clients/test_connections.py` shows what is open, and is expected to fail.

@@ -120,9 +120,12 @@ def free_ports() -> int:
 
 
 @contextmanager
-def baton(log: Path, *arguments: str) -> Iterator[subprocess.Popen[bytes]]:
-    """Runs the program under test for a while. It must not panic."""
-    command = [os.environ["BATON"], *arguments]
+def baton(
+    log: Path, *arguments: str, memory: int | None = None
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Runs the program under test for a while, with at most `memory` bytes. It must not panic."""
+    limit = ["prlimit", f"--data={memory}"] if memory else []
+    command = [*limit, os.environ["BATON"], *arguments]
     environment = os.environ | {"BATON_PASSWORD": PASSWORD, "BATON_SECRET": SECRET}
     with (
         log.open("w") as output,

@@ -2,14 +2,14 @@
 
 import asyncio
 import resource
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import asyncpg
 import psycopg
 import pytest
 
-from cluster import PASSWORD, Node, baton, baton_up, free_ports, own_processes, wait_for
+from cluster import PASSWORD, Node, baton, baton_up, eventually, free_ports, own_processes, wait_for
 
 pytestmark = own_processes
 
@@ -52,3 +52,21 @@ def test_an_idle_connection_keeps_under_64_kib_whatever_it_has_done() -> None:
         each = (node.memory("VmRSS") - before) / count
         print(f"{each:.1f} KiB per connection")
         assert each < 64
+
+
+@pytest.mark.xfail(raises=MemoryError, reason="more workers than its memory holds abort a node")
+def test_a_node_with_too_many_workers_is_refused_or_does_not_abort(tmp_path: Path) -> None:
+    first = free_ports()
+    sql, storage, peer = (f"127.0.0.1:{first + n}" for n in range(3))
+    node = Node("127.0.0.1", first, "baton", PASSWORD, "baton")
+    options = f"--id 1 --storage {storage} --sql {sql} --peer {peer} --cache 96MiB --threads 12"
+    data, log = str(tmp_path / "data"), tmp_path / "n.log"
+    with (
+        baton(tmp_path / "s.log", "storage", "--create", "--dir", data, "--listen", storage),
+        baton(log, "node", *options.split(), memory=256 << 20) as process,
+    ):
+        eventually(lambda: process.poll() is not None or "serving clients" in log.read_text())
+        with suppress(psycopg.OperationalError), psycopg.connect(node.url()) as db:
+            db.execute("CREATE TABLE t AS SELECT repeat('x', 900) FROM generate_series(1, 170000)")
+    if "allocation of" in log.read_text():
+        raise MemoryError
