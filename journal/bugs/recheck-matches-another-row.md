@@ -10,7 +10,9 @@
 
 **Fix:** `planner/matched.rs`. Where PostgreSQL would make a join, one row of the subquery must match both versions, and a `NOT EXISTS` that held still holds. Of several rows that matched, PostgreSQL keeps whichever its plan met first, and here any will do.
 
-**Open:** An `EXISTS` over a grouped query is still run again, since the planner can't tell it from one with `HAVING`. So is a match on the value of a correlated subquery, which can't be pointed at the earlier row. `a_match_on_the_value_of_a_correlated_subquery_is_kept` is expected to fail.
+The fix at first also took `= ANY (ARRAY(SELECT ...))`, conditions that folding had freed from an `OR`, and an `EXISTS` with a `WITH`, with no `FROM` or with a correlated one, for joins. That skipped rows which matched, and kept some that did not. The tester of the fixes to sessions found it (`recheck-skips-a-row-that-matches`), and a subquery now counts only as it was written.
+
+**Open:** An `EXISTS` whose `FROM` is one subquery is still run again, since the planner can't tell that one's conditions from its own. So is a match on the value of a correlated subquery, which can't be pointed at the earlier row. `a_match_on_the_value_of_a_correlated_subquery_is_kept` is expected to fail.
 
 **Test:** `crates/sql/tests/sessions/rechecks/subqueries.rs`, whose answers were checked on PostgreSQL 15. The tester's generator then gave 311 schedules with no difference.
 

@@ -20,7 +20,10 @@ impl Binder<'_, '_> {
         if kind == SubqueryKind::Array {
             array_of(output.ty)?;
         }
-        Ok(self.add_subquery(kind, node, output))
+        match kind == SubqueryKind::Exists && is_plain_search(query) {
+            true => Ok(self.add_joinable(kind, node, output)),
+            false => Ok(self.add_subquery(kind, node, output)),
+        }
     }
 
     fn inner_query(&mut self, query: &ast::Query) -> Result<(Node, Vec<Expr>)> {
@@ -55,7 +58,13 @@ impl Binder<'_, '_> {
             SubqueryKind::Scalar | SubqueryKind::Exists => used.with_typmod(output.typmod),
             _ => Expr { ty: output.ty.array().unwrap_or(Type::AnyArray), ..used },
         };
-        self.subqueries.push(Subquery { kind, node, output });
+        self.subqueries.push(Subquery { kind, node, output, may_join: false });
+        used
+    }
+
+    fn add_joinable(&mut self, kind: SubqueryKind, node: Node, output: Expr) -> Expr {
+        let used = self.add_subquery(kind, node, output);
+        self.subqueries.last_mut().expect("it was added").may_join = true;
         used
     }
 
@@ -107,7 +116,7 @@ impl Binder<'_, '_> {
         let [left, right] =
             [left, right].map(|mut side| if rows { self.row(side) } else { side.swap_remove(0) });
         if is_membership {
-            let set = self.add_subquery(SubqueryKind::Set { rows }, node, right);
+            let set = self.add_joinable(SubqueryKind::Set { rows }, node, right);
             return Ok(Expr::test(Op::InSet { rows }, [left, set]).negated_if(all));
         }
         let subject = Expr::new(Kind::Subject, left.ty).with_typmod(left.typmod);
@@ -121,9 +130,20 @@ impl Binder<'_, '_> {
             self.operator(name, vec![subject, element])?
         };
         let test = self.argument(test, Type::Bool, "ANY or ALL")?;
-        let array = self.add_subquery(SubqueryKind::Array, node, right);
+        let array = self.add_joinable(SubqueryKind::Array, node, right);
         Ok(Expr::test(Op::Quantified { all }, [left, array, test]))
     }
+}
+
+/// Whether its last filter is its own `WHERE`, over some `FROM`. A lone subquery there could merge
+/// its conditions with those.
+fn is_plain_search(query: &ast::Query) -> bool {
+    let ast::Body::Select(select) = &query.body else { return false };
+    let has_source = match &select.from[..] {
+        [only] => !matches!(only.source, ast::Source::Subquery { .. }),
+        items => !items.is_empty(),
+    };
+    has_source && query.with.is_none() && select.condition.is_some() && select.having.is_none()
 }
 
 fn check_width(wanted: usize, found: usize) -> Result<()> {

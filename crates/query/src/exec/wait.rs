@@ -117,7 +117,7 @@ impl<'a> Cx<'a> {
     }
 
     async fn subquery(self, used: &'a SubqueryUse) -> Result<Value> {
-        let Subquery { kind, node, output } = &self.run.subqueries[used.id.0];
+        let Subquery { kind, node, output, .. } = &self.run.subqueries[used.id.0];
         self.run.results.borrow_mut()[used.id.0] = None;
         let (mut rows, mut memory, mut items) =
             (self.open(node), Reservation::default(), Vec::new());

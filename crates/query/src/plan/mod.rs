@@ -68,6 +68,9 @@ pub struct Subquery {
     pub kind: SubqueryKind,
     pub node: Node,
     pub output: Expr,
+    /// It is a plain `EXISTS`, or the right side of an `IN` or an `ANY`. The first pass narrows that
+    /// to those written as a whole condition, which are all that PostgreSQL may make joins of.
+    pub may_join: bool,
 }
 
 /// How a subquery's rows become one value.

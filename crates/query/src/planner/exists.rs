@@ -28,7 +28,7 @@ impl Planner<'_> {
             _ => (JoinKind::Semi, condition, None),
         };
         let Kind::Subquery(used) = &subquery.kind else { return None };
-        let Subquery { kind: form, node, output } = &self.subqueries[used.id.0];
+        let Subquery { kind: form, node, output, .. } = &self.subqueries[used.id.0];
         let Operator::Filter(conditions) = &node.operator else { return None };
         // As a condition, `x IN (SELECT y ...)` is `EXISTS (SELECT ... AND x = y)`.
         let membership = match (form, member) {

@@ -44,7 +44,9 @@ impl Planner<'_> {
     /// The `FROM` and the `WHERE` of an `EXISTS` whose `WHERE` alone ties it to the node's row.
     fn joinable_exists(&self, outer: &Node, exists: &Expr) -> Option<(Node, Vec<Expr>)> {
         let Kind::Subquery(used) = &exists.kind else { return None };
-        let Subquery { kind: SubqueryKind::Exists, node, .. } = &self.subqueries[used.id.0] else {
+        let Subquery { kind: SubqueryKind::Exists, node, may_join: true, .. } =
+            &self.subqueries[used.id.0]
+        else {
             return None;
         };
         let mut node = node;
@@ -53,7 +55,7 @@ impl Planner<'_> {
         }
         let Operator::Filter(conditions) = &node.operator else { return None };
         let mut source = node.inputs[0].clone();
-        let mut is_tied = matches!(source.operator, Operator::Aggregate { .. });
+        let mut is_tied = false;
         source.each_expr(&mut |expr| is_tied |= outer.feeds(expr));
         (outer.feeds(exists) && !is_tied && !used.volatile).then(|| (source, conditions.clone()))
     }
@@ -65,7 +67,7 @@ impl Planner<'_> {
             return;
         };
         let Kind::Subquery(used) = &args[1].kind else { return };
-        if self.subqueries[used.id.0].kind == SubqueryKind::Scalar || outer.feeds(&args[1]) {
+        if !self.subqueries[used.id.0].may_join || outer.feeds(&args[1]) {
             return;
         }
         let Some(earlier) = self.as_earlier(outer, &args[0]) else { return };

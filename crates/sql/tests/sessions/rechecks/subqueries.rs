@@ -49,6 +49,16 @@ fn a_subquery_that_is_no_join_runs_again() {
         ("v IN (SELECT v FROM u) OR id = 7", "DELETE 2"),
         ("v IN (SELECT v FROM u WHERE u.v > t.id)", "DELETE 2"),
         ("EXISTS (SELECT FROM u WHERE u.v = t.v OFFSET 0)", "DELETE 2"),
+        ("v = ANY (ARRAY(SELECT v FROM u))", "DELETE 2"),
+        ("v::text LIKE ANY (ARRAY(SELECT v::text FROM u))", "DELETE 2"),
+        ("false OR v IN (SELECT v FROM u)", "DELETE 2"),
+        ("NOT (v NOT IN (SELECT v FROM u))", "DELETE 2"),
+        ("1 = 0 OR EXISTS (SELECT FROM u WHERE u.v = t.v)", "DELETE 2"),
+        ("1 = 0 OR NOT EXISTS (SELECT FROM u WHERE u.v = t.v AND name = 'eleven')", "DELETE 1"),
+        ("NOT EXISTS (SELECT FROM (SELECT FROM u WHERE u.v = t.v AND v = 11) s)", "DELETE 1"),
+        ("NOT EXISTS (WITH w AS (TABLE u) SELECT FROM w WHERE w.v = t.v AND v = 11)", "DELETE 1"),
+        ("NOT EXISTS (SELECT WHERE t.v = 11)", "DELETE 1"),
+        ("NOT EXISTS (SELECT FROM u WHERE v = 11 GROUP BY v HAVING u.v = t.v)", "DELETE 1"),
         ("v NOT IN (SELECT v FROM u WHERE name = 'eleven')", "DELETE 1"),
     ] {
         check(MOVE, format!("DELETE FROM t WHERE {condition}").leak(), expected);
