@@ -8,7 +8,11 @@
 
 **Cause:** Only a blocking request for an advisory lock looked at the queue. A waiter on the holder's node also left no claim for other nodes to see.
 
-**Fix:** Every newcomer to an advisory or table lock waits, or declines, behind a waiter that it conflicts with, unless its own session is holding that one up. The first waiter always leaves a claim.
+**Fix:** Every newcomer to an advisory or table lock waits, or declines, behind a waiter that it conflicts with, unless its own session holds that lock or is using that table. The first waiter always leaves a claim.
+
+The fix at first made a table's user queue behind those who waited for a change that waited for it, which gave a false `40P01`. The tester of the fixes to sessions found that (`holder-queues-behind-its-waiter`), and `a_user_of_a_table_passes_all_who_queue_behind_a_change_that_waits_for_it` shows it.
+
+**Open:** Overlapping sharers still starve a session that holds an advisory lock shared and asks for it alone (`sharers-starve-an-upgrade`, from the same tester). A holder stays out of the gate, and its own node ignores its claim. It came too late to attempt. `sharers_of_an_advisory_lock_queue_behind_one_that_wants_it_alone` is expected to fail.
 
 **Test:** `crates/sql/tests/sessions/rechecks/turns.rs`: `a_try_passes_no_waiter_but_those_that_it_holds_up` and `sharers_of_a_table_queue_behind_a_waiter`.
 

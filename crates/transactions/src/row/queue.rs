@@ -132,7 +132,9 @@ impl Attempt<'_> {
             self.claim(leaf, cell, litter)?;
         }
 
-        let skips_queue = !is_newcomer || is_for_row && !(blocks && holders.is_empty());
+        // The whole queue may be waiting for one that is using the table, behind a lock it overrides.
+        let may_pass = is_for_row || self.request.overrides != Modes::default();
+        let skips_queue = !is_newcomer || may_pass && !(blocks && holders.is_empty());
         let rival = match holder {
             Some(&(xid, _)) => xid,
             None if skips_queue => match self.urgent_claim_ahead(cell) {

@@ -131,6 +131,32 @@ fn a_try_passes_no_waiter_but_those_that_it_holds_up() {
 }
 
 #[test]
+fn a_user_of_a_table_passes_all_who_queue_behind_a_change_that_waits_for_it() {
+    placed(
+        &[[0, 0, 0], [0, 0, 1], [0, 1, 0], [0, 1, 1]],
+        async |[mut user, mut change, mut late]| {
+            user.run("BEGIN; TABLE entry").await;
+            change.start_waiting("ALTER TABLE entry ADD note text").await;
+            late.start_waiting("CREATE INDEX ON entry (account)").await;
+            user.run("TRUNCATE entry; COMMIT").await;
+            assert_eq!(
+                [change.answer().await, late.answer().await],
+                ["ALTER TABLE", "CREATE INDEX"]
+            );
+        },
+    );
+}
+
+/// A known bug, and so expected to fail.
+#[test]
+#[should_panic(expected = "it took")]
+fn sharers_of_an_advisory_lock_queue_behind_one_that_wants_it_alone() {
+    check(&["SELECT pg_advisory_xact_lock_shared(7)"; 4], 150, 0, async |session| {
+        session.run("SELECT pg_advisory_xact_lock_shared(7), pg_advisory_xact_lock(7)").await;
+    });
+}
+
+#[test]
 fn a_waiter_that_gave_up_holds_back_no_try() {
     placed(&[[0, 0, 0], [0, 0, 1], [0, 1, 0]], async |[mut holder, mut waiter, mut late]| {
         holder.run("SELECT pg_advisory_lock_shared(7)").await;
