@@ -9,7 +9,7 @@
 **Cause.** A system table's rows were made in one turn.
 
 **Fix.** That table and `pg_attribute` are made 16 relations at a time, with a yield and a check for room in between. The other system tables, which have a few rows
-for each relation, are still made in one turn.
+for each relation, are still made in one turn. The case now gets `53200` from the limit on kept rows, since all schemas' rows are made before one is picked.
 
 **Test.** Only the case. The project's suites have no catalog that large.
 
