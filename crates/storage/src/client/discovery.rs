@@ -58,9 +58,23 @@ fn is_stray(address: &str, report: &Report, all: &[(&String, Report)]) -> bool {
     !report.votes && !is_backed(report) && claimants.iter().any(|it| it.votes || is_backed(it))
 }
 
+/// Whether nobody serves yet, and one of the servers is about to follow another to a new ID.
+fn is_half_renamed(all: &[(&String, Report)]) -> bool {
+    let follows = |one: &Report, first: &Report| {
+        let has_been =
+            |it| one.history.has_run(it) && one.history.contains(it, one.witness.progress);
+        one.database != first.database && first.moved_together.iter().any(has_been)
+    };
+    all.iter().all(|(_, it)| !it.votes)
+        && all.iter().any(|(_, one)| all.iter().any(|(_, first)| follows(one, first)))
+}
+
 /// Binds `link` to the one database that its addresses lead to.
 pub(super) async fn find_database(link: &Link) -> Result<(), ConnectError> {
     let mut reports = reports(link).await?;
+    if is_half_renamed(&reports) {
+        return Err(ConnectError::Empty);
+    }
     let all = reports.clone();
     reports.retain(|(address, report)| !is_stray(address, report, &all));
     let (first_address, first) = &reports[0];

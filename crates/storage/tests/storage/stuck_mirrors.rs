@@ -144,3 +144,21 @@ fn a_mirror_that_was_down_while_both_others_moved_finds_them() {
         });
     }
 }
+
+/// Expected to fail. Only the first run at the new address knows that the folder has moved.
+#[test]
+#[should_panic(expected = "it takes itself for replaced")]
+fn a_mirror_that_moves_with_an_older_snapshot_can_be_restarted_before_it_is_rebuilt() {
+    baton_simhost::run(9, async {
+        let (set, _storage) = Set::start().await;
+        let older = set.0[2].machine.disk().image();
+        set.0[2].restart();
+        pause(1000).await;
+        set.0[1].machine.kill();
+        let Set([.., moved]) = move_mirror(&set, 2, older).await;
+        assert_eq!(moved.stopped_by(), None);
+        moved.restart();
+        pause(3000).await;
+        assert_eq!(moved.stopped_by(), None, "it takes itself for replaced");
+    });
+}
