@@ -6,6 +6,7 @@ use std::time::Duration;
 use baton_host::{now, timeout};
 use baton_membership::{EndReason, Sickness, Timing};
 use baton_model::LifeId;
+use baton_sim::blocks;
 use baton_sim::{Ailment, Scenario, Stack};
 use baton_simhost::{Delay, Stuck};
 use futures::future::{join, join_all};
@@ -138,6 +139,28 @@ fn slow_storage_evicts_nobody_even_if_only_one_node_writes() {
         }
         stage.mirrors().iter().for_each(|mirror| mirror.disk().set_delay(None));
         assert_eq!(lives(stage).await, before);
+    });
+}
+
+/// Expected to fail. The tick waits for the control file, and the peers' test appends do not.
+#[test]
+#[should_panic(expected = "a healthy node was put out")]
+fn a_tick_that_waits_for_a_slow_save_of_the_ceiling_evicts_nobody() {
+    tell_once(Scenario::story(Stack::Blocks, 3, 0), async |stage| {
+        millis(4000).await;
+        let before = lives(stage).await;
+        let past_the_ceiling = stage.scenario.clock_reserve as u32 + 1;
+        let tick = async move |_: &_, _: &_, storage: &baton_storage::Session| {
+            Ok(storage.tick(past_the_ceiling).await.is_ok())
+        };
+        let one_slow_save = async {
+            stage.storage.disk().set_delay(Some(Delay::micros(2_000_000, 2_000_000)));
+            millis(20).await;
+            stage.storage.disk().set_delay(None);
+        };
+        join(blocks::on_node(stage, 2, tick), one_slow_save).await;
+        millis(3000).await;
+        assert_eq!(lives(stage).await, before, "a healthy node was put out");
     });
 }
 
