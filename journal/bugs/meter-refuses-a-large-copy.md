@@ -8,7 +8,7 @@
 
 **Cause.** A field was read, and a value written, in one turn of the worker.
 
-**Fix.** Long fields and huge rows are converted on another thread, which may take 30 s. Enums, records and OID aliases need the session's catalog, so each such value still
+**Fix.** Long fields and huge rows are converted on another thread, which may take 30 s. With that much time, a `jsonb` of numbers with long texts doubled its buffer past the cap on memory, as `scale` found, so such a buffer now asks for room first. Enums, records and OID aliases need the session's catalog, so each such value still
 has one second. So has a parameter, and a literal in a statement's text.
 
 **Test.** `tests/cli/huge_rows.rs`: `the_largest_array_of_times_is_dumped_and_loaded_in_the_sessions_zone`. `crates/sql/tests/sessions/metering.rs`:

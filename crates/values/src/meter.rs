@@ -103,6 +103,20 @@ pub fn spend_bytes(bytes: usize) {
     spend(1 + bytes / BYTES_PER_STEP);
 }
 
+/// For a loop whose text may be thousands of times as large as its value. The buffer doubles when it
+/// is full, and the heap must have room for that beforehand.
+#[inline]
+pub(crate) fn expect_growth(out: &Vec<u8>) {
+    const MARGIN: usize = 1 << 20;
+    if out.len() > 16 * MARGIN
+        && out.capacity() - out.len() < MARGIN
+        && baton_host::is_computing()
+        && let Err(error) = crate::check_room(2 * out.capacity())
+    {
+        resume_unwind(Box::new(error));
+    }
+}
+
 /// Counts what a function is given, or has made. Its size is no guide to how long the function takes,
 /// so a bulky value also makes the meter look at the clock.
 #[inline]

@@ -124,6 +124,7 @@ pub fn write_array(cx: &dyn Context, ty: Type, array: &Array, out: &mut Vec<u8>)
     }
     out.push(b'{');
     for (index, item) in array.items.iter().enumerate() {
+        crate::meter::expect_growth(out);
         out.extend((index > 0).then_some(b','));
         match (!item.is_null()).then(|| to_text(cx, element, item)) {
             None => out.extend(b"NULL"),

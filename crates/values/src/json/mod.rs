@@ -144,6 +144,7 @@ impl Jsonb {
         out.push(brackets[0]);
         for (index, child) in self.children().enumerate() {
             spend(1);
+            crate::meter::expect_growth(out);
             if index > 0 {
                 out.extend(if indent.is_some() { "," } else { ", " }.as_bytes());
             }
