@@ -167,7 +167,10 @@ pub fn register(r: &mut Registry) {
     .stable();
     r.add("format", &[Text], Text, format).stable();
     r.add("format", &[Text, Any], Text, format).variadic().takes_nulls().stable();
-    r.add("quote_ident", &[Text], Text, |c| Ok(quote_ident(c.str(0))));
+    r.add("quote_ident", &[Text], Text, |c| {
+        let quoted = quote_ident(c.str(0));
+        check_size(quoted.len()).map(|()| quoted)
+    });
     let quote = |c: &Call<'_>| match c.cast(0, Text)? {
         Value::Text(text) => check_size(text.len()).map(|()| quote_literal(&text)),
         _ => Ok("NULL".to_owned()),
