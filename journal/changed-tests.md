@@ -41,3 +41,17 @@ This covers every line that was removed or changed in tests, checkers and CI fro
 | `what_was_renamed_…`, `an_index_of_the_whole_row_…`, `savepoints_and_settings_need_room` | 6e05862, 655b2c8, a43879e | More seeds or cases. | Stricter | |
 | `a_damaged_table_does_not_keep_…` | b71bf48 | It damages only files of blocks. | As strict | It still requires damage, and `XX001`. |
 | The backup's stage, harnesses, imports, comments | cc9c393, c5c5b75, b49dcb3 and others | Helpers moved, and signatures changed. | As strict | Every assertion is kept. |
+
+## From 52ebf06 to f9cc526
+
+Read, and not run, by another model that wrote none of them. The three weaker ones have since been restored as it asked.
+
+| Test | Commit | What changed | Verdict |
+|-|-|-|-|
+| `exchange` in node's `ports.rs` | c4971a5 | It waited 2 s, not 1, in three older tests too. | Weaker |
+| `a_mirror_that_was_down_while_both_others_moved_…` | 84a212d | A new cold start doubled the old case's limit. | Weaker |
+| `a_server_with_an_unreadable_sector_grows_…` | 38dea13 | Split and reversed, since it required what lost data. Three of its checks went. | Rightly reversed, but weaker |
+| The five tests above | 1a87684 | Restored. | As asked |
+| The simulator's SQL client and disk | 2aee50a | Errors of damage are excused once several disks were unreadable, in new tests only. | As strict |
+| `a_child_that_waited_for_its_parent_…` | 88bdbab | No longer expected to fail, and covers four kinds of key. | Stricter |
+| `crowds.rs`, storage's `renames.rs`, `a_low_file_limit`, `greed.rs`, `compare.sh`, `cluster.py` | Several | Options and shared helpers. | As strict |

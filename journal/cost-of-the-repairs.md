@@ -19,3 +19,6 @@ the cells of its definitions again, and takes its snapshot as it starts. Pipelin
 of the skewed load rose, from 67 to 93 ms to 98 to 109.
 
 Not measured: the end of compression, which these runs on loopback never used, and the shorter log on a slow disk or on many machines.
+
+A cost in availability: when a mirror's older folder is found out while another mirror is down, the other two go on in a new epoch, which ends every
+node's life. Running nodes used to read on.

@@ -35,11 +35,15 @@ async fn start_on(machine: Machine, cluster: &Cluster, id: u16) -> Machine {
     machine
 }
 
-/// Sends some bytes, and returns all that comes back within two seconds.
+/// Sends some bytes, and returns all that comes back within a second.
 async fn exchange(address: SocketAddr, request: &[u8]) -> String {
+    exchange_within(Duration::from_secs(1), address, request).await
+}
+
+async fn exchange_within(limit: Duration, address: SocketAddr, request: &[u8]) -> String {
     let (mut stream, mut response) = (baton_host::connect(address).await.unwrap(), Vec::new());
     stream.write_all(request).await.unwrap();
-    let _ = baton_host::timeout(Duration::from_secs(2), stream.read_to_end(&mut response)).await;
+    let _ = baton_host::timeout(limit, stream.read_to_end(&mut response)).await;
     String::from_utf8_lossy(&response).into()
 }
 
@@ -116,7 +120,8 @@ fn all_nodes_give_an_unknown_user_the_same_salt() {
 }
 
 async fn scrape(node: Machine) -> String {
-    exchange(node.address(HTTP), b"GET /metrics HTTP/1.1\r\n\r\n").await
+    exchange_within(Duration::from_secs(2), node.address(HTTP), b"GET /metrics HTTP/1.1\r\n\r\n")
+        .await
 }
 
 #[test]

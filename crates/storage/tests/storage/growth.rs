@@ -210,7 +210,7 @@ fn a_client_of_a_grown_copy_that_also_has_the_originals_address_does_not_stop_it
 }
 
 /// Begins to grow a server whose disk can't read block 1. Says whether all are in sync after 30 s.
-async fn grow_with_a_bad_sector() -> (Set, Storage, bool) {
+async fn grow_with_a_bad_sector() -> (Set, Storage, bool, baton_storage::Session) {
     let (first, storage, session) = Rig::with_session().await;
     session.write_blocks(vec![page(1, 7), page(2, 7)]).await.unwrap();
     flush_staging(&session, 3).await;
@@ -219,18 +219,20 @@ async fn grow_with_a_bad_sector() -> (Set, Storage, bool) {
     set.0.iter().for_each(Rig::restart);
     pause(30_000).await;
     let is_in_sync = timeout(A_WHILE, in_sync(&storage)).await.is_ok();
-    (set, storage, is_in_sync)
+    (set, storage, is_in_sync, session)
 }
 
 #[test]
 fn new_mirrors_are_not_in_sync_while_they_lack_a_block_that_may_yet_be_read() {
     baton_simhost::run(8, async {
-        let (Set([first, ..]), storage, is_in_sync) = grow_with_a_bad_sector().await;
+        let (Set([first, ..]), storage, is_in_sync, session) = grow_with_a_bad_sector().await;
         assert!(!is_in_sync, "the only copy of a block could now be given up");
+        assert!(!matches!(timeout(A_WHILE, session.read_block(BlockId(1))).await, Ok(Ok(_))));
         first.machine.disk().mend_sectors();
         timeout(A_WHILE, in_sync(&storage)).await.expect("it grows");
+        assert_eq!(storage.verify().await.unwrap().problems, [""; 0]);
         first.machine.kill();
-        assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 7)));
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 7)));
     });
 }
 

@@ -140,7 +140,8 @@ fn a_mirror_that_was_down_while_both_others_moved_finds_them() {
             }
             absent.restart();
             let whole = async { in_sync(&set.0[0].connect().await).await };
-            assert!(timeout(A_WHILE * 2, whole).await.is_ok(), "cold start: {is_cold_start}");
+            let limit = if is_cold_start { A_WHILE * 2 } else { A_WHILE };
+            assert!(timeout(limit, whole).await.is_ok(), "cold start: {is_cold_start}");
         });
     }
 }
