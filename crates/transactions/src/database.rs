@@ -26,6 +26,7 @@ use crate::statistics::{Counter, Statistics};
 use crate::sweeper::Sweeper;
 use crate::trees::Births;
 use crate::vacuum::Vacuum;
+use crate::watched::Watched;
 use crate::{Connection, Error, Result, Xid};
 
 /// The trees that every database has.
@@ -139,6 +140,7 @@ pub struct NodeState {
     pub vacuum: Vacuum,
     pub writers: Writers,
     forest: OnceLock<Forest>,
+    is_open: Watched<bool>,
     serial: AtomicU64,
     row_serials: Mutex<(Range, Portions)>,
 }
@@ -146,6 +148,11 @@ pub struct NodeState {
 impl NodeState {
     pub fn forest(&self) -> &Forest {
         self.forest.get().expect("the database is open")
+    }
+
+    /// A member that opens sooner can ask this one for work on the trees.
+    pub async fn until_open(&self) {
+        self.is_open.until(|is_open| is_open.then_some(())).await;
     }
 
     /// A number that no life has had or will have, and not zero.
@@ -218,6 +225,7 @@ impl Database {
             vacuum: Vacuum::default(),
             writers: Writers::new(life.id(), config.cached_verdicts),
             forest: OnceLock::new(),
+            is_open: Watched::new(false),
             serial: AtomicU64::new(0),
             row_serials: Mutex::new((
                 Range { next: 0, count: u64::MAX },
@@ -245,6 +253,7 @@ impl Database {
         forest.view_changed(&node.life.view());
         node.life.spawn(forest.maintain());
         node.life.until_ended(node.check_format()).await??;
+        node.is_open.update(|is_open| *is_open = true);
         node.keep_running(async |node| node.stock_scratch().await);
         node.keep_running(async |node| node.run_pipeline().await);
         node.keep_running(async |node| node.finish_commits().await);

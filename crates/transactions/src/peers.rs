@@ -148,6 +148,7 @@ impl NodeState {
                 Answer::Done
             }
             Question::Sequence(sequence, request) => {
+                self.until_open().await;
                 Answer::Sequence(Box::pin(self.serve_sequence(from, &sequence, request)).await?)
             }
             Question::HasView => Answer::Done,

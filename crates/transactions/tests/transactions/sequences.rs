@@ -200,3 +200,25 @@ fn draws_stay_in_order_among_readers_that_time_out_at_random() {
         });
     }
 }
+
+#[test]
+fn a_draw_waits_for_a_coordinator_that_is_still_opening_the_database() {
+    baton_simhost::run(1, async {
+        let mut cluster = Cluster::start(2).await;
+        let config = cluster.config.clone();
+        let late = cluster.bed.start_node(3, |life, cache| Database::start(life, cache, config));
+        let late = late.await;
+        let younger = cluster.start_node(4).await.expect("it opens");
+        // The node that has yet to open becomes the oldest member.
+        for node in std::mem::replace(&mut cluster.nodes, vec![younger]) {
+            node.machine.kill();
+            baton_host::sleep(millis(500)).await;
+        }
+        let client = cluster.client(0).await;
+        let drawn = draw(&client, Sequence { ordered: true, ..SERIAL }, 2);
+        baton_host::sleep(millis(100)).await;
+        let database = late.above.clone();
+        assert_eq!(late.machine.call(async move { database.open().await }).await, Some(Ok(())));
+        assert_eq!(drawn.await, Ok(vec![1, 2]));
+    });
+}
