@@ -6,7 +6,7 @@ mod bank;
 mod bucket;
 mod day_to_day;
 mod errors;
-mod format_3;
+mod formats;
 mod harness;
 mod huge_rows;
 mod long_jobs;

@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::{Mutex, PoisonError};
 
 use postgres::{Client, NoTls, SimpleQueryMessage};
 
@@ -14,14 +15,16 @@ use crate::harness::{
 };
 
 const QUESTIONS: &str = include_str!("release-0.1.0/questions.sql");
-const ANSWERS: &str = include_str!("release-0.1.0/answers.txt");
+const FIRST: Release =
+    Release { folder: "release-0.1.0", answers: include_str!("release-0.1.0/answers.txt") };
 /// The folders remember their servers' ports, which follow this one. Whoever listens here has them.
-const GUARD_PORT: u16 = 7590;
+pub const GUARD_PORT: u16 = 7590;
 
-fn unpack(servers: u16, into: &Path) {
-    let archive = format!("tests/cli/release-0.1.0/servers-{servers}.tar.xz");
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(archive);
-    output(Command::new("tar").arg("-xJf").arg(archive).arg("-C").arg(into));
+/// Tests of this process take turns, however long the others take.
+pub fn hold_ports() -> impl Sized {
+    static TURN: Mutex<()> = Mutex::new(());
+    let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    (eventually("the ports", || TcpListener::bind(("127.0.0.1", GUARD_PORT)).ok()), turn)
 }
 
 /// What psql prints for a statement.
@@ -37,37 +40,66 @@ fn answer(client: &mut Client, statement: &str) -> String {
     }
 }
 
-fn assert_whole(cluster: &mut Cluster) {
-    cluster.start_all();
-    assert!(cluster.operate("check").ends_with("sound\n"));
-    // The migration's own results must survive a crash too.
-    cluster.nodes.iter_mut().for_each(|node| node.process = None);
-    (0..cluster.storage.split(',').count()).for_each(|index| cluster.kill_mirror(index));
-    cluster.start_all();
+/// A folder of archives, and what the release that made them answered to [`QUESTIONS`].
+pub struct Release {
+    pub folder: &'static str,
+    pub answers: &'static str,
+}
 
-    let mut client = cluster.connect(0);
-    let statements = QUESTIONS.lines().filter(|line| !line.starts_with("--"));
-    let answers: String = statements.map(|statement| answer(&mut client, statement)).collect();
-    for (ours, theirs) in answers.lines().zip(ANSWERS.lines()) {
-        assert_eq!(ours, theirs);
+impl Release {
+    pub fn unpack(&self, servers: u16, into: &Path) {
+        let archive = format!("tests/cli/{}/servers-{servers}.tar.xz", self.folder);
+        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(archive);
+        output(Command::new("tar").arg("-xJf").arg(archive).arg("-C").arg(into));
     }
-    assert_eq!(answers.lines().count(), ANSWERS.lines().count());
 
-    let mut login = postgres::Config::from(cluster.login(1));
-    let mut clerk = login.user("clerk").password("a clerk's password").connect(NoTls).unwrap();
-    assert_eq!(number(&mut clerk, "SELECT count(*) FROM notes"), 5);
-    assert!(cluster.operate("check").ends_with("sound\n"));
+    fn assert_whole(&self, cluster: &mut Cluster) {
+        cluster.start_all();
+        assert!(cluster.operate("check").ends_with("sound\n"));
+        // The migration's own results must survive a crash too.
+        cluster.nodes.iter_mut().for_each(|node| node.process = None);
+        (0..cluster.storage.split(',').count()).for_each(|index| cluster.kill_mirror(index));
+        cluster.start_all();
+        self.assert_answers(cluster);
+    }
+
+    pub fn assert_answers(&self, cluster: &Cluster) {
+        let mut client = cluster.connect(0);
+        let statements = QUESTIONS.lines().filter(|line| !line.starts_with("--"));
+        let answers: String = statements.map(|statement| answer(&mut client, statement)).collect();
+        for (ours, theirs) in answers.lines().zip(self.answers.lines()) {
+            assert_eq!(ours, theirs, "{}", self.folder);
+        }
+        assert_eq!(answers.lines().count(), self.answers.lines().count());
+
+        let mut login = postgres::Config::from(cluster.login(1));
+        let mut clerk = login.user("clerk").password("a clerk's password").connect(NoTls).unwrap();
+        assert_eq!(number(&mut clerk, "SELECT count(*) FROM notes"), 5);
+        assert!(cluster.operate("check").ends_with("sound\n"));
+    }
+
+    pub fn assert_backups_restore(&self) {
+        for (servers, mut cluster) in
+            [(1, Cluster::plan(2).with_three_mirrors()), (3, Cluster::plan(2))]
+        {
+            let unpacked = tempfile::tempdir().unwrap();
+            self.unpack(servers, unpacked.path());
+            let backup = unpacked.path().join("backup");
+            output(baton("restore --from").arg(backup).arg("--dir").arg(cluster.folder()));
+            self.assert_whole(&mut cluster);
+        }
+    }
 }
 
 #[test]
 fn the_folders_of_one_server_and_of_three_mirrors_open_whole() {
-    let _guard = eventually("the ports", || TcpListener::bind(("127.0.0.1", GUARD_PORT)).ok());
+    let _ports = hold_ports();
     for servers in [1, 3] {
         let address = |number| format!("127.0.0.1:{}", GUARD_PORT + number);
         let addresses: Vec<_> = (1..=servers).map(address).collect();
         let mut cluster = Cluster::plan(2).with_storage_at(&addresses);
-        unpack(servers, cluster.folder().parent().unwrap());
-        assert_whole(&mut cluster);
+        FIRST.unpack(servers, cluster.folder().parent().unwrap());
+        FIRST.assert_whole(&mut cluster);
         assert_eq!(open_to_others(&cluster.folder(), "f"), "");
     }
 }
@@ -75,7 +107,7 @@ fn the_folders_of_one_server_and_of_three_mirrors_open_whole() {
 #[test]
 fn one_of_their_mirrors_does_not_go_on_alone_since_nothing_proves_it_whole() {
     let unpacked = tempfile::tempdir().unwrap();
-    unpack(3, unpacked.path());
+    FIRST.unpack(3, unpacked.path());
     let mut storage = baton(&format!("storage --sole-survivor --listen {} --dir", free_address()));
     storage.arg(unpacked.path().join("0"));
     assert!(!Process::start(&mut storage).wait().success());
@@ -84,15 +116,7 @@ fn one_of_their_mirrors_does_not_go_on_alone_since_nothing_proves_it_whole() {
 
 #[test]
 fn their_backups_restore_whole() {
-    for (servers, mut cluster) in
-        [(1, Cluster::plan(2).with_three_mirrors()), (3, Cluster::plan(2))]
-    {
-        let unpacked = tempfile::tempdir().unwrap();
-        unpack(servers, unpacked.path());
-        let backup = unpacked.path().join("backup");
-        output(baton("restore --from").arg(backup).arg("--dir").arg(cluster.folder()));
-        assert_whole(&mut cluster);
-    }
+    FIRST.assert_backups_restore();
 }
 
 /// Restores one of the backups that the script `make` in this folder describes.

@@ -1,0 +1,38 @@
+//! What the releases since 0.1.0 stored opens whole. `release-0.1.0/make` made the archives: killed
+//! clusters, whose logs must be replayed, and their backups. The program of commit 18f433c (0.2.0)
+//! wrote `format-3/`, and that of 388f378 (0.3.0) wrote `format-4/`.
+
+use crate::harness::{Cluster, eventually};
+use crate::upgrade::{GUARD_PORT, Release, hold_ports};
+
+const RELEASES: [Release; 2] = [
+    Release { folder: "format-3", answers: include_str!("format-3/answers.txt") },
+    Release { folder: "format-4", answers: include_str!("format-4/answers.txt") },
+];
+
+#[test]
+fn one_server_and_three_mirrors_open_whole_and_the_one_grows() {
+    for release in RELEASES {
+        for (before, after) in [(1, 1), (3, 3), (1, 3)] {
+            let _ports = hold_ports();
+            let addresses = (1..=after).map(|number| format!("127.0.0.1:{}", GUARD_PORT + number));
+            let mut cluster = Cluster::plan(2).with_storage_at(&Vec::from_iter(addresses));
+            release.unpack(before, cluster.folder().parent().unwrap());
+            // The second start reads the record that the first has written.
+            for _ in 0..2 {
+                cluster.nodes.iter_mut().for_each(|node| node.process = None);
+                (0..after.into()).for_each(|index| cluster.kill_mirror(index));
+                cluster.start_all();
+                let in_sync = || cluster.operate("status").matches("in sync").count();
+                eventually("the mirrors", || (in_sync() == usize::from(after)).then_some(()));
+            }
+            assert!(cluster.operate("check").ends_with("sound\n"));
+            release.assert_answers(&cluster);
+        }
+    }
+}
+
+#[test]
+fn their_backups_restore_whole() {
+    RELEASES.iter().for_each(Release::assert_backups_restore);
+}
