@@ -13,4 +13,7 @@ living peer takes no data. The proxy can't tell who holds locks.
 **Fix.** None. Without that setting, a client that vanishes with a reply on its way keeps its row locks until TCP gives up, for about 15
 minutes, which is worse than an error.
 
+The proxy's Lua action could tell the two apart, since only the vanished client leaves data unacknowledged. But HAProxy's source shows that an action which
+waits for a reply can't also wait for a timer, so it would never look.
+
 **Test.** `tests/clients/test_riding_through.py`: `test_haproxy_waits_for_a_slow_reader` is expected to fail.

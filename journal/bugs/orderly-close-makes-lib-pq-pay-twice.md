@@ -15,5 +15,5 @@ process too.
 **Test.** cli `nodes::a_killed_node_resets_its_connections`. The simulator's clients count an orderly end as an abort, so
 `outcomes::a_node_that_does_not_know_an_outcome_hangs_up_and_does_not_call_it_aborted` and the sweeps check it.
 
-**Cost.** Two more system calls for each connection, not measured. A proxy may still turn the reset into an orderly end, which
-`docs/clients.md` says.
+**Cost.** Two more system calls for each connection, not measured. A proxy may still turn the reset into an orderly end, as
+[HAProxy did](proxy-hides-a-reset.md).

@@ -2,9 +2,11 @@
 
 import ctypes
 import os
+import pwd
 import re
 import runpy
 import select
+import shutil
 import signal
 import socket
 import socketserver
@@ -150,7 +152,10 @@ def haproxy(bank: list[Node], targets: list[Node], folder: Path) -> Iterator[Nod
     shipped = (ROOT / "deploy/haproxy.cfg").read_text()
     config = folder / "haproxy.cfg"
     config.write_text(re.sub(r"\b[58]43\d\b", lambda port: str(ports[int(port[0])]), shipped))
-    with subprocess.Popen(["/usr/sbin/haproxy", "-db", "-f", config]) as process:
+    shutil.copy(ROOT / "deploy/haproxy.cfg.lua", folder)
+    environment = {"USER": pwd.getpwuid(os.geteuid()).pw_name}
+    with subprocess.Popen(["/usr/sbin/haproxy", "-db", "-f", config], env=environment) as process:
+        (folder / "pid").write_text(str(process.pid))
         try:
             eventually(lambda: front.answers("SELECT 1", "1"))
             yield front
@@ -225,20 +230,71 @@ def test_haproxy_frees_the_locks_of_a_client_that_vanishes(
         assert other.execute(lock).rowcount == 1
 
 
-@pytest.mark.xfail(raises=EOFError, reason="HAProxy turns a reset into an orderly end")
-def test_haproxy_passes_on_the_reset_of_a_killed_node(tmp_path: Path) -> None:
+@pytest.mark.parametrize("fault", ["kill", "freeze", "kill the proxy"])
+def test_haproxy_resets_the_clients_of_a_failed_node(fault: str, tmp_path: Path) -> None:
     """After an orderly end, lib/pq sends a statement again, though it may have committed."""
     with (
         baton_up() as nodes,
-        haproxy(nodes, [nodes[0]] * len(nodes), tmp_path) as front,
+        haproxy(nodes, nodes, tmp_path) as front,
         closing(psycopg.connect(front.url(), sslmode="disable")) as db,
         socket.socket(fileno=os.dup(db.fileno())) as line,
     ):
         line.settimeout(30)
-        os.kill(nodes[0].pid(), signal.SIGKILL)
-        with pytest.raises(ConnectionResetError):
-            if not line.recv(1):
-                raise EOFError
+        # A large result must not outrun the proxy's watch on the connection.
+        assert db.execute("SELECT repeat('x', 1000) FROM generate_series(1, 5000)").rowcount == 5000
+        [(own,)] = db.execute("SELECT baton_node_id()").fetchall()
+        victim = int((tmp_path / "pid").read_text()) if "proxy" in fault else nodes[own - 1].pid()
+        os.kill(victim, signal.SIGSTOP if fault == "freeze" else signal.SIGKILL)
+        try:
+            with pytest.raises(ConnectionResetError):
+                line.recv(1)
+        finally:
+            if fault == "freeze":
+                os.kill(victim, signal.SIGCONT)
+
+
+def test_haproxy_passes_on_the_error_that_ends_a_session(bank: list[Node], tmp_path: Path) -> None:
+    with haproxy(bank, bank, tmp_path) as front:
+        for mode in ["disable", "prefer"]:
+            with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+                psycopg.connect(replace(front, password="wrong").url(), sslmode=mode)
+
+
+def cancels_go_to_their_node(bank: list[Node], folder: Path, *, is_encrypted: bool) -> bool:
+    """Any other node may have frozen, and not yet failed its checks."""
+    carriers: list[Node] = []
+
+    class Watch(Trap):
+        def relay(self, client: socket.socket, node: Node) -> None:
+            carriers.append(node)
+            super().relay(client, node)
+
+    with (
+        relays(bank, Watch(signal.SIGSTOP, "unused")) as nodes,
+        haproxy(bank, nodes, folder) as front,
+        psycopg.connect(front.url(), autocommit=True) as db,
+    ):
+        [(own,)] = db.execute("SELECT baton_node_id()").fetchall()
+        for _ in range(3):
+            if is_encrypted:
+                db.cancel_safe()
+                continue
+            # The driver's own plain cancel would keep the relays' threads from running.
+            with socket.create_connection((front.host, front.port)) as line:
+                line.sendall(struct.pack("!IIII", 16, 80877102, db.info.backend_pid, 0))
+                assert line.recv(1) == b""
+        return carriers[-3:] == [bank[own - 1]] * 3
+
+
+def test_haproxy_sends_a_cancel_to_its_sessions_node(bank: list[Node], tmp_path: Path) -> None:
+    assert cancels_go_to_their_node(bank, tmp_path, is_encrypted=False)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="HAProxy can't read it")
+def test_haproxy_sends_an_encrypted_cancel_to_its_sessions_node(
+    bank: list[Node], tmp_path: Path
+) -> None:
+    assert cancels_go_to_their_node(bank, tmp_path, is_encrypted=True)
 
 
 @pytest.mark.xfail(raises=EOFError, reason="HAProxy takes a slow reader for one that has vanished")
