@@ -1,14 +1,16 @@
-# A mirror that moved with an older snapshot exits if it is restarted too soon
-
-**Open.** No fix was tried, for lack of time.
+# A mirror that moved with an older snapshot exited if it was restarted too soon
 
 **Found by:** the tester of storage.
 
 **Cases:** `t-storage/moved-snapshot-exits-after-a-restart`
 
-**How it shows:** A mirror moves with an older snapshot, and is restarted while it waits for another mirror. It exits as replaced, by a server that is
-gone. An empty folder is the way on, and nothing is lost.
+**How it showed:** A mirror moved with an older snapshot, and was restarted while it waited for another mirror. It exited as replaced, by a server that was
+gone. Nothing was lost.
 
-**Cause:** Only the first run at the new address knows that the folder has moved. The control record should say so until the seat is claimed.
+**Cause:** Only the first run at the new address knew that the folder had moved.
 
-**Test:** `a_mirror_that_moves_with_an_older_snapshot_can_be_restarted_before_it_is_rebuilt` is expected to fail.
+**Fix:** The control record keeps the new address until the seat has been claimed from there. That also covers a whole set that moves with one older folder.
+
+**Test:** `a_mirror_that_moves_with_an_older_snapshot_can_be_restarted_before_it_is_rebuilt`, which also checks that the mirror can be replaced afterwards.
+
+**Cost:** One more field at the end of the control record. The format is still 4: release 0.3.0 ignores the field, and its records read as having none.

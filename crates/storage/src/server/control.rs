@@ -67,6 +67,8 @@ pub struct Record {
     /// Whether `copied` is a guess. A mirror of format 2 dropped logs before it had their blocks.
     pub is_unchecked: bool,
     pub restarts: Restarts,
+    /// The new address that the folder has moved to, until it has claimed its seat from there.
+    pub arriving_at: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -101,6 +103,7 @@ impl Record {
             trims: Positions::new(),
             is_unchecked: false,
             restarts: Restarts::default(),
+            arriving_at: None,
         }
     }
 
@@ -193,16 +196,21 @@ impl ControlFiles {
 fn decode(path: &Path, payload: &[u8]) -> Result<Record, ServerError> {
     let damaged = |error| ServerError::damaged(path, error);
     match postcard::take_from_bytes(payload).map_err(damaged)? {
-        (FORMAT, record) => postcard::from_bytes(record).map_err(damaged),
+        (FORMAT, record) => decode_format_4(record).map_err(damaged),
         (3, record) => upgrade_format_3(record).map_err(damaged),
         (2, record) => postcard::from_bytes(record).map(format_2::Record::upgrade).map_err(damaged),
         (found, _) => Err(ServerError::Format { found, known: FORMAT }),
     }
 }
 
+/// Release 0.3.0 ends the record before `arriving_at`, and ignores it in the records of later ones.
+fn decode_format_4(record: &[u8]) -> postcard::Result<Record> {
+    postcard::from_bytes(&postcard::to_extend(&None::<String>, record.to_vec())?)
+}
+
 /// Format 3 is the same, but for the fields from `origin` on.
 fn upgrade_format_3(record: &[u8]) -> postcard::Result<Record> {
     let blank = <(Option<Origin>, Witnesses, Incarnation, Positions, bool, Restarts)>::default();
-    let record: Record = postcard::from_bytes(&postcard::to_extend(&blank, record.to_vec())?)?;
+    let record = decode_format_4(&postcard::to_extend(&blank, record.to_vec())?)?;
     Ok(Record { witnesses: record.cursors, rebuilt_in: record.place.restored_in, ..record })
 }

@@ -58,6 +58,7 @@ impl Record {
             lineage: Lineage::default(),
             copied,
             origin: None,
+            arriving_at: None,
         }
     }
 }

@@ -146,9 +146,7 @@ fn a_mirror_that_was_down_while_both_others_moved_finds_them() {
     }
 }
 
-/// Expected to fail. Only the first run at the new address knows that the folder has moved.
 #[test]
-#[should_panic(expected = "it takes itself for replaced")]
 fn a_mirror_that_moves_with_an_older_snapshot_can_be_restarted_before_it_is_rebuilt() {
     baton_simhost::run(9, async {
         let (set, _storage) = Set::start().await;
@@ -156,10 +154,22 @@ fn a_mirror_that_moves_with_an_older_snapshot_can_be_restarted_before_it_is_rebu
         set.0[2].restart();
         pause(1000).await;
         set.0[1].machine.kill();
-        let Set([.., moved]) = move_mirror(&set, 2, older).await;
+        let Set([first, second, moved]) = move_mirror(&set, 2, older).await;
         assert_eq!(moved.stopped_by(), None);
         moved.restart();
         pause(3000).await;
         assert_eq!(moved.stopped_by(), None, "it takes itself for replaced");
+        second.restart();
+        timeout(A_WHILE, in_sync(&first.connect().await)).await.expect("it is rebuilt");
+
+        // Once it has its seat, it can be replaced like any other.
+        let disk = moved.machine.disk().image();
+        let Set([.., successor]) = Set::of([first, second, Rig::new("successor")]);
+        moved.machine.kill();
+        successor.restart_on(disk);
+        pause(3000).await;
+        moved.restart();
+        pause(3000).await;
+        assert_eq!((moved.stopped_by().is_some(), successor.stopped_by()), (true, None));
     });
 }

@@ -106,6 +106,7 @@ impl Service {
         {
             let record = &mut *self.record.lock();
             record.lineage.listed.clone_from(&self.link.seeds);
+            record.arriving_at = Some(self.mirroring.address.clone());
             if record.place.own_seat().is_none() {
                 // The mirror that it was joining may never have heard of it, and so not been renamed.
                 record.place.seats = Default::default();
@@ -114,6 +115,12 @@ impl Service {
         self.mirroring.is_displaced.store(false, SeqCst);
         self.save_apart().await;
         Ok(())
+    }
+
+    /// Whether it has started at a new address, and has yet to claim its seat from there.
+    pub(super) fn is_arriving(&self) -> bool {
+        self.mirroring.is_displaced()
+            || self.record.lock().arriving_at.as_ref() == Some(&self.mirroring.address)
     }
 
     /// The set may have been stopped just as it took a new identity, and be back at its old addresses.

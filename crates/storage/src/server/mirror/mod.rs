@@ -81,8 +81,6 @@ pub struct Mirroring {
     votes: AtomicBool,
     /// While it may be a copy, it talks to no address but those that the operator listed.
     is_displaced: AtomicBool,
-    /// It has started at a new address, and has yet to claim its seat from there.
-    is_arriving: AtomicBool,
     /// Where other mirrors have said that they are, since this one had older addresses for them.
     introduced: Mutex<[Option<String>; MAX_MIRRORS]>,
     /// It has found that its lone server's folder is to grow ([`growth`]).
@@ -107,8 +105,7 @@ pub struct Mirroring {
 
 impl Mirroring {
     pub fn new(address: String, may_create: bool, is_displaced: bool) -> Self {
-        let (is_displaced, is_arriving) = (is_displaced.into(), is_displaced.into());
-        Self { address, may_create, is_displaced, is_arriving, ..Self::default() }
+        Self { address, may_create, is_displaced: is_displaced.into(), ..Self::default() }
     }
 
     /// Whether this is the checksum of the address at which the others reach it.

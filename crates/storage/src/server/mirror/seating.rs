@@ -23,6 +23,7 @@ use crate::epoch::{Epoch, HOLE};
 use crate::protocol::{Answer, Inheritance, Report, Request};
 use crate::seats::{MAX_MIRRORS, Seat, Seats, quorum};
 use crate::server::ServerError;
+use crate::server::control::Record;
 use crate::server::service::Service;
 use crate::{Error, MirrorState};
 
@@ -119,7 +120,7 @@ impl Service {
         match place.own_seat() {
             Some(holder) if holder.incarnation <= place.claimed => {}
             Some(holder) if holder.address == self.mirroring.address => self.doubt(),
-            Some(_) if self.mirroring.is_arriving.load(SeqCst) => self.doubt(),
+            Some(_) if self.is_arriving() => self.doubt(),
             Some(holder) => {
                 self.step_down();
                 self.health.fail(ServerError::Replaced(holder.address.clone()));
@@ -344,12 +345,12 @@ impl Service {
     ) -> Result<(), Obstacle> {
         let _turn = self.mirroring.claiming.lock().await;
         let (mut seats, incarnation) = {
-            let place = &mut self.record.lock().place;
+            let Record { place, arriving_at, .. } = &mut *self.record.lock();
+            *arriving_at = None;
             let newest = place.claimed.max(place.seats.incarnation(seat));
             (place.seat, place.claimed) = (Some(seat), newest.successor(random_u64() as u32));
             (place.seats.clone(), place.claimed)
         };
-        self.mirroring.is_arriving.store(false, SeqCst);
         seats.offer(seat, &Seat { incarnation, address: self.mirroring.address.clone() });
         self.save_apart().await;
         let asked =
