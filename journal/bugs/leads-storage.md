@@ -16,6 +16,6 @@ to fail without it.
 | On btrfs, a full disk with no ballast stops saves. | Open. A view can't be saved on a disk that takes no write, so no fix is possible. Room ends the wait. `a_life_is_evicted_while_a_copy_on_write_disk_is_kept_full` |
 | A damaged scratch block ends the life that reaches it. | Reproduced and fixed: it is passed over. `damaged_scratch_blocks_end_no_life` |
 | A dropped table's blocks are not freed after a passing read error. | Reproduced and fixed: the drop is tried again every 10 s. `a_dropped_table_that_could_not_be_read_at_first_gives_its_room_back` |
-| Joiners with a closed UDP port stop a cluster of one. | Open, with no fix tried. That is rule 4, and stopping one of them ends it. `joiners_whose_heartbeats_are_blocked_do_not_stop_a_cluster_of_one` |
-| A wrong MTU at storage puts out some of the nodes that share it. | Open, with no fix tried. A node that meets the fault first can't tell that the others share it. Half of the nodes stay. `a_path_to_storage_that_is_bad_for_all_nodes_puts_none_of_them_out` |
+| Joiners with a closed UDP port stop a cluster of one. | [Fixed](unheard-joiners-stop-the-cluster.md). |
+| A wrong MTU at storage puts out some of the nodes that share it. | [Fixed](shared-mtu-fault-puts-nodes-out.md). |
 | A table's growth may hang behind a lost log read. | [Fixed](blocked-blocks-go-unnoticed.md) with that bug, which watches the same connection. |

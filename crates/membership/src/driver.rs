@@ -2,6 +2,7 @@
 //! events, and carries out the effects. It has a thread to itself, so that load can't starve it.
 
 use std::pin::pin;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -15,12 +16,14 @@ use crate::acquaintances::Acquaintances;
 use crate::datagrams::Datagrams;
 use crate::membership::Shared;
 use crate::protocol::{Effect, Event, Machine, PathTests};
+use crate::watchdog::PathToStorage;
 use crate::{EndReason, Life, port, watchdog};
 
 struct Driver {
     shared: Arc<Shared>,
     storage: Storage,
     datagrams: Datagrams,
+    path: Rc<PathToStorage>,
 }
 
 pub(crate) async fn run(
@@ -39,7 +42,7 @@ pub(crate) async fn run(
 
     let senders = Acquaintances::new(storage.clone());
     let datagrams = Datagrams::new(socket, config.secret.clone(), senders);
-    let mut driver = Driver { shared, storage, datagrams };
+    let mut driver = Driver { shared, storage, datagrams, path: Rc::default() };
     let mut effects = Vec::new();
     loop {
         let next = async {
@@ -107,6 +110,20 @@ impl Driver {
         shared.cut_off.send_if_modified(|was| std::mem::replace(was, is_cut_off) != is_cut_off);
     }
 
+    /// A test append is small. It would pass a path that loses large packets for all nodes, and show
+    /// the first to meet that fault that it alone is to blame. So large packets must pass too.
+    fn test_log(&self) {
+        let Some(life) = self.shared.life.borrow().clone() else { return };
+        let timing = self.shared.config.timing;
+        let worked_within = |time| self.path.worked_at.get().is_some_and(|at| at.elapsed() < time);
+        if !worked_within(timing.hiccup()) {
+            self.path.test(life.storage(), timing);
+        }
+        if worked_within(timing.silence) {
+            life.test_log();
+        }
+    }
+
     fn carry_out(&mut self, effect: Effect) {
         let (shared, storage) = (self.shared.clone(), self.storage.clone());
         match effect {
@@ -119,6 +136,14 @@ impl Driver {
                 let path = port::test_path(&peer, &shared.config).await;
                 shared.tell(Event::Probed { token, path });
             }),
+            Effect::ProbeJoiner { token, peer } => spawn(async move {
+                let works = port::probe(&peer, &shared.config).await;
+                shared.tell(Event::JoinerProbed { token, works });
+            }),
+            Effect::HeartbeatsBlocked { node, peer } => tracing::warn!(
+                "node {node} asks to join and answers at {peer}, but no heartbeat arrives from it: \
+                 let UDP pass between the nodes' --peer addresses"
+            ),
             Effect::TestPaths { peers, storage_too } => spawn(async move {
                 let config = &shared.config;
                 let members = join_all(peers.iter().map(|peer| port::test_path(peer, config)));
@@ -127,7 +152,7 @@ impl Driver {
                 let (members, storage_fails) = join(members, storage_fails).await;
                 shared.tell(Event::PathsTested(PathTests { members, storage_fails }));
             }),
-            Effect::TestLog => shared.life.borrow().iter().for_each(|life| life.test_log()),
+            Effect::TestLog => self.test_log(),
             Effect::Swap { next, joiners } => spawn(async move {
                 // Whichever offer wins, the roster brings the news.
                 if let Err(error) = storage.swap_view(next, &joiners).await {

@@ -28,10 +28,26 @@ struct Worker {
     blocked_for: Duration,
 }
 
+/// Whether large packets reach storage.
 #[derive(Default)]
-struct PathToStorage {
+pub(crate) struct PathToStorage {
     is_being_tested: Cell<bool>,
-    worked_at: Cell<Instant>,
+    pub worked_at: Cell<Option<Instant>>,
+}
+
+impl PathToStorage {
+    /// Starts a test, unless one is under way.
+    pub fn test(self: &Rc<Self>, storage: &Session, timing: Timing) {
+        if !self.is_being_tested.replace(true) {
+            let (path, storage) = (self.clone(), storage.clone());
+            baton_host::spawn(async move {
+                if storage.paths_work(timing.silence).await {
+                    path.worked_at.set(Some(baton_host::now()));
+                }
+                path.is_being_tested.set(false);
+            });
+        }
+    }
 }
 
 struct Watchdog {
@@ -132,18 +148,10 @@ impl Watchdog {
     /// A slow disk may keep blocks and logs waiting for any time. So while they wait, the path is
     /// tested again and again, and each test that passes counts as an answer.
     fn bulk_stalled_since(&self, storage: &Session) -> Option<Instant> {
-        let since = storage.bulk_unanswered_since()?.max(self.path.worked_at.get());
-        if since + self.timing.cut() <= baton_host::now()
-            && !self.path.is_being_tested.replace(true)
-        {
-            let (path, storage, patience) =
-                (self.path.clone(), storage.clone(), self.timing.silence);
-            baton_host::spawn(async move {
-                if storage.paths_work(patience).await {
-                    path.worked_at.set(baton_host::now());
-                }
-                path.is_being_tested.set(false);
-            });
+        let since =
+            storage.bulk_unanswered_since()?.max(self.path.worked_at.get().unwrap_or_default());
+        if since + self.timing.cut() <= baton_host::now() {
+            self.path.test(storage, self.timing);
         }
         Some(since)
     }

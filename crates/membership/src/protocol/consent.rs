@@ -1,5 +1,5 @@
 //! Rule 4: a new view needs the consent of at least half of the last view's node IDs, plus every ID
-//! that is asking storage to join.
+//! that is asking storage to join, but for those whose heartbeats alone are blocked ([`super::unheard`]).
 //!
 //! Consent is given by node ID, so a restarted node consents for its earlier life. It must be
 //! explicit: if being heard lately were enough, a minority could evict the majority one member at a
@@ -29,13 +29,16 @@ pub(super) struct Poll<'a> {
 }
 
 impl<'a> Poll<'a> {
+    /// The joiners with the tokens `uncounted` are left out of the electorate.
     pub fn new(
         roster: &'a Roster,
+        uncounted: &[u64],
         own: &'a Heartbeat,
         heard: impl Iterator<Item = &'a Heartbeat>,
     ) -> Self {
         let members = roster.view.members.iter().map(|member| member.node);
-        let electorate = members.chain(roster.joiners.iter().map(|joiner| joiner.node)).collect();
+        let joiners = roster.joiners.iter().filter(|joiner| !uncounted.contains(&joiner.token));
+        let electorate = members.chain(joiners.map(|joiner| joiner.node)).collect();
         Self { roster, electorate, voices: [own].into_iter().chain(heard).collect() }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_model::{LifeId, View};
+use baton_model::{LifeId, NodeId, View};
 use baton_storage::{Contact, Joiner, Roster};
 use baton_wire::Path;
 
@@ -46,6 +46,10 @@ pub(crate) enum Event {
     Vitals(Vitals),
     /// An echo over the link to this member is overdue.
     LinkIsLate(LifeId),
+    JoinerProbed {
+        token: u64,
+        works: bool,
+    },
     PathsTested(PathTests),
     LogTested,
     Link {
@@ -71,6 +75,16 @@ pub(crate) enum Effect {
     /// Try a connection to a member, and answer with [`Event::Probed`].
     Probe {
         token: u64,
+        peer: String,
+    },
+    /// Try a connection to a joiner, and answer with [`Event::JoinerProbed`].
+    ProbeJoiner {
+        token: u64,
+        peer: String,
+    },
+    /// A joiner answers connections, and has long been unheard.
+    HeartbeatsBlocked {
+        node: NodeId,
         peer: String,
     },
     /// Send large packets to these members, and answer with [`Event::PathsTested`].

@@ -19,6 +19,7 @@ use super::heartbeat::{Heartbeat, Opinion};
 use super::next_view::{Change, is_even};
 use super::sickness::Sickness;
 use super::timing::Timing;
+use super::unheard::Unheard;
 use crate::Config;
 
 /// Beside its regular heartbeats, a process sends news at once to this many addresses in each beat,
@@ -66,6 +67,7 @@ pub(crate) struct Machine {
     probes: BTreeMap<u64, Probe>,
     /// The tokens of the members whose last probe has failed.
     unreachable: BTreeSet<u64>,
+    unheard: Unheard,
     /// Until then, this process may just be slower than the others to get over an outage of storage
     /// that they all had.
     reconnecting_until: Duration,
@@ -106,6 +108,7 @@ impl Machine {
             asking_contacts: false,
             probes: BTreeMap::new(),
             unreachable: BTreeSet::new(),
+            unheard: Unheard::new(timing),
             reconnecting_until: now,
             retire: BTreeSet::new(),
             own: Heartbeat::default(),
@@ -141,7 +144,12 @@ impl Machine {
     }
 
     fn poll(&self) -> Poll<'_> {
-        Poll::new(&self.roster, &self.own, self.detector.heard(self.now))
+        // Otherwise a member that loses only its heartbeats could evict the others one by one.
+        let is_own = |&life| self.roster.view.member(life).is_none_or(|it| it.node == self.me.node);
+        let evicts_nobody_else = self.own.opinion.evict.iter().all(is_own);
+        let blocked =
+            if evicts_nobody_else { self.unheard.connected(self.now) } else { Vec::new() };
+        Poll::new(&self.roster, &blocked, &self.own, self.detector.heard(self.now))
     }
 
     /// Takes in one event. [`Self::act`] must follow, once for all the events that are waiting.
@@ -180,6 +188,7 @@ impl Machine {
                     self.test_paths(None, out);
                 }
             }
+            Event::JoinerProbed { token, works } => self.unheard.tested(now, token, works),
             Event::Vitals(vitals) => return self.health.measure(vitals),
             Event::LinkIsLate(to) => return self.test_paths(Some(to), out),
             Event::PathsTested(tests) => return self.health.paths_tested(now, &tests),
@@ -241,6 +250,7 @@ impl Machine {
         let members = &self.roster.view.members;
         self.unreachable.retain(|&token| is_joining && members.iter().any(|it| it.token == token));
         self.note_shared_outage();
+        self.watch_unheard_joiners(out);
         if !std::mem::replace(&mut self.asking_contacts, true) {
             out.push(Effect::AskContacts);
         }
@@ -249,6 +259,15 @@ impl Machine {
         if is_joining && !self.roster.joiners.contains(&self.me) {
             out.push(Effect::AskToJoin(Some(self.me.clone())));
         }
+    }
+
+    /// A member's node does this, between its lives too.
+    fn watch_unheard_joiners(&mut self, out: &mut Vec<Effect>) {
+        let (Roster { view, joiners }, me) = (&self.roster, self.me.node);
+        let is_listed = view.members.iter().any(|member| member.node == me);
+        let is_heard = |token| self.detector.heard(self.now).any(|it| it.opinion.token == token);
+        let unheard = joiners.iter().filter(|it| is_listed && it.node != me && !is_heard(it.token));
+        self.unheard.watch(self.now, &Vec::from_iter(unheard), out);
     }
 
     /// When storage is back for all, one node may connect at once, and another a second later.
@@ -365,15 +384,15 @@ impl Machine {
     }
 
     fn give_up_if_cut_off(&mut self, out: &mut Vec<Effect>) {
+        let (now, limit, poll) = (self.now, self.timing.give_up(), self.poll());
+        let (has_half, has_more) = (poll.reaches_half(), poll.reaches_more_than_half());
         let Standing::Member { with_half_at, .. } = &mut self.standing else { return };
-        let (now, limit) = (self.now, self.timing.give_up());
-        let poll = Poll::new(&self.roster, &self.own, self.detector.heard(now));
-        if poll.reaches_half() {
+        if has_half {
             *with_half_at = now;
         }
         // When nobody reaches storage it is down, and ending lives would only add recoveries.
         let others_have_storage = || self.detector.heard(now).any(|h| h.storage_for >= Some(limit));
-        if now - self.storage.last >= self.timing.cut_off() && !poll.reaches_more_than_half() {
+        if now - self.storage.last >= self.timing.cut_off() && !has_more {
             rare!("membership-cut-off-gives-up");
             self.end_life(EndReason::CutOff, out);
         } else if now - *with_half_at >= limit {

@@ -15,6 +15,7 @@ mod machine;
 mod next_view;
 mod sickness;
 mod timing;
+mod unheard;
 
 pub(crate) use detector::LinkState;
 pub use events::EndReason;

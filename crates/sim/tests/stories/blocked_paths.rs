@@ -97,9 +97,7 @@ fn a_node_that_loses_its_connections_one_by_one_does_not_outlast_the_others() {
     }
 }
 
-/// Expected to fail. The joiners count towards half (rule 4), and the member can't hear them.
 #[test]
-#[should_panic(expected = "the only member has stopped")]
 fn joiners_whose_heartbeats_are_blocked_do_not_stop_a_cluster_of_one() {
     tell_once(shipped(3, 0), async |stage| {
         for node in [1, 2] {
@@ -117,9 +115,33 @@ fn joiners_whose_heartbeats_are_blocked_do_not_stop_a_cluster_of_one() {
     });
 }
 
-/// Expected to fail. Each node takes the fault for its own, until only half of them are left.
 #[test]
-#[should_panic(expected = "a node was put out")]
+fn joiners_that_nobody_hears_count_only_once_they_are_cut_off_altogether() {
+    let story = async |stage: &Stage| {
+        for node in [1, 2] {
+            stage.ask_to_leave(node);
+            evicted(stage, node).await;
+        }
+        millis(1000).await;
+        let link = |(from, to)| stage.machine(from).link_to(stage.machine(to));
+        let links =
+            || [(0, 1), (0, 2), (1, 2)].map(link).into_iter().flat_map(|it| [it, it.reverse()]);
+        links().for_each(|link| link.lose_datagrams(1));
+        let life = stage.current(0).expect("it serves").0;
+        [1, 2].into_iter().for_each(|node| stage.start_node(node));
+        millis(5000).await;
+        assert!(!life.is_ended());
+        stage.machine(0).kill();
+        stage.start_node(0);
+        within(5000, stage.write_through(0, 7..8)).await;
+        links().for_each(Link::cut);
+        millis(1500).await;
+        assert!(stage.current(0).is_none(), "a minority serves");
+    };
+    (0..3).for_each(|seed| tell_once(shipped(3, seed), story));
+}
+
+#[test]
 fn a_path_to_storage_that_is_bad_for_all_nodes_puts_none_of_them_out() {
     tell_once(shipped(4, 0), async |stage| {
         millis(4000).await;
