@@ -12,7 +12,7 @@
 
 The fix at first also took `= ANY (ARRAY(SELECT ...))`, conditions that folding had freed from an `OR`, and an `EXISTS` with a `WITH`, with no `FROM` or with a correlated one, for joins. That skipped rows which matched, and kept some that did not. The tester of the fixes to sessions found it (`recheck-skips-a-row-that-matches`), and a subquery now counts only as it was written.
 
-**Open:** An `EXISTS` whose `FROM` is one subquery is still run again, since the planner can't tell that one's conditions from its own. So is a match on the value of a correlated subquery, which can't be pointed at the earlier row. `a_match_on_the_value_of_a_correlated_subquery_is_kept` is expected to fail.
+Three forms were still run again in 0.3.0, and are fixed too. An `EXISTS` over one subquery had its conditions merged with that one's, which the binder now keeps apart if they are correlated. A correlated subquery could not be pointed at the earlier row, and now runs with that row's values in its slots (`SubqueryUse::known_as`). An `EXISTS` or `IN` within an `EXISTS` that reads only the outer row is now a join of its own.
 
 **Test:** `crates/sql/tests/sessions/rechecks/subqueries.rs`, whose answers were checked on PostgreSQL 15. The tester's generator then gave 311 schedules with no difference.
 

@@ -30,7 +30,17 @@ impl Binder<'_, '_> {
         let node = self.from(None, from)?;
         self.name_windows(windows)?;
         let mut targets = self.targets(targets)?;
-        let mut node = node.filter(self.conditions(condition.as_ref(), Place::Clause("WHERE"))?);
+        let conditions = self.conditions(condition.as_ref(), Place::Clause("WHERE"))?;
+        let is_outer = |slot: Slot| self.slots[slot.0].depth < self.levels.len();
+        let mut node = match &node.operator {
+            // A re-check must be able to tell that the FROM is correlated, and not just the WHERE.
+            Operator::Filter(own)
+                if condition.is_some() && own.iter().any(|it| it.reads(is_outer)) =>
+            {
+                node.then(Operator::Filter(conditions))
+            }
+            _ => node.filter(conditions),
+        };
         let mut group_conditions = self.conditions(having.as_ref(), Place::Having)?;
         let mut order = self.order_by(&tail.order, &mut targets)?;
         let keys = self.group_by(group_by, &mut targets)?;

@@ -52,8 +52,8 @@ impl Binder<'_, '_> {
         let is_correlated = outer.iter().any(|slot| self.slots[slot.0].source != Source::Other);
         let volatile = is_correlated && (node.is_volatile() || output.is_volatile());
         let id = SubqueryId(self.subqueries.len());
-        let used =
-            Expr::new(Kind::Subquery(Box::new(SubqueryUse { id, outer, volatile })), output.ty);
+        let used = SubqueryUse { id, outer, known_as: Vec::new(), volatile };
+        let used = Expr::new(Kind::Subquery(Box::new(used)), output.ty);
         let used = match kind {
             SubqueryKind::Scalar | SubqueryKind::Exists => used.with_typmod(output.typmod),
             _ => Expr { ty: output.ty.array().unwrap_or(Type::AnyArray), ..used },
@@ -135,15 +135,11 @@ impl Binder<'_, '_> {
     }
 }
 
-/// Whether its last filter is its own `WHERE`, over some `FROM`. A lone subquery there could merge
-/// its conditions with those.
+/// Whether its last filter is its own `WHERE`, over some `FROM`.
 fn is_plain_search(query: &ast::Query) -> bool {
     let ast::Body::Select(select) = &query.body else { return false };
-    let has_source = match &select.from[..] {
-        [only] => !matches!(only.source, ast::Source::Subquery { .. }),
-        items => !items.is_empty(),
-    };
-    has_source && query.with.is_none() && select.condition.is_some() && select.having.is_none()
+    let ast::Select { from, condition, having, .. } = &**select;
+    !from.is_empty() && query.with.is_none() && condition.is_some() && having.is_none()
 }
 
 fn check_width(wanted: usize, found: usize) -> Result<()> {

@@ -119,6 +119,10 @@ impl<'a> Cx<'a> {
     async fn subquery(self, used: &'a SubqueryUse) -> Result<Value> {
         let Subquery { kind, node, output, .. } = &self.run.subqueries[used.id.0];
         self.run.results.borrow_mut()[used.id.0] = None;
+        let (mut outer, mut displaced) = (Vec::new(), Vec::new());
+        self.save(&used.outer, &mut outer);
+        self.save(&used.known_as, &mut displaced);
+        self.restore(&used.known_as, &outer);
         let (mut rows, mut memory, mut items) =
             (self.open(node), Reservation::default(), Vec::new());
         let value = loop {
@@ -140,8 +144,7 @@ impl<'a> Cx<'a> {
                 (SubqueryKind::Set { rows }, false) => break self.make_set(items, *rows).await?,
             }
         };
-        let mut outer = Vec::new();
-        self.save(&used.outer, &mut outer);
+        self.restore(&used.known_as, &displaced);
         self.run.results.borrow_mut()[used.id.0] =
             Some(Kept { outer, value: value.clone(), _memory: memory });
         Ok(value)

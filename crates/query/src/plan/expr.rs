@@ -116,6 +116,8 @@ pub struct SubqueryUse {
     pub id: SubqueryId,
     /// The slots of enclosing queries that it reads.
     pub outer: Vec<Slot>,
+    /// If not empty, its tree reads these instead, which get the values of `outer` while it runs.
+    pub known_as: Vec<Slot>,
     /// No result of it may be used twice. One that is not correlated runs once, whatever it calls.
     pub volatile: bool,
 }

@@ -28,6 +28,9 @@ impl Planner<'_> {
             _ => (JoinKind::Semi, condition, None),
         };
         let Kind::Subquery(used) = &subquery.kind else { return None };
+        if !used.known_as.is_empty() {
+            return None;
+        }
         let Subquery { kind: form, node, output, .. } = &self.subqueries[used.id.0];
         let Operator::Filter(conditions) = &node.operator else { return None };
         // As a condition, `x IN (SELECT y ...)` is `EXISTS (SELECT ... AND x = y)`.

@@ -5,6 +5,8 @@
 //! conditions, and so keeps the row that matched, or that none did. Here, one row of the subquery
 //! must match both the newest version and the earlier one.
 
+use std::collections::VecDeque;
+
 use baton_values::{Comparison, Value};
 
 use super::Planner;
@@ -18,8 +20,8 @@ impl Planner<'_> {
             *input = crate::with_stack(|| self.keep_matches(input.take()));
         }
         let Some(conditions) = inner_conditions(&mut node).map(std::mem::take) else { return node };
-        let (mut kept, mut searches) = (Vec::new(), Vec::new());
-        for mut condition in conditions {
+        let (mut conditions, mut kept, mut searches) = (VecDeque::from(conditions), vec![], vec![]);
+        while let Some(mut condition) = conditions.pop_front() {
             let (exists, is_negated) = match &condition.kind {
                 Kind::Apply(Op::Not, negated) => (&negated[0], true),
                 _ => (&condition, false),
@@ -27,6 +29,9 @@ impl Planner<'_> {
             match self.joinable_exists(&node, exists) {
                 Some(_) if is_negated => {}
                 Some((source, mut links)) => {
+                    // One that reads only the node's row may be a join of its own.
+                    conditions
+                        .extend(links.extract_if(.., |it| it.may_wait() && !source.feeds(it)));
                     let earlier = links.iter().filter_map(|link| self.as_earlier(&node, link));
                     links.extend(earlier.collect::<Vec<_>>());
                     searches.push(self.plan_whole(source.filter(links)));
@@ -80,10 +85,9 @@ impl Planner<'_> {
         }
     }
 
-    /// `expr` over the node's row as it was before the wait, if it reads that row, and only directly.
+    /// `expr` over the node's row as it was before the wait, if it reads that row.
     fn as_earlier(&mut self, outer: &Node, expr: &Expr) -> Option<Expr> {
-        let mut hides_a_read = |it: &Expr| matches!(it.kind, Kind::Subquery(_)) && outer.feeds(it);
-        if !outer.feeds(expr) || expr.is_volatile() || expr.any(&mut hides_a_read) {
+        if !outer.feeds(expr) || expr.is_volatile() {
             return None;
         }
         let first = self.earlier.len();
@@ -94,11 +98,25 @@ impl Planner<'_> {
             }
         });
         let mut copy = expr.clone();
-        copy.substitute(&|slot| {
-            let (_, earlier) = self.earlier[first..].iter().find(|(now, _)| *now == slot)?;
-            Some(Expr::slot(*earlier, expr.ty))
-        });
+        redirect(&mut copy, &self.earlier[first..]);
         Some(copy)
+    }
+}
+
+/// Makes `expr` and its subqueries read the second slot of each pair in place of the first.
+fn redirect(expr: &mut Expr, pairs: &[(Slot, Slot)]) {
+    let replace = |slot: &mut Slot| {
+        *slot = pairs.iter().find(|(now, _)| now == slot).map_or(*slot, |(_, earlier)| *earlier);
+    };
+    match &mut expr.kind {
+        Kind::Slot(slot) => replace(slot),
+        Kind::Subquery(used)
+            if used.outer.iter().any(|it| pairs.iter().any(|pair| pair.0 == *it)) =>
+        {
+            used.known_as = used.outer.clone();
+            used.outer.iter_mut().for_each(replace);
+        }
+        _ => expr.args_mut().iter_mut().for_each(|arg| redirect(arg, pairs)),
     }
 }
 

@@ -65,10 +65,48 @@ fn a_subquery_that_is_no_join_runs_again() {
     }
 }
 
-/// A known difference from PostgreSQL, which `docs/sql.md` states, and so expected to fail.
 #[test]
-#[should_panic(expected = "1, 2, DELETE 2")]
 fn a_match_on_the_value_of_a_correlated_subquery_is_kept() {
-    let statement = "DELETE FROM t WHERE (SELECT t.v) IN (SELECT v FROM u) RETURNING id";
-    check(MOVE, statement, "2, DELETE 1");
+    for (condition, expected) in [
+        ("(SELECT t.v) IN (SELECT v FROM u)", "2, DELETE 1"),
+        ("(SELECT t.v::text) LIKE ANY (SELECT v::text FROM u)", "2, DELETE 1"),
+        ("(SELECT max(v) FROM u WHERE u.v <= t.v) IN (SELECT v FROM u)", "2, DELETE 1"),
+        ("EXISTS (SELECT FROM u WHERE u.v = (SELECT t.v))", "2, DELETE 1"),
+        ("EXISTS (SELECT FROM u WHERE (SELECT u.v - t.v) = 0)", "2, DELETE 1"),
+        (
+            "EXISTS (SELECT FROM u WHERE u.v IN (SELECT w.v FROM u w WHERE w.v = t.v))",
+            "2, DELETE 1",
+        ),
+        ("(SELECT t.v / 10 * 10) IN (SELECT v FROM u) AND (SELECT t.v) <> 11", "2, DELETE 1"),
+        ("(SELECT t.v / 10 * 10) IN (SELECT v FROM u)", "1, 2, DELETE 2"),
+        ("EXISTS (SELECT FROM u WHERE u.v > (SELECT t.v) AND name = 'twenty')", "1, DELETE 1"),
+    ] {
+        check(MOVE, format!("DELETE FROM t WHERE {condition} RETURNING id").leak(), expected);
+    }
+    let update = "UPDATE t SET v = v + 1 WHERE (SELECT t.v / 10 * 10) IN (SELECT v FROM u)
+                  RETURNING v, (SELECT t.v)";
+    check(MOVE, update, "12|12, 21|21, UPDATE 2");
+}
+
+#[test]
+fn a_match_within_a_match_is_kept() {
+    for inner in ["EXISTS (SELECT FROM u WHERE u.v = t.v)", "t.v IN (SELECT v FROM u)"] {
+        let condition = format!("EXISTS (SELECT FROM u w WHERE w.v = t.id * 10 AND {inner})");
+        check(MOVE, format!("DELETE FROM t WHERE {condition} RETURNING id").leak(), "2, DELETE 1");
+    }
+}
+
+#[test]
+fn a_search_of_a_subquery_is_a_join_unless_that_is_correlated() {
+    for (condition, expected) in [
+        ("EXISTS (SELECT FROM (TABLE u) s WHERE s.v = t.v)", "DELETE 1"),
+        ("EXISTS (SELECT FROM (SELECT v FROM u WHERE v > 0) s WHERE s.v = t.v)", "DELETE 1"),
+        ("EXISTS (SELECT FROM (SELECT DISTINCT v + 0 AS v FROM u) s WHERE s.v = t.v)", "DELETE 1"),
+        ("NOT EXISTS (SELECT FROM (SELECT v FROM u WHERE v = 11) s WHERE s.v = t.v)", "DELETE 2"),
+        ("EXISTS (SELECT FROM (SELECT v FROM u WHERE u.v = t.v) s WHERE s.v > 0)", "DELETE 2"),
+        ("EXISTS (SELECT FROM (SELECT v FROM u WHERE u.v = t.v) s WHERE true)", "DELETE 2"),
+        ("EXISTS (SELECT FROM (SELECT v FROM u WHERE u.v > t.id) s WHERE s.v = t.v)", "DELETE 2"),
+    ] {
+        check(MOVE, format!("DELETE FROM t WHERE {condition}").leak(), expected);
+    }
 }
