@@ -7,10 +7,10 @@
 | `baton_outcome` waits outside the search for deadlocks. | Reproduced and [fixed](deadlock-through-a-look-up.md). |
 | A stale hint gives "tree maintenance failed". | Reproduced and [fixed](stale-hint-is-called-damage.md). |
 | A pipeline that turns into an errand leaves its session gathering. | Ruled out by reading. Its `ReadyForQuery` is sent through `Connection::confirm`, which ends the gathering before the next transaction begins. |
-| `Spill::rekeyed` never clears. | Reproduced, and open. transactions `isolation::a_key_share_lock_passes_a_change_of_key_from_before_its_snapshot` is expected to fail. A fix needs the time of that change in the cell, or a walk through its history. It counts only for a snapshot that is older than every version in the cell, and makes a key-share lock take the row for updated. That is a needless `40001`, which a retry's newer snapshot does not meet. |
+| `Spill::rekeyed` never clears. | Reproduced and [fixed](old-rekey-refuses-a-key-share.md). |
 | The vacuum waits for an open transaction that has a big value on its shelf. | Not fixed. No client waits for that pass, and it goes on when the transaction ends. An open transaction holds back the horizon anyway. |
 | `ROLLBACK TO` can't be interrupted while storage is silent. | [Fixed](timeout-lost-under-savepoint.md). |
-| `ROLLBACK TO` goes through all of the shelf without yielding, and `Moves::undo` has no bound. | Not fixed. The shelf's limit of 64 MiB bounds the first: rollbacks with a full shelf took 0.6 to 1.8 s, and evicted nobody. The second was not tried. |
+| `ROLLBACK TO` goes through all of the shelf without yielding, and `Moves::undo` has no bound. | The shelf's limit of 64 MiB bounds the first: rollbacks with a full shelf took 0.6 to 1.8 s, and evicted nobody. The second is [fixed](moves-grow-without-bound.md). |
 | Long keys in other orders grow a tree without bound. | [Fixed](tree-grows-past-255-levels.md). |
 | A full cell makes `NOWAIT` wait. | [Fixed](full-cell-makes-a-try-wait.md). |
 | A value of 400 MB evicts its node. | See [huge-row-evicts-node](huge-row-evicts-node.md). |

@@ -13,9 +13,12 @@ Ruled out by running both systems:
 - `t IN (SELECT u FROM u)` over records of unlike types. Baton gives `42804`. It is PostgreSQL that accepts most of them, and calls the records unequal because their hashes differ.
   Baton accepts only fields that [compare by value](records-of-unlike-types.md), such as `integer` with `bigint`.
 
+Reproduced and fixed:
+
+- [`Spill::rekeyed` never clears](old-rekey-refuses-a-key-share.md).
+- [In a cell that is full of lockers, a holder's own update gets `40P01`](full-cell-deadlocks-its-holders.md).
+
 Not attempted:
 
 - `histories/k4-hot-row-crawls-between-nodes`, which is a wait and not a wrong answer.
-- `Spill::rekeyed` never clears, so above read committed a foreign key's check may get a needless `40001`.
-- In a cell that is full of lockers, a holder's own update waits for another holder, which can give `40P01`.
 - `REINDEX CONCURRENTLY` can give upserts `40P01`, since they claim an index and its twin in opposite orders.

@@ -8,8 +8,8 @@
 
 **Cause:** A dashing pipeline took no snapshot before a wait, however long that was.
 
-**Fix:** It takes one after waiting 50 ms. One of several statements also does before it gives way to a transaction that is not dashing, which no test shows apart. It goes on dashing. See also [what is left](key-taken-again.md).
+**Fix:** It took one after waiting 50 ms, and now [marks its row](key-taken-again.md) before any wait. It goes on dashing.
 
 **Test:** `crates/sql/tests/sessions/rechecks/moved_rows.rs`: `a_pipeline_that_waited_for_a_client_leaves_a_new_row_with_the_same_key_alone`.
 
-**Cost:** A tick and a timer for such waits. Not measured.
+**Cost:** That of the mark.

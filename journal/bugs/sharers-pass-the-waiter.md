@@ -12,8 +12,10 @@
 
 The fix at first made a table's user queue behind those who waited for a change that waited for it, which gave a false `40P01`. The tester of the fixes to sessions found that (`holder-queues-behind-its-waiter`), and `a_user_of_a_table_passes_all_who_queue_behind_a_change_that_waits_for_it` shows it.
 
-**Open:** Overlapping sharers still starve a session that holds an advisory lock shared and asks for it alone (`sharers-starve-an-upgrade`, from the same tester). A holder stays out of the gate, and its own node ignores its claim. It came too late to attempt. `sharers_of_an_advisory_lock_queue_behind_one_that_wants_it_alone` is expected to fail.
+That second fix let every user of a table pass its whole queue, so reports that read a table and then locked it `IN SHARE MODE` starved its writers again. The tester of the drivers found that (`sharers-that-read-starve-writers`). A user now passes only once a holder is waiting for it. It looks for one every 100 ms while it waits, which also ends a false `40P01` for a user that had joined the queue before the change got its lock. A writer that has read the table now queues like one that has not.
 
-**Test:** `crates/sql/tests/sessions/rechecks/turns.rs`: `a_try_passes_no_waiter_but_those_that_it_holds_up` and `sharers_of_a_table_queue_behind_a_waiter`.
+Overlapping sharers also starved a session that held an advisory or table lock shared and asked for it alone (`sharers-starve-an-upgrade`, from the tester of the fixes to sessions). A holder stays out of the gate, and its own node ignored its claim. It now always leaves one, which every node heeds.
+
+**Test:** `crates/sql/tests/sessions/rechecks/turns.rs`: `a_try_passes_no_waiter_but_those_that_it_holds_up`, and the tests whose names begin with `sharers_of`, `a_sharer_that` and `a_user_of_a_table`.
 
 **Cost:** One more write of the cell for such a wait. A cycle through a table's queue gets `40P01`, as one through any other queue does.

@@ -239,12 +239,16 @@ impl Transaction {
         self.0.snapshot.borrow().as_ref().map(|snapshot| snapshot.0)
     }
 
-    /// Refuses a leaf that has lost versions which a reader at `as_of` may need, or whose tree is
-    /// younger than that reader (rule 21).
-    pub(crate) fn check_mark(&self, tree: Tree, pruned: Timestamp, as_of: Timestamp) -> Result<()> {
-        if pruned > as_of && !self.0.loaded.borrow().contains(&tree)
+    /// Whether a leaf has lost versions which a reader at `as_of` may need, or its tree is younger
+    /// than that reader.
+    pub(crate) fn lacks_past(&self, tree: Tree, pruned: Timestamp, as_of: Timestamp) -> bool {
+        pruned > as_of && !self.0.loaded.borrow().contains(&tree)
             || self.node().births.is_after(tree, as_of)
-        {
+    }
+
+    /// Refuses such a leaf (rule 21).
+    pub(crate) fn check_mark(&self, tree: Tree, pruned: Timestamp, as_of: Timestamp) -> Result<()> {
+        if self.lacks_past(tree, pruned, as_of) {
             baton_host::rare!("snapshot-too-old");
             return Err(Error::SnapshotTooOld);
         }

@@ -120,13 +120,13 @@ impl Cx<'_> {
             let may_lose_parent =
                 self.run.writes_in_with || foreign.parent == table.oid && self.run.changes_old_rows;
             let (link, key) = (Link::new(env, table, foreign).await?, pick(new, &foreign.columns));
+            // A later row of the statement may be the parent, if it is of the same table. So a
+            // parent that goes during a wait proves nothing yet, and the wait is left for the end.
+            let wait = if foreign.parent == table.oid { Wait::SkipLocked } else { Wait::Block };
             let is_settled = match link.needs_parent(&key) {
                 Ok(true) if may_lose_parent => false,
-                Ok(true) => match link.lock_parent(&key, Side::Child).await? {
-                    // A later row of the statement may be the parent, if it is of the same table.
-                    Parent::Lost if foreign.parent != table.oid => {
-                        return Err(link.violation(&key, Side::Child));
-                    }
+                Ok(true) => match link.lock_parent(&key, Side::Child, wait).await? {
+                    Parent::Lost => return Err(link.violation(&key, Side::Child)),
                     parent => parent == Parent::Locked,
                 },
                 other => other.is_ok(),
@@ -255,7 +255,7 @@ impl<'a> Settler<'a> {
         }
         // Another row may have taken the key over.
         let lost = &values[..link.key.columns.len()];
-        if link.lock_parent(lost, side).await? == Parent::Locked {
+        if link.lock_parent(lost, side, Wait::Block).await? == Parent::Locked {
             return Ok(());
         }
         self.refuse_children(child, link, lost).await

@@ -181,15 +181,15 @@ impl<'a> Link<'a> {
         let Some(found) = rows.get(row, Sight::Latest, wanted).await? else { return Ok(()) };
         let values = pick(&found, &self.key.columns);
         if !self.needs_parent(&values)?
-            || self.lock_parent(&values, Side::Child).await? == Parent::Locked
+            || self.lock_parent(&values, Side::Child, Wait::Block).await? == Parent::Locked
         {
             return Ok(());
         }
         Err(self.violation(&values, Side::Child))
     }
 
-    /// Locks the parent with this key.
-    pub async fn lock_parent(&self, values: &[Value], side: Side) -> Result<Parent> {
+    /// Locks the parent with this key. One that is skipped is [`Parent::Missing`].
+    pub async fn lock_parent(&self, values: &[Value], side: Side, wait: Wait) -> Result<Parent> {
         let Some((at, prefix)) = self.sought(values, side)? else { return Ok(Parent::Missing) };
         let (range, transaction) =
             (KeyRange::with_prefix(at, &prefix), self.env.access().transaction());
@@ -206,15 +206,16 @@ impl<'a> Link<'a> {
             let Some(key) = found else { return Ok(Parent::Missing) };
             key
         };
-        if self.lock_if_in(statement, &key, range, Sight::ByKey).await? {
+        let approach = |sight| Approach { sight, lock: RowLock::KeyShare, wait };
+        if self.lock_if_in(statement, &key, range, approach(Sight::ByKey)).await? {
             return Ok(Parent::Locked);
         }
-        let has_waited = is_fresh && statement.has_snapshot();
+        let has_waited = is_fresh && wait == Wait::Block && statement.has_snapshot();
         // The parent may have got another primary key, and only a snapshot's row can be followed.
         if is_fresh
             && index.tree != self.parent.tree
             && let Some(key) = Box::pin(self.look_up(statement, range, Sight::Snapshot)).await?
-            && Box::pin(self.lock_if_in(statement, &key, range, Sight::Snapshot)).await?
+            && Box::pin(self.lock_if_in(statement, &key, range, approach(Sight::Snapshot))).await?
         {
             return Ok(Parent::Locked);
         }
@@ -227,14 +228,13 @@ impl<'a> Link<'a> {
         statement: &Statement,
         key: &[u8],
         range: KeyRange<'_>,
-        sight: Sight,
+        approach: Approach,
     ) -> Result<bool> {
         let rows = Rows::new(&self.parent, statement);
         if baton_host::planted!("rule-22-parent-not-locked") {
             return Ok(rows.get(key, Sight::Latest, Wanted::NONE).await?.is_some());
         }
-        let locked =
-            rows.lock(key, Approach { sight, lock: RowLock::KeyShare, wait: Wait::Block }).await?;
+        let locked = rows.lock(key, approach).await?;
         let columns = self.parent.indexes[range.index].parts.iter().filter_map(|it| it.column());
         Ok(locked.is_some_and(|locked| columns.map(|at| &locked.row[at]).eq(range.prefix)))
     }

@@ -88,13 +88,11 @@ pub struct Knowledge {
     known: HashMap<Xid, Standing>,
     /// How many of the answers were commits.
     commits: u64,
-    /// The last transaction that was reported open and not dashing.
-    slow: Option<Xid>,
 }
 
 impl Knowledge {
     pub fn new(as_of: Timestamp) -> Self {
-        Self { as_of, known: HashMap::default(), commits: 0, slow: None }
+        Self { as_of, known: HashMap::default(), commits: 0 }
     }
 
     pub fn look(&mut self, node: &NodeState, own: Option<Xid>, xid: Xid) -> Standing {
@@ -127,20 +125,9 @@ impl Knowledge {
         let inquiry = Inquiry::AsOf(self.as_of);
         let ask = async |xid| Ok::<_, crate::Error>((xid, node.inquire(xid, inquiry).await?));
         for (xid, report) in try_join_all(self.unknown().map(ask)).await? {
-            if matches!(report, Report::Open { is_dashing: false, .. }) {
-                self.slow = Some(xid);
-            }
             self.note(xid, report.into());
         }
         Ok(())
-    }
-
-    /// Whether an open transaction is known not to be dashing, and so may be awaiting its client.
-    pub fn may_await_client(&self, node: &NodeState, xid: Xid) -> bool {
-        match node.writers.get(xid) {
-            Some(writer) => writer.progress.lock().dashing_on.is_none(),
-            None => self.slow == Some(xid),
-        }
     }
 
     /// Grows whenever a commit is learned of.

@@ -101,7 +101,7 @@ struct Queue {
     /// Set once a commit has been called aborted, after which nothing more is recorded.
     closed: bool,
     unflushed: VecDeque<Unflushed>,
-    /// With the times at which they were taken, oldest first.
+    /// With the times at which they were taken.
     snapshots: Vec<(Instant, Weak<Snapshot>)>,
     /// The highest timestamp known to have been issued.
     latest: Timestamp,
@@ -142,6 +142,15 @@ impl Pipeline {
         Cause::Tick.during(snapshot).await.map_err(|_| Error::Evicted)
     }
 
+    /// The highest timestamp that this node has heard of, which the horizon won't pass while the
+    /// result lives. It costs no tick, and so is too stale to read at.
+    pub fn hold_horizon(&self) -> Arc<Snapshot> {
+        let mut queue = self.queue.lock();
+        let held = Arc::new(Snapshot(queue.latest));
+        queue.snapshots.push((baton_host::now(), Arc::downgrade(&held)));
+        held
+    }
+
     /// Marks a serializable transaction as committing, and then gets its timestamp.
     pub async fn timestamp(&self, writer: &Arc<Writer>) -> Result<Timestamp> {
         if !writer.enter_if(|phase| phase == Phase::Running, Phase::Certifying(None)) {
@@ -174,13 +183,10 @@ impl Pipeline {
         let mut queue = self.queue.lock();
         let cutoff = baton_host::now() - max_age;
         queue.snapshots.retain(|(taken, snapshot)| *taken >= cutoff && snapshot.strong_count() > 0);
-        let oldest = queue.snapshots.iter().find_map(|(_, snapshot)| Some(snapshot.upgrade()?.0));
+        let held = queue.snapshots.iter().filter_map(|(_, snapshot)| Some(snapshot.upgrade()?.0));
         let unflushed = queue.unflushed.iter().map(|batch| Timestamp(batch.lowest.0 - 1));
         (
-            unflushed
-                .chain(oldest)
-                .chain(queue.floors.front().copied())
-                .fold(queue.latest, Ord::min),
+            unflushed.chain(held).chain(queue.floors.front().copied()).fold(queue.latest, Ord::min),
             queue.latest,
         )
     }

@@ -41,8 +41,6 @@ struct Turn {
     is_let_through: bool,
     /// It has been overtaken enough, and even dashing transactions must wait for it.
     is_urgent: bool,
-    /// It waits for a transaction that is not dashing.
-    is_behind_client: bool,
 }
 
 impl Default for Gates {
@@ -141,19 +139,13 @@ impl Place<'_> {
         self.waiter.turn.lock().has_pass
     }
 
-    /// Whether the first waits for a transaction that is not dashing.
-    pub fn is_behind_client(&self) -> bool {
-        self.gates.shard(self.gate)[&self.gate][0].turn.lock().is_behind_client
-    }
-
     pub async fn turn(&self) {
         self.waiter.turn.until(|turn| (turn.is_first || turn.is_let_through).then_some(())).await;
     }
 
     /// For the first, as it begins a wait that those behind it need not share. `barred` has the
     /// modes that conflict with the row's holders.
-    pub fn begin_wait(&self, barred: Modes, is_behind_client: bool) {
-        self.waiter.turn.lock().is_behind_client = is_behind_client;
+    pub fn begin_wait(&self, barred: Modes) {
         admit(&self.gates.shard(self.gate)[&self.gate], barred);
     }
 

@@ -7,10 +7,13 @@
 //! A weak locker notes its use and then reads the cell. A strong locker writes the cell and then
 //! asks every member for its users. So at least one of the two sees the other.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use baton_cache::Mode as BlockMode;
 use baton_host::Instant;
 use baton_model::LifeId;
-use futures::future::try_join_all;
+use futures::future::{Either, select, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::commit::knowledge::Standing;
@@ -27,6 +30,9 @@ use crate::row::write::{Edit, Expects, Request};
 use crate::session::SessionId;
 use crate::spans::Span;
 use crate::{Error, Result, Sight, TableLock, Transaction, Wait, Xid};
+
+/// How often a table's user that waits in its queue looks for a holder that is waiting for it.
+const LOOK_FOR_HOLDER: Duration = Duration::from_millis(100);
 
 /// Differs after each [`Transaction::change_schema`] of a table. Compare it for equality only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -158,9 +164,8 @@ impl Transaction {
             if wait != Wait::Block {
                 return Err(Error::LockNotAvailable);
             }
-            // One that is using the table stays out of the queue, which may be waiting for it.
-            if *first_rival.get_or_insert(rival) != rival && overrides == Modes::default() {
-                _turn = Some(Box::pin(self.queue_for_table(table, lock)).await?);
+            if *first_rival.get_or_insert(rival) != rival {
+                _turn = Some(Box::pin(self.queue_for_table(table, lock, overrides)).await?);
                 first_rival = None;
                 continue;
             }
@@ -172,11 +177,45 @@ impl Transaction {
 
     /// Has a weak locker that strong ones keep overtaking take its turn among them. They stay out
     /// until the result is dropped. The transaction itself gets no ID, since it may only be reading.
-    async fn queue_for_table(&self, table: u64, lock: TableLock) -> Result<Transaction> {
-        let (holder, key) = (Transaction::holder(self.connection().clone()), table.to_be_bytes());
-        let request = Request::new(TABLE_LOCKS, &key, Expects::Anything, lock);
-        holder.write(request, |_| Ok::<_, Error>(Edit::Lock)).await?;
+    async fn queue_for_table(&self, table: u64, lock: TableLock, overrides: Modes) -> Result<Self> {
+        let holder = Transaction::holder(self.connection().clone());
+        holder.lock_cell(table, lock, Wait::Block, overrides).await?;
         Ok(holder)
+    }
+
+    /// A user of the table takes its turn like any other, until a lock that it overrides is granted.
+    /// That lock's holder waits for it, and holds up the queue, so it then starts anew and passes.
+    async fn lock_cell(
+        &self,
+        table: u64,
+        lock: TableLock,
+        wait: Wait,
+        overrides: Modes,
+    ) -> Result<()> {
+        let key = table.to_be_bytes();
+        let request =
+            Request { wait, overrides, ..Request::new(TABLE_LOCKS, &key, Expects::Anything, lock) };
+        let lock = async || self.write(request, |_| Ok::<_, Error>(Edit::Lock)).await.map(drop);
+        if wait != Wait::Block || overrides == Modes::default() {
+            return lock().await;
+        }
+        let mut known = None;
+        loop {
+            let next_holder = async move {
+                loop {
+                    baton_host::sleep(LOOK_FOR_HOLDER).await;
+                    let holder =
+                        self.read_table_cell(table, |held| overrides.has(held)).await?.err();
+                    if holder.is_some() && holder != known {
+                        return Ok::<_, Error>(holder);
+                    }
+                }
+            };
+            match select(pin!(lock()), pin!(next_holder)).await {
+                Either::Left((locked, _)) => return locked,
+                Either::Right((holder, _)) => known = holder?,
+            }
+        }
     }
 
     /// The table's version, if its cell is still as the connection last found it, with no lockers.
@@ -242,10 +281,8 @@ impl Transaction {
         wait: Wait,
         overrides: Modes,
     ) -> Result<SchemaVersion> {
-        let (key, since) = (table.to_be_bytes(), baton_host::now());
-        let request =
-            Request { wait, overrides, ..Request::new(TABLE_LOCKS, &key, Expects::Anything, lock) };
-        self.write(request, |_| Ok::<_, Error>(Edit::Lock)).await?;
+        let since = baton_host::now();
+        self.lock_cell(table, lock, wait, overrides).await?;
         if lock > TableLock::ShareUpdateExclusive {
             self.outwait_users(table, lock.into(), wait, since).await?;
         }

@@ -21,6 +21,9 @@ pub const HUGE_VALUE: usize = 16 << 20;
 /// Old versions may take this fraction of the largest cell before some are spilled.
 const HISTORY_SHARE: usize = 8;
 const LOCKER_LEN: usize = 10;
+/// What a crowd of lockers leaves free, so that one of them can change the row without waiting for
+/// the rest: room for a stronger lock, three versions in overflow, and a pointer to older ones.
+const ROOM_TO_WRITE: usize = 120;
 
 /// The longest value that a cell holds itself. Any two fit beside a short key.
 pub fn max_inline(limits: baton_tree::Limits) -> usize {
@@ -28,12 +31,14 @@ pub fn max_inline(limits: baton_tree::Limits) -> usize {
 }
 
 impl Attempt<'_> {
-    /// Stores the cell, or says what must happen first.
+    /// Stores the cell, or says what must happen first. With `joins`, all that is new in it is the
+    /// transaction's first lock.
     pub fn fit_and_store(
         &mut self,
         leaf: &mut LeafMut<'_>,
         cell: &mut Cell<'_>,
         litter: &Litter,
+        joins: bool,
     ) -> Result<Option<Next>> {
         let (tree, key) = (self.request.tree, self.request.key);
         let limits = self.node.forest().limits();
@@ -51,8 +56,12 @@ impl Attempt<'_> {
 
         let mut encoded = self.transaction.connection().0.buffer.borrow_mut();
         cell.encode(&mut encoded);
-        while key.len() + encoded.len() > limits.cell {
-            if let Some(next) = self.shrink(cell, limits.cell - key.len(), encoded.len())? {
+        let (max, holders) =
+            (limits.cell - key.len(), cell.lockers.iter().filter(|it| !it.waiting));
+        let joins_crowd = joins && holders.count() * LOCKER_LEN > max / 2;
+        let max = if joins_crowd { max.saturating_sub(ROOM_TO_WRITE) } else { max };
+        while encoded.len() > max {
+            if let Some(next) = self.shrink(cell, max, encoded.len(), joins_crowd)? {
                 return Ok(Some(next));
             }
             cell.encode(&mut encoded);
@@ -82,7 +91,13 @@ impl Attempt<'_> {
     }
 
     /// Takes one step towards a cell of at most `max` bytes.
-    fn shrink(&mut self, cell: &mut Cell<'_>, max: usize, len: usize) -> Result<Option<Next>> {
+    fn shrink(
+        &mut self,
+        cell: &mut Cell<'_>,
+        max: usize,
+        len: usize,
+        joins_crowd: bool,
+    ) -> Result<Option<Next>> {
         let newest = cell.writers().count();
         if newest + 1 < cell.versions.len() {
             return Ok(
@@ -100,9 +115,8 @@ impl Attempt<'_> {
             .rposition(|any| !any.is_big() && any.inline_len() > OverflowId::ENCODED_LEN);
         let holders = cell.lockers.iter().filter(|locker| !locker.waiting).map(|locker| locker.xid);
         let other = holders.into_iter().find(|&xid| self.look(xid) != Standing::Own);
-        let crowded = cell.lockers.len() * LOCKER_LEN > max / 2;
         match (worth_moving, other) {
-            (Some(index), _) if !crowded || other.is_none() => {
+            (Some(index), _) if !joins_crowd || other.is_none() => {
                 Ok(self.move_to_overflow(cell, index, false))
             }
             // A claim only keeps the queue fair, so it can go.

@@ -11,6 +11,7 @@ use baton_model::Timestamp;
 use baton_tree::Tree;
 
 use crate::row::cell::{Kind, Step};
+use crate::row::own::{Boundaries, MAX_SHELF_BYTES};
 use crate::row::read::{Reader, Viewpoint};
 use crate::row::write::{Edit, Expects, Request};
 use crate::spans::Key;
@@ -30,6 +31,12 @@ pub struct Moves {
     /// Each change of `last`, with what it replaced.
     undo: Vec<(Step, Tree, Key, Option<Key>)>,
     bytes: usize,
+    /// Once `bytes` is past this, it looks for the entries of `undo` that no rollback can need.
+    tidy_at: usize,
+}
+
+fn weight(first: &[u8], other: &[u8]) -> usize {
+    MOVE_OVERHEAD + 3 * (first.len() + other.len())
 }
 
 impl Moves {
@@ -43,7 +50,7 @@ impl Moves {
         let is_taken = self.first.contains_key(&(tree, to.into()));
         if !is_taken && (moved_from.is_some() || is_worth_tracking()) {
             let first = moved_from.clone().unwrap_or(from.1);
-            self.bytes += MOVE_OVERHEAD + 3 * (first.len() + to.len());
+            self.bytes += weight(&first, to);
             let replaced = self.set(tree, &first, Some(to.into()));
             self.undo.push((step, tree, first, replaced));
         }
@@ -52,8 +59,11 @@ impl Moves {
 
     fn set(&mut self, tree: Tree, first: &Key, last: Option<Key>) -> Option<Key> {
         let replaced = self.last.remove(&(tree, first.clone()));
-        if let Some(replaced) = &replaced {
-            self.first.remove(&(tree, replaced.clone()));
+        // A rollback that skips moves may have put another row there already.
+        if let Some(left) = replaced.clone().map(|key| (tree, key))
+            && self.first.get(&left) == Some(first)
+        {
+            self.first.remove(&left);
         }
         if let Some(last) = last {
             if !last.is_empty() {
@@ -62,6 +72,27 @@ impl Moves {
             self.last.insert((tree, first.clone()), last);
         }
         replaced
+    }
+
+    /// Keeps only each row's first move after each live boundary.
+    fn make_room(&mut self, boundaries: &Boundaries) -> Result<()> {
+        if self.bytes <= self.tidy_at.max(MAX_BYTES) {
+            return Ok(());
+        }
+        let (mut moved_at, mut kept) = (BTreeMap::new(), 0);
+        self.undo.retain(|(step, tree, first, replaced)| {
+            let before = moved_at.insert((*tree, first.clone()), *step).unwrap_or_default();
+            let is_needed = boundaries.separate(before, *step);
+            if is_needed {
+                kept += weight(first, replaced.as_deref().unwrap_or_default());
+            }
+            is_needed
+        });
+        if kept > MAX_SHELF_BYTES {
+            return Err(Error::TooManyOwnVersions { max: MAX_SHELF_BYTES });
+        }
+        self.tidy_at = self.bytes + MAX_BYTES;
+        Ok(())
     }
 
     pub fn roll_back(&mut self, to: Step) {
@@ -87,6 +118,7 @@ impl Transaction {
     /// Call it when the row at `from` has moved to `to`, which is empty if it has been deleted.
     pub(crate) async fn note_departure(&self, tree: Tree, from: &[u8], to: &[u8]) -> Result<()> {
         let step = self.0.boundaries.borrow().current();
+        self.0.moves.borrow_mut().make_room(&self.0.boundaries.borrow())?;
         let Some(first) = self.0.moves.borrow_mut().note(step, tree, from, to) else {
             return Ok(());
         };
@@ -128,5 +160,54 @@ impl Transaction {
             }
             _ => Ok(None),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_model::BlockId;
+    use baton_tree::TreeId;
+
+    use super::*;
+
+    const TREE: Tree = Tree { id: TreeId(1), root: BlockId(1) };
+    const ROWS: u32 = 100;
+
+    /// One statement, which shifts the rows at `from..from + ROWS` down by one.
+    fn shift(moves: &mut Moves, boundaries: &mut Boundaries, from: u32) -> Result<()> {
+        let step = boundaries.open();
+        for key in from..from + ROWS {
+            moves.make_room(boundaries)?;
+            moves.note(step, TREE, &key.to_be_bytes(), &(key - 1).to_be_bytes());
+        }
+        boundaries.close(step);
+        Ok(())
+    }
+
+    #[test]
+    fn rows_that_keep_moving_take_bounded_memory_and_still_roll_back() {
+        let (mut moves, mut boundaries, mut savepoints) =
+            (Moves::default(), Boundaries::default(), vec![]);
+        for from in (1..=3000).rev() {
+            if from % 1000 == 990 || from % 1000 == 960 {
+                savepoints.push((boundaries.open(), moves.last.clone(), moves.first.clone()));
+            }
+            shift(&mut moves, &mut boundaries, from).unwrap();
+            assert!(moves.undo.len() < 2 * MAX_BYTES / MOVE_OVERHEAD);
+        }
+        for (step, last, first) in savepoints.into_iter().rev() {
+            moves.roll_back(step);
+            assert!(moves.last == last && moves.first == first, "at {step:?}");
+        }
+    }
+
+    #[test]
+    fn savepoints_cannot_keep_moves_without_limit() {
+        let (mut moves, mut boundaries) = (Moves::default(), Boundaries::default());
+        let outcome = (1..=5000).rev().try_for_each(|from| {
+            boundaries.open();
+            shift(&mut moves, &mut boundaries, from)
+        });
+        assert_eq!(outcome, Err(Error::TooManyOwnVersions { max: MAX_SHELF_BYTES }));
     }
 }

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::row::cell::{Step, Version};
 use crate::{Error, Result};
 
-const MAX_SHELF_BYTES: usize = 64 << 20;
+pub const MAX_SHELF_BYTES: usize = 64 << 20;
 const ENTRY_OVERHEAD: usize = 160;
 
 /// The steps at which the live statements and savepoints began, in order.

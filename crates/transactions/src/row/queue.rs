@@ -5,7 +5,8 @@
 //! within its turn a node serves those who were already waiting, which lets them share a flush.
 //!
 //! As in PostgreSQL, a newcomer may join a row's sharers at once, but passes no waiter for an
-//! advisory or table lock that conflicts with it. Their first waiter thus always leaves a claim.
+//! advisory or table lock that conflicts with it. Their first waiter thus always leaves a claim. So
+//! does a holder that waits for a stronger mode, and since it is at no gate, its own node heeds it too.
 //!
 //! A dashing pipeline takes a free row ahead of all this, except when a waiter has become urgent.
 
@@ -22,6 +23,11 @@ use crate::row::cell::{Cell, Locker};
 use crate::row::tidy::Litter;
 use crate::row::write::{Attempt, Next, Request};
 use crate::{Error, Found, Result, Wait, Xid};
+
+fn holders_of(cell: &Cell<'_>) -> impl Iterator<Item = Xid> {
+    let lockers = cell.lockers.iter().filter(|locker| !locker.waiting).map(|locker| locker.xid);
+    cell.writers().take(1).chain(lockers)
+}
 
 impl Attempt<'_> {
     /// The row's writers must be asked about. On a hot row every waiter would ask, and find new
@@ -71,9 +77,16 @@ impl Attempt<'_> {
     }
 
     /// Those who hold a lock on the row don't queue, since the queue may be waiting for them.
-    fn has_a_lock(&self, cell: &Cell<'_>) -> bool {
-        let holders = cell.lockers.iter().filter(|locker| !locker.waiting).map(|locker| locker.xid);
-        cell.writers().take(1).chain(holders).any(|xid| self.is_friend(xid))
+    pub fn has_a_lock(&self, cell: &Cell<'_>) -> bool {
+        holders_of(cell).any(|xid| self.is_friend(xid))
+    }
+
+    /// Whether a claim of this node's is for an advisory or table lock that its session holds.
+    fn is_upgrade(&self, cell: &Cell<'_>, claim: Xid) -> bool {
+        let session_of = |xid| self.node.writers.get(xid).map(|writer| writer.session);
+        !self.is_for_row()
+            && session_of(claim)
+                .is_some_and(|it| holders_of(cell).any(|xid| session_of(xid) == Some(it)))
     }
 
     /// Joins the row's gate, and says whether it is at the head.
@@ -121,7 +134,9 @@ impl Attempt<'_> {
         let holder =
             holders.iter().find(|&&(_, held)| mode.conflicts_with(held) && !overrides.has(held));
         let (blocks, is_for_row) = (self.request.wait == Wait::Block, self.is_for_row());
-        let is_newcomer = !self.has_a_lock(cell);
+        // The whole queue may be waiting for one that is using the table, behind a lock it overrides.
+        let is_awaited = holders.iter().any(|&(_, held)| self.request.overrides.has(held));
+        let is_newcomer = !self.has_a_lock(cell) && !is_awaited;
         let (queues, is_dashing) = (blocks && is_newcomer, self.is_dashing());
         if queues && self.is_urgent {
             if !self.reach_gate() {
@@ -132,9 +147,7 @@ impl Attempt<'_> {
             self.claim(leaf, cell, litter)?;
         }
 
-        // The whole queue may be waiting for one that is using the table, behind a lock it overrides.
-        let may_pass = is_for_row || self.request.overrides != Modes::default();
-        let skips_queue = !is_newcomer || may_pass && !(blocks && holders.is_empty());
+        let skips_queue = !is_newcomer || is_for_row && !(blocks && holders.is_empty());
         let rival = match holder {
             Some(&(xid, _)) => xid,
             None if skips_queue => match self.urgent_claim_ahead(cell) {
@@ -165,13 +178,13 @@ impl Attempt<'_> {
             }
             Wait::Block if queues && !self.reach_gate() => Next::Queue,
             Wait::Block => {
-                if queues && (rival.life() != self.node.id || !is_for_row) {
+                let is_upgrade = !is_newcomer && !is_for_row;
+                if is_upgrade || queues && (rival.life() != self.node.id || !is_for_row) {
                     self.claim(leaf, cell, litter)?;
                 }
                 if let Some(place) = self.place.as_ref().filter(|_| queues) {
                     let barred = holders.iter().map(|(_, held)| held.rivals());
-                    let barred = barred.fold(Modes::default(), Modes::union);
-                    place.begin_wait(barred, self.knowledge.may_await_client(self.node, rival));
+                    place.begin_wait(barred.fold(Modes::default(), Modes::union));
                 }
                 Next::Await(rival)
             }
@@ -192,7 +205,7 @@ impl Attempt<'_> {
         }
     }
 
-    /// The last claim of another node that comes before this transaction's turn.
+    /// The last claim that comes before this transaction's turn, of those that no gate here stands for.
     fn claim_ahead(&self, cell: &Cell<'_>, is_dashing: bool) -> Option<Xid> {
         if self.place.as_ref().is_some_and(|place| place.has_pass()) {
             return None;
@@ -202,10 +215,12 @@ impl Attempt<'_> {
             Some(claim.xid) != self.transaction.xid_if_assigned()
                 && !self.request.overrides.has(claim.mode)
         });
-        let foreign =
-            ahead.filter(|claim| claim.xid.life() != self.node.id && (claim.urgent || !is_dashing));
-        foreign
+        ahead
             .filter(|claim| claim.mode.conflicts_with(self.request.mode))
+            .filter(|claim| match claim.xid.life() == self.node.id {
+                true => self.is_upgrade(cell, claim.xid),
+                false => claim.urgent || !is_dashing,
+            })
             .last()
             .map(|claim| claim.xid)
     }

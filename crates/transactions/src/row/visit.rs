@@ -43,7 +43,7 @@ impl Attempt<'_> {
             self.place = None;
             return Ok(Next::Gather);
         }
-        self.builds_on_fetched = false;
+        (self.builds_on_fetched, self.unread_rekeys) = (false, None);
         let stored = smallvec::SmallVec::<[u8; 256]>::from_slice(
             leaf.get(self.request.key).unwrap_or_default(),
         );
@@ -179,8 +179,16 @@ impl Attempt<'_> {
             changed |= any_update || version.kind == Kind::Rekey;
         }
         match cell.spill {
-            Some(spill) if spill.last_break <= snapshot => since(changed || spill.rekeyed),
-            _ => Since::Broken,
+            Some(spill) if spill.last_break > snapshot => Since::Broken,
+            // At read committed, a needless `Updated` costs only a re-check.
+            Some(spill) if self.transaction.isolation() == Isolation::ReadCommitted => {
+                since(changed || spill.rekeyed)
+            }
+            Some(spill) => {
+                self.unread_rekeys = Some(spill).filter(|_| spill.rekeyed && !changed);
+                since(changed)
+            }
+            None => Since::Broken,
         }
     }
 
@@ -221,6 +229,7 @@ impl Attempt<'_> {
         let (tree, key, locker) = (self.request.tree, self.request.key, self.locker()?);
         cell.lockers.retain(|old| !(old.waiting && old.xid == locker.xid));
         let own = cell.writers().take_while(|&xid| xid == locker.xid).count();
+        let joins = matches!(edit, Edit::Lock) && !self.has_a_lock(&cell);
         let mut shelved = None::<Shelved>;
         match edit {
             Edit::Later | Edit::Leave => unreachable!("nothing is applied"),
@@ -253,7 +262,7 @@ impl Attempt<'_> {
                 |id| shelved.iter().flat_map(|it| it.version.overflows()).any(|it| it == id);
             litter.overflows.retain(|&id| !is_shelved(id) && !shelf.has_held(tree, id));
         }
-        if let Some(next) = self.fit_and_store(leaf, &mut cell, &litter)? {
+        if let Some(next) = self.fit_and_store(leaf, &mut cell, &litter, joins)? {
             return Ok(next);
         }
         if let Some(shelved) = shelved {

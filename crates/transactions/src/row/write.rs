@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::cell::OnceCell;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +21,9 @@ use crate::database::NodeState;
 use crate::locks::deadlock::{Awaited, Party};
 use crate::locks::gate::Place;
 use crate::locks::mode::{Mode, Modes};
-use crate::row::cell::{Body, Cell, Kind, Step, Version};
+use crate::row::cell::{Body, Cell, Kind, Spill, Step, Version};
 use crate::row::fit::HUGE_VALUE;
+use crate::row::identity::Hold;
 use crate::row::read::Picked;
 use crate::row::tidy::Litter;
 use crate::spans::Span;
@@ -34,8 +36,6 @@ const ROWS_PER_BLOCK: usize = 16;
 /// alone would make a whole queue urgent after a pause, and it would then never drain.
 const SETBACKS: u32 = 3;
 const URGENT_AFTER: Duration = Duration::from_millis(200);
-/// How long a dashing pipeline waits for others like it before it spends a tick on a snapshot.
-const BRIEF_WAIT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Expects {
@@ -57,8 +57,8 @@ pub struct Request<'k> {
     /// [`Expects::NoRow`], a key that has been freed since gives [`Found::Absent`], or above read
     /// committed an error if the snapshot shows a row there.
     pub snapshot: Option<Timestamp>,
-    /// Without a snapshot, it takes one before it waits and keeps it here, and so won't mistake a
-    /// row that gets the key meanwhile for the one that it found.
+    /// Without a snapshot, it won't mistake a row that gets the key during a wait for the one that it
+    /// found. If that takes a snapshot, it keeps it here.
     pub holds_to_row: Option<&'k OnceCell<Arc<Snapshot>>>,
     /// If given, a row that the transaction wrote at this step or later is left alone.
     pub fresh_from: Option<Step>,
@@ -150,6 +150,10 @@ pub struct Attempt<'a> {
     pub request: Request<'a>,
     pub knowledge: Knowledge,
     pub place: Option<Place<'a>>,
+    pub hold: Hold,
+    /// History with a change of key that may be newer than the snapshot. It is read once the row is
+    /// locked, since a hot row could get more history than a reader can keep up with.
+    pub unread_rekeys: Option<Spill>,
     /// It has a claim in the cell.
     pub claimed: bool,
     /// It has already had to ask about this row once.
@@ -217,6 +221,8 @@ impl Transaction {
             request,
             knowledge: Knowledge::new(LATEST),
             place: None,
+            hold: Hold::None,
+            unread_rekeys: None,
             claimed: false,
             has_asked: false,
             spins: MAX_SPINS,
@@ -239,10 +245,16 @@ impl Transaction {
             let next = {
                 let mut leaf = attempt.pin().await?;
                 self.check_running()?;
-                attempt.visit(&mut leaf, &mut decide)?
+                let next = attempt.visit(&mut leaf, &mut decide)?;
+                if matches!(next, Next::Queue | Next::Spin(_) | Next::Await(_) | Next::Gather) {
+                    attempt.mark_row(&leaf)?;
+                }
+                next
             };
             match next {
-                Next::Done(found) if !attempt.claimed => return Ok(found),
+                Next::Done(found) if !attempt.claimed && attempt.unread_rekeys.is_none() => {
+                    return Ok(found);
+                }
                 next => {
                     if let Some(found) = Box::pin(attempt.follow(next)).await? {
                         return Ok(found);
@@ -259,7 +271,7 @@ impl<'a> Attempt<'a> {
         let known = self.leaf.or_else(|| self.leaves().likely_leaf(tree, key));
         let blocks_others = self.claimed || self.transaction.0.has_locked.get();
         let pinning = connection.pin_leaf(tree, key, known, blocks_others);
-        let leaf = connection.interruptible(pinning).await??;
+        let leaf = connection.interruptible(self.hold_during(pin!(pinning))).await??;
         self.leaf = Some(leaf.block().id());
         Ok(leaf)
     }
@@ -279,8 +291,15 @@ impl<'a> Attempt<'a> {
         {
             self.setbacks += 1;
         }
+        if matches!(self.hold, Hold::NeedsSnapshot) {
+            self.hold_to_row().await?;
+        }
         match next {
-            Next::Done(found) => return self.withdraw().await.map(|()| Some(found)),
+            Next::Done(found) => {
+                self.withdraw().await?;
+                connection.interruptible(self.refuse_later_rekey()).await??;
+                return Ok(Some(found));
+            }
             Next::Trace(versions) => {
                 self.withdraw().await?;
                 return connection.interruptible(self.trace(&versions)).await?.map(Some);
@@ -344,26 +363,11 @@ impl<'a> Attempt<'a> {
 
     /// Waits for a rival, or else for a turn at the gate.
     async fn wait(&mut self, rival: Option<Xid>, since: Instant) -> Result<()> {
-        let Request { tree, key, mode, holds_to_row, snapshot, .. } = self.request;
+        let (connection, Request { tree, key, mode, .. }) =
+            (self.transaction.connection(), self.request);
         self.leaves().loosen();
-        self.transaction.connection().announce_wait(tree, key, mode, since);
-        let is_behind_client = || match rival {
-            Some(xid) => self.knowledge.may_await_client(self.node, xid),
-            None => self.place.as_ref().is_some_and(Place::is_behind_client),
-        };
-        let lacks_snapshot = holds_to_row.is_some() && snapshot.is_none();
-        if lacks_snapshot && self.leaves().is_dashing() && !is_behind_client() {
-            let briefly = baton_host::timeout_at(since + BRIEF_WAIT, self.wait_for(rival, since));
-            if let Ok(outcome) = briefly.await {
-                return outcome;
-            }
-        }
+        connection.announce_wait(tree, key, mode, since);
         self.hold_to_row().await?;
-        self.wait_for(rival, since).await
-    }
-
-    async fn wait_for(&mut self, rival: Option<Xid>, since: Instant) -> Result<()> {
-        let connection = self.transaction.connection();
         if let Some(xid) = rival {
             let report = connection.await_release(xid, &mut self.awaited, since).await?;
             self.knowledge.note(xid, report.into());
@@ -374,14 +378,6 @@ impl<'a> Attempt<'a> {
         connection.wait_for(party, since, place.turn().map(Ok)).await?;
         if !place.is_first() {
             (self.place, self.let_through) = (None, true);
-        }
-        Ok(())
-    }
-
-    async fn hold_to_row(&mut self) -> Result<()> {
-        if let (Some(kept), None) = (self.request.holds_to_row, self.request.snapshot) {
-            let snapshot = self.transaction.connection().take_snapshot().await?;
-            self.request.snapshot = Some(kept.get_or_init(|| snapshot).0);
         }
         Ok(())
     }
@@ -401,6 +397,18 @@ impl<'a> Attempt<'a> {
         drop(leaf);
         writer.release_some();
         Ok(())
+    }
+
+    async fn refuse_later_rekey(&self) -> Result<()> {
+        let mut is_rekeyed = false;
+        let is_last = |cell: &Cell<'_>, index: usize| {
+            let version = &cell.versions[index];
+            let is_seen = version.stamp() <= self.request.snapshot;
+            is_rekeyed = !is_seen && version.kind == Kind::Rekey;
+            is_seen || is_rekeyed
+        };
+        self.node.walk_history(self.unread_rekeys, is_last).await?;
+        if is_rekeyed { Err(Error::ConcurrentUpdate) } else { Ok(()) }
     }
 
     /// Finds what first happened to the snapshot's row, given that a later version is a break.

@@ -242,9 +242,7 @@ fn a_serializable_transaction_that_only_locks_is_not_checked() {
     });
 }
 
-/// Expected to fail: a row's history says that its key was changed, but not when.
 #[test]
-#[should_panic(expected = "a change of key from before the snapshot refused the lock")]
 fn a_key_share_lock_passes_a_change_of_key_from_before_its_snapshot() {
     near_and_far(async |cluster| {
         let [oldest, locker] = cluster.clients(RepeatableRead).await;
@@ -265,6 +263,8 @@ fn a_key_share_lock_passes_a_change_of_key_from_before_its_snapshot() {
         update_often().await;
         let locked = locker.lock(1, RowLock::KeyShare, baton_transactions::Wait::Block).await;
         assert!(locked.is_ok(), "a change of key from before the snapshot refused the lock");
+        let locked = oldest.lock(1, RowLock::KeyShare, baton_transactions::Wait::Block).await;
+        assert_eq!(locked, Err(Error::ConcurrentUpdate));
     });
 }
 

@@ -96,6 +96,24 @@ fn more_sharers_than_a_cell_holds_take_turns() {
 }
 
 #[test]
+fn sharers_that_fill_a_cell_can_each_update_its_row() {
+    near_and_far(async |cluster| {
+        let clients: [_; 40] = cluster.clients(ReadCommitted).await;
+        let pay = async |client: &Client| {
+            assert!(matches!(client.lock(1, KeyShare, Wait::Block).await, Ok(Found::Row(_))));
+            baton_host::sleep(millis(300)).await;
+            for _ in 0..2 {
+                assert_eq!(client.add(1, 1).await, WRITTEN);
+            }
+            client.commit().await.unwrap();
+        };
+        join_all(clients.iter().map(pay)).await;
+        assert!(baton_simhost::times_reached("cell-full-of-lockers") > 0);
+        assert_eq!(clients[0].get(1).await, Ok(Some(90)));
+    });
+}
+
+#[test]
 fn a_crowd_on_one_node_does_not_starve_another_node() {
     baton_simhost::run(1, async {
         let cluster = Cluster::start(2).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_host::sleep;
 
 use super::near_and_far;
-use crate::harness::{Connection, query};
+use crate::harness::{Connection, pipeline, query};
 
 const FAMILY: &str = "CREATE TABLE parent (id int PRIMARY KEY, code int UNIQUE);
                       CREATE TABLE child (id int PRIMARY KEY, parent int, state text);
@@ -229,16 +229,43 @@ fn a_statement_may_bring_a_parent_in_place_of_the_one_that_it_waited_for() {
     });
 }
 
-/// A known difference from PostgreSQL, which `docs/sql.md` states, and so expected to fail.
 #[test]
-#[should_panic(expected = "took the new parent")]
 fn an_insert_that_waited_for_a_parent_in_its_own_table_does_not_take_a_new_one() {
+    for how in ["", "(code)"] {
+        near_and_far(FAMILY, async move |[mut a, mut b, _]| {
+            a.run(&format!("ALTER TABLE parent ADD up int REFERENCES parent {how}")).await;
+            a.run(REPLACE).await;
+            b.start_waiting("INSERT INTO parent VALUES (4, 4, 3)").await;
+            a.run("COMMIT").await;
+            assert_eq!(b.answer().await, "ERROR:  23503", "it took the new parent");
+            // A parent that stays is waited for, and then locked.
+            a.run("BEGIN; SELECT FROM parent WHERE id = 3 FOR UPDATE").await;
+            b.start_waiting("BEGIN; INSERT INTO parent VALUES (4, 4, 3)").await;
+            a.run("COMMIT").await;
+            assert_eq!(b.answer().await, "BEGIN, INSERT 0 1");
+            a.start_waiting("DELETE FROM parent WHERE id = 3").await;
+            b.run("COMMIT").await;
+            assert_eq!(a.answer().await, "ERROR:  23503");
+        });
+    }
+}
+
+#[test]
+fn a_pipeline_that_waited_briefly_for_a_pipeline_does_not_take_a_new_parent() {
+    const ADOPT: &str = "INSERT INTO child VALUES (3, 3)";
+    const REPLACE: [&str; 3] = [
+        "DELETE FROM parent WHERE id = 3",
+        "SELECT pg_sleep(0.03)",
+        "INSERT INTO parent VALUES (3, 3)",
+    ];
     near_and_far(FAMILY, async |[mut a, mut b, _]| {
-        a.run("ALTER TABLE parent ADD up int REFERENCES parent").await;
-        a.run(REPLACE).await;
-        b.start_waiting("INSERT INTO parent VALUES (4, 4, 3)").await;
-        a.run("COMMIT").await;
-        assert_eq!(b.answer().await, "ERROR:  23503", "it took the new parent");
+        refer(&mut a, "").await;
+        a.exchange(pipeline(&REPLACE)).await;
+        b.exchange(pipeline(&[ADOPT, "DELETE FROM child WHERE id = 3"])).await;
+        a.send(pipeline(&REPLACE));
+        sleep(Duration::from_millis(10)).await;
+        b.send(pipeline(&[ADOPT]));
+        assert_eq!(b.answer().await, "ERROR:  23503");
     });
 }
 

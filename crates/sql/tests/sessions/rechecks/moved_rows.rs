@@ -112,24 +112,62 @@ fn a_prepared_write_that_waited_briefly_for_a_client_leaves_a_new_row_alone() {
     });
 }
 
-/// A known difference from PostgreSQL, which `docs/sql.md` states, and so expected to fail.
-#[test]
-#[should_panic(expected = "changed the new row")]
-fn a_prepared_write_that_waited_briefly_for_a_pipeline_leaves_a_new_row_alone() {
-    const VOTE: &str = "UPDATE list SET votes = 1 WHERE place = 1";
-    const REPLACE: [&str; 3] = [
-        "DELETE FROM list WHERE place = 1",
-        "SELECT pg_sleep(0.03)",
-        "INSERT INTO list VALUES (1, 'new')",
-    ];
-    near_and_far(LIST, async |[mut a, mut b, _]| {
-        a.exchange(pipeline(&REPLACE)).await;
-        b.exchange(pipeline(&[VOTE])).await;
-        a.send(pipeline(&REPLACE));
+/// A pipeline votes for the first row, while another is in the midst of running `first` and `then`.
+fn check_pipelines(first: &'static str, then: &'static [&str], expected: &'static str) {
+    const VOTE: &str = "UPDATE list SET votes = votes + 1 WHERE place = 1";
+    near_and_far(LIST, async move |[mut a, mut b, mut c]| {
+        let rival = [&[first, "SELECT pg_sleep(0.03)"], then].concat();
+        a.exchange(pipeline(&rival)).await;
+        for session in [&mut b, &mut c] {
+            session.exchange(pipeline(&[VOTE])).await;
+        }
+        a.send(pipeline(&rival));
         baton_host::sleep(std::time::Duration::from_millis(10)).await;
-        b.send(pipeline(&[VOTE]));
-        assert_eq!(b.answer().await, "UPDATE 0", "it changed the new row");
+        for session in [&mut b, &mut c] {
+            session.send(pipeline(&[VOTE]));
+        }
+        assert_eq!([b.answer().await, c.answer().await], [expected; 2], "{rival:?}");
     });
+}
+
+#[test]
+fn a_prepared_write_that_waited_briefly_for_a_pipeline_leaves_a_new_row_alone() {
+    const DELETE: &str = "DELETE FROM list WHERE place = 1";
+    const INSERT: &str = "INSERT INTO list VALUES (1, 'new')";
+    const RENAME: &str = "UPDATE list SET name = 'z' WHERE place = 1";
+    check_pipelines(DELETE, &[INSERT], "UPDATE 0");
+    check_pipelines(RENAME, &[DELETE, INSERT], "UPDATE 0");
+    check_pipelines("SELECT FROM list WHERE place = 1 FOR UPDATE", &[DELETE, INSERT], "UPDATE 0");
+}
+
+#[test]
+fn a_prepared_write_that_waited_briefly_for_a_pipeline_keeps_a_row_that_stayed() {
+    const RENAME: &str = "UPDATE list SET name = 'z' WHERE place = 1";
+    const OUT: &str = "UPDATE list SET place = 9 WHERE place = 1";
+    const BACK: &str = "UPDATE list SET place = 1 WHERE place = 9";
+    check_pipelines(RENAME, &[RENAME], "UPDATE 1");
+    check_pipelines(RENAME, &[OUT, BACK], "UPDATE 1");
+    check_pipelines(OUT, &[BACK], "UPDATE 1");
+}
+
+#[test]
+fn a_write_by_key_that_waits_keeps_a_row_that_another_node_has_just_replaced() {
+    const VOTE: &str = "UPDATE list SET votes = votes + 1 WHERE place = 1";
+    for renewal in [
+        "DELETE FROM list WHERE place = 1; INSERT INTO list VALUES (1, 'new')",
+        "TRUNCATE list; INSERT INTO list VALUES (1, 'new')",
+        "ALTER TABLE list ADD number serial",
+    ] {
+        near_and_far(LIST, async move |[mut a, mut b, _]| {
+            b.exchange(pipeline(&[VOTE])).await;
+            a.run(renewal).await;
+            a.run(&format!("BEGIN; {VOTE}")).await;
+            b.send(pipeline(&[VOTE]));
+            baton_host::sleep(std::time::Duration::from_millis(900)).await;
+            a.run("COMMIT").await;
+            assert_eq!(b.answer().await, "UPDATE 1", "{renewal}");
+        });
+    }
 }
 
 #[test]

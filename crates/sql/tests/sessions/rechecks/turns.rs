@@ -88,6 +88,20 @@ fn sharers_of_a_table_queue_behind_a_waiter() {
     }
 }
 
+#[test]
+fn sharers_of_a_table_queue_behind_a_waiter_though_both_have_read_it() {
+    for node in [0, 1] {
+        for first in ["", "TABLE account;"] {
+            for waiter in ["LOCK account IN EXCLUSIVE MODE", ADD[0]] {
+                const REPORT: &str = "TABLE account; LOCK account IN SHARE MODE";
+                check(&[REPORT; 4], 150, node, async move |session| {
+                    session.run(&format!("BEGIN; {first} {waiter}; COMMIT")).await;
+                });
+            }
+        }
+    }
+}
+
 /// Tells a story with sessions on the nodes of each of these placements.
 fn placed<const N: usize>(
     placements: &[[usize; N]],
@@ -147,12 +161,68 @@ fn a_user_of_a_table_passes_all_who_queue_behind_a_change_that_waits_for_it() {
     );
 }
 
-/// A known bug, and so expected to fail.
 #[test]
-#[should_panic(expected = "it took")]
+fn a_user_of_a_table_leaves_the_queue_when_a_change_begins_to_wait_for_it() {
+    let placements = &[[0; 4], [0, 0, 0, 1], [0, 1, 0, 0], [0, 0, 1, 1], [0, 1, 1, 0]];
+    placed(placements, async |[mut sharer, mut change, mut late, mut user]| {
+        user.run("BEGIN; TABLE entry").await;
+        sharer.run("BEGIN; LOCK entry IN SHARE MODE").await;
+        change.run("BEGIN; LOCK entry IN SHARE MODE").await;
+        late.start_waiting("CREATE INDEX ON entry (account)").await;
+        user.start_waiting("LOCK entry IN SHARE MODE; COMMIT").await;
+        change.start_waiting("ALTER TABLE entry ADD note text; COMMIT").await;
+        sharer.run("COMMIT").await;
+        let answers = [user.answer().await, change.answer().await, late.answer().await];
+        assert_eq!(answers, ["LOCK TABLE, COMMIT", "ALTER TABLE, COMMIT", "CREATE INDEX"]);
+    });
+}
+
+#[test]
+fn a_user_of_a_table_passes_the_queue_once_a_change_has_come_to_its_head() {
+    let placements = &[[0; 4], [0, 0, 0, 1], [0, 1, 0, 0], [0, 0, 1, 1], [0, 1, 1, 0]];
+    placed(placements, async |[mut sharer, mut change, mut late, mut user]| {
+        user.run("BEGIN; TABLE entry").await;
+        sharer.run("BEGIN; LOCK entry IN SHARE MODE").await;
+        change.start_waiting("ALTER TABLE entry ADD note text").await;
+        late.start_waiting("CREATE INDEX ON entry (account)").await;
+        user.start_waiting("LOCK entry IN EXCLUSIVE MODE; COMMIT").await;
+        sharer.run("COMMIT").await;
+        let answers = [user.answer().await, change.answer().await, late.answer().await];
+        assert_eq!(answers, ["LOCK TABLE, COMMIT", "ALTER TABLE", "CREATE INDEX"]);
+    });
+}
+
+#[test]
 fn sharers_of_an_advisory_lock_queue_behind_one_that_wants_it_alone() {
-    check(&["SELECT pg_advisory_xact_lock_shared(7)"; 4], 150, 0, async |session| {
-        session.run("SELECT pg_advisory_xact_lock_shared(7), pg_advisory_xact_lock(7)").await;
+    for node in [0, 1] {
+        check(&["SELECT pg_advisory_xact_lock_shared(7)"; 4], 150, node, async |session| {
+            session.run("SELECT pg_advisory_xact_lock_shared(7), pg_advisory_xact_lock(7)").await;
+        });
+    }
+}
+
+#[test]
+fn sharers_of_a_table_queue_behind_one_that_wants_it_alone() {
+    for node in [0, 1] {
+        check(&["LOCK account IN SHARE MODE"; 4], 150, node, async |session| {
+            session.run("BEGIN; LOCK account IN SHARE MODE; LOCK account; COMMIT").await;
+        });
+    }
+}
+
+#[test]
+fn a_sharer_that_wants_the_lock_alone_holds_back_newcomers_only_while_it_waits() {
+    let placements = &[[0, 0, 0], [0, 0, 1], [0, 1, 0], [0, 1, 1]];
+    placed(placements, async |[mut holder, mut waiter, mut late]| {
+        const SHARE: &str = "SELECT FROM pg_advisory_lock_shared(7)";
+        holder.run(SHARE).await;
+        waiter.run(&format!("{SHARE}; SET lock_timeout = '30s'")).await;
+        waiter.start_waiting("SELECT FROM pg_advisory_lock(7)").await;
+        assert_eq!(late.ask("SELECT pg_try_advisory_lock_shared(7)").await, "f, SELECT 1");
+        holder.run("SELECT pg_advisory_xact_lock_shared(7)").await;
+        late.start_waiting(SHARE).await;
+        assert_eq!(waiter.answer().await, "ERROR:  55P03");
+        assert_eq!(late.answer().await, ", SELECT 1");
     });
 }
 
