@@ -317,7 +317,12 @@ impl Binder<'_, '_> {
         let expr = match (name.as_str(), owner) {
             ("tableoid", Some(item @ Item { relation: Some((oid, _)), .. })) => {
                 let expr = item.unless_absent(Expr::constant(*oid, Type::Oid));
-                self.note_needed_whole(item.slots.clone());
+                let slots = item.slots.clone();
+                // It takes the right to read the table, unless it is the schema that reads it.
+                if !slots.is_empty() && !self.is_in_stored_text() {
+                    self.slots[slots.start].named = true;
+                }
+                self.note_needed_whole(slots);
                 expr
             }
             ("xmax", Some(&Item { xmax: Some(slot), .. })) => Expr::slot(slot, Type::Xid),

@@ -32,7 +32,10 @@ pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
                 settings.retain(|(other, _)| *other != name);
                 settings.extend(value.map(|value| (name, value)));
             }
-            None => settings.clear(),
+            None => {
+                let own = env.session.settings.borrow();
+                settings.retain(|(name, _)| own.require_right(name, directory).is_err());
+            }
         }
         let bytes = settings.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>();
         if bytes > MAX_BYTES_PER_SCOPE {
@@ -48,6 +51,7 @@ pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
 /// Tries a setting on a copy of the session's, and returns its proper name and its value.
 fn check(env: &Env, name: &str, values: &[String]) -> Result<(String, Option<String>)> {
     let (mut trial, value) = (env.session.settings.borrow().clone(), join_values(name, values)?);
+    trial.require_right(name, &env.access.directory())?;
     trial.set(name, value.as_deref(), SettingScope::Session, &env.access.directory())?;
     let (name, _) = trial.get(name)?;
     if name == "session_authorization" {

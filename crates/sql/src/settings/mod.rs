@@ -242,11 +242,23 @@ impl Settings {
                 .extend(settings.set(name, Some(value), SettingScope::Session, directory).err());
         }
         for (name, value) in given {
+            settings.require_right(name, directory)?;
             settings.set(name, Some(value), SettingScope::Session, directory)?;
         }
         settings.initial = settings.lasting.clone();
         settings.end_transaction();
         Ok(settings)
+    }
+
+    /// Fails unless the current role may choose this setting's value.
+    pub fn require_right(&self, name: &str, directory: &Directory) -> Result<()> {
+        if name.eq_ignore_ascii_case("deadlock_timeout")
+            && !directory.is_superuser(self.current.viewpoint.role)
+        {
+            let denied = "permission denied to set parameter \"deadlock_timeout\"";
+            return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{denied}"));
+        }
+        Ok(())
     }
 
     /// The setting's proper name and its value.

@@ -1,4 +1,5 @@
-//! `information_schema`. It shows only the objects on which the session has some privilege.
+//! `information_schema`. As in PostgreSQL, each view shows only the objects on which the session has
+//! one of that view's privileges.
 
 use baton_catalog::{
     Column, ColumnDefault, Deferral, ForeignKey, Header, Identity, IndexKind, PG_CATALOG,
@@ -11,6 +12,13 @@ use super::definitions::{action_name, enclosed};
 use super::listing::{Constraint, columns_of};
 use super::table::{Output, row, set};
 use crate::DATABASE;
+
+/// Those that PostgreSQL can grant on a column.
+const ON_COLUMNS: Privileges = Privileges::SELECT
+    .union(Privileges::INSERT)
+    .union(Privileges::UPDATE)
+    .union(Privileges::REFERENCES);
+const BEYOND_READING: Privileges = Privileges::ALL_ON_TABLE.difference(Privileges::SELECT);
 
 fn yes_or_no(yes: bool) -> &'static str {
     if yes { "YES" } else { "NO" }
@@ -28,8 +36,15 @@ impl Source<'_> {
         tables.filter(|table| self.may_any(Privileges::ALL_ON_TABLE, table))
     }
 
-    fn visible_constraints(&self) -> impl Iterator<Item = (&Table, Constraint<'_>)> {
-        self.each_constraint().filter(|(table, _)| self.may_any(Privileges::ALL_ON_TABLE, table))
+    fn visible_constraints(
+        &self,
+        any_of: Privileges,
+    ) -> impl Iterator<Item = (&Table, Constraint<'_>)> {
+        self.each_constraint().filter(move |(table, _)| self.may_any(any_of, table))
+    }
+
+    fn is_own(&self, relation: &Header) -> bool {
+        self.env.access.directory().acts_as(self.env.access.role(), relation.owner)
     }
 
     fn start_table_row(&self, table: &Header, out: &mut Output) {
@@ -62,16 +77,18 @@ impl Source<'_> {
 
     pub(super) async fn standard_views(&self, out: &mut Output) -> Result<()> {
         for view in self.each_view().filter(|view| self.may_any(Privileges::ALL_ON_TABLE, view)) {
-            let is_own = self.env.access.directory().acts_as(self.env.access.role(), view.owner);
             self.start_table_row(view, out);
-            set!(out, view_definition = is_own.then(|| self.view_text(view)).transpose()?);
+            set!(
+                out,
+                view_definition = self.is_own(view).then(|| self.view_text(view)).transpose()?
+            );
             baton_query::end_long_turn().await;
         }
         Ok(())
     }
 
     pub(super) fn standard_columns(&self, out: &mut Output) {
-        for relation in self.visible_tables() {
+        for relation in self.visible_tables().filter(|it| self.may_any(ON_COLUMNS, it)) {
             let columns = columns_of(relation);
             for (number, column) in (1..).zip(&*columns).filter(|(_, column)| !column.dropped) {
                 self.start_table_row(relation, out);
@@ -173,7 +190,7 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_constraints(&self, out: &mut Output) {
-        for (table, constraint) in self.visible_constraints() {
+        for (table, constraint) in self.visible_constraints(BEYOND_READING) {
             self.start_table_row(table, out);
             self.name_constraint(table, constraint, out);
             let (kind, deferral) = match constraint {
@@ -204,7 +221,9 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_key_columns(&self, out: &mut Output) {
-        let keys = self.visible_constraints().filter(|(_, it)| !matches!(it, Constraint::Check(_)));
+        let keys = self
+            .visible_constraints(ON_COLUMNS)
+            .filter(|(_, it)| !matches!(it, Constraint::Check(_)));
         for (table, constraint) in keys {
             for (at, column) in constraint.columns().into_iter().enumerate() {
                 self.start_table_row(table, out);
@@ -219,14 +238,14 @@ impl Source<'_> {
 
     /// For a foreign key, these are the columns that it refers to.
     pub(super) fn standard_constrained_columns(&self, out: &mut Output) {
-        for (table, constraint) in self.visible_constraints() {
+        for (table, constraint) in self.each_constraint() {
             let (used, columns) = match constraint {
                 Constraint::Foreign(key) => {
                     (self.listing.table(key.parent), key.parent_columns.clone())
                 }
                 _ => (Some(table), constraint.columns()),
             };
-            let Some(used) = used else { continue };
+            let Some(used) = used.filter(|it| self.is_own(it)) else { continue };
             for column in columns {
                 self.start_table_row(used, out);
                 self.name_constraint(table, constraint, out);
@@ -236,7 +255,7 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_foreign_keys(&self, out: &mut Output) {
-        for (table, constraint) in self.visible_constraints() {
+        for (table, constraint) in self.visible_constraints(BEYOND_READING) {
             let Constraint::Foreign(key) = constraint else { continue };
             row!(out, match_option = if key.match_full { "FULL" } else { "NONE" });
             set!(
@@ -253,7 +272,7 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_checks(&self, out: &mut Output) {
-        for (table, constraint) in self.visible_constraints() {
+        for (table, constraint) in self.each_constraint().filter(|(table, _)| self.is_own(table)) {
             if let Constraint::Check(check) = constraint {
                 row!(
                     out,

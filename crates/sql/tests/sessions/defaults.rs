@@ -62,3 +62,19 @@ fn a_default_is_checked_and_grants_nothing() {
         }
     });
 }
+
+#[test]
+fn only_a_superuser_may_log_in_with_a_deadlock_timeout() {
+    baton_simhost::run(1, async {
+        let node = Cluster::new().start_node(1).await;
+        let setup = "CREATE ROLE r LOGIN; ALTER ROLE r SET deadlock_timeout = '2s'";
+        node.connect().await.run(setup).await;
+        let refused = node
+            .connect_with(&[("user", "r"), ("database", "baton"), ("deadlock_timeout", "1h")])
+            .await;
+        assert_eq!(refused.err().expect("it is refused").state.code(), "42501");
+        let mut session = node.connect_with(&[("user", "r"), ("database", "baton")]).await.unwrap();
+        session.run("DISCARD ALL").await;
+        assert_eq!(session.ask("SHOW deadlock_timeout").await, "2s, SHOW");
+    });
+}
