@@ -138,7 +138,8 @@ impl StoredSql {
         readings.filter_map(|(ty, _)| enum_of(ty.oid()))
     }
 
-    /// The enums that it names or has values of, and the relations of its `regclass` constants.
+    /// The enums that it names or has values of, and the relations, schemas and roles that
+    /// its constants name.
     pub fn objects(&self) -> Vec<Oid> {
         let mut objects: Vec<_> = self.enums().collect();
         for mark in self.marks() {
@@ -155,7 +156,9 @@ impl StoredSql {
                             _ => None,
                         });
                         match ty.element().unwrap_or(*ty) {
-                            Type::RegClass => objects.extend(oids),
+                            Type::RegClass | Type::RegNamespace | Type::RegRole => {
+                                objects.extend(oids)
+                            }
                             Type::RegType => objects.extend(oids.filter_map(enum_of)),
                             _ => {}
                         }

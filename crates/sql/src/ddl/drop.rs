@@ -319,7 +319,7 @@ impl Dropping {
     }
 
     /// Drops the columns, defaults, checks, indexes and views that need an enum, or that have a
-    /// relation as a constant, as `nextval` has its sequence.
+    /// relation or a schema as a constant, as `nextval` has its sequence.
     async fn users_of(&self, env: &Env, object: Oid) -> Result<()> {
         let draws = |it: &Column| matches!(it.default, Some(ColumnDefault::Sequence { sequence, .. }) if sequence == object);
         let uses = |it: &Relation| {
@@ -416,6 +416,7 @@ impl Dropping {
             self.allow(env, format!("type {}", found.definition.name))?;
             Box::pin(self.enum_type(env, found.oid)).await?;
         }
+        Box::pin(self.users_of(env, schema)).await?;
         env.access
             .change_directory(|directory| {
                 directory.schemas.retain(|it| it.oid != schema);

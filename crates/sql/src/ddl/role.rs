@@ -1,6 +1,6 @@
 //! Creates, alters and drops roles. Only a superuser may, except that a role sets its own password.
 
-use baton_catalog::{Acl, Directory, Role, SUPERUSER, ScramVerifier};
+use baton_catalog::{Acl, Directory, Relation, Role, SUPERUSER, ScramVerifier};
 use baton_syntax::{Alteration, RoleOption};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
@@ -178,11 +178,12 @@ pub(super) async fn drop(env: &Env, name: &str) -> Found {
     let Some(oid) = locked(env, find, lock).await? else { return Ok(Err(no_role(name))) };
     let (directory, has) =
         (env.access.directory(), |owner: Oid, acl: &Acl| owner == oid || !acl.of(oid).is_empty());
+    let needs = |it: &Relation| has(it.owner, &it.acl) || super::stored::refers_to(it, oid);
     if oid == SUPERUSER
         || directory.schemas.iter().any(|schema| has(schema.owner, &schema.acl))
         || env.access.default_privileges().await?.iter().any(|it| has(it.creator, &it.acl))
         || directory.enums.iter().any(|found| found.owner == oid)
-        || !relations_where(env, |relation| has(relation.owner, &relation.acl)).await?.is_empty()
+        || !relations_where(env, needs).await?.is_empty()
     {
         let message =
             format!("role \"{name}\" cannot be dropped because some objects depend on it");

@@ -98,7 +98,7 @@ async fn find_relation(env: &Env, value: &mut Value) -> Result<()> {
 
 async fn pin_objects(env: &Env, sql: &StoredSql) -> Result<()> {
     for oid in sql.objects() {
-        if env.access.directory().enum_type(oid).is_some() {
+        if env.access.directory().has(oid) {
             env.access.pin(oid).await?;
         } else {
             env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await?;
@@ -107,7 +107,7 @@ async fn pin_objects(env: &Env, sql: &StoredSql) -> Result<()> {
     Ok(())
 }
 
-/// Whether a definition's SQL names an enum or has a value of it, or has a relation as a constant.
+/// Whether a definition's SQL names an enum or has a value of it, or has another object as a constant.
 pub(super) fn refers_to(relation: &Relation, object: Oid) -> bool {
     stored_sql(relation).iter().any(|sql| sql.objects().contains(&object))
 }

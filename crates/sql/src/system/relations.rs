@@ -263,9 +263,13 @@ impl Source<'_> {
         };
         let whole = |oid| ("pg_class", oid, 0);
         let objects = |sql: &StoredSql| {
-            let is_enum = |oid| self.names.directory.enum_type(oid).is_some();
-            let object = |oid| if is_enum(oid) { ("pg_type", oid, 0) } else { whole(oid) };
-            sql.objects().into_iter().map(object).collect::<Vec<_>>()
+            let directory = &self.names.directory;
+            let object = |oid| match oid {
+                _ if directory.enum_type(oid).is_some() => Some(("pg_type", oid, 0)),
+                _ if directory.schema(oid).is_some() => Some(("pg_namespace", oid, 0)),
+                _ => directory.role(oid).is_none().then(|| whole(oid)),
+            };
+            sql.objects().into_iter().filter_map(object).collect::<Vec<_>>()
         };
         for relation in self.scope.iter().filter(|it| !matches!(it, Relation::Virtual(_))) {
             depends(whole(relation.oid), ("pg_namespace", relation.schema, 0), "n");

@@ -94,3 +94,20 @@ CREATE VIEW arrayed.kind AS SELECT 'arrayed.tint[]'::regtype;
 DROP TYPE arrayed.tint;
 -- => ERROR:  2BP01
 DROP SCHEMA arrayed CASCADE;
+
+-- A regnamespace constant depends on its schema.
+CREATE SCHEMA named;
+CREATE VIEW names_it AS SELECT 'named'::regnamespace;
+CREATE TABLE holds_it (a regnamespace DEFAULT 'named' CHECK (a <> 'named'::regnamespace), b regnamespace DEFAULT 'pg_catalog');
+SELECT classid::regclass, refclassid::regclass FROM pg_depend WHERE refobjid = 'named'::regnamespace ORDER BY classid::regclass::text;
+-- => pg_attrdef|pg_namespace
+-- => pg_constraint|pg_namespace
+-- => pg_rewrite|pg_namespace
+DROP SCHEMA named;
+-- => ERROR:  2BP01
+DROP SCHEMA named CASCADE;
+SELECT to_regclass('names_it');
+-- => NULL
+INSERT INTO holds_it DEFAULT VALUES RETURNING *;
+-- => NULL|pg_catalog
+-- => INSERT 0 1
