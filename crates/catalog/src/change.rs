@@ -10,7 +10,7 @@ use baton_values::{FIRST_USER_OID, Oid, Result, sql_error};
 use serde::Serialize;
 
 use crate::access::DIRECTORY_LOCK;
-use crate::store::{self, Store};
+use crate::store::{self, Revision, Store};
 use crate::{Access, DefaultPrivileges, Directory, Header, OrSqlError, Relation};
 
 const MAX_RECORD_BYTES: usize = 8 << 20;
@@ -34,7 +34,7 @@ impl Access {
     }
 
     pub async fn needs_upgrade(&self) -> Result<bool> {
-        Ok(self.has_first_format().await? || self.has_unchecked_indexes().await?)
+        Ok(self.has_first_format().await? || !self.unchecked_revisions().await?.is_empty())
     }
 
     /// Whether the definitions are still those of catalog format 1. Changing the directory says
@@ -43,14 +43,23 @@ impl Access {
         self.store().is_outdated(store::DIRECTORY_KEY).await
     }
 
-    /// Whether an earlier release made the database, and its indexes have not been checked since.
-    pub async fn has_unchecked_indexes(&self) -> Result<bool> {
-        Ok(self.store().get::<()>(store::INDEXES_CHECKED_KEY).await?.is_none()
-            && self.store().get::<()>(store::DIRECTORY_KEY).await?.is_some())
+    /// Those since the release that made the database, for which its indexes are yet to be checked.
+    pub async fn unchecked_revisions(&self) -> Result<Vec<Revision>> {
+        let mut unchecked = Vec::new();
+        if self.store().get::<()>(store::DIRECTORY_KEY).await?.is_some() {
+            for revision in Revision::ALL {
+                let checked = self.store().get::<()>(&[revision as u8]).await?;
+                unchecked.extend(checked.is_none().then_some(revision));
+            }
+        }
+        Ok(unchecked)
     }
 
     pub async fn note_indexes_checked(&self) -> Result<()> {
-        self.store().put(store::INDEXES_CHECKED_KEY, &()).await
+        for revision in Revision::ALL {
+            self.store().put(&[revision as u8], &()).await?;
+        }
+        Ok(())
     }
 
     /// Whether a relation or an index has this name. Takes no lock.

@@ -22,6 +22,7 @@ pub use error::{OrSqlError, to_sql_error};
 pub use pace::Pace;
 pub use plans::Dependencies;
 pub use schema::*;
+pub use store::Revision;
 pub use table::{
     Conflict, Edit, IndexExpressions, KeyRange, LockedRow, Modified, Refused, RowKey, Rows, Scan,
     TreeBuilder, Wanted, key_prefix,

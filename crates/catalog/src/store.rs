@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `c`, transaction ID | that ID, as a *stamp*: see [`Store::stamp`] |
 //! | `d` | the [`Directory`] |
-//! | `i` | nothing: it is there once the indexes of earlier releases have been checked |
+//! | `i`, `j` | nothing: each is there once the indexes have been checked for one [`Revision`] |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
 //! | `r`, OID | a [`crate::Relation`] |
@@ -31,10 +31,23 @@ const FORMAT: u8 = 2;
 
 pub(crate) const STAMP_PREFIX: u8 = b'c';
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
-pub(crate) const INDEXES_CHECKED_KEY: &[u8] = b"i";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
 pub(crate) const SETTINGS_KEY: &[u8] = b"s";
 pub(crate) const RELATION_PREFIX: u8 = b'r';
+
+/// A release's change to what some expressions mean, and so to what their indexes must hold.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Revision {
+    /// Of some time zones, and of a table's whole row.
+    ZonesAndWholeRows = b'i',
+    /// Of the order of `"char"`s, and of a `CASE` that compares rows.
+    CharsAndCases = b'j',
+}
+
+impl Revision {
+    pub(crate) const ALL: [Self; 2] = [Self::ZonesAndWholeRows, Self::CharsAndCases];
+}
 
 pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {
     [&[RELATION_PREFIX], &oid.to_be_bytes()[..]].concat()

@@ -7,6 +7,7 @@
 pub(crate) mod notes;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use baton_catalog::{
@@ -15,7 +16,7 @@ use baton_catalog::{
 use baton_values::{Context, Oid, Result, quote_ident};
 
 use crate::{Environment, derived_name};
-use notes::{Notes, Rewrite, StarColumn};
+use notes::{Notes, Rewrite, StarColumn, Term};
 
 /// A relation in `FROM`, as the spelled query has it.
 pub struct Shown {
@@ -116,6 +117,15 @@ impl<'a> Speller<'a> {
         self.finish(spelling)
     }
 
+    fn comparison(&self, spelling: &mut Spelling, value: &Range<usize>, term: &Term) -> String {
+        for it in &term.readings {
+            spelling
+                .replace(it.bytes.clone(), spell_constant(self.context, it.ty, &it.value, false));
+        }
+        let operands: Vec<_> = term.operands.iter().map(|it| spelling.of(it.clone())).collect();
+        format!("{} {} ({})", spelling.of(value.clone()), term.operator, operands.join(", "))
+    }
+
     fn finish(&self, mut spelling: Spelling) -> String {
         for reading in self.notes.readings.values().filter(|reading| !reading.is_mixed) {
             let constant = spell_constant(self.context, reading.ty, &reading.value, false);
@@ -139,19 +149,20 @@ impl<'a> Speller<'a> {
                 Rewrite::Split { value, negated, terms } => {
                     let mut all = String::new();
                     for term in terms {
-                        for it in &term.readings {
-                            let constant = spell_constant(self.context, it.ty, &it.value, false);
-                            spelling.replace(it.bytes.clone(), constant);
-                        }
-                        let operands = term.operands.iter().map(|it| spelling.of(it.clone()));
-                        let operands = operands.collect::<Vec<_>>().join(", ");
                         if !all.is_empty() {
                             all += &format!(" {} ", term.junction);
                         }
-                        let value = spelling.of(value.clone());
-                        all += &format!("{value} {} ({operands})", term.operator);
+                        all += &self.comparison(&mut spelling, value, term);
                     }
                     if *negated { format!("(NOT ({all}))") } else { format!("({all})") }
+                }
+                Rewrite::Branches { value, terms } => {
+                    for term in terms {
+                        let comparison = self.comparison(&mut spelling, value, term);
+                        spelling.replace(term.operands[0].clone(), comparison);
+                    }
+                    spelling.replace(value.clone(), String::new());
+                    spelling.of(bytes.clone())
                 }
             };
             spelling.replace(bytes, rewritten);

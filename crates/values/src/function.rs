@@ -138,11 +138,12 @@ impl Function {
     /// A prefix operator has one argument. `<>` is not spelled `!=`. LIKE is `~~`, ILIKE `~~*`,
     /// and their negations `!~~` and `!~~*`.
     pub fn operator(name: &str, args: &[Type]) -> Result<Function> {
-        let operator = Function::new(REGISTRY.operators.resolve(name, args)?);
+        let mut operator = Function::new(REGISTRY.operators.resolve(name, args)?);
         if let Some(comparison) = operator.comparison {
             operator.arg_types[0].require_order()?;
             if !matches!(comparison, Comparison::Eq | Comparison::Ne) {
                 operator.arg_types[0].require_meaningful_order()?;
+                operator.comparison.take_if(|_| !operator.arg_types[0].sorts_as_stored());
             }
         }
         Ok(operator)
@@ -164,6 +165,14 @@ impl Function {
             arg_types: overload.arg_types,
             result: overload.result,
             definition,
+        }
+    }
+
+    /// Fails if every call would, since it stands for an overload of PostgreSQL's that Baton lacks.
+    pub fn require_supported(&self) -> Result<()> {
+        match self.definition.is_lacking {
+            true => Err(crate::registry::lacking(self.name, &self.arg_types)),
+            false => Ok(()),
         }
     }
 

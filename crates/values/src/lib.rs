@@ -3,6 +3,7 @@
 
 mod array;
 mod cast;
+mod char_order;
 mod codec;
 mod context;
 mod error;
@@ -28,6 +29,7 @@ mod value;
 
 pub use array::{slice, subscript};
 pub use cast::{Cast, CastContext, common_type};
+pub use char_order::ORDER_KEY;
 pub use codec::binary::{parse_binary, write_binary};
 pub use codec::key::{SortOrder, encode_key};
 pub use codec::row::{decode_row, decode_whole_row, encode_row};

@@ -14,7 +14,7 @@ use crate::{Interval, Jsonb, Numeric, Type};
 pub type Text = ecow::EcoString;
 
 /// `Eq`, `Ord` and `Hash` are those of ORDER BY and GROUP BY: NULL equals NULL and sorts last,
-/// NaN equals NaN and sorts after numbers, and `1.0` equals `1.00`.
+/// NaN equals NaN and sorts after numbers, and `1.0` equals `1.00`. But see [`Type::compare`].
 #[derive(Clone, Debug, Default)]
 pub enum Value {
     #[default]
@@ -59,6 +59,14 @@ pub struct Record {
     /// Each field's name and type. `ROW(...)` calls them `f1`, `f2` and so on.
     pub shape: Arc<[(Text, Type)]>,
     pub fields: Vec<Value>,
+}
+
+impl Record {
+    fn cmp_fields(&self, other: &Record) -> Ordering {
+        let fields = self.shape.iter().zip(self.fields.iter().zip(&other.fields));
+        let unequal = fields.map(|((_, ty), (a, b))| ty.compare(a, b)).find(|it| it.is_ne());
+        unequal.unwrap_or(self.fields.len().cmp(&other.fields.len()))
+    }
 }
 
 macro_rules! accessors {
@@ -195,7 +203,7 @@ impl Value {
             (Jsonb(a), Jsonb(b)) => a.cmp_documents(b),
             (Xid8(a), Xid8(b)) => a.cmp(b),
             (Array(a), Array(b)) => a.cmp(b),
-            (Record(a), Record(b)) => a.fields.cmp(&b.fields),
+            (Record(a), Record(b)) => a.cmp_fields(b),
             _ => self.rank().cmp(&other.rank()),
         }
     }

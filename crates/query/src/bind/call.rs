@@ -11,7 +11,7 @@ use super::coerce::types_of;
 
 use super::scope::Source;
 use super::{Binder, Place, refuse, window};
-use crate::plan::{Expr, Op, SetCall, Shape};
+use crate::plan::{Expr, Kind, Op, SetCall, Shape};
 
 const MAX_ARGUMENTS: usize = 100;
 
@@ -43,7 +43,10 @@ impl Binder<'_, '_> {
             return self.make_interval_arguments(call);
         }
         refuse([(!call.arg_names.is_empty(), "a named argument")])?;
-        self.exprs(&call.args)
+        let mut args = self.exprs(&call.args)?;
+        // JDBC sends a parameter of type `void` for the result of `{? = call f(?)}`.
+        args.retain(|arg| !(arg.ty == Type::Void && matches!(arg.kind, Kind::Param(_))));
+        Ok(args)
     }
 
     fn plain_call(&mut self, name: &str, call: &Call) -> Result<Expr> {
@@ -152,6 +155,10 @@ impl Binder<'_, '_> {
             }
         }
         let function = Function::scalar(name, &types)?;
+        // An earlier release stored such calls, and their tables must stay readable.
+        if !self.is_replaying() && !self.env.is_upgrading() {
+            function.require_supported()?;
+        }
         let (args, result) = (self.coerce_each(args, &function.arg_types)?, function.result);
         Ok(Expr::apply(Op::Call(Box::new(function)), args, result))
     }

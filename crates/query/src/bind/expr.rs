@@ -185,21 +185,29 @@ impl Binder<'_, '_> {
 
     fn case(
         &mut self,
-        operand: Option<&ast::Expr>,
+        operand: Option<&(ast::Expr, ast::Operands)>,
         branches: &[(ast::Expr, ast::Expr)],
         otherwise: Option<&ast::Expr>,
     ) -> Result<Expr> {
-        let operand = operand.map(|operand| self.expr(operand).and_then(|expr| self.known(expr)));
-        let operand = operand.transpose()?;
-        self.sharing(operand.into_iter().collect(), |binder, operand| {
-            let mut args = Vec::new();
-            for (condition, result) in branches {
+        let value = operand.map(|(value, _)| self.expr(value).and_then(|expr| self.known(expr)));
+        let value = value.transpose()?;
+        self.sharing(value.into_iter().collect(), |binder, value| {
+            let (mut args, mut terms) = (Vec::new(), Vec::new());
+            for (at, (condition, result)) in branches.iter().enumerate() {
                 let mut condition = binder.expr(condition)?;
-                if let [operand] = &operand[..] {
-                    condition = binder.binary("=", operand.clone(), condition)?;
+                if let ([value], Some((_, written))) = (&value[..], operand) {
+                    // As in PostgreSQL, rows are whole values here, in which NULLs are equal.
+                    condition = match is_row(value) && is_row(&condition) {
+                        true => binder.not_distinct(value.clone(), condition)?,
+                        false => binder.binary("=", value.clone(), condition)?,
+                    };
+                    terms.extend(binder.branch_term(written, at));
                 }
                 args.push(binder.argument(condition, Type::Bool, "CASE/WHEN")?);
                 args.push(binder.expr(result)?);
+            }
+            if let Some((_, written)) = operand {
+                binder.note_branches(written, terms);
             }
             let mut otherwise = match otherwise {
                 Some(otherwise) => binder.expr(otherwise)?,

@@ -2,7 +2,7 @@
 
 use baton_syntax::ast::{self, Literal, Tail};
 use baton_values::meter::spend;
-use baton_values::{Result, SortOrder, Type, Value, sql_error};
+use baton_values::{ORDER_KEY, Result, SortOrder, Type, Value, sql_error};
 
 use super::scope::Source;
 use super::select::expand;
@@ -41,8 +41,14 @@ fn reads_set(expr: &Expr, sets: &[(Slot, SetCall)]) -> bool {
 
 impl Binder<'_, '_> {
     pub(super) fn sort_key(&mut self, expr: Expr, item: &ast::SortItem) -> Result<SortKey> {
+        let expr = self.comparable(expr)?;
+        Ok(SortKey { expr: self.in_order(expr)?, order: sort_order(item) })
+    }
+
+    /// What to sort by, in order to sort by `expr`.
+    fn in_order(&mut self, expr: Expr) -> Result<Expr> {
         expr.ty.require_meaningful_order()?;
-        Ok(SortKey { expr: self.comparable(expr)?, order: sort_order(item) })
+        if expr.ty.sorts_as_stored() { Ok(expr) } else { self.scalar(ORDER_KEY, vec![expr]) }
     }
 
     /// The column that an item of `clause` stands for by its name, its number or its very text.
@@ -120,7 +126,11 @@ impl Binder<'_, '_> {
             Some(at) => at,
             None => {
                 let expr = self.expr(item)?;
-                let same = targets.outputs.iter().position(|output| output.expr.same_as(&expr));
+                // A `"char"` and its text are one value, but have two orders.
+                let is_same = |it: &Expr| {
+                    it.same_as(&expr) && it.ty.sorts_as_stored() == expr.ty.sorts_as_stored()
+                };
+                let same = targets.outputs.iter().position(|output| is_same(&output.expr));
                 same.unwrap_or_else(|| {
                     targets.outputs.push(Output { name: "".into(), expr, origin: None });
                     targets.outputs.len() - 1
@@ -243,9 +253,8 @@ impl Binder<'_, '_> {
                 .then(Operator::Distinct { keys: (0..width).map(expr).collect(), sorted: false });
         }
         if !order.is_empty() {
-            order.iter().try_for_each(|&(at, _)| columns[at].expr.ty.require_meaningful_order())?;
-            let keys = order.iter().map(|&(at, order)| SortKey { expr: expr(at), order }).collect();
-            node = node.then(Operator::Sort(keys));
+            let key = |&(at, order)| Ok(SortKey { expr: self.in_order(expr(at))?, order });
+            node = node.then(Operator::Sort(order.iter().map(key).collect::<Result<_>>()?));
         }
         if let Some(Distinct::On(keys)) = distinct {
             node = node.then(Operator::Distinct {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::{ColumnDefault, Key, StoredSql, Table};
 use baton_syntax::ast;
-use baton_values::{Result, SqlState, Type, Typmod, Volatility, sql_error};
+use baton_values::{Category, Result, SqlState, Type, Typmod, Volatility, sql_error};
 
 use super::from::table_item;
 use super::{Binder, Bound, Place};
@@ -37,13 +37,18 @@ impl Binder<'_, '_> {
                 _ => error,
             }
         })?;
+        // Their text is the same in every session, since there is one `DateStyle`.
+        let is_printed = matches!(bound.ty, Type::Date | Type::Timestamp)
+            && target.is_some_and(|(ty, _)| ty.category() == Category::String);
+        let uncast = is_printed.then(|| bound.volatility());
         let mut bound = match target {
             Some(target) => self.assign(bound, target, "?")?,
             None => self.known(bound)?,
         };
         let is_fixed =
             matches!(purpose, Purpose::Generated | Purpose::IndexKey | Purpose::IndexPredicate);
-        if is_fixed && (bound.volatility() != Volatility::Immutable || bound.may_wait()) {
+        let volatility = uncast.unwrap_or_else(|| bound.volatility());
+        if is_fixed && (volatility != Volatility::Immutable || bound.may_wait()) {
             return Err(sql_error!(
                 INVALID_OBJECT_DEFINITION,
                 "functions in {} must be marked IMMUTABLE",

@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::cell::OnceCell;
+use std::cmp::Ordering;
 use std::ptr;
 
 use baton_values::meter::{meet, metered, spend};
@@ -257,8 +258,8 @@ impl<'v> Inputs<'v> {
                 let values = self.each::<SmallVec<[_; 4]>>(args, progress)?;
                 baton_values::LikeRecords::require(&values)?;
                 let values = values.into_iter().filter(|v| !v.is_null());
-                let is_better =
-                    |new: &Value, old: &Value| if *op == Op::Least { new < old } else { new > old };
+                let better = if *op == Op::Least { Ordering::Less } else { Ordering::Greater };
+                let is_better = |new: &Value, old: &Value| args[0].ty.compare(new, old) == better;
                 values
                     .reduce(|old, new| if is_better(&new, &old) { new } else { old })
                     .unwrap_or_default()

@@ -38,6 +38,7 @@ pub(super) fn extremes(input: &Node, calls: &[(Slot, AggregateCall)]) -> Option<
             || call.filter.is_some()
             || !call.order.is_empty()
             || value.as_slot().is_none()
+            || !value.ty.sorts_as_stored()
         {
             return None;
         }

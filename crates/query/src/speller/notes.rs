@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use baton_syntax::ast::Span;
 use baton_values::{Oid, Text, Type, Value, quote_ident};
 
 /// Each map goes by a place in the text, because parts of a query are bound twice. A relation is
@@ -71,6 +72,8 @@ pub(crate) enum Rewrite {
     Cast(Type),
     /// An `IN` or a `BETWEEN` whose comparisons read a literal in its value as different types.
     Split { value: Range<usize>, negated: bool, terms: Vec<Term> },
+    /// A `CASE` whose branches do the same to a literal in its operand, which is then a row.
+    Branches { value: Range<usize>, terms: Vec<Term> },
 }
 
 /// One comparison of that value.
@@ -86,6 +89,30 @@ impl Notes {
     pub fn rewrite(&mut self, bytes: Range<usize>, rewrite: Rewrite) {
         let is_named = matches!(rewrite, Rewrite::Named { .. });
         self.rewrites.insert((bytes.len(), bytes.start, is_named), rewrite);
+    }
+
+    /// A comparison of `value`, with its literals as they were last read.
+    pub fn term(
+        &self,
+        junction: &'static str,
+        (value, operator, operands): (Span, &'static str, &[Span]),
+    ) -> Term {
+        let readings = self.readings.range(value.bytes()).map(|(_, it)| it.clone()).collect();
+        Term {
+            junction,
+            operator,
+            operands: operands.iter().map(|it| it.bytes()).collect(),
+            readings,
+        }
+    }
+
+    /// If the terms read a literal in `value` as different types, it is theirs to spell from now on.
+    pub fn if_mixed(&mut self, value: Range<usize>, mut terms: Vec<Term>) -> Option<Vec<Term>> {
+        let mixed: BTreeMap<_, _> = self.readings.extract_if(value, |_, it| it.is_mixed).collect();
+        for term in &mut terms {
+            term.readings.retain(|reading| mixed.contains_key(&reading.bytes.start));
+        }
+        (!mixed.is_empty()).then_some(terms)
     }
 
     pub fn read(&mut self, bytes: Range<usize>, ty: Type, value: Value) {

@@ -8,7 +8,7 @@ mod indexes;
 
 use std::sync::Arc;
 
-use baton_catalog::{ColumnDefault, Key, Relation, StoredSql, Table, View, Viewpoint};
+use baton_catalog::{ColumnDefault, Key, Relation, Revision, StoredSql, Table, View, Viewpoint};
 use baton_query::Purpose;
 use baton_syntax::format1;
 use baton_transactions::{Sight, TableLock, Wait};
@@ -26,10 +26,13 @@ pub(crate) async fn run(env: &Env, may_rebuild: bool) -> Result<()> {
         bind_tables(env).await?;
         env.access.change_directory(|_| Ok(())).await?;
     }
-    if env.access.has_unchecked_indexes().await? {
+    let revisions = env.access.unchecked_revisions().await?;
+    if revisions.contains(&Revision::ZonesAndWholeRows) {
         // An earlier upgrade may have left some unbound, since it didn't look in `public`.
         Box::pin(bind_views(env)).await?;
-        Box::pin(indexes::mend(env, may_rebuild)).await?;
+    }
+    if !revisions.is_empty() {
+        Box::pin(indexes::mend(env, &revisions, may_rebuild)).await?;
         env.access.note_indexes_checked().await?;
     }
     Ok(())

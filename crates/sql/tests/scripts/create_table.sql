@@ -161,3 +161,14 @@ ALTER TABLE named ADD CONSTRAINT x PRIMARY KEY (v);
 -- => ERROR:  42P16
 ALTER TABLE named ADD CONSTRAINT x UNIQUE (k);
 -- => ERROR:  42P07
+
+-- A generated column may hold a date as text, though that cast may not be written out.
+CREATE TABLE shown_day (day date, shown text GENERATED ALWAYS AS (day) STORED);
+INSERT INTO shown_day VALUES ('2030-01-02') RETURNING shown;
+-- => 2030-01-02
+-- => INSERT 0 1
+UPDATE shown_day SET day = day + 1 RETURNING *;
+-- => 2030-01-03|2030-01-03
+-- => UPDATE 1
+ALTER TABLE shown_day ADD written text GENERATED ALWAYS AS (day::text) STORED;
+-- => ERROR:  42P17

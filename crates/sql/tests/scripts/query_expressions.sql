@@ -215,3 +215,11 @@ SELECT * FROM json_to_record('{"a": {}}') r (a text[]);
 -- => ERROR:  22P02
 SELECT * FROM jsonb_to_record('{"a": "{}"}') r (a text[]);
 -- => {}
+
+-- CASE compares rows as whole values, in which NULLs are equal.
+SELECT CASE (a, b) WHEN (1, 2) THEN 'two' WHEN (1, NULL::int) THEN 'null' ELSE 'other' END FROM (VALUES (1, NULL), (1, 2), (NULL, NULL)) s (a, b);
+-- => null
+-- => two
+-- => other
+SELECT CASE (a, (SELECT b)) WHEN (a, b) THEN 'same' END FROM (VALUES (NULL::int, NULL::int)) s (a, b);
+-- => same

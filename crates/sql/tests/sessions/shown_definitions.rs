@@ -109,6 +109,7 @@ const TWO_READINGS: &[&str] = &[
     "'2030-02-01' IN (day, moment)",
     "'2030-02-01' NOT IN (day, moment, date '2030-05-05', date '2030-06-06')",
     "('2030-02-01', true) IN ((day, 'today' IN (day, moment) IS NOT NULL), (moment, true))",
+    "CASE (1, '2030-02-01') WHEN (1, day) THEN true WHEN (1, moment) THEN false END",
 ];
 
 #[test]

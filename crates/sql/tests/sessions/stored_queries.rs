@@ -223,3 +223,29 @@ scripts!(
     query_subqueries,
     query_windows
 );
+
+/// PostgreSQL has these overloads.
+#[test]
+fn a_definition_that_calls_a_missing_overload_is_refused_at_once() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (day date, at time, data bytea)").await;
+        for sql in [
+            "ALTER TABLE t ADD CHECK (timestamptz(day, at) > '2000-01-01')",
+            "ALTER TABLE t ALTER day SET DEFAULT timestamptz(now(), 0)",
+            "CREATE INDEX ON t (length(data, 'UTF8'))",
+            "CREATE VIEW v AS SELECT like_escape(data, data) FROM t",
+        ] {
+            assert_eq!(session.ask(sql).await, "ERROR:  0A000", "{sql}");
+        }
+    });
+}
+
+/// PostgreSQL refuses the constant.
+#[test]
+fn a_role_cannot_be_dropped_under_a_regrole_constant() {
+    with_session(async |session| {
+        session.run("CREATE ROLE r; CREATE VIEW v AS SELECT 'r'::regrole").await;
+        assert_eq!(session.ask("DROP ROLE r").await, "ERROR:  2BP01");
+        session.run("DROP VIEW v; DROP ROLE r").await;
+    });
+}

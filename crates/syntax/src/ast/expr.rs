@@ -75,7 +75,7 @@ pub enum Expr {
     Cast(Box<Expr>, Box<TypeName>),
     Collate(Box<Expr>, Box<Name>),
     Case {
-        operand: Option<Box<Expr>>,
+        operand: Option<Box<(Expr, Operands)>>,
         branches: Vec<(Expr, Expr)>,
         otherwise: Option<Box<Expr>>,
     },
@@ -103,7 +103,7 @@ impl Expr {
     }
 }
 
-/// Where the parts of a `BETWEEN` or an `IN` were written.
+/// Where the parts of a `BETWEEN`, an `IN` or a `CASE` with an operand were written.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Operands {
     pub whole: Span,

@@ -3,7 +3,7 @@
 use baton_values::{KeywordClass, Result, Text, sql_error};
 
 use crate::Name;
-use crate::ast::{Access, BaseType, Expr, Ident, Literal, SubqueryKind, TypeName};
+use crate::ast::{Access, BaseType, Expr, Ident, Literal, Operands, SubqueryKind, TypeName};
 use crate::lexer::Kind;
 use crate::parser::Parser;
 
@@ -175,17 +175,19 @@ impl Parser<'_> {
     }
 
     fn case(&mut self) -> Result<Expr> {
-        self.expect("CASE")?;
-        let operand = (!self.at("WHEN")).then(|| self.expression()).transpose()?.map(Box::new);
-        let mut branches = Vec::new();
+        let ((), keyword) = self.with_span(|this| this.expect("CASE"))?;
+        let operand = (!self.at("WHEN")).then(|| self.with_span(Self::expression)).transpose()?;
+        let (mut branches, mut others) = (Vec::new(), Vec::new());
         while branches.is_empty() || self.at("WHEN") {
             self.expect("WHEN")?;
-            let condition = self.expression()?;
+            let (condition, span) = self.with_span(Self::expression)?;
             self.expect("THEN")?;
             branches.push((condition, self.expression()?));
+            others.push(span);
         }
         let otherwise = self.after("ELSE", Self::expression)?.map(Box::new);
-        self.expect("END")?;
+        let whole = keyword.through(self.with_span(|this| this.expect("END"))?.1);
+        let operand = operand.map(|(it, value)| Box::new((it, Operands { whole, value, others })));
         Ok(Expr::Case { operand, branches, otherwise })
     }
 

@@ -241,12 +241,13 @@ fn extremes(r: &mut Registry) {
         for (name, wanted) in
             [("min", std::cmp::Ordering::Less), ("max", std::cmp::Ordering::Greater)]
         {
-            r.add_aggregate(name, &[ty], ty, move |_| {
+            r.add_aggregate(name, &[ty], ty, move |found| {
+                let given = found.result;
                 fold(move |best, next| {
                     if ty == Type::AnyArray {
                         crate::LikeRecords::require([best, next])?;
                     }
-                    let ordering = next.cmp(best);
+                    let ordering = given.compare(next, best);
                     if ordering == wanted || (ordering.is_eq() && ty != Bpchar) {
                         *best = next.clone();
                     }

@@ -1,4 +1,4 @@
-//! `=`, `<>`, `<`, `<=`, `>` and `>=`, all of which follow `Value::cmp`.
+//! `=`, `<>`, `<`, `<=`, `>` and `>=`, all of which follow [`Type::compare`].
 
 use std::cmp::Ordering;
 
@@ -42,7 +42,7 @@ pub fn register(r: &mut Registry) {
     let mut add = |operators: &[(&'static str, Comparison)], left, right| {
         for &(name, test) in operators {
             r.add(name, &[left, right], Bool, move |c| {
-                Ok(test.holds(compare(&c.args[0], &c.args[1])?))
+                Ok(test.holds(compare(c.types[0], &c.args[0], &c.args[1])?))
             })
             .comparison = Some(test);
         }
@@ -54,6 +54,7 @@ pub fn register(r: &mut Registry) {
     }
     add(&OPERATORS[..2], Xid, Xid);
     add(&OPERATORS[..2], Xid, Int4);
+    crate::char_order::register(r);
 }
 
 impl Type {
@@ -81,13 +82,13 @@ impl SqlError {
     }
 }
 
-/// `Value::cmp`, unless that gets as far as fields of records that have no order between them.
-fn compare(left: &Value, right: &Value) -> Result<Ordering> {
+/// [`Type::compare`], unless that gets as far as fields of records that have no order between them.
+fn compare(ty: Type, left: &Value, right: &Value) -> Result<Ordering> {
     match (left, right) {
         (Value::Record(left), Value::Record(right)) => {
             for (at, ((_, one), (_, other))) in left.shape.iter().zip(&*right.shape).enumerate() {
                 one.require_like_field(*other)?;
-                let ordering = compare(&left.fields[at], &right.fields[at])?;
+                let ordering = compare(*one, &left.fields[at], &right.fields[at])?;
                 if ordering.is_ne() {
                     return Ok(ordering);
                 }
@@ -99,12 +100,12 @@ fn compare(left: &Value, right: &Value) -> Result<Ordering> {
         }
         (Value::Array(one), Value::Array(other)) => {
             for (one, other) in one.items.iter().zip(&other.items) {
-                if compare(one, other)?.is_ne() {
+                if compare(Type::Any, one, other)?.is_ne() {
                     break;
                 }
             }
-            Ok(left.cmp(right))
+            Ok(ty.compare(left, right))
         }
-        _ => Ok(left.cmp(right)),
+        _ => Ok(ty.compare(left, right)),
     }
 }

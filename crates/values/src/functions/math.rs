@@ -213,7 +213,7 @@ pub fn register(r: &mut Registry) {
             ));
         }
         crate::LikeRecords::require(c.args)?;
-        Ok(bounds.partition_point(|bound| *bound <= c.args[0]) as i64)
+        Ok(bounds.partition_point(|bound| c.types[0].compare(bound, &c.args[0]).is_le()) as i64)
     });
     for ty in [Float8, N] {
         r.add("width_bucket", &[ty, ty, ty, Int4], Int4, width_bucket);

@@ -157,7 +157,7 @@ fn pieces(r: &mut Registry) {
                 let long: Option<baton_model::HashSet<_>> =
                     (set.len() > 32).then(|| set.chars().inspect(|_| spend(1)).collect());
                 let is_in_set = |c| {
-                    spend(1);
+                    spend(if long.is_some() { 1 } else { 1 + set.len() / 16 });
                     long.as_ref().map_or_else(|| set.contains(c), |set| set.contains(&c))
                 };
                 let text = c.str(0).trim_start_matches(|c| left && is_in_set(c));

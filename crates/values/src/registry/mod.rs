@@ -77,7 +77,7 @@ pub struct Definition<B> {
     /// Whether the body casts its arguments to text, which makes it as volatile as those casts.
     prints: bool,
     /// It is there only to be refused.
-    is_lacking: bool,
+    pub is_lacking: bool,
     pub comparison: Option<Comparison>,
     pub columns: Vec<(&'static str, Type)>,
     pub body: B,
@@ -212,6 +212,10 @@ impl<B> Table<B> {
     }
 }
 
+pub fn lacking(name: &str, args: &[Type]) -> SqlError {
+    SqlError::unsupported(format!("{name} of {}", args[0]))
+}
+
 pub struct Registry {
     pub operators: Table<ScalarBody>,
     pub scalars: Table<ScalarBody>,
@@ -235,9 +239,7 @@ impl Registry {
 
     /// Names an overload that Baton lacks, of a function that it has.
     pub fn lacks(&mut self, name: &'static str, params: &[Type]) {
-        let refuse = move |c: &Call<'_>| -> Result<Value> {
-            Err(SqlError::unsupported(format!("{name} of {}", c.types[0])))
-        };
+        let refuse = move |c: &Call<'_>| Err::<Value, _>(lacking(name, c.types));
         self.add(name, params, params[0], refuse).takes_nulls().is_lacking = true;
     }
 

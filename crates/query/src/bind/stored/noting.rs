@@ -1,6 +1,5 @@
 //! Replays stored text in order to take the [`Notes`] that spelling it needs.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -136,23 +135,35 @@ impl Binder<'_, '_> {
         (value, operator, operands): (Span, &'static str, &[Span]),
     ) {
         if let Some(notes) = self.notes() {
-            let readings = notes.readings.range(value.bytes()).map(|(_, it)| it.clone()).collect();
-            let operands = operands.iter().map(|operand| operand.bytes()).collect();
-            notes.terms.push(Term { junction, operator, operands, readings });
+            notes.terms.push(notes.term(junction, (value, operator, operands)));
         }
     }
 
     /// Follows the last of those comparisons.
     pub(in crate::bind) fn note_terms_of(&mut self, written: &ast::Operands, negated: bool) {
         let Some(notes) = self.notes() else { return };
-        let (value, mut terms) = (written.value.bytes(), std::mem::take(&mut notes.terms));
-        let mixed: BTreeMap<_, _> =
-            notes.readings.extract_if(value.clone(), |_, reading| reading.is_mixed).collect();
-        if !mixed.is_empty() {
-            for term in &mut terms {
-                term.readings.retain(|reading| mixed.contains_key(&reading.bytes.start));
-            }
+        let (value, terms) = (written.value.bytes(), std::mem::take(&mut notes.terms));
+        if let Some(terms) = notes.if_mixed(value.clone(), terms) {
             notes.rewrite(written.whole.bytes(), Rewrite::Split { value, negated, terms });
+        }
+    }
+
+    /// The comparison of a `CASE`'s operand that has just been bound.
+    pub(in crate::bind) fn branch_term(
+        &mut self,
+        written: &ast::Operands,
+        at: usize,
+    ) -> Option<Term> {
+        let operands = &written.others[at..=at];
+        Some(self.notes()?.term("WHEN", (written.value, "IS NOT DISTINCT FROM", operands)))
+    }
+
+    pub(in crate::bind) fn note_branches(&mut self, written: &ast::Operands, terms: Vec<Term>) {
+        let value = written.value.bytes();
+        if let Some(notes) = self.notes()
+            && let Some(terms) = notes.if_mixed(value.clone(), terms)
+        {
+            notes.rewrite(written.whole.bytes(), Rewrite::Branches { value, terms });
         }
     }
 }

@@ -1,9 +1,10 @@
 //! Mends the indexes whose expressions may give other values than when an earlier release filled
-//! them: the meaning of some time zones and of `ROW(t.*)` has changed, and those releases kept an
-//! index's entries when its table got a column, or a column became `timestamptz`.
+//! them: see [`Revision`]. Releases before 0.3 also kept an index's entries when its table got a
+//! column, or a column became `timestamptz`.
 
 use baton_catalog::{
-    Index, IndexState, Meaning, OrSqlError, Relation, Rows, Scan, StoredSql, Table, Wanted,
+    Index, IndexState, Meaning, OrSqlError, Relation, Revision, Rows, Scan, StoredSql, Table,
+    Wanted,
 };
 use baton_query::TableExpressions;
 use baton_transactions::{Direction, Sight, TableLock, Wait};
@@ -13,9 +14,9 @@ use super::require_fault_of_text;
 use crate::ddl::refill::may_read_whole_row;
 use crate::ddl::{Draft, Env};
 
-pub(super) async fn mend(env: &Env, may_rebuild: bool) -> Result<()> {
+pub(super) async fn mend(env: &Env, revisions: &[Revision], may_rebuild: bool) -> Result<()> {
     for listed in env.access.all_relations(Sight::Latest).await?.iter() {
-        if !matches!(listed, Relation::Table(table) if !suspects(table).is_empty()) {
+        if !matches!(listed, Relation::Table(table) if !suspects(table, revisions).is_empty()) {
             continue;
         }
         let locked = env.access.by_oid(listed.oid, TableLock::AccessExclusive, Wait::Block).await?;
@@ -32,7 +33,7 @@ pub(super) async fn mend(env: &Env, may_rebuild: bool) -> Result<()> {
             Ok(_) => draft.save().await?,
             Err(error) => drop(require_fault_of_text(error)?),
         }
-        for at in suspects(&table) {
+        for at in suspects(&table, revisions) {
             tracing::info!(index = table.indexes[at].name, "checking an earlier release's index");
             if !draft.index_agrees(at).await? {
                 Box::pin(draft.mend_index(at, may_rebuild)).await?;
@@ -43,21 +44,41 @@ pub(super) async fn mend(env: &Env, may_rebuild: bool) -> Result<()> {
 }
 
 /// Checking an index reads its table before any node serves, so those that can't differ are spared.
-fn suspects(table: &Table) -> Vec<usize> {
+fn suspects(table: &Table, revisions: &[Revision]) -> Vec<usize> {
     let is_suspect = |index: &Index, sql: &StoredSql| {
-        let has = |kind: fn(&Meaning) -> bool| sql.marks().iter().any(|mark| kind(&mark.meaning));
-        let text = sql.text.to_lowercase();
-        let is_moment = |at: &usize| table.columns[*at].ty == Type::Timestamptz;
-        let columns = sql.marks().iter().filter(|it| matches!(it.meaning, Meaning::OwnColumn(_)));
-        let combines = columns.count() > 1 || has(|it| matches!(it, Meaning::Constant { .. }));
-        ["zone", "timestamptz", "msk", "sgt"].iter().any(|word| text.contains(word))
-            || may_read_whole_row(sql)
-            || combines && index.columns_used.iter().any(is_moment)
+        revisions.iter().any(|revision| may_differ(*revision, table, index, sql))
     };
     let suspects = table.secondary_indexes().filter(|(_, index)| {
         index.state == IndexState::Ready && index.expressions().any(|sql| is_suspect(index, sql))
     });
     suspects.map(|(at, _)| at).collect()
+}
+
+fn may_differ(revision: Revision, table: &Table, index: &Index, sql: &StoredSql) -> bool {
+    let text = sql.text.to_lowercase();
+    let mentions = |words: &[&str]| words.iter().any(|word| text.contains(word));
+    let reads =
+        |test: fn(Type) -> bool| index.columns_used.iter().any(|at| test(table.columns[*at].ty));
+    match revision {
+        Revision::ZonesAndWholeRows => {
+            let count = |kind: fn(&Meaning) -> bool| {
+                sql.marks().iter().filter(|it| kind(&it.meaning)).count()
+            };
+            let combines = count(|it| matches!(it, Meaning::OwnColumn(_))) > 1
+                || count(|it| matches!(it, Meaning::Constant { .. })) > 0;
+            mentions(&["zone", "timestamptz", "msk", "sgt"])
+                || may_read_whole_row(sql)
+                || combines && reads(|ty| ty == Type::Timestamptz)
+        }
+        Revision::CharsAndCases => {
+            // The subscripts of a `name` are `"char"`s.
+            reads(|ty| !ty.sorts_as_stored())
+                || mentions(&["\"char\"", ".char", "_char"])
+                || mentions(&["["])
+                    && (mentions(&["name"]) || reads(|ty| ty.element().unwrap_or(ty) == Type::Name))
+                || text.split("case").skip(1).any(|rest| !rest.trim_start().starts_with("when"))
+        }
+    }
 }
 
 /// Whether it is a row's values that keep it out of an index, which must not keep the rest of the
