@@ -1,16 +1,16 @@
-# `CREATE TABLE AS` with a parameter got a misleading error
+# `CREATE TABLE AS` took no parameters
 
 **Found by.** The tester of `clients`.
 
 **Cases.** `clients/create-table-as-parameters`
 
-**How it showed.** It got `42P02` or `08P01`, where PostgreSQL runs it.
+**How it showed.** It got `42P02` or `08P01`, and in 0.3.0 `0A000`, where PostgreSQL runs it.
 
-**Cause.** DDL is given no parameters.
+**Cause.** DDL was given no parameters.
 
-**Fix.** `Bind` answers `0A000`, and `docs/sql.md` lists it. A driver that first counts the statement's parameters finds none, and
-refuses it itself. So only the error is mended, and `open_differences::create_table_as_takes_a_parameter` is expected to fail.
+**Fix.** `Parse` plans the statement's query, as it does that of `DECLARE`, which gives the parameters their types. Each run plans it again with those
+types.
 
-**Test.** sql `endings::create_table_as_refuses_a_parameter_as_unsupported`.
+**Test.** sql `parameters::a_table_can_be_made_from_a_query_with_parameters`.
 
-**Cost.** None.
+**Cost.** The query is planned twice.

@@ -3,6 +3,7 @@
 use baton_catalog::{Access, Relation};
 use baton_values::{Context, Oid, Result, Type, Value, Volatility};
 use futures::future::LocalBoxFuture;
+use futures::stream::LocalBoxStream;
 
 use crate::{DeferredChecks, MemoryPool};
 
@@ -36,13 +37,13 @@ pub trait Environment: Context {
     /// A guess at whether all nodes draw this sequence's values in one order.
     fn seems_ordered(&self, sequence: Oid) -> bool;
 
-    /// Every row of a virtual table, or the one row of a sequence.
+    /// Every row of a virtual table, or the one row of a sequence, in parts that each fit a turn.
     /// With a `key`, rows that don't have that value in one of the table's keys may be left out.
     fn rows<'a>(
         &'a self,
         relation: &'a Relation,
         key: Option<&'a Value>,
-    ) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>>;
+    ) -> LocalBoxStream<'a, Result<Vec<Vec<Value>>>>;
 
     /// Lets the context read and spell `regclass` values for the rest of the statement.
     fn load_relation_names(&self) -> LocalBoxFuture<'_, Result<()>>;

@@ -10,7 +10,7 @@ use baton_values::{
 use crate::Format;
 
 /// Input of this length can take a good part of a second to read.
-const LONG_INPUT: usize = 4 << 20;
+pub(crate) const LONG_INPUT: usize = 4 << 20;
 
 /// What of a session another thread may know. It has no catalog.
 struct Detached {

@@ -3,13 +3,15 @@
 //! A statement's first few look-ups by a key compute only the rows of the relation that they name.
 //! Otherwise a table is computed once for a statement. Tools read the catalogs with joins and
 //! correlated subqueries, so an equality is then served by a hash table that is made on first use.
+//! A table that is too large to keep is computed anew for each scan, a part at a time.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use baton_catalog::Relation;
-use baton_model::HashMap;
+use baton_model::{HashMap, HashSet};
 use baton_values::{Oid, Result, Value};
+use futures::TryStreamExt;
 
 use super::memory::row_size;
 use super::{Cx, Reservation};
@@ -17,10 +19,12 @@ use crate::plan::{Expr, Lookup, Slot};
 
 /// A statement that looks up more than this probably goes through the whole catalog.
 const MAX_LOOKUPS: usize = 200;
+const MAX_KEPT_BYTES: usize = 128 << 20;
 
 #[derive(Default)]
 pub(super) struct ComputedTables {
     whole: RefCell<HashMap<Oid, Rc<Computed>>>,
+    too_large: RefCell<HashSet<Oid>>,
     lookups: Cell<usize>,
 }
 
@@ -60,31 +64,54 @@ impl<'a> Cx<'a> {
             sought = Some((self.eval(&lookup.value).await?, lookup));
         }
         let key = sought.as_ref().filter(|(_, lookup)| lookup.is_key).map(|(value, _)| value);
-        let table = self.compute(relation, key).await?;
+        let ComputedTables { whole, too_large, lookups } = &self.run.computed;
+        let kept = whole.borrow().get(&relation.oid).cloned();
+        let table = match kept {
+            Some(table) => table,
+            None => {
+                let is_too_large = too_large.borrow().contains(&relation.oid);
+                let key = key
+                    .filter(|_| is_too_large || lookups.replace(lookups.get() + 1) < MAX_LOOKUPS);
+                let mut parts = self.run.env.rows(relation, key);
+                let (mut rows, mut bytes, mut memory) = (Vec::new(), 0, Reservation::default());
+                while let Some(part) = parts.try_next().await? {
+                    let size = part.iter().map(|row| row_size(row)).sum();
+                    if bytes > MAX_KEPT_BYTES {
+                        too_large.borrow_mut().insert(relation.oid);
+                        self.emit_each(rows.drain(..), slots, conditions).await?;
+                        memory = Reservation::default();
+                    }
+                    self.reserve(&mut memory, size)?;
+                    rows.extend(part);
+                    bytes += size;
+                    self.step().await?;
+                }
+                let table =
+                    Rc::new(Computed { rows, by_column: RefCell::default(), _memory: memory });
+                if key.is_none() && !too_large.borrow().contains(&relation.oid) {
+                    whole.borrow_mut().insert(relation.oid, table.clone());
+                }
+                table
+            }
+        };
         let candidates = match &sought {
             Some((value, lookup)) => table.rows_with(lookup.column, value),
             None => (0..table.rows.len()).collect(),
         };
-        for row in candidates.into_iter().map(|at| &table.rows[at]) {
-            assert_eq!(row.len(), slots.len(), "a row of {} has the wrong width", relation.name);
-            self.restore(slots, row);
+        self.emit_each(candidates.into_iter().map(|at| &table.rows[at]), slots, conditions).await
+    }
+
+    async fn emit_each(
+        self,
+        rows: impl Iterator<Item = impl AsRef<[Value]>>,
+        slots: &[Slot],
+        conditions: &'a [Expr],
+    ) -> Result<()> {
+        for row in rows {
+            assert_eq!(row.as_ref().len(), slots.len(), "a virtual row has the wrong width");
+            self.restore(slots, row.as_ref());
             if self.holds(conditions).await? { self.emit().await? } else { self.step().await? }
         }
         Ok(())
-    }
-
-    async fn compute(self, relation: &Relation, key: Option<&Value>) -> Result<Rc<Computed>> {
-        let ComputedTables { whole, lookups } = &self.run.computed;
-        if let Some(table) = whole.borrow().get(&relation.oid) {
-            return Ok(table.clone());
-        }
-        let key = key.filter(|_| lookups.replace(lookups.get() + 1) < MAX_LOOKUPS);
-        let (rows, mut memory) = (self.run.env.rows(relation, key).await?, Reservation::default());
-        self.reserve(&mut memory, rows.iter().map(|row| row_size(row)).sum())?;
-        let table = Rc::new(Computed { rows, by_column: RefCell::default(), _memory: memory });
-        if key.is_none() {
-            whole.borrow_mut().insert(relation.oid, table.clone());
-        }
-        Ok(table)
     }
 }

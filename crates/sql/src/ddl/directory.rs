@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::{Acl, Directory, Enum, Relation, Schema};
 use baton_syntax::{Alteration, Name};
+use baton_values::meter::metered;
 use baton_values::{EnumType, Oid, Result, SqlError, Type, sql_error};
 
 use super::rename::new_owner;
@@ -120,7 +121,7 @@ pub(super) async fn alter_schema(env: &Env, name: &str, how: &Alteration) -> Res
 
 pub(super) async fn create_enum(env: &Env, name: &Name, labels: &[String]) -> Result<()> {
     let schema = creation_schema(env, name.qualifier()).await?;
-    let definition = EnumType::new(name.name.clone(), labels)?;
+    let definition = metered(|| EnumType::new(name.name.clone(), labels))?;
     require_free_type_name(env, schema, &name.name).await?;
     let (oid, owner) = (env.access.new_oid().await?, env.access.role());
     let created = Enum { oid, schema, owner, definition: Arc::new(definition), comment: None };

@@ -35,7 +35,7 @@ use std::sync::Arc;
 use baton_catalog::{Header, Named, Privileges, Relation, Schema, Table, to_sql_error};
 use baton_syntax::{Alteration, Ddl, Grant, GrantTarget, Kind, Name};
 use baton_transactions::{CommitError, Error, Isolation, Sight, TableLock, Wait};
-use baton_values::{Oid, Result, SqlError, sql_error};
+use baton_values::{Oid, Result, SqlError, Type, Value, sql_error};
 
 use crate::environment::Environment;
 
@@ -44,14 +44,14 @@ pub(crate) use vacuum::vacuum_full;
 
 type Env = Rc<Environment>;
 
-/// Returns the command's tag.
-pub(crate) async fn run(env: &Env, ddl: &Ddl) -> Result<String> {
+/// Returns the command's tag. Only the query of a `CREATE TABLE AS` can use `params`.
+pub(crate) async fn run(env: &Env, ddl: &Ddl, params: Vec<(Type, Value)>) -> Result<String> {
     let tag = tag(ddl);
     env.require_writable(&tag)?;
     env.access.refresh().await?;
     match ddl {
         Ddl::CreateTable(create) => {
-            if let Some(rows) = Box::pin(table::create(env, create)).await? {
+            if let Some(rows) = Box::pin(table::create(env, create, params)).await? {
                 return Ok(format!("SELECT {rows}"));
             }
         }

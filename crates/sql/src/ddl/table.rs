@@ -6,21 +6,26 @@ use baton_catalog::{Column, OrSqlError, Privileges, Relation, Table};
 use baton_query::Loader;
 use baton_syntax::{Constraint, ConstraintKind, CreateTable, Kind, Name, SequenceOption};
 use baton_transactions::TableLock;
-use baton_values::{Result, sql_error};
+use baton_values::{Result, Type, Value, sql_error};
 
 use super::{Draft, Env, granted_table, is_owned_by, new_header, owned_relations, sequence};
 use crate::session::Plan;
 
 /// Returns how many rows it was filled with, if it was.
-pub(super) async fn create(env: &Env, create: &CreateTable) -> Result<Option<u64>> {
+pub(super) async fn create(
+    env: &Env,
+    create: &CreateTable,
+    params: Vec<(Type, Value)>,
+) -> Result<Option<u64>> {
     let Some(header) = new_header(env, Kind::Table, &create.name, create.if_not_exists).await?
     else {
         return Ok(None);
     };
     // The tables that it is made from are found first, since one of them may have its name.
+    let (types, params): (Vec<_>, _) = params.into_iter().map(|(ty, it)| (Some(ty), it)).unzip();
     let mut plan = None;
     if let Some((_, query, _)) = &create.from_query {
-        plan = Some(Plan::without_parameters(env, query).await?);
+        plan = Some(Plan::with_only(env, query, &types).await?);
     }
     let mut found = Vec::new();
     for like in &create.likes {
@@ -45,7 +50,7 @@ pub(super) async fn create(env: &Env, create: &CreateTable) -> Result<Option<u64
     super::require_own_type_name(env, &table).await?;
     let mut draft = Draft { env, table };
     if let (Some((names, _, with_data)), Some(plan)) = (&create.from_query, plan) {
-        return draft.define_by(names, &plan, *with_data).await;
+        return draft.define_by(names, &plan, params, *with_data).await;
     }
     let (mut places, mut models) = (Vec::new(), Vec::new());
     for place in 0..=create.columns.len() {
@@ -116,6 +121,7 @@ impl Draft<'_> {
         &mut self,
         names: &[String],
         plan: &Plan,
+        params: Vec<Value>,
         fill: bool,
     ) -> Result<Option<u64>> {
         let env = self.env;
@@ -128,7 +134,7 @@ impl Draft<'_> {
             return Ok(None);
         }
         let all: Vec<_> = (0..self.table.columns.len()).collect();
-        let mut rows = plan.start(env, Vec::new(), env.statement()).await?;
+        let mut rows = plan.start(env, params, env.statement()).await?;
         let mut loader = Loader::new(&**env, &self.snapshot(), &all, env.statement()).await?;
         let mut count = 0;
         while let Some(row) = rows.next().await? {

@@ -17,8 +17,9 @@ use baton_values::{
     Context, EnumType, Oid, Result, SqlError, SqlState, TimeZone, Type, Value, sql_error,
     timestamp_from_unix_micros,
 };
-use futures::FutureExt;
 use futures::future::{LocalBoxFuture, ready};
+use futures::stream::{LocalBoxStream, once};
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{Engine, Handle, Service, Stopwatch};
@@ -214,6 +215,7 @@ impl Environment {
     /// Changes a setting. `None` restores its default.
     pub fn set(&self, name: &str, value: Option<&str>, scope: SettingScope) -> Result<()> {
         let before = self.session.modes();
+        self.session.settings.borrow().require_right(name, &self.access.directory())?;
         self.session.settings.borrow_mut().set(name, value, scope, &self.access.directory())?;
         self.apply_settings();
         self.session.handle.activity.lock().application =
@@ -428,13 +430,13 @@ impl baton_query::Environment for Environment {
         &'a self,
         relation: &'a Relation,
         key: Option<&'a Value>,
-    ) -> LocalBoxFuture<'a, Result<Vec<Vec<Value>>>> {
+    ) -> LocalBoxStream<'a, Result<Vec<Vec<Value>>>> {
         match relation {
-            Relation::Sequence(sequence) => self.sequence_rows(sequence).boxed_local(),
+            Relation::Sequence(sequence) => once(self.sequence_rows(sequence)).boxed_local(),
             _ if !self.session.handle.is_listed() => {
-                ready(Err(SqlError::unsupported("a system table in an errand"))).boxed_local()
+                once(ready(Err(SqlError::unsupported("a system table in an errand")))).boxed_local()
             }
-            _ => system::rows(self, relation.oid, key).boxed_local(),
+            _ => system::rows(self, relation.oid, key),
         }
     }
 

@@ -31,6 +31,7 @@ impl Environment {
     pub(super) async fn call_sequence_function(&self, name: &str, args: &[Value]) -> Result<Value> {
         let sequence = match args.first() {
             Some(Value::Int(oid)) => self.sequence(*oid as Oid).await?,
+            Some(text) if let Ok(oid) = text.as_str().parse() => self.sequence(oid).await?,
             Some(text) => {
                 let name = read_name(text.as_str())?;
                 let found =

@@ -21,8 +21,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::parameters::{decode, is_long};
 use super::plan::Plan;
-use super::portal::{Prepared, decode, needs_catalog};
+use super::portal::{Prepared, needs_catalog};
 use super::{Conversation, LastCommit, Outcome, Stop};
 use crate::environment::{Drawn, Environment};
 use crate::{Bind, Formats, Reply, Request, TransactionStatus};
@@ -170,6 +171,7 @@ impl Conversation<'_> {
                     let columns = plan.as_ref().and_then(|plan| plan.prepared.columns());
                     let formats = bind.result_formats.len();
                     let fits = bind.params.len() == prepared.types.len()
+                        && !is_long(bind)
                         && (formats <= 1 || Some(formats) == columns.map(<[_]>::len));
                     (fits && pipeline.len() < MAX_STEPS).then_some(())?;
                     pipeline.push(Bound { prepared, plan, at });

@@ -9,7 +9,7 @@ use baton_query::{Command, Execution};
 use baton_syntax::{Control, Query, Statement};
 use baton_transactions as transactions;
 use baton_values::meter::metered;
-use baton_values::{Result, Text, Value, sql_error};
+use baton_values::{Result, Text, Type, Value, sql_error};
 use futures::FutureExt;
 
 use super::output::Sink;
@@ -138,7 +138,9 @@ impl Conversation<'_> {
                 }
                 let env = self.start_statement().await?;
                 env.read_by_cursors.replace(self.read_by_cursors());
-                let tag = Box::pin(ddl::run(&env, statement)).await;
+                let params =
+                    prepared.into_iter().flat_map(|it| it.types.iter().copied()).zip(params);
+                let tag = Box::pin(ddl::run(&env, statement, params.collect())).await;
                 env.read_by_cursors.take();
                 let tag = tag?;
                 env.require_labels()?;
@@ -294,9 +296,18 @@ pub(super) async fn plan_for(
 
 impl Plan {
     pub(crate) async fn without_parameters(env: &Environment, query: &Query) -> Result<Arc<Self>> {
-        let plan = Plan::new(env, query, &[]).await?;
+        Self::with_only(env, query, &[]).await
+    }
+
+    /// Fails if the query has more parameters than these.
+    pub(crate) async fn with_only(
+        env: &Environment,
+        query: &Query,
+        types: &[Option<Type>],
+    ) -> Result<Arc<Self>> {
+        let plan = Plan::new(env, query, types).await?;
         match plan.prepared.parameters().len() {
-            0 => Ok(plan),
+            count if count == types.len() => Ok(plan),
             count => Err(sql_error!(UNDEFINED_PARAMETER, "there is no parameter ${count}")),
         }
     }

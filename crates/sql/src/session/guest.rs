@@ -20,7 +20,8 @@ use tokio::sync::Semaphore;
 
 use super::errand::{Order, Output, Raw, Step};
 use super::output::Sink;
-use super::portal::{Prepared, decode};
+use super::parameters::decode;
+use super::portal::Prepared;
 use super::{Conversation, LastCommit, Outcome, Session, Stop};
 use crate::engine::{Engine, Service, Turnstile};
 use crate::environment::Environment;

@@ -7,6 +7,7 @@ mod execute;
 mod guest;
 mod names;
 mod output;
+mod parameters;
 mod parting;
 mod plan;
 mod portal;
@@ -91,6 +92,8 @@ pub(crate) struct Conversation<'c> {
     exchange: Exchange,
     /// The exchange has begun on something other than a reset of the session.
     has_worked: bool,
+    /// No request has been taken since the last `ReadyForQuery`.
+    is_ready: bool,
     /// A statement has been refused because the node is leaving.
     was_refused: bool,
     /// What the connection was last given.
@@ -144,6 +147,7 @@ impl<'c> Conversation<'c> {
             last_commit: LastCommit::Settled,
             exchange: Exchange::Fresh,
             has_worked: false,
+            is_ready: true,
             was_refused: false,
             keepalive: None,
             is_awaited: false,
@@ -179,6 +183,7 @@ impl<'c> Conversation<'c> {
             }
             self.prefetched = self.prefetched.saturating_sub(1);
             let request = self.requests.pop_front().expect("a request has arrived");
+            self.is_ready = false;
             let ends_exchange = match request {
                 Request::Sync => true,
                 _ if self.skipping => continue,
@@ -250,7 +255,7 @@ impl<'c> Conversation<'c> {
             LastCommit::Unanswered => LastCommit::AnsweredAt(baton_host::now()),
             _ => LastCommit::Settled,
         };
-        self.block.is_cleaning_up = false;
+        (self.is_ready, self.block.is_cleaning_up) = (true, false);
         self.env.connection.forget_cancel();
         self.report_settings();
         self.client.reply(Reply::ReadyForQuery(self.shown_status()));
@@ -373,6 +378,8 @@ impl<'c> Conversation<'c> {
                 ),
             }
         };
+        // Within an exchange PostgreSQL has no such limit. Ours stays while others may have to wait.
+        let limit = limit.filter(|_| self.is_ready || self.may_block_others());
         let (mut timer, mut parting) = (limit.map(baton_host::sleep), None);
         let arrival = poll_fn(|cx| {
             self.state.handle.waker.register(cx.waker());

@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_catalog::{Dependencies, Relation};
 use baton_host::Instant;
 use baton_model::HashMap;
-use baton_syntax::{Command, Query, Statement};
+use baton_syntax::{Command, Ddl, Query, Statement};
 use baton_values::meter::metered;
 use baton_values::{Result, Type, quote_ident, sql_error};
 use parking_lot::Mutex;
@@ -138,6 +138,10 @@ impl Source {
             Statement::Query(query) => Some(query),
             Statement::Command(command) => match &**command {
                 Command::Declare(declare) => Some(&declare.query),
+                _ => None,
+            },
+            Statement::Ddl(ddl) => match &**ddl {
+                Ddl::CreateTable(create) => create.from_query.as_ref().map(|(_, query, _)| query),
                 _ => None,
             },
             _ => None,

@@ -7,13 +7,11 @@ use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
 use baton_query::{Column, Execution};
-use baton_syntax::{Control, Ddl, Statement};
-use baton_values::meter::metered;
-use baton_values::{
-    FIRST_USER_OID, Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, sql_error,
-};
+use baton_syntax::{Control, Statement};
+use baton_values::{FIRST_USER_OID, Result, SqlError, Type, Value, sql_error};
 
-use super::output::{Sink, format_of};
+use super::output::Sink;
+use super::parameters::{check_formats, decode, decode_in_turns, is_long};
 use super::plan::{Plan, Source};
 use super::transaction::in_failed_block;
 use super::unconfirmed::Undo;
@@ -181,14 +179,6 @@ impl Conversation<'_> {
         } else {
             self.require_free_portal_name(&bind.portal)?;
         }
-        if let Some(Statement::Ddl(ddl)) = statement.source.statement.as_deref()
-            && matches!(&**ddl, Ddl::CreateTable(create) if create.from_query.is_some())
-            && !bind.params.is_empty()
-        {
-            return Err(
-                SqlError::unsupported("a parameter in CREATE TABLE AS or SELECT INTO").into()
-            );
-        }
         if bind.params.len() != statement.types.len() {
             return Err(Into::into(sql_error!(
                 PROTOCOL_VIOLATION,
@@ -208,12 +198,11 @@ impl Conversation<'_> {
                 true => Box::pin(self.start_statement_with_names(&statement.types)).await?,
                 false => self.enter()?,
             };
-            params = decode(
-                &env,
-                &statement.types,
-                &bind.param_formats,
-                bind.params.iter().map(Option::as_deref),
-            )?;
+            let (types, formats) = (&statement.types, &bind.param_formats);
+            params = match is_long(&bind) {
+                true => Box::pin(decode_in_turns(&env, types, formats, &bind.params)).await?,
+                false => decode(&env, types, formats, bind.params.iter().map(Option::as_deref))?,
+            };
         }
         let progress = match statement.is_query() && !self.is_executed_next(&bind.portal) {
             true => Box::pin(self.open_portal(&statement, params)).await?,
@@ -367,38 +356,6 @@ impl Conversation<'_> {
 
 pub(super) fn needs_catalog(ty: Type) -> bool {
     ty.oid() >= FIRST_USER_OID || ty.element().unwrap_or(ty).is_oid_alias()
-}
-
-pub(super) fn decode<'p>(
-    env: &Environment,
-    types: &[Type],
-    formats: &[Format],
-    encoded: impl ExactSizeIterator<Item = Option<&'p [u8]>>,
-) -> Result<Vec<Value>> {
-    if encoded.len() != types.len() {
-        return Err(sql_error!(PROTOCOL_VIOLATION, "the statement's parameters have changed"));
-    }
-    check_formats(formats, types.len(), "parameters")?;
-    let mut params = Vec::with_capacity(types.len());
-    for (at, (bytes, &ty)) in encoded.zip(types).enumerate() {
-        let value = metered(|| match (bytes, format_of(formats, at)) {
-            (None, _) => Ok(Value::Null),
-            (Some(bytes), Format::Text) => check_utf8(bytes).and_then(|it| parse_text(env, ty, it)),
-            (Some(bytes), Format::Binary) => parse_binary(env, ty, bytes),
-        });
-        params.push(value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))?);
-    }
-    Ok(params)
-}
-
-fn check_formats(formats: &[Format], count: usize, things: &str) -> Result<()> {
-    match formats.len() {
-        given if given <= 1 || given == count => Ok(()),
-        given => Err(sql_error!(
-            PROTOCOL_VIOLATION,
-            "bind message has {given} formats but {count} {things}"
-        )),
-    }
 }
 
 fn check_count(count: usize, things: &str) -> Result<()> {

@@ -13,8 +13,8 @@ use smallvec::SmallVec;
 
 use super::Conversation;
 use super::errand::Trip;
+use super::parameters::{decode, is_long};
 use super::plan::{Plan, Source};
-use super::portal::decode;
 use crate::Request;
 use crate::environment::Environment;
 
@@ -77,6 +77,7 @@ impl Conversation<'_> {
             let params = bind.params.iter().map(Option::as_deref);
             let params = match is_alone {
                 true => Vec::new(),
+                false if is_long(bind) => return None,
                 false => decode(&env, types, &bind.param_formats, params).ok()?,
             };
             Some((plan, params))

@@ -22,11 +22,14 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use baton_catalog::Relation;
+use baton_values::meter::metered;
 use baton_values::{
     Context, EnumType, IntervalStyle, Oid, Result, SqlError, TimeZone, Type, Value,
 };
 pub(crate) use contention::rivals;
 pub(crate) use functions::{FUNCTIONS, call};
+use futures::stream::{LocalBoxStream, iter, once};
+use futures::{Stream, StreamExt, TryStreamExt};
 pub(crate) use listing::{Listing, Names};
 pub use page::{HotRow, hot_rows};
 pub(crate) use table::definitions;
@@ -99,11 +102,50 @@ impl Context for Source<'_> {
     }
 }
 
-pub(crate) async fn rows(
+type Rows = Vec<Vec<Value>>;
+
+/// The relations whose columns make one part of a table.
+const RELATIONS_PER_PART: usize = 16;
+
+pub(crate) fn rows<'a>(
+    env: &'a Environment,
+    table: Oid,
+    key: Option<&'a Value>,
+) -> LocalBoxStream<'a, Result<Rows>> {
+    match Output::new(table).name() {
+        // There may be millions of columns, and each relation's rows depend on no other's.
+        "pg_attribute" | "columns" => {
+            once(column_rows(env, table, key)).try_flatten().boxed_local()
+        }
+        _ => once(all_rows(env, table, key)).boxed_local(),
+    }
+}
+
+async fn column_rows(
     env: &Environment,
     table: Oid,
     key: Option<&Value>,
-) -> Result<Vec<Vec<Value>>> {
+) -> Result<impl Stream<Item = Result<Rows>>> {
+    let (listing, directory) = (env.snapshots_listing().await?, env.snapshots_directory().await?);
+    let narrowed = key.map(|key| listing.with_key(key));
+    let count = narrowed.as_deref().unwrap_or(listing.relations()).len();
+    Ok(iter((0..count).step_by(RELATIONS_PER_PART)).map(move |first| {
+        let all = narrowed.as_deref().unwrap_or(listing.relations());
+        let scope = &all[first..count.min(first + RELATIONS_PER_PART)];
+        let mut source = Source { scope, ..Source::new(env, &listing) };
+        source.names.directory = directory.clone();
+        metered(|| {
+            let mut out = Output::new(table);
+            match out.name() {
+                "columns" => source.standard_columns(&mut out),
+                _ => source.attributes(&mut out),
+            }
+            source.unless_failed(out.rows)
+        })
+    }))
+}
+
+async fn all_rows(env: &Environment, table: Oid, key: Option<&Value>) -> Result<Rows> {
     let mut output = Output::new(table);
     let out = &mut output;
     // These need no catalog, so they still answer while its blocks are being recovered.
@@ -119,18 +161,7 @@ pub(crate) async fn rows(
             let scope = narrowed.as_deref().unwrap_or(listing.relations());
             let mut source = Source { scope, ..Source::new(env, &listing) };
             source.names.directory = env.snapshots_directory().await?;
-            if !matches!(out.name(), "pg_attribute" | "columns") {
-                catalog_rows(&source, out).await?;
-                return Ok(output.rows);
-            }
-            // There may be millions of columns, and each relation's rows depend on no other's.
-            let mut pace = baton_catalog::Pace::start();
-            for some in scope.chunks(16) {
-                source.scope = some;
-                catalog_rows(&source, out).await?;
-                baton_values::check_room(size_of_val(&out.rows[..]))?;
-                pace.step(&env.connection).await?;
-            }
+            catalog_rows(&source, out).await?;
         }
     }
     Ok(output.rows)
@@ -139,7 +170,6 @@ pub(crate) async fn rows(
 async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
     match out.name() {
         "pg_class" => source.classes(out),
-        "pg_attribute" => source.attributes(out),
         "pg_attrdef" => source.defaults(out),
         "pg_index" => source.indexes(out),
         "pg_constraint" => source.constraints(out),
@@ -179,7 +209,6 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
 
         "schemata" => source.standard_schemata(out),
         "tables" => source.standard_tables(out),
-        "columns" => source.standard_columns(out),
         "views" => source.standard_views(out).await?,
         "sequences" => source.standard_sequences(out),
         "table_constraints" => source.standard_constraints(out),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_values::{Result, Value};
 use serde::Serialize;
 
-use super::{definitions, rows};
+use super::{all_rows, definitions};
 use crate::{Engine, Session};
 
 /// A row of `baton_hot_rows`.
@@ -24,7 +24,7 @@ pub async fn hot_rows(engine: &Arc<Engine>) -> Result<Vec<HotRow>> {
     let env = Session::observer(engine).await?;
     env.begin();
     env.start_statement().await?;
-    let found = rows(&env, view.expect("it is declared").oid, None).await;
+    let found = all_rows(&env, view.expect("it is declared").oid, None).await;
     env.end();
     let text = |value: &Value| match value {
         Value::Text(text) => Some(text.to_string()),

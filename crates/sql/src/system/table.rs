@@ -77,6 +77,7 @@ impl Output {
     }
 
     pub fn start_row(&mut self) {
+        baton_values::meter::spend(8 * self.declared.blank_row.len());
         self.rows.push(self.declared.blank_row.clone());
     }
 

@@ -76,3 +76,21 @@ fn an_identitys_sequence_is_not_put_in_another_schema_than_it_names() {
         assert_eq!(session.ask(&create.replace("other", "public")).await, "CREATE TABLE");
     });
 }
+
+/// All their rows together are more than one step of a statement may keep.
+#[test]
+fn half_a_million_columns_can_be_listed() {
+    with_session(async |session| {
+        let columns = Vec::from_iter((0..1600).map(|at| format!("c{at} int"))).join(", ");
+        session.run(&format!("CREATE TABLE t0 ({columns})")).await;
+        for table in 1..320 {
+            session.run(&format!("CREATE TABLE t{table} (LIKE t0)")).await;
+        }
+        let all = "SELECT count(*), count(DISTINCT table_name) FROM information_schema.columns
+            WHERE table_schema = 'public'";
+        assert_eq!(session.ask(all).await, "512000|320, SELECT 1");
+        let each = "SELECT sum((SELECT count(*) FROM information_schema.columns
+            WHERE table_name = t.tablename)) FROM pg_tables t WHERE schemaname = 'public'";
+        assert_eq!(session.ask(each).await, "512000, SELECT 1");
+    });
+}

@@ -158,15 +158,6 @@ fn an_application_name_is_cut_short_and_shown_only_while_it_stands() {
 }
 
 #[test]
-fn create_table_as_refuses_a_parameter_as_unsupported() {
-    with_session(async |session| {
-        let sql = "CREATE TABLE t AS SELECT $1::int";
-        session.send([parse("", sql), bind("", "", &["1"]), execute("", 0), Sync]);
-        assert_eq!(session.answer().await, "ERROR:  0A000");
-    });
-}
-
-#[test]
 fn the_isolation_level_cannot_change_under_a_savepoint() {
     with_two(1, async |_, session, other| {
         session.run("CREATE TABLE t (k int)").await;

@@ -63,6 +63,17 @@ fn a_call_that_takes_too_long_or_makes_too_much_is_refused() {
     });
 }
 
+/// If the array were measured only once it was whole, its last item would be refused first.
+#[test]
+fn an_array_is_refused_as_soon_as_it_has_grown_too_large() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (a char(10000000)[])").await;
+        let insert =
+            "INSERT INTO t VALUES (array_fill('a'::text, ARRAY[20]) || repeat('b', 10000001))";
+        assert_eq!(session.ask(insert).await, "ERROR:  54000");
+    });
+}
+
 #[test]
 fn calls_within_the_limits_are_answered_without_a_search_for_each_item() {
     with_session(async |session| {
@@ -134,17 +145,14 @@ fn settings_have_limits_on_their_size() {
     });
 }
 
-/// It is expected to fail: a parameter is read in one turn.
 #[test]
-#[should_panic(expected = "the parameter was refused")]
 fn a_parameter_may_be_as_large_as_a_stored_value() {
     with_session(async |session| {
         let times = format!("{{{}}}", vec!["2020-01-02 03:04"; 4_000_000].join(","));
         let sql = "SELECT cardinality($1::timestamptz[])";
         let requests = [parse("", sql), bind("", "", &[&times]), execute("", 0), Request::Sync];
         let replies = session.exchange(requests).await.join(" ");
-        assert!(replies.contains("4000000") || replies.contains("54000"), "{replies}");
-        assert!(replies.contains("4000000"), "the parameter was refused");
+        assert!(replies.contains("4000000"), "{replies}");
     });
 }
 

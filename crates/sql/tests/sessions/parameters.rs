@@ -4,7 +4,7 @@
 
 use baton_sql::Request;
 
-use crate::harness::{bytes, parse, with_session};
+use crate::harness::{bind, bytes, execute, parse, with_session};
 
 const TABLE: &str = "CREATE TABLE t (id bigint PRIMARY KEY, n numeric(6, 2), v varchar(5), \
                      c char(3), at timestamptz, j jsonb, a int[], k smallint)";
@@ -21,5 +21,60 @@ fn statements_are_described_as_postgresql_does() {
             replies.retain(|reply| reply != "<ParseComplete>" && reply != "<ready>");
             assert_eq!(replies.join(" "), expected.trim_start(), "{statement}");
         }
+    });
+}
+
+#[test]
+fn a_table_can_be_made_from_a_query_with_parameters() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t AS SELECT generate_series(1, 5) AS id").await;
+        for sql in [
+            "CREATE TABLE made AS SELECT id, $2 AS note FROM t WHERE id > $1",
+            "SELECT id, $2 AS note INTO made FROM t WHERE id > $1",
+        ] {
+            let describe = [parse("", sql), Request::DescribeStatement(bytes("")), Request::Sync];
+            assert_eq!(
+                session.exchange(describe).await[1..3],
+                ["<parameters [23, 25]>", "<NoData>"]
+            );
+            for (after, tag, rows) in [("3", "SELECT 2", "4|x, 5|x"), ("4", "SELECT 1", "5|x")] {
+                session.send([bind("", "", &[after, "x"]), execute("", 0), Request::Sync]);
+                assert_eq!(session.answer().await, tag);
+                session.send([parse("read", "TABLE made"), bind("", "read", &[]), execute("", 0)]);
+                session.send([
+                    parse("drop", "DROP TABLE made"),
+                    bind("", "drop", &[]),
+                    execute("", 0),
+                ]);
+                session.send(["read", "drop"].map(|name| Request::CloseStatement(bytes(name))));
+                session.send([Request::Sync]);
+                assert_eq!(session.answer().await, format!("{rows}, {tag}, DROP TABLE"));
+            }
+        }
+        assert_eq!(session.ask("CREATE TABLE made AS SELECT $1::int").await, "ERROR:  42P02");
+    });
+}
+
+/// pgJDBC sends `{? = call f(?)}` so, with a `void` for the result.
+#[test]
+fn a_void_parameter_is_no_argument() {
+    with_session(async |session| {
+        for sql in ["select * from upper($1, $2) as result", "select upper($1, $2)"] {
+            let param_types = vec![2278, 1043];
+            let parse = Request::Parse { statement: bytes(""), sql: bytes(sql), param_types };
+            session.send([parse, bind("", "", &["null", "a"]), execute("", 0), Request::Sync]);
+            assert_eq!(session.answer().await, "A, SELECT 1");
+        }
+    });
+}
+
+#[test]
+fn a_sequence_may_be_given_by_its_oid() {
+    with_session(async |session| {
+        let oid = session.ask("CREATE SEQUENCE s; SELECT 's'::regclass::oid").await;
+        let oid = oid.split(", ").nth(1).unwrap();
+        let draw = parse("", "SELECT nextval($1)");
+        session.send([draw, bind("", "", &[oid]), execute("", 0), Request::Sync]);
+        assert_eq!(session.answer().await, "1, SELECT 1");
     });
 }

@@ -1,5 +1,6 @@
 //! Statements that are too deep, too large or not supported are refused, and the session goes on.
 
+use crate::across_nodes::with_two;
 use crate::harness::with_session;
 
 /// Statements that nest or chain `n` times, in each way that the engine recurses on.
@@ -92,5 +93,26 @@ fn what_is_not_supported_is_never_ignored() {
             assert_eq!(session.ask(statement).await, "ERROR:  0A000", "{statement}");
         }
         assert_eq!(session.ask("DELETE FROM t LIMIT 1").await, "ERROR:  42601");
+    });
+}
+
+#[test]
+fn an_index_scan_fetches_few_huge_rows_ahead() {
+    with_two(1, async |_, writer, reader| {
+        writer.run("CREATE TABLE t (id int PRIMARY KEY, k int UNIQUE, body text)").await;
+        for id in 0..12 {
+            writer.run(&format!("INSERT INTO t VALUES ({id}, {id}, repeat('x', 9000000))")).await;
+        }
+        reader.run("BEGIN; DECLARE c CURSOR FOR SELECT length(body) FROM t WHERE k >= 0").await;
+        let mut blocks_after = async |rows| {
+            reader.run(&format!("MOVE {rows} c")).await;
+            let sql =
+                "SELECT blocks_received + blocks_read FROM baton_nodes WHERE id = baton_node_id()";
+            reader.ask(sql).await.replace(", SELECT 1", "").parse::<u64>().unwrap()
+        };
+        // The first batch has four rows, and shows how large they are.
+        let (before, first, second) =
+            (blocks_after(0).await, blocks_after(4).await, blocks_after(1).await);
+        assert!((1..first - before).contains(&(second - first)), "{before}, {first}, {second}");
     });
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_host::{Keepalive, sleep, timeout};
+use baton_sql::Request;
 
 use crate::across_nodes::with_two;
 use crate::harness::*;
@@ -82,5 +83,43 @@ fn a_reply_has_a_deadline_only_while_others_may_wait_for_its_reader() {
             assert_eq!(set.as_deref(), expected, "{sql}");
         }
         assert_eq!(session.ask("SET tcp_keepalives_count = 128").await, "ERROR:  22023");
+    });
+}
+
+#[test]
+fn a_client_that_is_within_an_exchange_is_idle_only_if_others_may_wait_for_it() {
+    with_two(1, async |nodes, other, _| {
+        other.run("CREATE TABLE t (k int)").await;
+        for (before, sql, expected) in [
+            ("SELECT", "SELECT 1", "1, SELECT 1"),
+            ("BEGIN", "SELECT 1", "1, SELECT 1"),
+            ("BEGIN", "INSERT INTO t VALUES (1)", "INSERT 0 1, FATAL:  25P03, <closed>"),
+        ] {
+            let mut session = nodes[1].connect().await;
+            let limits =
+                "SET idle_session_timeout = 500; SET idle_in_transaction_session_timeout = 500";
+            session.run(&format!("{limits}; {before}")).await;
+            session.send([parse("", sql), bind("", "", &[]), execute("", 0), Request::Flush]);
+            sleep(Duration::from_secs(2)).await;
+            session.send([Request::Sync]);
+            assert_eq!(session.answer().await, expected);
+            assert!(session.answer().await.ends_with("<closed>"), "it is idle after the exchange");
+        }
+    });
+}
+
+#[test]
+fn a_timeout_behind_a_commit_leaves_the_commit_its_answer() {
+    baton_simhost::run(1, async move {
+        let cluster = Cluster::new();
+        let mut session = cluster.start_node(1).await.connect().await;
+        session.run("CREATE TABLE t (k int); SET statement_timeout = 500").await;
+        session.run("BEGIN; INSERT INTO t VALUES (1)").await;
+        session.send([query("COMMIT; SELECT pg_sleep(0.2); TABLE t")]);
+        sleep(Duration::from_millis(100)).await;
+        cluster.storage().pause();
+        assert_eq!(session.answer().await, "COMMIT, ERROR:  57014");
+        cluster.storage().resume();
+        assert_eq!(session.ask("TABLE t").await, "1, SELECT 1");
     });
 }
