@@ -246,3 +246,20 @@ fn a_unique_index_keeps_its_entries_if_its_table_could_not_be_read() {
     let again = "INSERT INTO payment VALUES (1000, '500', '2024-01-01')";
     assert_eq!(answer(&mut client, again), "ERROR:  23505\n");
 }
+
+#[test]
+fn definitions_of_release_0_3_still_answer_rightly() {
+    let (_cluster, mut client) = open("release-0.3.0", "meanings");
+    for (question, expected) in [
+        ("SELECT n FROM grade ORDER BY mark", "1\n2\n3\n"),
+        (r"SELECT n FROM grade WHERE mark = '\200'", "3\n"),
+        ("SELECT n FROM grade WHERE mark > 'a' AND n = 3", "3\n"),
+        ("SELECT n FROM grade WHERE CASE (n, m) WHEN (3, NULL::int) THEN 1 END = 1", "3\n"),
+        ("TABLE named", "1|1\n"),
+        ("TABLE unfilled", ""),
+    ] {
+        assert_eq!(answer(&mut client, question), expected, "{question}");
+    }
+    let shown = answer(&mut client, "SELECT pg_get_viewdef('named')");
+    assert_eq!(answer(&mut client, &shown), "1|1\n");
+}
