@@ -121,7 +121,8 @@ impl Life {
     }
 
     /// Has `append` called while another member's log is stalled. It must make an append durable,
-    /// which shows that member that storage is not to blame.
+    /// which shows that member that storage is not to blame. A tick goes with it, since ticks can wait
+    /// for the disk too, in a queue of their own.
     pub fn test_log_with(
         self: &Arc<Self>,
         append: impl AsyncFn() -> Result<(), Evicted> + 'static,
@@ -130,7 +131,7 @@ impl Life {
         self.spawn(async move {
             loop {
                 life.log_test_wanted.notified().await;
-                if append().await.is_ok() {
+                if let (Ok(()), Ok(_)) = futures::join!(append(), life.storage().tick(1)) {
                     life.shared.tell(Event::LogTested);
                 }
             }

@@ -25,7 +25,8 @@ const LOSSY: [u8; 2] = [3, 6];
 /// Links that carry this many bytes a second lose packets because they are full.
 const BUSY_LINKS: f64 = 10e6;
 /// A blocked log is this node's own fault once others have made this many appends meanwhile, one
-/// after another. Storage writes all logs in one queue, so a slow disk can't cause that.
+/// after another, each with a tick. Storage has one queue for all logs, and one for all ticks, so a
+/// slow disk can't cause that.
 const APPENDS_MEANWHILE: u64 = 8;
 
 /// What the watchdog measures. Its times leave out pauses of the whole process.

@@ -142,9 +142,8 @@ fn slow_storage_evicts_nobody_even_if_only_one_node_writes() {
     });
 }
 
-/// Expected to fail. The tick waits for the control file, and the peers' test appends do not.
+/// The tick waits for the control file, which is not in the queue of the peers' test appends.
 #[test]
-#[should_panic(expected = "a healthy node was put out")]
 fn a_tick_that_waits_for_a_slow_save_of_the_ceiling_evicts_nobody() {
     tell_once(Scenario::story(Stack::Blocks, 3, 0), async |stage| {
         millis(4000).await;

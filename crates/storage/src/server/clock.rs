@@ -8,11 +8,25 @@ pub struct Clock {
     reserve: u64,
     /// The largest request that the ceiling has held up.
     wanted: u64,
+    /// How many requests wait for a higher ceiling, or behind one that does.
+    queued: usize,
 }
 
 impl Clock {
     pub fn new(saved_ceiling: u64, reserve: u64) -> Self {
-        Self { next: saved_ceiling, ceiling: saved_ceiling, reserve, wanted: 0 }
+        Self { next: saved_ceiling, ceiling: saved_ceiling, reserve, wanted: 0, queued: 0 }
+    }
+
+    /// What `work` gives, if it need not wait. Otherwise it must go on with [`Self::use_in_turn`].
+    pub fn use_or_queue<T>(&mut self, work: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let result = if self.queued == 0 { work(self) } else { None };
+        self.queued += usize::from(result.is_none());
+        result
+    }
+
+    /// For the first request in the queue, which leaves it with a result.
+    pub fn use_in_turn<T>(&mut self, work: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        work(self).inspect(|_| self.queued -= 1)
     }
 
     /// The first of `count` readings, or none until a higher ceiling has been saved.

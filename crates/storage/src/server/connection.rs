@@ -220,16 +220,19 @@ impl Connection {
         }
     }
 
+    /// Nothing overtakes a request that waits for a save. Its node would see that the others' ticks
+    /// are answered, and take a slow disk for a fault of its own.
     fn use_clock(&self, replier: Replier, work: impl Fn(&mut Clock) -> Option<Answer> + 'static) {
-        match self.service.try_clock(&work) {
+        match self.service.try_clock(|clock| clock.use_or_queue(&work)) {
             Some(answer) => self.answer(replier, Ok(answer)),
             None => self.later(replier, async move |service| {
                 baton_host::rare!("storage-tick-waits-for-ceiling");
+                let _turn = service.clock_queue.lock().await;
                 loop {
-                    service.save().await;
-                    if let Some(answer) = service.try_clock(&work) {
+                    if let Some(answer) = service.try_clock(|clock| clock.use_in_turn(&work)) {
                         return Ok(answer);
                     }
+                    service.save().await;
                 }
             }),
         }

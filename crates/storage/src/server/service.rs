@@ -45,6 +45,8 @@ pub struct Service {
     pub clients: Mutex<Clients>,
     pub fence: Fence,
     pub clock: Mutex<Clock>,
+    /// Held by the first of the requests that wait for the clock's ceiling.
+    pub clock_queue: tokio::sync::Mutex<()>,
     pub holds: Mutex<Holds>,
     /// What the next save writes, once the parts above have been copied into it.
     pub record: Mutex<Record>,
@@ -119,6 +121,7 @@ impl Service {
             clients: Mutex::default(),
             fence,
             clock: Mutex::new(Clock::new(record.ceiling, config.clock_reserve)),
+            clock_queue: Default::default(),
             holds: Mutex::new(record.holds.clone()),
             record: Mutex::new(record),
             agreement: Fan::open(Some(0), &link, Purpose::Agreement),
