@@ -1,16 +1,26 @@
-# Open: many dead logs leave the survivors no memory for large work
+# Many dead logs left the survivors no memory for large work
 
 **Found by** the tester of the fixes for long logs (`t-log`).
 
 **Cases:** `t-log/dead-logs-exhaust-survivors`
 
-**How it shows.** On nodes of 300 MiB, with a slow disk and a kill every 5 s, 18 dead logs pile up. Updates of 500 rows then get `53200`, as they do at 18f433c. No data is lost.
-Nodes also aborted in two runs of three. Since [the fix for small limits](small-ulimit-aborts-node.md), none has in two runs.
+**How it showed.** On nodes of 300 MiB, with a slow disk and a kill every 5 s, some 20 dead logs pile up. Updates of 500 rows then got `53200`, 1,508 times in one run of 0.3.0.
+Nodes had also aborted. No data was lost.
 
-**Cause.** By reading: copies and slices of logs may take three eighths of the memory beside the cache, and they count against the third at which large work is refused. Reads in flight are in no budget.
+**Cause.** Copies and slices of logs may take three eighths of the memory beside the cache, and they counted against the third at which large work is refused.
+Each reading of a log also had 2 MiB of reads in flight, however many logs there were.
 
-**Tried.** Copies and slices were cut to a quarter, and a node's reads in flight to 16. The case still gave 681 such errors, against 773 and 992. Logs were a third shorter, and the longest wait of `histories/k2-writers-stop-at-the-log-bound` was 3.7 s against 2.8. So it was not kept.
+**Fix.**
+- Copies, slices and hot pages have their own budget, and no longer count against work.
+- A reader with more than two dead logs has no more reads in flight than with two.
+- Slices get a quarter of the copies' allowance, not half, when the copies have taken it all.
+- That allowance leaves out the memory of workers past the second.
 
-**Not tried.** Leaving the copies out of the limit on work, which needs a smaller budget for them too, or it would turn these errors into aborts.
+With the first alone, three runs had one abort and 53 such errors. An earlier try, with only smaller budgets, had left 681 errors.
 
-**Test.** None in the suites. Only the program counts its heap, so the simulator can't show it.
+**Test.** recovery `memory::dead_logs_neither_take_room_from_work_nor_give_it_more` shows the first. Only the case shows the others, since the simulator does not count its heap.
+
+**Cost.** With many dead logs at one reader, the scan has fewer reads in flight for each, and the background replay reads a log that doesn't fit up to twice as often.
+A node with over two workers and under 3 GiB beside its cache keeps a shorter log: by 1.25 MiB for each further worker.
+
+**Left.** The logs still pile up while nodes die faster than the disk stores what they had changed, since all are retired together.

@@ -28,6 +28,14 @@ pub struct BadRecord(&'static str);
 pub struct Edits(Vec<u8>);
 
 impl Edits {
+    /// Those that give any page this one's body.
+    pub fn whole(page: &Page) -> Self {
+        let mut edits = Self::default();
+        edits.describe(PUT, &[0, page.body().len()]);
+        edits.0.extend_from_slice(page.body());
+        edits
+    }
+
     pub fn put(&mut self, page: &mut Page, offset: usize, bytes: &[u8]) {
         let old = &page.body()[offset..offset + bytes.len()];
         let differs = |(old, new): (&u8, &u8)| old != new;

@@ -19,6 +19,26 @@ pub fn count(bytes: isize) {
     USED.fetch_add(bytes, Relaxed);
 }
 
+/// Memory that has a budget of its own, and so takes no room from work while this lives.
+#[derive(Debug, Default)]
+pub struct Budgeted(usize);
+
+impl Budgeted {
+    pub fn get(&self) -> usize {
+        self.0
+    }
+
+    pub fn set(&mut self, bytes: usize) {
+        count(std::mem::replace(&mut self.0, bytes).cast_signed() - bytes.cast_signed());
+    }
+}
+
+impl Drop for Budgeted {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
 #[inline]
 pub fn is_full() -> bool {
     USED.load(Relaxed) > LIMIT.load(Relaxed)

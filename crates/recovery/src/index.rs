@@ -7,10 +7,12 @@
 //! blocks the log changes, and roughly where. The reader then makes smaller indexes of a few blocks
 //! at a time.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use baton_log::{Append, BadRecord, Change};
+use baton_model::heap::Budgeted;
 use baton_model::{BlockId, BlockMap, Lsn, Version};
 
 use crate::outline::Outline;
@@ -20,6 +22,8 @@ type Place = u64;
 const NOWHERE: Place = Place::MAX;
 /// A segment ends with the append that gives it this much of the log.
 const SEGMENT_BYTES: usize = 32 << 10;
+/// A block that fewer segments change is found quickly enough by their outlines.
+const SCATTERED: u32 = 8;
 
 #[derive(Default)]
 pub struct LogIndex {
@@ -28,9 +32,11 @@ pub struct LogIndex {
     heads: BlockMap<(Place, Version)>,
     next_place: Place,
     end: Lsn,
-    bytes: usize,
+    bytes: Budgeted,
     /// What it keeps in place of segments, once it has shed them.
     outlines: Option<Vec<Outline>>,
+    /// How many of those change each block.
+    scatter: BlockMap<u32>,
 }
 
 /// The changes of a stretch of the log.
@@ -41,11 +47,15 @@ struct Segment {
 }
 
 impl Segment {
-    fn outline(self) -> Outline {
+    fn outline(self, scatter: &mut BlockMap<u32>) -> Outline {
         let mut rest = &self.records[..];
         let blocks =
             std::iter::from_fn(|| (!rest.is_empty()).then(|| take_record(&mut rest).1.block));
-        Outline::new(self.log, blocks)
+        let mut blocks = Vec::from_iter(blocks);
+        blocks.sort_unstable();
+        blocks.dedup();
+        blocks.iter().for_each(|&block| *scatter.entry(block).or_default() += 1);
+        Outline::new(self.log, blocks.into_iter())
     }
 }
 
@@ -64,7 +74,7 @@ impl LogIndex {
 
     /// The memory that its changes take.
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes.get()
     }
 
     pub fn has_shed(&self) -> bool {
@@ -74,8 +84,19 @@ impl LogIndex {
     /// Drops the changes, and keeps no later ones. [`Self::blocks`] stays complete.
     pub fn shed(&mut self) {
         let segments = std::mem::take(&mut self.segments).into_iter();
-        self.outlines.get_or_insert_default().extend(segments.map(Segment::outline));
-        self.bytes = 0;
+        let outlines = segments.map(|segment| segment.outline(&mut self.scatter));
+        self.outlines.get_or_insert_default().extend(outlines);
+        self.bytes.set(0);
+    }
+
+    /// At most `count` of the blocks whose shed changes lie in the most places, each with its last version.
+    pub fn most_scattered(&self, count: usize) -> Vec<(BlockId, Version)> {
+        let scattered = self.scatter.iter().filter(|&(_, &places)| places >= SCATTERED);
+        let mut blocks =
+            Vec::from_iter(scattered.map(|(&block, &places)| (Reverse(places), block)));
+        blocks.sort_unstable();
+        let with_last = |(_, block)| self.heads.get(&block).map(|&(_, last)| (block, last));
+        blocks.into_iter().filter_map(with_last).take(count).collect()
     }
 
     /// The stretches of the log that hold all its changes to `blocks`, in order, and few others.
@@ -127,12 +148,12 @@ impl LogIndex {
 
     fn keep(&mut self, mut segment: Segment) {
         if let Some(outlines) = &mut self.outlines {
-            return outlines.push(segment.outline());
+            return outlines.push(segment.outline(&mut self.scatter));
         }
         let records = &mut segment.records;
         records.shrink_to(records.len() + records.len() / 6);
         self.next_place += records.len() as Place;
-        self.bytes += records.capacity();
+        self.bytes.set(self.bytes.get() + records.capacity());
         self.segments.push_back(segment);
     }
 
@@ -164,8 +185,8 @@ impl LogIndex {
         self.skip_to(start);
         let outdated = self.segments.partition_point(|segment| segment.log.end <= start);
         if outdated > 0 {
-            self.bytes -=
-                self.segments.drain(..outdated).map(|old| old.records.capacity()).sum::<usize>();
+            let freed = self.segments.drain(..outdated).map(|old| old.records.capacity());
+            self.bytes.set(self.bytes.get() - freed.sum::<usize>());
             let first = self.segments.front().map_or(self.next_place, |segment| segment.start);
             self.heads.retain(|_, &mut (place, _)| place >= first);
         }

@@ -12,6 +12,7 @@
 //!
 //! Remastering runs beside the scan, and belongs to the lock manager.
 
+mod hot;
 mod index;
 mod outline;
 mod readers;
@@ -19,6 +20,7 @@ mod replay;
 
 use baton_model::{BlockId, Damage, LifeId, Version};
 use bytes::Bytes;
+pub use hot::HotPages;
 pub use index::LogIndex;
 pub use readers::reader;
 pub use replay::{History, ReplayError, Replayed, Replaying};

@@ -15,7 +15,7 @@ use std::time::Duration;
 use baton_host::{Instant, rare};
 use baton_log::BadRecord;
 use baton_model::{Damage, HashMap, LifeId, Lsn, View};
-use baton_recovery::{LogIndex, reader};
+use baton_recovery::{HotPages, LogIndex, reader};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ use crate::Cache;
 const PERIOD: Duration = Duration::from_millis(50);
 /// The rest between two reads of a live log, which leaves the worker to its sessions.
 const REST: Duration = Duration::from_millis(1);
+/// For one reading. A reader with more than two dead logs has no more in all than it has with two.
 const READS_IN_FLIGHT: usize = 8;
 /// How long a live log is left alone once it has been too long to follow.
 const LEFT_ALONE: Duration = Duration::from_secs(5);
@@ -39,7 +40,8 @@ pub(super) struct Logs(Mutex<HashMap<LifeId, Arc<Followed>>>);
 pub(super) struct Followed {
     growing: tokio::sync::Mutex<LogIndex>,
     whole: OnceCell<LogIndex>,
-    /// The memory that either of those takes.
+    pub hot: OnceCell<HotPages>,
+    /// The memory that those take.
     bytes: AtomicUsize,
     is_dead: AtomicBool,
     was_too_long: Mutex<Option<Instant>>,
@@ -51,12 +53,26 @@ impl Logs {
         self.0.lock().entry(log).or_default().clone()
     }
 
-    /// Counts an index that has changed, and returns the memory of all that it must give way to.
-    fn count(&self, followed: &Followed, index: &LogIndex) -> usize {
-        followed.bytes.store(index.bytes(), Relaxed);
+    /// Counts a copy that has changed, and returns its memory with that of all it must give way to.
+    pub(super) fn count(&self, followed: &Followed, bytes: usize) -> usize {
+        followed.bytes.store(bytes, Relaxed);
         let counts =
             |any: &&Arc<Followed>| any.is_dead.load(Relaxed) || !followed.is_dead.load(Relaxed);
         self.0.lock().values().filter(counts).map(|any| any.bytes.load(Relaxed)).sum()
+    }
+
+    fn reads_in_flight(&self) -> usize {
+        let dead = self.0.lock().values().filter(|any| any.is_dead.load(Relaxed)).count();
+        (2 * READS_IN_FLIGHT).div_ceil(dead.max(2))
+    }
+
+    /// The memory that copies of dead logs take.
+    pub(super) fn dead_bytes(&self) -> usize {
+        let logs = self.0.lock();
+        logs.values()
+            .filter(|any| any.is_dead.load(Relaxed))
+            .map(|any| any.bytes.load(Relaxed))
+            .sum()
     }
 
     /// How many are read in slices.
@@ -102,12 +118,12 @@ impl Cache {
                 return None;
             }
             let logs = &self.0.recovery.logs;
-            if logs.count(&followed, &index) > config.replay_bytes {
+            if logs.count(&followed, index.bytes()) > config.replay_bytes {
                 *followed.was_too_long.lock() = Some(baton_host::now());
             }
             if followed.was_too_long.lock().is_some_and(|when| when.elapsed() < LEFT_ALONE) {
                 *index = LogIndex::default();
-                logs.count(&followed, &index);
+                logs.count(&followed, index.bytes());
                 return Some(());
             }
             index.trim(extent.start);
@@ -144,12 +160,12 @@ impl Cache {
             }
             let add = |index: &mut LogIndex, appends: &[Bytes]| {
                 index.add(appends)?;
-                let is_over =
-                    self.0.recovery.logs.count(followed, index) > self.0.config.replay_bytes;
+                let is_over = self.0.recovery.logs.count(followed, index.bytes())
+                    > self.0.config.replay_bytes;
                 if is_over && !index.has_shed() {
                     rare!("a dead log is too long to keep in memory");
                     index.shed();
-                    self.0.recovery.logs.count(followed, index);
+                    self.0.recovery.logs.count(followed, index.bytes());
                 }
                 Ok(())
             };
@@ -171,7 +187,8 @@ impl Cache {
         let storage = self.0.life.storage();
         let parts = stretches.into_iter().flat_map(|it| parts(it, self.0.config.read_bytes));
         let read = async |part: Range<Lsn>| (part.clone(), storage.read_log_at(log, part).await);
-        let mut reads = stream::iter(parts).map(read).buffered(READS_IN_FLIGHT);
+        let mut reads =
+            stream::iter(parts).map(read).buffered(self.0.recovery.logs.reads_in_flight());
         while let Some((part, read)) = reads.next().await {
             let (first, appends) = unless_outdated(read).await?;
             rare!("a part of a dead log is read");

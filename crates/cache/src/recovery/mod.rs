@@ -4,6 +4,7 @@
 //! the block has no living holder, for the scan. Each view has one run, which the next view ends.
 
 mod damage;
+mod hot;
 mod logs;
 mod replay;
 mod reports;

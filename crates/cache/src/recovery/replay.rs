@@ -75,16 +75,13 @@ impl Cache {
         let send = |changes, is_last| {
             self.tell(master, run.view.number, Message::Changes { ticket, changes, is_last });
         };
-        let last_part = self.with_changes(log, block, is_awaited, |index| {
-            let mut part = Vec::new();
-            for change in index.changes(block, after) {
-                if part.len() >= PART {
-                    send(Ok(std::mem::take(&mut part).into()), false);
-                }
-                change.encode(&mut part);
+        let mut part = Vec::new();
+        let found = self.find_changes(log, (block, after), is_awaited, |change| {
+            if part.len() >= PART {
+                send(Ok(std::mem::take(&mut part).into()), false);
             }
-            part.into()
+            change.encode(&mut part);
         });
-        send(last_part.await, true);
+        send(found.await.map(|()| part.into()), true);
     }
 }

@@ -47,6 +47,9 @@ impl Cache {
             self.tell(master, view.number, Message::Found(log, lot));
             self.tell(master, view.number, Message::Scanned(Ok(())));
         }
+        if index.has_shed() {
+            self.hot_pages(log, &followed, index).await;
+        }
     }
 
     /// The master's part.

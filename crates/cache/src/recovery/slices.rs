@@ -1,6 +1,7 @@
 //! Replay from a dead log that is too long for its reader's memory.
 //!
-//! For a block that somebody waits for, the reader reads just the stretches of the log that change it.
+//! The reader rebuilds the hottest blocks in one reading: see `hot.rs`. For any other block that
+//! somebody waits for, it reads just the stretches of the log that change it.
 //!
 //! For the rest, it keeps the changes of one *slice* of the buckets, and reads the whole log again
 //! for the next. Masters settle their buckets in order, so each slice is read about once.
@@ -9,7 +10,8 @@
 
 use std::collections::BTreeSet;
 
-use baton_model::{BlockId, Damage, HashSet, LifeId};
+use baton_log::Change;
+use baton_model::{BlockId, Damage, HashSet, LifeId, Version};
 use baton_recovery::LogIndex;
 use parking_lot::Mutex;
 
@@ -87,19 +89,30 @@ impl Choice {
 }
 
 impl Cache {
-    /// Shows `look` an index that has all of a dead log's changes to `block`.
-    pub(super) async fn with_changes<T>(
+    /// Shows `each` of a dead log's changes to `block` past version `after`, in any order.
+    pub(super) async fn find_changes(
         &self,
         log: LifeId,
-        block: BlockId,
+        (block, after): (BlockId, Version),
         is_awaited: bool,
-        look: impl FnOnce(&LogIndex) -> T,
-    ) -> Result<T, Damage> {
+        mut each: impl FnMut(Change),
+    ) -> Result<(), Damage> {
         let followed = self.0.recovery.logs.get(log);
         let whole = self.whole_log(log, &followed).await?;
         if !whole.has_shed() {
-            return Ok(look(whole));
+            whole.changes(block, after).for_each(each);
+            return Ok(());
         }
+        // A user does not wait for the hot pages, since a slow disk may take long to read them all.
+        let hot = match is_awaited {
+            true => followed.hot.get(),
+            false => Some(self.hot_pages(log, &followed, whole).await),
+        };
+        if hot.is_some_and(|hot| hot.changes(block, after, &mut each)) {
+            baton_host::rare!("a hot page stands for a dead log's changes");
+            return Ok(());
+        }
+        let look = |index: &LogIndex| index.changes(block, after).for_each(each);
         let Slices { awaited, background } = &followed.slices;
         if is_awaited {
             let read = async |blocks| self.read_stretches(log, whole, blocks).await;
@@ -133,8 +146,10 @@ impl Cache {
     ) -> Result<(Choice, LogIndex), Damage> {
         baton_host::rare!("a dead log is read again for a slice");
         let extent = unless_outdated(self.0.life.storage().log_extent(log).await).await?;
-        // The logs that fit may have taken all of the allowance, so slices add only half as much.
-        let room = self.0.config.replay_bytes / 2 / self.0.recovery.logs.sliced().max(1);
+        // The logs that fit may have taken all of the allowance, and slices then add a quarter to it.
+        let (logs, allowance) = (&self.0.recovery.logs, self.0.config.replay_bytes);
+        let left = allowance.saturating_sub(logs.dead_bytes());
+        let room = left.clamp(allowance / 4, allowance / 2) / logs.sliced().max(1);
         let slices = (extent.end.0 - extent.start.0) as usize / room.max(1) + 1;
         let choice = Choice::of(wanted, self.0.buckets.ids().len(), slices);
         let mut index = LogIndex::default();

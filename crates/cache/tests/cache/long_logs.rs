@@ -79,9 +79,8 @@ fn requests_for_a_long_dead_logs_blocks_do_not_each_read_all_of_it() {
     });
 }
 
-/// Expected to fail: every block's changes lie all over the dead log.
+/// Every block's changes lie all over the dead log.
 #[test]
-#[should_panic(expected = "the log was read again for each hot block")]
 fn hot_blocks_of_a_log_that_does_not_fit_do_not_each_cost_a_reading_of_it() {
     run(1, async {
         let (horizon, replay_bytes) = (Duration::from_secs(3600), 256 << 10);
