@@ -15,8 +15,6 @@
 
 **Test.** cli `memory::the_default_threads_fit_a_small_limit`, which fails without the fix on a machine with many cores. `a_cache_may_take_over_a_third_of_a_small_limit` failed in only 2 runs of 12 without it, and in none of 32 with it.
 
-**Left.** A node that is given more `--cache` or `--threads` than its memory holds still aborts once it uses them.
+Options that the memory can't hold were [a bug of their own](too-many-threads-abort.md).
 
 **Cost.** With under 768 MiB a node may start fewer workers. Under `ulimit -d` its default cache is 10 MiB smaller.
-
-`test_a_node_with_too_many_workers_is_refused_or_does_not_abort` in `tests/clients/test_connections.py` shows what is open, and is expected to fail.

@@ -54,9 +54,14 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let threads = options.threads.unwrap_or_else(|| memory::workers_for(baton_host::cores()));
+    let cache = options.cache.unwrap_or_else(|| memory::available() / 4);
+    let threads =
+        options.threads.unwrap_or_else(|| memory::workers_for(baton_host::cores(), cache));
+    memory::require_room(cache, threads)?;
     let certificate_files = options.tls_cert.clone().zip(options.tls_key.clone());
     let mut config = configure(options)?;
+    config.cache.capacity_bytes = cache as usize;
+    config.cache.fit_logs_to(memory::spare(cache, threads) as usize);
     machine::become_server()?;
     config.clients.fit_to_files(machine::most_files());
     memory::prepare(config.cache.capacity_bytes);
@@ -93,10 +98,6 @@ fn configure(options: Options) -> Result<Config> {
     let mut config = Config::new(membership);
     config.http = options.http;
     config.first_password = options::variable(options::PASSWORD);
-    config.cache.capacity_bytes = options.cache.unwrap_or_else(|| memory::available() / 4) as usize;
-    config
-        .cache
-        .fit_logs_to((memory::available() as usize).saturating_sub(config.cache.capacity_bytes));
     config.clients.tls = tls;
     config.clients.allow_plain = options.allow_plain;
     Ok(config)

@@ -46,6 +46,8 @@ fn default_threads() -> usize {
 
 pub fn run(options: Options) -> Result<()> {
     let bytes = options.cache.unwrap_or_else(default_cache) as usize;
+    let threads = options.threads.unwrap_or_else(default_threads);
+    memory::require_room(bytes as u64, threads)?;
     let usual = ServerConfig::new(options.dir, options.listen, options::secret()?);
     let config = ServerConfig {
         mirrors: options.mirrors,
@@ -60,7 +62,7 @@ pub fn run(options: Options) -> Result<()> {
     };
     machine::become_server()?;
     memory::prepare(bytes);
-    baton_host::run(options.threads.unwrap_or_else(default_threads), async {
+    baton_host::run(threads, async {
         let stop = machine::stop_signal();
         machine::on_hangup(|| tracing::info!("got SIGHUP, and has nothing to reload"));
         let server = Server::start(config).await?;

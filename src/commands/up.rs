@@ -125,6 +125,7 @@ impl Plan {
         });
         let _running = folder.keep_storage_address(&storage.join(","))?;
         let count = usize::from(options.nodes);
+        let cache = options.cache.unwrap_or_else(|| memory::available() / 4 / count as u64);
         Ok(Self {
             secret: folder.credential(SECRET, "secret", 32)?,
             password: folder.password()?,
@@ -132,10 +133,10 @@ impl Plan {
             storage,
             _running,
             nodes: nodes.collect::<Result<_>>()?,
-            cache: options.cache.unwrap_or_else(|| memory::available() / 4 / count as u64),
+            cache,
             threads: options
                 .threads
-                .unwrap_or_else(|| memory::workers_for(baton_host::cores() * 3 / 5 / count)),
+                .unwrap_or_else(|| memory::workers_for(baton_host::cores() * 3 / 5 / count, cache)),
         })
     }
 

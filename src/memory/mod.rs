@@ -11,6 +11,7 @@ use std::cell::Cell;
 use std::path::Path;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use baton_model::heap;
 use rustix::mm::{Advice, madvise};
 use rustix::process::{Resource, getrlimit};
@@ -74,19 +75,64 @@ const BYTES_PER_WORKER: u64 = 64 << 20;
 /// What the allocator reserves at a time, unless it is told otherwise.
 const USUAL_ARENA: u64 = 1 << 30;
 
-/// How many workers a node has by default, given so many cores.
-pub fn workers_for(cores: usize) -> usize {
-    cores.min((available() / BYTES_PER_WORKER) as usize).clamp(1, 12)
+/// What a server under load takes besides its cache, as measured: once, and for each worker.
+const BASE: Need = Need { resident: 26 << 20, stacks: 24 << 20 };
+const WORKER: Need = Need { resident: 7 << 20, stacks: 8 << 20 };
+/// The least that the allocator reserves at a time.
+const SMALL_ARENA: u64 = 32 << 20;
+
+struct Need {
+    resident: u64,
+    /// It counts only against `ulimit -d`.
+    stacks: u64,
+}
+
+/// How many workers a node has by default, given so many cores and its cache.
+pub fn workers_for(cores: usize, cache_bytes: u64) -> usize {
+    let most = cores.min((available() / BYTES_PER_WORKER) as usize).min(12);
+    (2..=most).rfind(|&workers| require_room(cache_bytes, workers).is_ok()).unwrap_or(1)
+}
+
+/// Refuses a cache and workers that the process could not fill and use without running out of memory.
+pub fn require_room(cache_bytes: u64, workers: usize) -> Result<()> {
+    let cache = cache_bytes.saturating_add(SMALL_ARENA.min(cache_bytes / 8));
+    let resident = cache.saturating_add(BASE.resident + workers as u64 * WORKER.resident);
+    let mapped = resident.saturating_add(BASE.stacks + workers as u64 * WORKER.stacks);
+    let info = rustix::system::sysinfo();
+    let machine = (info.totalram + info.totalswap) * u64::from(info.mem_unit);
+    for (need, limit, limiter) in [
+        (mapped, getrlimit(Resource::Data).current, "`ulimit -d` allows"),
+        (resident, own_cgroup_limit(), "its container or cgroup allows"),
+        (resident, Some(machine), "this machine has"),
+    ] {
+        let limit = limit.unwrap_or(u64::MAX);
+        let [cache_mib, need_mib, limit_mib] = [cache_bytes, need, limit].map(|bytes| bytes >> 20);
+        ensure!(
+            need <= limit,
+            "with --cache {cache_mib}MiB and --threads {workers}, this process needs {need_mib} MiB \
+             of memory, and {limiter} {limit_mib} MiB; lower one of them, or give it more memory"
+        );
+    }
+    Ok(())
 }
 
 /// The memory that this process may use: the least of the machine's, its cgroups' and `ulimit -d`.
 pub fn available() -> u64 {
     let info = rustix::system::sysinfo();
     let machine = info.totalram * u64::from(info.mem_unit);
-    let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let data = getrlimit(Resource::Data).current.map(|limit| limit.saturating_sub(STACK_BYTES));
-    let limits = [cgroup_limit(Path::new("/sys/fs/cgroup"), &membership), data];
-    limits.into_iter().flatten().fold(machine, u64::min)
+    [own_cgroup_limit(), data].into_iter().flatten().fold(machine, u64::min)
+}
+
+/// What is available beside the cache, and the workers past the first two.
+pub fn spare(cache_bytes: u64, workers: usize) -> u64 {
+    let others = workers.saturating_sub(2) as u64 * (WORKER.resident + WORKER.stacks);
+    available().saturating_sub(cache_bytes).saturating_sub(others)
+}
+
+fn own_cgroup_limit() -> Option<u64> {
+    let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    cgroup_limit(Path::new("/sys/fs/cgroup"), &membership)
 }
 
 /// The lowest limit on the process's cgroup or any above it, such as a unit's `MemoryMax` or its
@@ -111,7 +157,7 @@ fn cgroup_limit(mount: &Path, membership: &str) -> Option<u64> {
 
 /// Prepares the heap for a cache that will grow to `cache_bytes`. Call it before any thread starts.
 pub fn prepare(cache_bytes: usize) {
-    // The rest of what is left allows for fragmentation, and for work that is under way.
+    // The rest of what is left allows for copies of logs, fragmentation, and work that is under way.
     let spare = (available() as usize).saturating_sub(cache_bytes) / 3;
     heap::set_limit(cache_bytes + spare.min(WORK_BYTES + cache_bytes / 4));
     keep_freed_memory();
@@ -137,7 +183,7 @@ fn keep_freed_memory() {
 #[allow(unsafe_code)]
 fn use_small_arenas() {
     const ARENA_RESERVE: libmimalloc_sys::mi_option_t = 23;
-    const LEAST_KIB: std::ffi::c_long = 32 << 10;
+    const LEAST_KIB: std::ffi::c_long = (SMALL_ARENA >> 10) as _;
     // SAFETY: setting an option races only with other threads, and none has been started yet.
     unsafe { libmimalloc_sys::mi_option_set(ARENA_RESERVE, LEAST_KIB) };
 }

@@ -71,6 +71,26 @@ fn a_low_file_limit() {
     }
 }
 
+#[test]
+fn more_cache_or_threads_than_the_memory_holds() {
+    let dir = tempfile::tempdir().unwrap();
+    let storage = format!("storage --listen {} --dir {}", free_address(), dir.path().display());
+    let [server, sql, peer] = [(); 3].map(|()| free_address());
+    let node = format!("node --id 9 --storage {server} --sql {sql} --peer {peer}");
+    let servers = || [baton(&storage), baton(&node)];
+    for (cache, threads) in [("96MiB", "12"), ("200MiB", "1")] {
+        for mut command in servers() {
+            command.args(["--cache", cache, "--threads", threads]);
+            let advice =
+                format!("with --cache {cache} and --threads {threads}, this process needs");
+            assert_advises(&mut under_ulimit("-d 262144", &command), &advice);
+        }
+    }
+    for mut command in servers() {
+        assert_advises(command.args(["--cache", "100000GiB"]), "or give it more memory");
+    }
+}
+
 /// Raises the byte at `at`, in a file that starts with `length` bytes under one checksum.
 fn raise_version(path: &Path, length: usize, at: usize) {
     let (file, mut bytes) = (File::options().read(true).write(true).open(path), vec![0; length]);

@@ -54,7 +54,6 @@ def test_an_idle_connection_keeps_under_64_kib_whatever_it_has_done() -> None:
         assert each < 64
 
 
-@pytest.mark.xfail(raises=MemoryError, reason="more workers than its memory holds abort a node")
 def test_a_node_with_too_many_workers_is_refused_or_does_not_abort(tmp_path: Path) -> None:
     first = free_ports()
     sql, storage, peer = (f"127.0.0.1:{first + n}" for n in range(3))
@@ -68,5 +67,4 @@ def test_a_node_with_too_many_workers_is_refused_or_does_not_abort(tmp_path: Pat
         eventually(lambda: process.poll() is not None or "serving clients" in log.read_text())
         with suppress(psycopg.OperationalError), psycopg.connect(node.url()) as db:
             db.execute("CREATE TABLE t AS SELECT repeat('x', 900) FROM generate_series(1, 170000)")
-    if "allocation of" in log.read_text():
-        raise MemoryError
+    assert "allocation of" not in log.read_text()
