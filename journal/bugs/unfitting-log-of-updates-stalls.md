@@ -21,3 +21,9 @@ An earlier try had the masters rebuild blocks a slice at a time. That took ten r
 Random runs reach the pages, and catch the planted bug `hot-page-passes-over-a-gap`.
 
 **Cost.** One more reading of such a log, and a read of each hot block.
+
+**Still open.** Two kinds of hot block still cost a reading of their parts of the log each, so a transaction that needs hundreds can pass 5 s.
+- Those that another node has changed since they were stored. Cache `long_logs::hot_blocks_that_two_such_logs_share_do_not_each_cost_a_reading_of_them` shows it, and is expected to fail.
+- Those for which the pages have no room. A node of 300 MiB has room for about 4,000.
+
+Not tried: giving the transaction `40001` once such waits add up to seconds. The waiting node would have to be told which of its waits they are.

@@ -99,6 +99,30 @@ fn hot_blocks_of_a_log_that_does_not_fit_do_not_each_cost_a_reading_of_it() {
     });
 }
 
+/// Expected to fail: neither log has all of a block's versions, so no reader can rebuild it.
+#[test]
+#[should_panic(expected = "the logs were read again for each hot block")]
+fn hot_blocks_that_two_such_logs_share_do_not_each_cost_a_reading_of_them() {
+    run(1, async {
+        let (horizon, replay_bytes) = (Duration::from_secs(3600), 256 << 10);
+        let (cluster, nodes) =
+            start(Config { horizon, replay_bytes, ..Config::default() }, 5).await;
+        for writer in nodes[1..3].iter().cycle().take(10) {
+            churn(writer, 100, 10).await;
+        }
+        let parts = 2 * nodes[1].cache.log_length() / Config::default().read_bytes;
+        cluster.storage.disk().set_write_rate("/data/blocks".as_ref(), Some(1));
+        nodes[1..3].iter().for_each(|node| node.machine.kill());
+        baton_host::sleep(Duration::from_secs(1)).await;
+        let before = times_reached("a part of a dead log is read");
+        for id in (0..100).map(BlockId) {
+            assert_eq!(read(&nodes[4], id).await, 100);
+        }
+        let readings = (times_reached("a part of a dead log is read") - before) / parts;
+        assert!(readings < 10, "the logs were read again for each hot block");
+    });
+}
+
 #[test]
 fn a_log_is_kept_short_enough_for_the_member_with_the_least_memory() {
     run(1, async {
