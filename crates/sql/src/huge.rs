@@ -1,13 +1,19 @@
 //! Converts values for a client or a `COPY` on another thread, if that could take too long for one
 //! turn of the worker. Whatever is stored must be fit to be dumped and loaded again.
 
+use std::sync::Arc;
+
+use baton_catalog::OrSqlError;
 use baton_transactions::HUGE_VALUE;
 use baton_values::meter::{self, metered};
 use baton_values::{
     Context, IntervalStyle, Result, TimeZone, Type, Value, write_binary, write_text,
 };
 
+use tokio::sync::Semaphore;
+
 use crate::Format;
+use crate::environment::Environment;
 
 /// Input of this length can take a good part of a second to read.
 pub(crate) const LONG_INPUT: usize = 4 << 20;
@@ -62,19 +68,36 @@ pub(crate) fn is_huge(row: &[Value]) -> Result<bool> {
     Ok(baton_values::check_row(row)? >= HUGE_VALUE)
 }
 
-/// Runs a conversion that needs no catalog on another thread.
+/// Lets a node run one conversion for each of its workers. More would take the workers' cores, and
+/// would all count on the same free memory.
+pub(crate) struct Converters(Arc<Semaphore>);
+
+impl Converters {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(baton_host::workers())))
+    }
+}
+
+/// Runs a conversion that needs no catalog, and about `room` bytes, on another thread.
 pub(crate) async fn apart<T: Send + 'static>(
-    cx: &dyn Context,
+    env: &Environment,
+    room: usize,
     convert: impl FnOnce(&dyn Context) -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let (zone, style, now) = (cx.time_zone(), cx.interval_style(), cx.transaction_time());
-    baton_host::blocking(move || meter::apart(|| convert(&Detached { zone, style, now }))).await
+    let turn = env.session.engine.converters.0.clone().acquire_owned();
+    let turn = env.connection.interruptible(turn).await.or_sql()?.expect("it is never closed");
+    baton_values::check_room(room)?;
+    let (zone, style, now) = (env.time_zone(), env.interval_style(), env.transaction_time());
+    // The thread keeps the turn if the session ends meanwhile. Otherwise the session gives it up,
+    // and so copies the result before the next conversion asks for room.
+    let work = move || (meter::apart(|| convert(&Detached { zone, style, now })), turn);
+    baton_host::blocking(work).await.0
 }
 
 /// Runs `encode` on another thread. Each value that may need the catalog is first turned into the
 /// bytes that stand for it, in a turn of its own.
 pub(crate) async fn encode_apart(
-    cx: &dyn Context,
+    env: &Environment,
     row: impl Iterator<Item = (Type, &Value, Format)>,
     encode: impl FnOnce(&dyn Context, &[Type], &[Value]) -> Vec<u8> + Send + 'static,
 ) -> Result<Vec<u8>> {
@@ -86,11 +109,11 @@ pub(crate) async fn encode_apart(
             Result::<_>::Ok(match format {
                 _ if value.is_null() || !may_need_catalog(ty) => (ty, value.clone()),
                 Format::Text => {
-                    write_text(cx, ty, value, &mut bytes);
+                    write_text(env, ty, value, &mut bytes);
                     (Type::Text, String::from_utf8(bytes).expect("text forms are UTF-8").into())
                 }
                 Format::Binary => {
-                    write_binary(cx, ty, value, &mut bytes);
+                    write_binary(env, ty, value, &mut bytes);
                     (Type::Bytea, bytes.into())
                 }
             })
@@ -98,5 +121,6 @@ pub(crate) async fn encode_apart(
         types.push(ty);
         values.push(value);
     }
-    apart(cx, move |cx| Ok(encode(cx, &types, &values))).await
+    let room = 4 * values.iter().map(Value::memory_size).sum::<usize>();
+    apart(env, room, move |cx| Ok(encode(cx, &types, &values))).await
 }

@@ -6,6 +6,11 @@
 #[path = "sessions/harness.rs"]
 mod harness;
 
+use std::time::Duration;
+
+use baton_simhost::Delay;
+use harness::{Cluster, Connection, Node};
+
 static LIMIT: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
 
 #[test]
@@ -52,4 +57,47 @@ fn a_text_that_finds_no_room_to_be_parsed_is_told_so() {
         baton_model::heap::set_limit(usize::MAX);
         assert_eq!(answer, "ERROR:  53200");
     });
+}
+
+/// Six sessions of a node with two workers each ask for a huge row. Another thread takes a second
+/// for each, and `meanwhile` runs when the first two are half done.
+fn huge_rows_at_once(meanwhile: impl AsyncFnOnce(&Node, &[Connection]) + 'static) -> Vec<String> {
+    baton_simhost::run(1, async move {
+        let node = Cluster::new().start_node(1).await;
+        let mut sessions = Vec::new();
+        for _ in 0..6 {
+            sessions.push(node.connect().await);
+        }
+        node.machine.disk().set_delay(Some(Delay::micros(1_000_000, 1_000_000)));
+        for session in &sessions {
+            session.send([harness::query("SELECT repeat('x', 17000000)")]);
+            baton_host::sleep(Duration::from_millis(50)).await;
+        }
+        meanwhile(&node, &sessions).await;
+        let mut endings = Vec::new();
+        for session in &mut sessions {
+            endings.push(session.answer().await.trim_start_matches(['x', ',', ' ']).to_owned());
+        }
+        endings
+    })
+}
+
+#[test]
+fn huge_rows_are_converted_in_turns_and_each_needs_room_when_its_turn_comes() {
+    let _turn = LIMIT.lock();
+    let endings = huge_rows_at_once(async |_, _| baton_model::heap::set_limit(20 << 20));
+    baton_model::heap::set_limit(usize::MAX);
+    assert_eq!(endings[..2], ["SELECT 1"; 2]);
+    assert_eq!(endings[2..], ["ERROR:  53200"; 4]);
+}
+
+#[test]
+fn the_wait_for_such_a_turn_can_be_canceled() {
+    let _turn = LIMIT.lock();
+    let endings = huge_rows_at_once(async |node, sessions| {
+        let (engine, key) = (node.engine.clone(), sessions[3].key);
+        node.machine.call(async move { engine.cancel(key).await }).await;
+    });
+    assert_eq!(endings.iter().filter(|it| *it == "SELECT 1").count(), 5);
+    assert_eq!(endings[3], "ERROR:  57014");
 }

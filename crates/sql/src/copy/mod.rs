@@ -312,7 +312,7 @@ impl Import<'_> {
         }
         baton_values::check_room(2 * field.len())?;
         let (read, copy) = (self.reader(at), field.to_vec());
-        let value = huge::apart(self.env, move |cx| read(cx, &copy)).await;
+        let value = huge::apart(self.env, field.len(), move |cx| read(cx, &copy)).await;
         value.map_err(|error| self.at_column(at, field, error))
     }
 

@@ -27,6 +27,7 @@ pub(crate) use turnstile::Turnstile;
 pub use waits::Waits;
 pub(crate) use waits::{Stopwatch, WaitTable};
 
+use crate::huge::Converters;
 use crate::session::{PlanCache, receive_errands};
 use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
 
@@ -49,6 +50,7 @@ pub struct Engine {
     draining: AtomicBool,
     pub(crate) sessions: Arc<Registry>,
     pub(crate) memory: MemoryPool,
+    pub(crate) converters: Converters,
     pub(crate) waits: Arc<WaitTable>,
     workers: Box<[Worker]>,
 }
@@ -87,6 +89,7 @@ impl Engine {
             service: Mutex::default(),
             draining: AtomicBool::new(false),
             memory: MemoryPool::new(QUERY_MEMORY),
+            converters: Converters::new(),
             waits: Arc::default(),
             workers: (0..baton_host::workers()).map(|_| Worker::default()).collect(),
         })

@@ -53,12 +53,15 @@ pub(super) async fn decode_in_turns(
     encoded: &[Option<Bytes>],
 ) -> Result<Vec<Value>> {
     check_formats(formats, types.len(), "parameters")?;
+    env.start_clock();
     let mut params = Vec::with_capacity(types.len());
     for (at, (bytes, &ty)) in encoded.iter().zip(types).enumerate() {
         baton_query::end_long_turn().await;
         let format = format_of(formats, at);
         let value = match bytes.clone().filter(|bytes| huge::is_long_input(ty, bytes)) {
-            Some(bytes) => huge::apart(env, move |cx| read(cx, ty, format, Some(&bytes))).await,
+            Some(bytes) => {
+                huge::apart(env, bytes.len(), move |cx| read(cx, ty, format, Some(&bytes))).await
+            }
             None => metered(|| read(env, ty, format, bytes.as_deref())),
         };
         params.push(value.map_err(|error| in_parameter(at, error))?);
