@@ -6,6 +6,7 @@ Fixed, with the bug whose file names the test:
 - A later error rolled back `VACUUM FULL`: [a failed `DISCARD ALL`](failed-discard-all-leaks-a-session.md).
 - A failed `Bind` left the unnamed portal: [failed portals](failed-portal-ends-early.md).
 - [pgJDBC's `{? = call f(?)}`](jdbc-call-is-refused.md), and [idle timeouts between a `Flush` and its `Sync`](idle-timeout-within-an-exchange.md).
+- [An isolation level after `LOCK TABLE`](isolation-after-lock-table.md).
 
 Ruled out by reading, since [a session ends with its node's life](reset-after-a-fault-pays-twice.md) and a drain lets resets through:
 
@@ -24,6 +25,5 @@ Ruled out by trying them:
 
 Open:
 
-- An isolation level is refused after `LOCK TABLE`.
 - A cancel that HAProxy sends to a frozen node is probably lost.
 - `ALTER CONSTRAINT` is accepted while deferred checks are pending, where PostgreSQL says `55006`.

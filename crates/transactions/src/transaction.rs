@@ -166,9 +166,9 @@ impl Transaction {
     }
 
     /// False, with no change, if the level differs and the transaction has taken a snapshot or
-    /// written.
+    /// changed a row. A table's lock is the same at every level.
     pub fn set_isolation(&self, isolation: Isolation) -> bool {
-        if !self.0.has_read.get() && self.0.writer.get().is_none() {
+        if !self.0.has_read.get() && !self.0.has_changed_rows.get() {
             self.0.isolation.set(isolation);
         }
         self.isolation() == isolation

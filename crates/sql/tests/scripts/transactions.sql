@@ -179,3 +179,19 @@ SELECT current_setting('transaction_isolation'), current_setting('transaction_re
 ROLLBACK;
 SELECT current_setting('transaction_isolation'), current_setting('transaction_read_only');
 -- => read committed|off
+
+-- A lock takes no snapshot, so the level may follow it. It may not follow DDL.
+CREATE TABLE locked_first (a int);
+BEGIN;
+LOCK TABLE locked_first;
+SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;
+INSERT INTO locked_first VALUES (1);
+-- => INSERT 0 1
+SHOW transaction_isolation;
+-- => serializable
+COMMIT;
+BEGIN;
+ALTER TABLE locked_first ADD b int;
+SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;
+-- => ERROR:  25001
+ROLLBACK;
