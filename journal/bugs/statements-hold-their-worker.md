@@ -20,6 +20,8 @@ size before they have grown. `LOCK` visits each view once. `quote_literal` neste
 The binder's searches of its lists are still linear, so tens of thousands of aggregates or keys are refused, where PostgreSQL takes its time and answers.
 
 **Test.** `crates/sql/tests/sessions/metering.rs`, and `baton-compare scale`, which CI runs on three nodes under a cap on memory.
+Each test there was seen to fail with its repair switched off. Two repairs at first only made their test slower, so `CREATE TYPE` now runs under the meter, and
+an array's early check has a test of its own. Without the meter or the single visits of `LOCK`, the test of the views that double does not end.
 
 **Cost.** An addition for each operation of an expression, and a system call for each worker every 10 ms. A row whose calls took between one and two seconds
 on small values used to pass, and now gets `54000`.

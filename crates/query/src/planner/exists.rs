@@ -9,6 +9,8 @@ use crate::plan::*;
 
 /// With fewer rows to filter, EXISTS runs its subquery for each.
 const MIN_ROWS: f64 = 10.0;
+/// Any more on one scan stay subqueries, since each join makes the plan deeper and slower to make.
+const MAX_JOINS: usize = 64;
 
 /// A subquery whose WHERE alone ties it to the outer rows.
 struct Exists {
@@ -62,8 +64,10 @@ impl Planner<'_> {
         goal: &Goal,
         cost: f64,
     ) -> Option<Node> {
-        (0..conditions.len()).find_map(|at| {
-            let Exists { id, kind, inner, links } = self.exists(scan, &conditions[at])?;
+        let found =
+            conditions.iter().enumerate().filter_map(|(at, it)| Some((at, self.exists(scan, it)?)));
+        let found: Vec<_> = found.take(MAX_JOINS).collect();
+        found.into_iter().find_map(|(at, Exists { id, kind, inner, links })| {
             let key =
                 |link: &Expr| Some(link.args()[equated_side(link, &inner.node, scan)?].clone());
             let keys = links.iter().map(key).collect::<Option<Vec<_>>>()?;
@@ -96,6 +100,9 @@ impl Planner<'_> {
         let mut joins = Vec::new();
         if rows >= MIN_ROWS {
             conditions.retain(|condition| {
+                if joins.len() == MAX_JOINS {
+                    return true;
+                }
                 let Some(exists) = self.exists(&node, condition) else { return true };
                 let (method, _) =
                     exists.inner.join_to(Estimate::new(rows, rows), &exists.links, false);

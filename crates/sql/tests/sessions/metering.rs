@@ -15,11 +15,9 @@ fn list(length: usize, separator: &str, item: impl Fn(usize) -> String) -> Strin
 fn a_statement_that_takes_too_long_to_plan_is_refused() {
     with_session(async |session| {
         session.run("CREATE TABLE t (id int PRIMARY KEY, a int)").await;
-        let statements = |n| {
-            let exists = |i| format!("EXISTS (SELECT FROM t x WHERE x.id = t.a + {i})");
+        let statements = |n: usize| {
             let sums = list(4 * n, ",", |i| format!("sum(a + {i})"));
             [
-                format!("SELECT 1 FROM t WHERE {}", list(n, " AND ", exists)),
                 format!("SELECT 1 FROM t GROUP BY {}", list(4 * n, ",", |i| format!("a + {i}"))),
                 format!("SELECT ARRAY[{sums}] FROM t LIMIT 0"),
             ]
@@ -156,16 +154,15 @@ fn a_parameter_may_be_as_large_as_a_stored_value() {
     });
 }
 
-/// It is expected to fail: the planner's work grows faster than the chain.
 #[test]
-#[should_panic(expected = "the statement was refused")]
 fn the_longest_chain_of_subqueries_is_planned() {
     with_session(async |session| {
         session.run("CREATE TABLE t (id int PRIMARY KEY, a int)").await;
+        session
+            .run("INSERT INTO t SELECT n, nullif(least(n, 4), 4) FROM generate_series(1, 5901) n")
+            .await;
         let exists = |i| format!("EXISTS (SELECT FROM t x WHERE x.id = t.a + {i})");
-        let answer =
-            session.ask(&format!("SELECT FROM t WHERE {}", list(5900, " AND ", exists))).await;
-        assert!(["SELECT 0", "ERROR:  54000"].contains(&&*answer), "{answer}");
-        assert!(answer == "SELECT 0", "the statement was refused");
+        let sql = format!("SELECT id FROM t WHERE {}", list(5900, " AND ", exists));
+        assert_eq!(session.ask(&sql).await, "1, 2, SELECT 2");
     });
 }
