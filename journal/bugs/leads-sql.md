@@ -10,7 +10,8 @@ Fixed:
 - [An enum called `text`, and `interval_type`](small-gaps-in-the-catalogs.md).
 - Dumps with [`FETCH FIRST '3' ROWS`](dump-changes-views.md), or with [two tables of one name](dump-rebinds-columns-of-views.md).
 - [A row as the operand of a `CASE`](case-compares-rows-by-field.md), [the order of `"char"`](char-sorts-by-its-escape.md), and [`regnamespace` constants](constant-outlives-its-schema.md).
-- [A check with an overload that Baton lacks](missing-overload-is-stored.md).
+- [A check with an overload that Baton lacks](missing-overload-is-stored.md), [an isolation level after `LOCK TABLE`](isolation-after-lock-table.md), and
+  [the name of `(SELECT * FROM t)`](subquery-of-a-star-is-misnamed.md).
 
 Ruled out, since Baton's answer is what the statement means:
 
@@ -30,8 +31,6 @@ Open. Each has a test that is expected to fail, in `crates/sql/tests/sessions/op
 - A generated column gets `42P17` if the cast into its type depends on the session, as that of a `date` into `timestamptz` does. PostgreSQL 15 accepts it.
   Baton computes the column at every update, so an update of another column from another time zone would change it. A `date` or a `timestamp` into text
   is the same in every session, and is now accepted: `crates/sql/tests/scripts/create_table.sql`.
-- An isolation level is refused after `LOCK TABLE`.
-- The column of `(SELECT * FROM t)` is called `?column?`, and that of `(SELECT t.* FROM t)` is called `t`. Stored views may use those names.
 - Of about 1,500 statements with parameters, two are described otherwise. The parameter of `nextval($1)` is `text` and not `regclass`, and
   that of `RANGE $1 PRECEDING` over a `smallint` is `bigint`. Drivers that check types send those today, and would stop working.
   What a `regclass` would gain them is an OID in place of the name, and the text now takes that too: `parameters::a_sequence_may_be_given_by_its_oid`.

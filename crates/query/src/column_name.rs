@@ -3,9 +3,13 @@
 use baton_syntax::ast;
 use baton_values::{Text, parse_type};
 
+/// Gives the name of a subquery's column, where it takes the binder to know it.
+type Known<'a> = &'a dyn Fn(&ast::Query) -> Option<Text>;
+
 /// A name, and whether it outranks that of a type or CASE.
-fn column_name(expr: &ast::Expr) -> Option<(Text, bool)> {
+fn column_name(expr: &ast::Expr, known: Known<'_>) -> Option<(Text, bool)> {
     use ast::Expr::*;
+    let column_name = |expr: &ast::Expr| column_name(expr, known);
     let strong = |name: &str| Some((name.into(), true));
     let type_name = |written: &ast::TypeName| {
         let name = match &written.base {
@@ -37,6 +41,9 @@ fn column_name(expr: &ast::Expr) -> Option<(Text, bool)> {
         Array(_) | Subquery(ast::SubqueryKind::Array, _) => strong("array"),
         Row { .. } => strong("row"),
         Subquery(ast::SubqueryKind::Exists, _) => strong("exists"),
+        Subquery(ast::SubqueryKind::Scalar, query) if let Some(name) = known(query) => {
+            Some((name, true))
+        }
         Subquery(ast::SubqueryKind::Scalar, query) => match &query.leftmost().body {
             ast::Body::Select(select) => {
                 let ast::Target { expr, alias, span: _ } = select.targets.first()?;
@@ -48,6 +55,11 @@ fn column_name(expr: &ast::Expr) -> Option<(Text, bool)> {
     }
 }
 
+/// The name as far as the text alone tells it, which it doesn't for `(SELECT * FROM t)`.
 pub fn derived_name(expr: &ast::Expr) -> Text {
-    column_name(expr).map_or("?column?".into(), |(name, _)| name)
+    bound_name(expr, &|_| None)
+}
+
+pub(crate) fn bound_name(expr: &ast::Expr, known: Known<'_>) -> Text {
+    column_name(expr, known).map_or("?column?".into(), |(name, _)| name)
 }

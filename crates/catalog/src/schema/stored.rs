@@ -61,6 +61,9 @@ pub enum Meaning {
     /// The word `NULLIF`, where it keeps the type of a date or a time that it compares with one of
     /// another type. In text from earlier releases it gives the wider of the two.
     KeepsType,
+    /// It follows the text, before any [`Meaning::Implied`], if that has a column which is named after
+    /// the `*` of a subquery. In text from earlier releases, such a column has another name.
+    NamesAfterStars,
 }
 
 /// What a query takes from its relations without naming columns. Each relation is given by the

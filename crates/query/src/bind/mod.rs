@@ -27,6 +27,8 @@ mod subquery;
 mod window;
 mod with;
 
+use std::collections::BTreeMap;
+
 use baton_catalog::Relation;
 use baton_syntax::ast;
 use baton_transactions::TableLock;
@@ -71,6 +73,8 @@ pub(crate) struct Binder<'a, 'e> {
     stored: Option<stored::StoredText>,
     /// Set while a value is bound whose fields are about to be named.
     takes_rows_apart: bool,
+    /// The first column of each subquery that has been bound, by the address of its tree.
+    subquery_names: BTreeMap<*const ast::Query, Text>,
 }
 
 /// A bound query. The columns are computed from the frame after `node` emits a row.
@@ -112,6 +116,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             table_lock: TableLock::AccessShare,
             stored: None,
             takes_rows_apart: false,
+            subquery_names: BTreeMap::new(),
         }
     }
 

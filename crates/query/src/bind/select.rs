@@ -6,6 +6,7 @@ use baton_values::{Result, Text, sql_error};
 
 use super::order::Targets;
 use super::{Binder, Bound, MAX_COLUMNS, Output, Place, refuse};
+use crate::column_name::bound_name;
 use crate::derived_name;
 use crate::plan::{AggregateCall, Expr, Node, Operator, SetCall, Slot, Window};
 
@@ -114,9 +115,17 @@ impl Binder<'_, '_> {
         Ok(Targets { written, ..Targets::new(outputs) })
     }
 
+    /// The name of an expression that has just been bound.
+    fn name_of(&mut self, expr: &ast::Expr) -> Text {
+        let name =
+            bound_name(expr, &|query| self.subquery_names.get(&(&raw const *query)).cloned());
+        let written = derived_name(expr);
+        if name != written && self.names_after_stars() { name } else { written }
+    }
+
     fn target(&mut self, expr: &ast::Expr, alias: &Option<Text>) -> Result<Output> {
         let bound = self.expr(expr)?;
-        let name = alias.clone().unwrap_or_else(|| derived_name(expr));
+        let name = alias.clone().unwrap_or_else(|| self.name_of(expr));
         let mut columns = self.level().items.iter().flat_map(|item| &item.columns);
         let is_column = matches!(expr.unnested(), ast::Expr::Column(_));
         let origin =

@@ -54,6 +54,7 @@ struct Recording {
     /// The start of each relation's mark, by the relation's last slot.
     relations: BTreeMap<usize, usize>,
     implied: Implied,
+    names_after_stars: bool,
 }
 
 impl Recording {
@@ -70,8 +71,11 @@ impl Recording {
                 }
             }
         }
+        let end = self.text.len();
+        if self.names_after_stars {
+            marks.push(Mark { bytes: end..end, meaning: Meaning::NamesAfterStars });
+        }
         if self.implied != Implied::default() {
-            let end = self.text.len();
             marks.push(Mark { bytes: end..end, meaning: Meaning::Implied(self.implied) });
         }
         let bare_names = self.bare_names.into_iter().collect();
@@ -500,6 +504,18 @@ impl Binder<'_, '_> {
             notes.rewrite(call.bytes(), Rewrite::Cast(wider));
         }
         keeps
+    }
+
+    /// Whether `(SELECT * FROM t)` is named after its column. Earlier releases gave it another name,
+    /// which the rest of their stored text may use.
+    pub(super) fn names_after_stars(&mut self) -> bool {
+        let is_new = !self.env.is_upgrading();
+        if let Some(recording) = self.recorder() {
+            recording.names_after_stars = is_new;
+            return is_new;
+        }
+        let says_so = |mark: &Mark| mark.meaning == Meaning::NamesAfterStars;
+        self.replayed().is_none_or(|binding| binding.marks.iter().rev().any(says_so))
     }
 
     /// Whether it is text in which an earlier release let `schema.table` stand for any alias.

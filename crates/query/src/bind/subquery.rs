@@ -35,6 +35,7 @@ impl Binder<'_, '_> {
         self.table_lock = lock;
         self.resolve_unknowns(&mut bound)?;
         let Bound { node, columns } = bound;
+        self.subquery_names.extend(columns.first().map(|it| (&raw const *query, it.name.clone())));
         Ok((node, columns.into_iter().map(|column| column.expr).collect()))
     }
 

@@ -145,3 +145,15 @@ CREATE TABLE inner_one AS SELECT 2 AS id;
 -- => SELECT 1
 SELECT (SELECT public.outer_one.id FROM inner_one outer_one) FROM outer_one;
 -- => 1
+
+-- A subquery of a star is named after its column, in a view too.
+SELECT id FROM (SELECT (SELECT * FROM outer_one)) s;
+-- => 1
+SELECT id FROM (SELECT (SELECT (SELECT o.* FROM outer_one o))::text) s;
+-- => 1
+SELECT id FROM (SELECT (TABLE outer_one UNION TABLE outer_one)) s;
+-- => 1
+CREATE VIEW named_by_star AS SELECT id FROM (SELECT (SELECT * FROM outer_one)) s;
+ALTER TABLE outer_one RENAME id TO renamed;
+SELECT id FROM named_by_star;
+-- => 1

@@ -27,21 +27,7 @@ fn the_parameter_of_nextval_is_a_regclass() {
 
 #[test]
 #[should_panic(expected = "it still differs")]
-fn a_subquery_of_a_star_is_named_after_its_column() {
-    let sql = "SELECT a FROM (SELECT (SELECT * FROM t)) s";
-    check("CREATE TABLE t AS SELECT 1 AS a", sql, "1, SELECT 1");
-}
-
-#[test]
-#[should_panic(expected = "it still differs")]
 fn a_generated_column_may_have_a_cast_that_depends_on_the_zone() {
     let sql = "CREATE TABLE t (day date, midnight timestamptz GENERATED ALWAYS AS (day) STORED)";
     check("SELECT", sql, "CREATE TABLE");
-}
-
-#[test]
-#[should_panic(expected = "it still differs")]
-fn the_isolation_level_can_be_set_after_lock_table() {
-    let setup = "CREATE TABLE t (); COMMIT; BEGIN; LOCK TABLE t";
-    check(setup, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "SET");
 }
