@@ -60,6 +60,10 @@ pub(crate) fn render(report: &Report, waits: &Waits, mirrors: &[Mirror]) -> Stri
     for mirror in mirrors {
         text.sample(name, &label(mirror), (mirror.state == MirrorState::InSync).into());
     }
+    // A set that has begun to grow lacks its third mirror, whose address this node wasn't given.
+    if mirrors.len() == 2 {
+        text.sample(name, "{address=\"unknown\"}", 0.0);
+    }
     let name = "storage_bytes";
     text.family(name, "gauge", "The size of a storage server's blocks and logs");
     for (mirror, used) in mirrors.iter().filter_map(|it| Some((it, it.disk_use?))) {

@@ -65,7 +65,19 @@ impl Storage {
             all.blocks = all.blocks.max(found.blocks);
             all.problems.extend(found.problems.iter().map(|problem| format!("{place}{problem}")));
         }
+        if self.link.mirrors() == 2 {
+            all.unreachable.extend(self.absent_newcomer().await);
+        }
         Ok(all)
+    }
+
+    /// The third mirror of a set that is growing, unless it answers or soon takes its seat.
+    async fn absent_newcomer(&self) -> Option<String> {
+        baton_host::sleep(PATIENCE).await;
+        match self.mirrors().await.into_iter().nth(2) {
+            Some(third) => (third.state == MirrorState::Unreachable).then_some(third.address),
+            None => Some("the set's third address".to_owned()),
+        }
     }
 
     pub(super) fn address(&self, seat: usize) -> String {

@@ -285,3 +285,22 @@ fn a_rollback_to_before_a_growth_that_was_put_off_is_found_out() {
         assert!(first.stopped_by().is_some_and(|why| why.contains("older copy")));
     });
 }
+
+#[test]
+fn a_set_whose_third_mirror_died_before_it_had_a_seat_is_not_called_sound() {
+    baton_simhost::run(3, async {
+        let (first, _storage, _session) = Rig::with_session().await;
+        let Set([a, b, c]) = Set::of([first, Rig::new("b"), Rig::new("c")]);
+        [&a, &b, &c].into_iter().for_each(Rig::restart);
+        // The newcomers take their seats in turn.
+        while baton_simhost::times_reached("storage-mirror-rebuilds") == 0 {
+            pause(1).await;
+        }
+        c.machine.kill();
+        pause(5000).await;
+        let storage = a.connect().await;
+        assert_eq!(storage.mirrors().await.len(), 2);
+        let found = storage.verify().await.unwrap();
+        assert_eq!((found.unreachable.len(), found.problems.len()), (1, 0));
+    });
+}
