@@ -29,6 +29,7 @@ from cluster import JAR, ROOT, Node, baton_up, eventually, free_ports, own_proce
 pytestmark = own_processes
 
 EXAMPLES = ROOT / "examples"
+ATTACH_FILTER, DETACH_FILTER = 26, 27
 FAULTS = pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "freeze"])
 
 
@@ -211,6 +212,39 @@ def test_haproxy_passes_a_cancel_on_while_no_node_is_ready(tmp_path: Path) -> No
             os.kill(storage, signal.SIGCONT)
 
 
+def deafen(line: socket.socket) -> None:
+    """From here the socket drops every packet, as if its machine had lost power."""
+    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    program = struct.pack("HP", 1, ctypes.addressof(drop_all))
+    line.setsockopt(socket.SOL_SOCKET, ATTACH_FILTER, program)
+
+
+def test_a_reset_reaches_a_client_whose_path_was_down(bank: list[Node]) -> None:
+    with (
+        psycopg.connect(bank[0].url(), autocommit=True) as other,
+        closing(psycopg.connect(bank[0].url(), sslmode="disable")) as db,
+        socket.socket(fileno=os.dup(db.fileno())) as line,
+    ):
+        other.execute("SELECT pg_advisory_lock(7)")
+        rows = "SELECT repeat('x', 1000) FROM generate_series(1, 50000)"
+        db.pgconn.send_query(f"SELECT pg_advisory_xact_lock(7); {rows}".encode())
+        # A client whose request is still unacknowledged would send it again, and be reset for that.
+        time.sleep(1)
+        deafen(line)
+        other.execute("SELECT pg_advisory_unlock(7)")
+        time.sleep(1)
+        pid = db.info.backend_pid
+        other.execute("SELECT pg_terminate_backend(%s)", [pid])
+        is_listed = "SELECT FROM pg_stat_activity WHERE pid = %s"
+        eventually(lambda: other.execute(is_listed, [pid]).rowcount == 0)
+        time.sleep(1)
+        line.setsockopt(socket.SOL_SOCKET, DETACH_FILTER, 0)
+        line.settimeout(60)
+        with pytest.raises(ConnectionResetError):
+            while line.recv(1 << 20):
+                pass
+
+
 def test_haproxy_frees_the_locks_of_a_client_that_vanishes(
     bank: list[Node], tmp_path: Path
 ) -> None:
@@ -222,10 +256,7 @@ def test_haproxy_frees_the_locks_of_a_client_that_vanishes(
         psycopg.connect(bank[0].url()) as other,
     ):
         gone.execute(lock)
-        # From here its socket drops every packet, as if its machine had lost power.
-        drop_all, attach_filter = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0)), 26
-        program = struct.pack("HP", 1, ctypes.addressof(drop_all))
-        line.setsockopt(socket.SOL_SOCKET, attach_filter, program)
+        deafen(line)
         other.execute("SET lock_timeout = '60s'")
         assert other.execute(lock).rowcount == 1
 

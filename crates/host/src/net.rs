@@ -120,6 +120,11 @@ impl TcpStream {
         self.0.reset_on_close(resets);
     }
 
+    /// Whether the kernel is still trying to deliver something that has been written.
+    pub fn has_unacknowledged(&self) -> bool {
+        self.0.has_unacknowledged()
+    }
+
     /// Promises that only this worker will wait on the connection, which then never needs a second
     /// file. Call this before the first read.
     pub fn confine(&self) {

@@ -64,6 +64,9 @@ pub trait Stream: Send + Sync {
     fn shutdown(&self, how: Shutdown);
     fn set_keepalive(&self, _: crate::Keepalive) {}
     fn reset_on_close(&self, _: bool) {}
+    fn has_unacknowledged(&self) -> bool {
+        false
+    }
     fn confine(&self) {}
     fn local_addr(&self) -> SocketAddr;
     fn peer_addr(&self) -> SocketAddr;

@@ -9,6 +9,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use baton_host::TcpStream;
 use baton_sql::{CancelKey, Client, Disconnected, Reply, Request};
 use baton_values::SqlError;
 use bytes::BytesMut;
@@ -25,6 +26,8 @@ const IDLE_OUTPUT: usize = 16 << 10;
 const MAX_BATCH: usize = 1024;
 /// How long a client has to take its last message.
 const PARTING_TIME: Duration = Duration::from_secs(2);
+/// How long a reset waits for the path to its client. The connection keeps its seat meanwhile.
+const RESET_PATIENCE: Duration = Duration::from_secs(300);
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
@@ -126,6 +129,17 @@ impl Connection {
             Some(())
         };
         let _gone_either_way = baton_host::timeout(PARTING_TIME, parting).await;
+    }
+
+    /// A reset is sent only once, and a client that misses it may wait for ever. So this waits until
+    /// the client's machine has acknowledged something, which TCP sends again until it arrives.
+    pub async fn await_path(mut self, socket: &TcpStream) {
+        let _gone_either_way = poll_fn(|cx| Poll::Ready(self.probe(cx))).await;
+        let began = baton_host::now();
+        while socket.has_unacknowledged() && began.elapsed() < RESET_PATIENCE {
+            let pause = (began.elapsed() / 8).clamp(Duration::from_millis(1), PARTING_TIME);
+            baton_host::sleep(pause).await;
+        }
     }
 
     /// Reads ahead while the session is busy.

@@ -90,7 +90,9 @@ async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
         // It is asked for now, so that it also holds if the process is killed during a commit.
         socket.reset_on_close(true);
         let connection = watch::serve(session, connection, &socket, &login.engine).await;
-        if !connection.is_broken_off {
+        if connection.is_broken_off {
+            Box::pin(connection.await_path(&socket)).await;
+        } else {
             socket.reset_on_close(false);
             Box::pin(connection.close()).await;
         }

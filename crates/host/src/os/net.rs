@@ -210,6 +210,15 @@ impl Stream for OsStream {
         let _ = SockRef::from(&*self.readable.socket).set_linger(resets.then_some(Duration::ZERO));
     }
 
+    #[allow(unsafe_code, reason = "no library wraps this call")]
+    fn has_unacknowledged(&self) -> bool {
+        let (socket, mut bytes): (_, libc::c_int) = (&self.readable.socket, 0);
+        // SAFETY: The descriptor is open, and the kernel writes one `int`, or nothing if it fails.
+        unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+        // A connection that has ended keeps its count, and has no peer.
+        bytes > 0 && socket.peer_addr().is_ok()
+    }
+
     fn shutdown(&self, how: Shutdown) {
         // This fails only if the connection has ended already.
         let _ = self.readable.socket.shutdown(how);
