@@ -131,10 +131,14 @@ fn restore(folder: &str, backup: &str) -> Cluster {
 }
 
 fn open(folder: &str, backup: &str) -> (Cluster, Client) {
-    let mut cluster = restore(folder, backup);
+    let (cluster, client) = open_unchecked(restore(folder, backup));
+    assert!(cluster.operate("check").ends_with("sound\n"));
+    (cluster, client)
+}
+
+fn open_unchecked(mut cluster: Cluster) -> (Cluster, Client) {
     cluster.start_all();
     cluster.operate("reset-password");
-    assert!(cluster.operate("check").ends_with("sound\n"));
     let client = cluster.connect(1);
     (cluster, client)
 }
@@ -262,4 +266,49 @@ fn definitions_of_release_0_3_still_answer_rightly() {
     }
     let shown = answer(&mut client, "SELECT pg_get_viewdef('named')");
     assert_eq!(answer(&mut client, &shown), "1|1\n");
+}
+
+const WHOLE_FORMS: &str = "SELECT id FROM form WHERE (form IS NOT NULL) = true";
+
+#[test]
+fn a_value_that_an_earlier_release_freed_does_not_stop_the_upgrade() {
+    let (_cluster, mut client) = open_unchecked(restore("damaged-upgrade", "freed-value"));
+    assert_eq!(answer(&mut client, "SELECT max(body) FROM doc"), "ERROR:  40001\n");
+    assert_eq!(answer(&mut client, WHOLE_FORMS), "3\n");
+    let invalid = "SELECT indrelid::regclass FROM pg_index WHERE NOT indisvalid";
+    assert_eq!(answer(&mut client, invalid), "doc\n");
+}
+
+#[test]
+fn a_damaged_definition_keeps_no_other_table_from_being_mended_and_served() {
+    let cluster = restore("damaged-upgrade", "many-tables");
+    overwrite(&cluster, b"column_of_100", b"damaged______");
+    let (mut cluster, mut client) = open_unchecked(cluster);
+    assert_eq!(answer(&mut client, "TABLE other100"), "ERROR:  XX001\n");
+    for table in ["form", "last_form"] {
+        assert_eq!(answer(&mut client, &WHOLE_FORMS.replace("form", table)), "3\n", "{table}");
+    }
+    // Nodes start while the block is still damaged, and once it can be read again.
+    cluster.nodes.iter_mut().for_each(|node| node.process = None);
+    cluster.kill_mirror(0);
+    cluster.start_all();
+    cluster.nodes.iter_mut().for_each(|node| node.process = None);
+    cluster.kill_mirror(0);
+    overwrite(&cluster, b"damaged______", b"column_of_100");
+    cluster.start_all();
+    assert!(cluster.operate("check").ends_with("sound\n"));
+}
+
+#[test]
+fn a_rebuild_that_fails_on_a_duplicate_leaves_no_copy_of_its_keys() {
+    let (cluster, mut client) = open("damaged-upgrade", "large-duplicate");
+    assert_eq!(answer(&mut client, "INSERT INTO card VALUES (-1, 7)"), "ERROR:  23505\n");
+    client.batch_execute("DROP TABLE card").unwrap();
+    let blocks_in_use = || {
+        let report = cluster.operate("check");
+        let (_, rest) = report.split_once(" entries in ").unwrap();
+        rest.split_once(' ').unwrap().0.parse::<u64>().unwrap()
+    };
+    // The keys take over 2,700 blocks, and the other tables a few hundred.
+    eventually("the table's blocks to be freed", || (blocks_in_use() < 1000).then_some(()));
 }

@@ -7,6 +7,7 @@
 //! | `i`, `j` | nothing: each is there once the indexes have been checked for one [`Revision`] |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
+//! | `u` | nothing: it is there if those checks had to pass over definitions that couldn't be read |
 //! | `r`, OID | a [`crate::Relation`] |
 //! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
 //!
@@ -21,7 +22,7 @@ use baton_transactions::{
     Approach, Change, Current, Direction, Error, Inserted, RowLock, Sight, Statement, Transaction,
     Tree, Wait,
 };
-use baton_values::{Oid, Result, sql_error};
+use baton_values::{Oid, Result, SqlState, sql_error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -33,6 +34,8 @@ pub(crate) const STAMP_PREFIX: u8 = b'c';
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
 pub(crate) const SETTINGS_KEY: &[u8] = b"s";
+pub(crate) const PASSED_OVER_KEY: &[u8] = b"u";
+pub(crate) const NAME_PREFIX: u8 = b'n';
 pub(crate) const RELATION_PREFIX: u8 = b'r';
 
 /// A release's change to what some expressions mean, and so to what their indexes must hold.
@@ -54,7 +57,7 @@ pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {
 }
 
 pub(crate) fn name_key(schema: Oid, name: &str) -> Vec<u8> {
-    [b"n", &schema.to_be_bytes()[..], name.as_bytes()].concat()
+    [&[NAME_PREFIX], &schema.to_be_bytes()[..], name.as_bytes()].concat()
 }
 
 /// The root tree as one transaction sees it: the latest commits, and its own changes.
@@ -99,13 +102,34 @@ impl Store {
 
     /// Every record whose key starts with `prefix`, in key order.
     pub async fn list<T: DeserializeOwned>(&self, prefix: u8, sight: Sight) -> Result<Vec<T>> {
-        let (from, to) = (Bound::Included(vec![prefix]), Bound::Excluded(vec![prefix + 1]));
-        let mut scan = self.statement.scan(self.tree, from, to, Direction::Forward, sight);
         let mut records = Vec::new();
+        self.list_into(&mut records, prefix, Direction::Forward, sight).await?;
+        Ok(records)
+    }
+
+    /// Those records of [`Store::list`] that lie before the first damage or behind the last. Any of
+    /// them may come twice.
+    pub async fn list_around_damage<T: DeserializeOwned>(&self, prefix: u8) -> Result<Vec<T>> {
+        let mut records = Vec::new();
+        for direction in [Direction::Forward, Direction::Backward] {
+            unless_damaged(self.list_into(&mut records, prefix, direction, Sight::Latest).await)?;
+        }
+        Ok(records)
+    }
+
+    async fn list_into<T: DeserializeOwned>(
+        &self,
+        records: &mut Vec<T>,
+        prefix: u8,
+        direction: Direction,
+        sight: Sight,
+    ) -> Result<()> {
+        let (from, to) = (Bound::Included(vec![prefix]), Bound::Excluded(vec![prefix + 1]));
+        let mut scan = self.statement.scan(self.tree, from, to, direction, sight);
         while let Some(entry) = scan.next().await.or_sql()? {
             records.push(decode(entry.value)?);
         }
-        Ok(records)
+        Ok(())
     }
 
     /// Notes that this transaction changes some relation. It adds a stamp that no other has had,
@@ -143,6 +167,13 @@ impl Store {
 
     pub async fn delete(&self, key: &[u8]) -> Result<()> {
         self.statement.delete(self.tree, key).await.or_sql().map(drop)
+    }
+}
+
+pub(crate) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if error.state == SqlState::DATA_CORRUPTED => Ok(None),
+        read => read.map(Some),
     }
 }
 

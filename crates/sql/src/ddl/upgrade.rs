@@ -11,10 +11,10 @@ use std::sync::Arc;
 use baton_catalog::{ColumnDefault, Key, Relation, Revision, StoredSql, Table, View, Viewpoint};
 use baton_query::Purpose;
 use baton_syntax::format1;
-use baton_transactions::{Sight, TableLock, Wait};
-use baton_values::{NO_TYPMOD, Result, SqlError, Type, Typmod, sql_error};
+use baton_transactions::{TableLock, Wait};
+use baton_values::{NO_TYPMOD, Result, SqlError, SqlState, Type, Typmod, sql_error};
 
-use super::{Draft, Env, relations_where, stored, view};
+use super::{Draft, Env, stored, view};
 
 /// Leaves its transaction for the caller to commit. Unless it `may_rebuild`, it only sets wrong
 /// indexes aside.
@@ -22,38 +22,48 @@ pub(crate) async fn run(env: &Env, may_rebuild: bool) -> Result<()> {
     env.access.set_viewpoint(Arc::new(Viewpoint::default()));
     env.is_upgrading.set(true);
     env.access.lock_directory().await?;
+    let (relations, is_whole) = env.access.readable_relations().await?;
+    if !is_whole {
+        tracing::warn!("the upgrade passes over definitions that are damaged: run `baton check`");
+    }
     if env.access.has_first_format().await? {
-        bind_tables(env).await?;
+        bind_tables(env, &relations).await?;
         env.access.change_directory(|_| Ok(())).await?;
     }
     let revisions = env.access.unchecked_revisions().await?;
     if revisions.contains(&Revision::ZonesAndWholeRows) {
         // An earlier upgrade may have left some unbound, since it didn't look in `public`.
-        Box::pin(bind_views(env)).await?;
+        Box::pin(bind_views(env, &relations)).await?;
     }
     if !revisions.is_empty() {
         Box::pin(indexes::mend(env, &revisions, may_rebuild)).await?;
-        env.access.note_indexes_checked().await?;
+        env.access.note_indexes_checked(is_whole).await?;
     }
     Ok(())
 }
 
-async fn bind_tables(env: &Env) -> Result<()> {
-    for relation in env.access.all_relations(Sight::Latest).await?.iter() {
-        let found = env.access.by_oid(relation.oid, TableLock::AccessExclusive, Wait::Block);
-        if let Some(Relation::Table(table)) = found.await? {
+/// Locks a relation. One whose trees can't be opened can't be used either, and stays as it is listed.
+async fn lock(env: &Env, listed: &Relation) -> Result<Option<Relation>> {
+    match env.access.by_oid(listed.oid, TableLock::AccessExclusive, Wait::Block).await {
+        Err(error) if error.state == SqlState::DATA_CORRUPTED => Ok(Some(listed.clone())),
+        found => found,
+    }
+}
+
+async fn bind_tables(env: &Env, relations: &[Relation]) -> Result<()> {
+    for relation in relations {
+        if let Some(Relation::Table(table)) = lock(env, relation).await? {
             Draft::of(env, &table).upgrade(&table).await?;
         }
     }
     Ok(())
 }
 
-async fn bind_views(env: &Env) -> Result<()> {
+async fn bind_views(env: &Env, relations: &[Relation]) -> Result<()> {
     let is_unbound = |it: &Relation| matches!(it, Relation::View(it) if it.query.binding.is_none());
     let mut views = Vec::new();
-    for oid in relations_where(env, is_unbound).await? {
-        let found = env.access.by_oid(oid, TableLock::AccessExclusive, Wait::Block);
-        if let Some(Relation::View(view)) = found.await? {
+    for relation in relations.iter().filter(|it| is_unbound(it)) {
+        if let Some(Relation::View(view)) = lock(env, relation).await? {
             views.push(view);
         }
     }
@@ -73,9 +83,10 @@ async fn bind_views(env: &Env) -> Result<()> {
     }
 }
 
-/// Text that no longer binds could not be used before either. Any other error stops the upgrade.
+/// Text that no longer binds, or names something damaged, could not be used before either. Any other
+/// error stops the upgrade.
 fn require_fault_of_text(error: SqlError) -> Result<SqlError> {
-    let classes = ["0A", "22", "3F", "42", "54"];
+    let classes = ["0A", "22", "3F", "42", "54", "XX"];
     if classes.contains(&&error.state.code()[..2]) { Ok(error) } else { Err(error) }
 }
 

@@ -7,22 +7,23 @@ use baton_catalog::{
     Wanted,
 };
 use baton_query::TableExpressions;
-use baton_transactions::{Direction, Sight, TableLock, Wait};
+use baton_transactions::{Direction, Sight};
 use baton_values::{Result, SqlError, SqlState, Type};
 
-use super::require_fault_of_text;
+use super::{lock, require_fault_of_text};
 use crate::ddl::refill::may_read_whole_row;
 use crate::ddl::{Draft, Env};
 
 pub(super) async fn mend(env: &Env, revisions: &[Revision], may_rebuild: bool) -> Result<()> {
-    for listed in env.access.all_relations(Sight::Latest).await?.iter() {
+    for listed in &env.access.readable_relations().await?.0 {
         if !matches!(listed, Relation::Table(table) if !suspects(table, revisions).is_empty()) {
             continue;
         }
-        let locked = env.access.by_oid(listed.oid, TableLock::AccessExclusive, Wait::Block).await?;
-        let Some(Relation::Table(table)) = locked else { continue };
+        let Some(Relation::Table(table)) = lock(env, listed).await? else { continue };
         // A table with a text that no longer binds can't be written, and has been warned of.
-        if let Err(error) = TableExpressions::bind(&**env, &table).await {
+        if let Err(error) = TableExpressions::bind(&**env, &table).await
+            && error.state != SqlState::DATA_CORRUPTED
+        {
             require_fault_of_text(error)?;
             continue;
         }
@@ -35,8 +36,16 @@ pub(super) async fn mend(env: &Env, revisions: &[Revision], may_rebuild: bool) -
         }
         for at in suspects(&table, revisions) {
             tracing::info!(index = table.indexes[at].name, "checking an earlier release's index");
-            if !draft.index_agrees(at).await? {
-                Box::pin(draft.mend_index(at, may_rebuild)).await?;
+            let mend = async |draft: &mut Draft<'_>| match draft.index_agrees(at).await? {
+                true => Ok(()),
+                false => draft.mend_index(at, may_rebuild).await,
+            };
+            match Box::pin(draft.attempt(mend)).await? {
+                Ok(()) => {}
+                Err(error) if error.state == SqlState::DISK_FULL && may_rebuild => {
+                    return Err(error);
+                }
+                Err(error) => draft.set_aside(at, &error.message).await?,
             }
         }
     }
@@ -88,6 +97,37 @@ fn is_fault_of_row(error: &SqlError) -> bool {
 }
 
 impl Draft<'_> {
+    /// Undoes `work` if it fails, and returns its error inside. The outer one ends the upgrade.
+    async fn attempt(
+        &mut self,
+        work: impl AsyncFnOnce(&mut Self) -> Result<()>,
+    ) -> Result<Result<()>> {
+        let (transaction, before) = (self.env.transaction(), self.table.clone());
+        let savepoint = transaction.savepoint();
+        let Err(error) = work(self).await else { return Ok(Ok(())) };
+        if error.state == SqlState::ADMIN_SHUTDOWN
+            || transaction.rollback_to(&savepoint).await.is_err()
+        {
+            return Err(error);
+        }
+        self.env.access.rolled_back();
+        self.table = before;
+        Ok(Err(error))
+    }
+
+    /// The index keeps its entries. They may well be right, and are all that refuses a duplicate.
+    async fn set_aside(&mut self, at: usize, cause: &str) -> Result<()> {
+        let index = &mut self.table.indexes[at];
+        index.state = IndexState::Building;
+        tracing::warn!(
+            index = index.name,
+            cause,
+            "an index may disagree with its table, and no query will use it. If it is unique, it may \
+             let a duplicate in: remove the cause and run REINDEX"
+        );
+        self.save().await
+    }
+
     async fn index_agrees(&self, at: usize) -> Result<bool> {
         let mut alone = self.table.clone();
         for (other, _) in self.table.secondary_indexes().filter(|(other, _)| *other != at) {
@@ -95,34 +135,18 @@ impl Draft<'_> {
         }
         let expressions = TableExpressions::bind(&**self.env, &self.snapshot()).await?;
         match Rows::new(&alone, &self.env.statement()).verify(&expressions).await {
-            Err(error) if !error.state.is_trouble_of_cluster() => Ok(false),
+            // The trouble may be the index's own, which a rebuild ends.
+            Err(error) if error.state != SqlState::ADMIN_SHUTDOWN => Ok(false),
             problems => Ok(problems?.is_empty()),
         }
     }
 
     async fn mend_index(&mut self, at: usize, may_rebuild: bool) -> Result<()> {
         let index = self.table.indexes[at].name.clone();
-        // It may well be right, and its entries are then all that refuses a duplicate.
-        if let Some(damage) = self.find_damage().await? {
-            self.table.indexes[at].state = IndexState::Building;
-            tracing::warn!(
-                index,
-                cause = damage.message,
-                "an index could not be checked, and no query will use it: \
-                 run REINDEX once its table can be read"
-            );
-            return self.save().await;
-        }
         if !may_rebuild {
-            self.table.indexes[at].state = IndexState::Building;
-            tracing::warn!(
-                index,
-                "an index disagrees with its table, and no query will use it: \
-                 make room on the disk and run REINDEX"
-            );
-            return self.save().await;
+            return self.set_aside(at, "the disk has no room to rebuild it").await;
         }
-        match self.rebuild_index(at).await {
+        match self.attempt(async |draft| draft.rebuild_index(at).await).await? {
             Ok(()) => tracing::warn!(index, "an index disagreed with its table, and was rebuilt"),
             Err(error) if is_fault_of_row(&error) => {
                 self.fill_as_far_as_possible(at).await?;
@@ -136,19 +160,6 @@ impl Draft<'_> {
             Err(error) => return Err(error),
         }
         self.save().await
-    }
-
-    async fn find_damage(&self) -> Result<Option<SqlError>> {
-        let (table, statement) = (self.snapshot(), self.env.statement());
-        let mut scan =
-            Scan::new(&table, &statement, None, Direction::Forward, Sight::Latest, Wanted::ALL);
-        loop {
-            match scan.next().await {
-                Ok(Some(_)) => baton_query::end_long_turn().await,
-                Err(error) if error.state == SqlState::DATA_CORRUPTED => return Ok(Some(error)),
-                end => return end.map(|_| None),
-            }
-        }
     }
 
     /// The wrong index has let in rows that the right one refuses. They stay, since only their owner

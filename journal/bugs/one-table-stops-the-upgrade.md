@@ -1,0 +1,21 @@
+# One damaged table kept an upgraded database from serving
+
+**Found by:** the tester of the operator's tools.
+
+**Cases:** `t-tools/upgrade-never-serves-past-a-damaged-definition`, `t-tools/upgrade-never-serves-past-a-freed-value`
+
+**How it showed:** A catalog block of unrelated tables was damaged, or a table with a checked index had a value that 0.2.0 had freed. 0.2.0 served all else.
+After the upgrade every life ended with `XX001` or `40001`, and 0.2.0 no longer opened the folder.
+
+**Cause:** The upgrade listed every definition, and stopped at any error but a few that it knew. [An earlier repair](damaged-table-stops-the-upgrade.md) had added one of those.
+
+**Fix:** Each index is checked and rebuilt under a savepoint. Any error but the node's eviction undoes that, and sets the index aside, so `53200` does too.
+Damaged definitions are passed over: the others are found from both ends of the catalog, and
+by their names. The first life that can read them all repeats the checks.
+
+**Still open:** A unique index that is both wrong and set aside keeps its old entries, so it may let in a duplicate of an older row until `REINDEX`. The log says so. Refusing
+all writes instead would also stop the tables whose index is right. A table whose definition becomes readable again is unchecked until a node next starts a life.
+
+**Test:** cli `upgrade::a_damaged_definition_keeps_no_other_table_from_being_mended_and_served` and `a_value_that_an_earlier_release_freed_does_not_stop_the_upgrade`.
+
+**Cost:** One more key in the catalog, while a definition is damaged. Each life then reads the definitions up to the damage when it starts.
