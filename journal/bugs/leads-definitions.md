@@ -9,5 +9,7 @@
 | `VALIDATE` of a check gets `40001` beside big values, and `Store::list` scans with no snapshot. | Both now read at one snapshot: [validation-misses-new-label](validation-misses-new-label.md), [regclass-names-old-relation](regclass-names-old-relation.md). |
 | `snapshot_is_current` holds its worker. | Fixed with [builds-and-checks-hold-their-worker](builds-and-checks-hold-their-worker.md). |
 | A concurrent build lists its keys with no snapshot. | It can miss only a row that moves, whose writer gives it its entry. A big value that is freed under it would fail the build with `40001`. Eight builds beside updates of a big value did not show that. |
-| `REINDEX CONCURRENTLY` can give an upsert `40P01`, `REINDEX` blocks a parent's deletes, and an index scan of huge rows may get `53200`. | Not tried. Each is an error or a wait, and no loss or wrong answer. |
-| `pg_index.indisready` is true for an index whose build has failed. | Not fixed. `indisvalid` is false for it. |
+| `REINDEX CONCURRENTLY` can give an upsert `40P01`. | Reproduced and [fixed](rebuild-deadlocks-upserts.md). |
+| `REINDEX` blocks a parent's deletes. | Ruled out. PostgreSQL 15.18 blocks them too, since the search for children opens the index that is being rebuilt. |
+| An index scan of huge rows may get `53200`. | Not tried. It is an error, and no loss or wrong answer. |
+| `pg_index.indisready` is true for an index whose build has failed. | Reproduced and fixed: it and `indislive` follow the index's state. `index_builds::an_index_whose_build_failed_is_not_ready` shows it. |

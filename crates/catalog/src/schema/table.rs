@@ -280,6 +280,14 @@ impl Column {
 }
 
 impl Index {
+    /// Whether both are unique, and would refuse the same rows. `REINDEX CONCURRENTLY` makes such a pair.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        let rule = |it: &'_ Self| (it.is_unique(), it.nulls_distinct);
+        self.is_unique()
+            && rule(self) == rule(other)
+            && (&self.parts, &self.predicate) == (&other.parts, &other.predicate)
+    }
+
     pub fn is_unique(&self) -> bool {
         self.kind != IndexKind::Plain
     }

@@ -11,7 +11,7 @@ use baton_values::{Result, SqlError, Value, sql_error};
 use super::layout::{self, Entry};
 use super::{IndexExpressions, RowKey, Rows, Wanted, long};
 use crate::error::Failure;
-use crate::{Key, OrSqlError};
+use crate::{IndexState, Key, OrSqlError};
 
 /// The row that an `INSERT ... ON CONFLICT` ran into. It is not locked.
 #[derive(Clone, Debug)]
@@ -388,7 +388,13 @@ impl Rows<'_> {
         row: &[Value],
         expressions: &dyn IndexExpressions,
     ) -> SqlError {
-        let name = &self.table.indexes[at].name;
+        // The tree that a concurrent rebuild has replaced still comes first, under its twin's name.
+        let indexes = &self.table.indexes;
+        let is_in_use = |it: &usize| {
+            indexes[*it].state == IndexState::Ready && indexes[*it].is_twin_of(&indexes[at])
+        };
+        let at = (at..indexes.len()).find(is_in_use).unwrap_or(at);
+        let name = &indexes[at].name;
         let error = sql_error!(
             UNIQUE_VIOLATION,
             "duplicate key value violates unique constraint \"{name}\""

@@ -146,9 +146,9 @@ impl Binder<'_, '_> {
         let table = &rules.row.table;
         let existing = self.table_slots(table);
         self.add_item(table_item(&existing, alias))?;
-        let mut unique = (0..table.indexes.len()).filter(|at| table.indexes[*at].is_unique());
-        let arbiters = match arbiter {
-            None if assignments.is_empty() => unique.collect(),
+        let unique = (0..table.indexes.len()).filter(|at| table.indexes[*at].is_unique());
+        let arbiters: Vec<_> = match arbiter {
+            None if assignments.is_empty() => unique.clone().collect(),
             None => {
                 return Err(sql_error!(
                     SYNTAX_ERROR,
@@ -162,7 +162,7 @@ impl Binder<'_, '_> {
                     table.indexes[*at].is_constraint() && table.indexes[*at].name == **name
                 };
                 let table = &table.name;
-                vec![unique.find(is_named).ok_or_else(|| {
+                vec![unique.clone().find(is_named).ok_or_else(|| {
                     sql_error!(
                         UNDEFINED_OBJECT,
                         "constraint \"{name}\" for table \"{table}\" does not exist"
@@ -173,6 +173,9 @@ impl Binder<'_, '_> {
                 self.infer_arbiters(&existing, keys, predicate.as_ref())?
             }
         };
+        // Around a concurrent rebuild's swap, another upsert may take the twin for its arbiter.
+        let is_twin = |at: usize, of: &usize| table.indexes[at].is_twin_of(&table.indexes[*of]);
+        let arbiters = unique.filter(|at| arbiters.iter().any(|of| is_twin(*at, of))).collect();
         let mut update = None;
         if !assignments.is_empty() {
             self.require(Privileges::UPDATE, &Relation::Table(table.clone()))?;

@@ -242,12 +242,15 @@ pub(super) async fn reindex_concurrently(env: &Env, kind: Kind, name: &Name) -> 
         let locked = env.access.table(table.oid, TableLock::ShareUpdateExclusive).await?;
         let mut draft = Draft::of(env, &locked);
         // Between the transactions, the index may have been dropped, or become the table's own tree.
-        let pair = draft.table.indexes.iter_mut().filter(|it| it.tree != locked.tree);
-        let mut pair = pair.filter(|it| [index, twin_oid].contains(&it.oid));
-        if let (Some(own), Some(twin)) = (pair.next(), pair.next()) {
+        let indexes = &mut draft.table.indexes;
+        let find = |oid| indexes.iter().position(|it| it.oid == oid && it.tree != locked.tree);
+        if let (Some(own_at), Some(twin_at)) = (find(index), find(twin_oid)) {
+            let [own, twin] = indexes.get_disjoint_mut([own_at, twin_at]).expect("they are two");
             std::mem::swap(&mut own.tree, &mut twin.tree);
             std::mem::swap(&mut own.state, &mut twin.state);
             std::mem::swap(&mut own.complete_since, &mut twin.complete_since);
+            // The trees keep their order, or writers from before and after this could deadlock.
+            indexes.swap(own_at, twin_at);
         }
         draft.save().await?;
         retire(env, table.oid, twin_oid).await?;

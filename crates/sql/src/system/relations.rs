@@ -169,6 +169,8 @@ impl Source<'_> {
                 indnullsnotdistinct = !index.nulls_distinct,
                 indisprimary = index.kind == IndexKind::PrimaryKey,
                 indisvalid = index.state == IndexState::Ready,
+                indisready = matches!(index.state, IndexState::Building | IndexState::Ready),
+                indislive = index.state != IndexState::Abandoned,
                 indkey = vector(keys.chain(index.include.iter().map(|at| at + 1))),
                 indcollation =
                     vector(columns[..parts.len()].iter().map(|it| types::collation(it.ty))),

@@ -137,10 +137,12 @@ impl Node {
             (unbounded_channel(), unbounded_channel());
         let engine = self.engine.clone();
         let keepalive = Arc::<Mutex<_>>::default();
-        let given = keepalive.clone();
+        let constraint = Arc::<Mutex<_>>::default();
+        let given = (keepalive.clone(), constraint.clone());
         let connected = self.machine.call(async move {
             let session = engine.connect(&user, None, None, &parameters).await?;
-            let mut client = Pipe { incoming, outgoing, buffer: Vec::new(), keepalive: given };
+            let (keepalive, constraint) = given;
+            let mut client = Pipe { incoming, outgoing, buffer: Vec::new(), keepalive, constraint };
             baton_host::spawn(async move { session.serve(&mut client).await });
             Ok(())
         });
@@ -148,7 +150,7 @@ impl Node {
         let key = replies.recv().await.expect("a session starts with its key");
         let (pid, secret) = key.split_once(' ').unwrap();
         let key = CancelKey { pid: pid.parse().unwrap(), secret: secret.parse().unwrap() };
-        let mut connection = Connection { key, keepalive, requests, replies };
+        let mut connection = Connection { key, keepalive, constraint, requests, replies };
         connection.until_ready().await;
         Ok(connection)
     }
@@ -160,6 +162,7 @@ struct Pipe {
     outgoing: UnboundedSender<String>,
     buffer: Vec<String>,
     keepalive: Arc<Mutex<Option<Keepalive>>>,
+    constraint: Arc<Mutex<Option<String>>>,
 }
 
 impl Client for Pipe {
@@ -174,6 +177,9 @@ impl Client for Pipe {
     }
 
     fn reply(&mut self, reply: Reply<'_>) {
+        if let Reply::Error(error) = &reply {
+            self.constraint.lock().clone_from(&error.constraint);
+        }
         self.buffer.push(spell(reply));
     }
 
@@ -246,6 +252,8 @@ pub struct Connection {
     pub key: CancelKey,
     /// What the session last asked of its socket.
     pub keepalive: Arc<Mutex<Option<Keepalive>>>,
+    /// The one that the last error named.
+    pub constraint: Arc<Mutex<Option<String>>>,
     requests: UnboundedSender<Vec<Request>>,
     replies: UnboundedReceiver<String>,
 }

@@ -87,3 +87,45 @@ fn a_concurrent_build_makes_no_free_row_look_locked_and_still_holds_up_its_chang
         assert_eq!(nodes[0].check_indexes().await, [""; 0]);
     });
 }
+
+#[test]
+fn an_index_whose_build_failed_is_not_ready() {
+    with_session(async |session| {
+        session
+            .run("CREATE TABLE t (v int); CREATE INDEX ON t (v); INSERT INTO t VALUES (1), (1)")
+            .await;
+        assert_eq!(session.ask("CREATE UNIQUE INDEX CONCURRENTLY ON t (v)").await, "ERROR:  23505");
+        let states = "SELECT indisvalid, indisready, indislive FROM pg_index ORDER BY indexrelid";
+        assert_eq!(session.ask(states).await, "t|t|t, f|f|t, SELECT 2");
+    });
+}
+
+#[test]
+fn upserts_of_one_key_do_not_deadlock_beside_a_concurrent_rebuild() {
+    for (seed, target) in (1..=4).flat_map(|it| [(it, "(code)"), (it, "ON CONSTRAINT one")]) {
+        with_two(seed, async move |nodes, builder, blocker| {
+            builder
+                .run("CREATE TABLE t (id int PRIMARY KEY, code int CONSTRAINT one UNIQUE)")
+                .await;
+            builder.run("INSERT INTO t VALUES (0, 0)").await;
+            let [mut early, mut late, mut rival] =
+                [nodes[0].connect().await, nodes[1].connect().await, nodes[2].connect().await];
+            let upsert =
+                |id| format!("INSERT INTO t VALUES ({id}, 5) ON CONFLICT {target} DO NOTHING");
+            // One upsert begins before the trees are swapped, and one after. Both then go on at once.
+            blocker.run("BEGIN; SELECT FROM t FOR UPDATE").await;
+            builder.start_waiting("REINDEX INDEX CONCURRENTLY one").await;
+            rival.run("BEGIN; INSERT INTO t VALUES (1, 5)").await;
+            early.start_waiting(&upsert(2)).await;
+            blocker.run("COMMIT; SELECT pg_sleep(1)").await;
+            late.start_waiting(&upsert(3)).await;
+            assert_eq!(blocker.ask("INSERT INTO t VALUES (4, 0)").await, "ERROR:  23505");
+            assert_eq!(blocker.constraint.lock().as_deref(), Some("one"));
+            rival.run("ROLLBACK").await;
+            let mut answers = [early.answer().await, late.answer().await];
+            answers.sort();
+            assert_eq!(answers, ["INSERT 0 0", "INSERT 0 1"], "{target}");
+            assert_eq!(builder.answer().await, "REINDEX");
+        });
+    }
+}
