@@ -12,7 +12,9 @@
 
 The fix at first also took `= ANY (ARRAY(SELECT ...))`, conditions that folding had freed from an `OR`, and an `EXISTS` with a `WITH`, with no `FROM` or with a correlated one, for joins. That skipped rows which matched, and kept some that did not. The tester of the fixes to sessions found it (`recheck-skips-a-row-that-matches`), and a subquery now counts only as it was written.
 
-Three forms were still run again in 0.3.0, and are fixed too. An `EXISTS` over one subquery had its conditions merged with that one's, which the binder now keeps apart if they are correlated. A correlated subquery could not be pointed at the earlier row, and now runs with that row's values in its slots (`SubqueryUse::known_as`). An `EXISTS` or `IN` within an `EXISTS` that reads only the outer row is now a join of its own.
+Three forms were still run again in 0.3.0, and are fixed too. An `EXISTS` over one subquery had its conditions merged with that one's, so the binder now notes whether a `FROM` is correlated. A correlated subquery could not be pointed at the earlier row, and now runs with that row's values in its slots (`SubqueryUse::known_as`). An `EXISTS` or `IN` within an `EXISTS` that reads only the outer row is now a join of its own.
+
+The tester of the drivers found more (`recheck-of-grouped-exists`). An `EXISTS` with a plain `GROUP BY` or with `LIMIT ALL` is now a join. One whose `FROM` has an unused correlated column, and an `IN` over a `UNION ALL` of constants, no longer are. Its `(id, k) <= ANY (SELECT id, k FROM t)` has several rows that match, so PostgreSQL's answer depends on its plan, and that difference stays.
 
 **Test:** `crates/sql/tests/sessions/rechecks/subqueries.rs`, whose answers were checked on PostgreSQL 15. The tester's generator then gave 311 schedules with no difference.
 

@@ -16,7 +16,7 @@ use crate::row::write::{Base, Edit, Expects, Origin, Request};
 use crate::spans::Span;
 use crate::{
     Approach, Change, Current, Duplicate, Error, Found, Inserted, Isolation, Locked, Result, Row,
-    RowLock, Sight, Transaction,
+    RowLock, Sight, Transaction, Wait,
 };
 
 /// A point of view within a transaction. Clones share it, and it may outlive later statements, as
@@ -116,6 +116,7 @@ impl Statement {
     /// The snapshot that a write is checked against, if it needs one.
     async fn snapshot_for_write(&self, sight: Sight) -> Result<Option<Timestamp>> {
         match (sight, self.transaction().isolation()) {
+            _ if self.0.is_fresh && baton_host::planted!("moved-child-not-followed") => Ok(None),
             (Sight::Latest, _) | (Sight::Occupant, Isolation::ReadCommitted) => Ok(None),
             (Sight::MovedAt(at), _) => Ok(Some(at)),
             (Sight::ByKey, Isolation::ReadCommitted) => {
@@ -180,7 +181,9 @@ impl Statement {
             Ok::<_, Error>(value.map_or(Edit::Leave, |it| Edit::Write(Kind::Insert, it.into())))
         };
         // The catalog is read at its latest, so a name that has just been freed may be taken.
-        let is_checked = value.is_some() && tree != system::ROOT;
+        let is_checked = value.is_some()
+            && tree != system::ROOT
+            && !baton_host::planted!("key-retaken-under-a-snapshot");
         let mut request = Request {
             snapshot: snapshot.or(self.fresh_snapshot()).filter(|_| is_checked),
             ..Request::new(tree, key, Expects::NoRow, RowLock::Update)
@@ -238,6 +241,12 @@ impl Statement {
                 false => decide(Current { changed: it.changed || has_moved, ..it }),
             };
             match self.change_at(tree, &at, reach, decide_here).await? {
+                Found::Moved(..)
+                    if approach.sight == Sight::ByKey
+                        && baton_host::planted!("write-by-key-gives-up-a-moved-row") =>
+                {
+                    return Ok(Found::Absent);
+                }
                 // The caller asked for the row by its key, and wants it only if it ends up there.
                 Found::Moved(to, sight) if approach.sight == Sight::ByKey => {
                     (at, reach.sight) = (to.into(), sight);
@@ -258,7 +267,10 @@ impl Statement {
         let request = Request {
             wait,
             snapshot: self.snapshot_for_write(sight).await?,
-            holds_to_row: (sight == Sight::ByKey).then_some(&self.0.snapshot),
+            holds_to_row: (sight == Sight::ByKey
+                && wait == Wait::Block
+                && !baton_host::planted!("waiter-takes-a-new-row"))
+            .then_some(&self.0.snapshot),
             fresh_from: (sight != Sight::Latest).then_some(self.0.step),
             ..Request::new(tree, key, Expects::Row, lock)
         };

@@ -41,6 +41,9 @@ pub enum Wait {
     NoWait,
     /// Return [`Found::Skipped`]. For a table it is the same as `NoWait`.
     SkipLocked,
+    /// The same, and also where `Block` would wait for its turn at a row that is free. It is for a
+    /// caller that will come back and block, and must not starve the row's waiters meanwhile.
+    Later,
 }
 
 /// How to reach a row that is to be locked or changed.

@@ -75,6 +75,8 @@ pub(crate) struct Binder<'a, 'e> {
     takes_rows_apart: bool,
     /// The first column of each subquery that has been bound, by the address of its tree.
     subquery_names: BTreeMap<*const ast::Query, Text>,
+    /// [`Binder::reach_of_from`] for the last `SELECT` that was bound.
+    from_reach: usize,
 }
 
 /// A bound query. The columns are computed from the frame after `node` emits a row.
@@ -117,6 +119,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             stored: None,
             takes_rows_apart: false,
             subquery_names: BTreeMap::new(),
+            from_reach: 0,
         }
     }
 

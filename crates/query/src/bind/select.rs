@@ -5,6 +5,7 @@ use baton_syntax::ast::{self, Tail};
 use baton_values::{Result, Text, sql_error};
 
 use super::order::Targets;
+use super::scope::Source;
 use super::{Binder, Bound, MAX_COLUMNS, Output, Place, refuse};
 use crate::column_name::bound_name;
 use crate::derived_name;
@@ -28,20 +29,11 @@ impl Binder<'_, '_> {
         if into.is_some() {
             return Err(sql_error!(SYNTAX_ERROR, "SELECT ... INTO is not allowed here"));
         }
-        let node = self.from(None, from)?;
+        let mut node = self.from(None, from)?;
+        let from_reach = self.reach_of_from(&mut node);
         self.name_windows(windows)?;
         let mut targets = self.targets(targets)?;
-        let conditions = self.conditions(condition.as_ref(), Place::Clause("WHERE"))?;
-        let is_outer = |slot: Slot| self.slots[slot.0].depth < self.levels.len();
-        let mut node = match &node.operator {
-            // A re-check must be able to tell that the FROM is correlated, and not just the WHERE.
-            Operator::Filter(own)
-                if condition.is_some() && own.iter().any(|it| it.reads(is_outer)) =>
-            {
-                node.then(Operator::Filter(conditions))
-            }
-            _ => node.filter(conditions),
-        };
+        let mut node = node.filter(self.conditions(condition.as_ref(), Place::Clause("WHERE"))?);
         let mut group_conditions = self.conditions(having.as_ref(), Place::Having)?;
         let mut order = self.order_by(&tail.order, &mut targets)?;
         let keys = self.group_by(group_by, &mut targets)?;
@@ -87,7 +79,26 @@ impl Binder<'_, '_> {
         for window in windows.into_iter().rev() {
             node = node.then(Operator::Window(window));
         }
-        self.finish(node, sets, targets, order, distinct, tail)
+        let bound = self.finish(node, sets, targets, order, distinct, tail);
+        self.from_reach = from_reach;
+        bound
+    }
+
+    /// The depth of the innermost enclosing query whose row this level's FROM reads, or zero.
+    fn reach_of_from(&self, from: &mut Node) -> usize {
+        let [_, .., level] = &self.levels[..] else { return 0 };
+        let mut reach = 0;
+        let mut note = |expr: &Expr| {
+            expr.each_slot(|slot| {
+                let slot = &self.slots[slot.0];
+                if slot.depth < self.levels.len() && slot.source != Source::Other {
+                    reach = reach.max(slot.depth);
+                }
+            });
+        };
+        from.each_expr(&mut |expr| note(expr));
+        level.items.iter().flat_map(|item| &item.columns).for_each(|column| note(&column.expr));
+        reach
     }
 
     /// A select list or a RETURNING list.

@@ -20,7 +20,8 @@ impl Binder<'_, '_> {
         if kind == SubqueryKind::Array {
             array_of(output.ty)?;
         }
-        match kind == SubqueryKind::Exists && is_plain_search(query) {
+        let is_from_correlated = self.from_reach == self.levels.len();
+        match kind == SubqueryKind::Exists && is_plain_search(query) && !is_from_correlated {
             true => Ok(self.add_joinable(kind, node, output)),
             false => Ok(self.add_subquery(kind, node, output)),
         }
@@ -136,7 +137,7 @@ impl Binder<'_, '_> {
     }
 }
 
-/// Whether its last filter is its own `WHERE`, over some `FROM`.
+/// Whether its last filter has its own `WHERE`, over some `FROM`.
 fn is_plain_search(query: &ast::Query) -> bool {
     let ast::Body::Select(select) = &query.body else { return false };
     let ast::Select { from, condition, having, .. } = &**select;

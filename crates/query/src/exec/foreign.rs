@@ -1,6 +1,6 @@
 //! Foreign keys.
 //!
-//! A child that is written locks its parent `FOR KEY SHARE` at once, so that no other transaction
+//! A child that is written locks its parent `FOR KEY SHARE`, so that no other transaction
 //! can take the parent's key before the child commits. A parent that has lost its key looks for
 //! children at a snapshot that is taken once it is locked, whatever the isolation level. Whatever
 //! can't be settled at once is queued for the end of the statement, or of the transaction, and is
@@ -14,7 +14,7 @@ use baton_model::HashSet;
 use baton_transactions::{Direction, Sight, Statement, TableLock, Wait};
 use baton_values::{Oid, Result, Value};
 
-use super::link::{Link, Parent, Side, pick};
+use super::link::{Link, Side, pick};
 use super::memory::row_size;
 use super::pending::{Event, References};
 use super::{Cx, Run};
@@ -25,6 +25,8 @@ use crate::{Environment, Prepared};
 
 /// How much memory validation spends on remembering the parents that it has found.
 const FOUND_BYTES: usize = 16 << 20;
+/// A statement with this many events queued waits for a locked parent at once, to bound its memory.
+const LONG_QUEUE: usize = 10_000;
 
 /// Checks the rows that `child` has already, as when a constraint is added. Parents are not
 /// locked, since every writer obeys the constraint by now, and each is looked up once.
@@ -120,15 +122,12 @@ impl Cx<'_> {
             let may_lose_parent =
                 self.run.writes_in_with || foreign.parent == table.oid && self.run.changes_old_rows;
             let (link, key) = (Link::new(env, table, foreign).await?, pick(new, &foreign.columns));
-            // A later row of the statement may be the parent, if it is of the same table. So a
-            // parent that goes during a wait proves nothing yet, and the wait is left for the end.
-            let wait = if foreign.parent == table.oid { Wait::SkipLocked } else { Wait::Block };
+            // As in PostgreSQL, a wait is left for the statement's end, and what counts is the parent
+            // that is there then. It may be a later row's, or that of a commit in the meantime.
+            let wait = if references.count() < LONG_QUEUE { Wait::Later } else { Wait::Block };
             let is_settled = match link.needs_parent(&key) {
                 Ok(true) if may_lose_parent => false,
-                Ok(true) => match link.lock_parent(&key, Side::Child, wait).await? {
-                    Parent::Lost => return Err(link.violation(&key, Side::Child)),
-                    parent => parent == Parent::Locked,
-                },
+                Ok(true) => link.lock_parent(&key, Side::Child, wait).await?,
                 other => other.is_ok(),
             };
             if !is_settled {
@@ -255,7 +254,7 @@ impl<'a> Settler<'a> {
         }
         // Another row may have taken the key over.
         let lost = &values[..link.key.columns.len()];
-        if link.lock_parent(lost, side, Wait::Block).await? == Parent::Locked {
+        if link.lock_parent(lost, side, Wait::Block).await? {
             return Ok(());
         }
         self.refuse_children(child, link, lost).await

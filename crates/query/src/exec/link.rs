@@ -18,15 +18,6 @@ pub(super) enum Side {
     Parent,
 }
 
-/// What came of a search for a parent to lock.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Parent {
-    Locked,
-    Missing,
-    /// It went during a wait. As in PostgreSQL, a new row that has its key by now doesn't count.
-    Lost,
-}
-
 pub(super) struct Link<'a> {
     env: &'a dyn Environment,
     child: &'a Table,
@@ -181,16 +172,17 @@ impl<'a> Link<'a> {
         let Some(found) = rows.get(row, Sight::Latest, wanted).await? else { return Ok(()) };
         let values = pick(&found, &self.key.columns);
         if !self.needs_parent(&values)?
-            || self.lock_parent(&values, Side::Child, Wait::Block).await? == Parent::Locked
+            || self.lock_parent(&values, Side::Child, Wait::Block).await?
         {
             return Ok(());
         }
         Err(self.violation(&values, Side::Child))
     }
 
-    /// Locks the parent with this key. One that is skipped is [`Parent::Missing`].
-    pub async fn lock_parent(&self, values: &[Value], side: Side, wait: Wait) -> Result<Parent> {
-        let Some((at, prefix)) = self.sought(values, side)? else { return Ok(Parent::Missing) };
+    /// Locks the parent with this key, and says whether it has. If that goes during a wait, a new row
+    /// that has its key by then doesn't count, as in PostgreSQL.
+    pub async fn lock_parent(&self, values: &[Value], side: Side, wait: Wait) -> Result<bool> {
+        let Some((at, prefix)) = self.sought(values, side)? else { return Ok(false) };
         let (range, transaction) =
             (KeyRange::with_prefix(at, &prefix), self.env.access().transaction());
         // At read committed, it takes a snapshot only to keep hold of a row that it waits for.
@@ -203,23 +195,23 @@ impl<'a> Link<'a> {
             let is_newer = transaction.snapshot_if_taken() < index.complete_since;
             let sight = if is_fresh || is_newer { Sight::Latest } else { Sight::Snapshot };
             let found = self.look_up(statement, range, sight).await?;
-            let Some(key) = found else { return Ok(Parent::Missing) };
+            let Some(key) = found else { return Ok(false) };
             key
         };
         let approach = |sight| Approach { sight, lock: RowLock::KeyShare, wait };
         if self.lock_if_in(statement, &key, range, approach(Sight::ByKey)).await? {
-            return Ok(Parent::Locked);
+            return Ok(true);
         }
-        let has_waited = is_fresh && wait == Wait::Block && statement.has_snapshot();
         // The parent may have got another primary key, and only a snapshot's row can be followed.
         if is_fresh
+            && wait == Wait::Block
             && index.tree != self.parent.tree
             && let Some(key) = Box::pin(self.look_up(statement, range, Sight::Snapshot)).await?
             && Box::pin(self.lock_if_in(statement, &key, range, approach(Sight::Snapshot))).await?
         {
-            return Ok(Parent::Locked);
+            return Ok(true);
         }
-        Ok(if has_waited { Parent::Lost } else { Parent::Missing })
+        Ok(false)
     }
 
     /// Locks a row of the parent, and says whether it is still there and has the range's values.

@@ -14,6 +14,9 @@ use crate::plan::*;
 
 impl Planner<'_> {
     pub(super) fn keep_matches(&mut self, mut node: Node) -> Node {
+        if baton_host::planted!("recheck-matches-afresh") {
+            return node;
+        }
         // The optional side of an outer join may not have passed its conditions.
         let is_outer = matches!(&node.operator, Operator::Join(it) if it.kind != JoinKind::Inner);
         for input in node.inputs.iter_mut().take(if is_outer { 1 } else { 2 }) {
@@ -72,7 +75,11 @@ impl Planner<'_> {
             return;
         };
         let Kind::Subquery(used) = &args[1].kind else { return };
-        if !self.subqueries[used.id.0].may_join || outer.feeds(&args[1]) {
+        let Subquery { may_join, node, .. } = &self.subqueries[used.id.0];
+        // PostgreSQL keeps no row of a `UNION ALL` whose branches have no `FROM`.
+        let is_list = matches!(&node.operator, Operator::Combine(it) if it.kind == CombineKind::Union && it.all)
+            && node.inputs.iter().all(Node::is_single);
+        if !may_join || is_list || outer.feeds(&args[1]) {
             return;
         }
         let Some(earlier) = self.as_earlier(outer, &args[0]) else { return };
@@ -133,9 +140,10 @@ fn inner_conditions(node: &mut Node) -> Option<&mut Vec<Expr>> {
 fn leaves_a_row(operator: &Operator) -> bool {
     match operator {
         Operator::Sort(_) | Operator::Distinct { .. } | Operator::Extend(_) => true,
+        Operator::Aggregate { keys, calls, .. } => !keys.is_empty() && calls.is_empty(),
         Operator::Limit(limit) => {
-            let count = limit.count.as_ref().and_then(Expr::as_constant);
-            limit.offset.is_none() && matches!(count, Some(Value::Int(1..)))
+            let count = limit.count.as_ref().map_or(Some(&Value::Null), Expr::as_constant);
+            limit.offset.is_none() && matches!(count, Some(Value::Null | Value::Int(1..)))
         }
         _ => false,
     }

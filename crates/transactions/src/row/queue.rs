@@ -108,6 +108,10 @@ impl Attempt<'_> {
         node.gates.holds_back(&request, session, || self.since(), is_dashing)
     }
 
+    fn takes_turns(&self) -> bool {
+        matches!(self.request.wait, Wait::Block | Wait::Later)
+    }
+
     fn is_dashing(&self) -> bool {
         !self.is_urgent && self.leaves().is_dashing()
     }
@@ -147,7 +151,7 @@ impl Attempt<'_> {
             self.claim(leaf, cell, litter)?;
         }
 
-        let skips_queue = !is_newcomer || is_for_row && !(blocks && holders.is_empty());
+        let skips_queue = !is_newcomer || is_for_row && !(self.takes_turns() && holders.is_empty());
         let rival = match holder {
             Some(&(xid, _)) => xid,
             None if skips_queue => match self.urgent_claim_ahead(cell) {
@@ -200,7 +204,7 @@ impl Attempt<'_> {
 
     fn decline(&self) -> Result<Next> {
         match self.request.wait {
-            Wait::SkipLocked => Ok(Next::Done(Found::Skipped)),
+            Wait::SkipLocked | Wait::Later => Ok(Next::Done(Found::Skipped)),
             _ => Err(Error::LockNotAvailable),
         }
     }
@@ -228,8 +232,8 @@ impl Attempt<'_> {
     /// An urgent claim of another node that even one who skips the queue must let go first. It has
     /// no lock to wait for, and nor has any claim ahead of it, so it can't be waiting for this one.
     fn urgent_claim_ahead(&mut self, cell: &Cell<'_>) -> Option<Xid> {
-        let Request { wait, mode, overrides, .. } = self.request;
-        if wait != Wait::Block || !cell.lockers.iter().any(|locker| locker.urgent) {
+        let Request { mode, overrides, .. } = self.request;
+        if !self.takes_turns() || !cell.lockers.iter().any(|locker| locker.urgent) {
             return None;
         }
         let written = cell.versions.first().and_then(|new| Some((new.intent()?, new.kind.lock())));

@@ -78,7 +78,9 @@ impl Attempt<'_> {
                 // What it wrote may be another row, which came here after the snapshot's had left.
                 let own = self.transaction.xid_if_assigned();
                 let below = cell.writers().take_while(|&xid| Some(xid) == own).count();
-                if below < cell.versions.len() && self.since_snapshot(&cell, below) == Since::Broken
+                if below < cell.versions.len()
+                    && self.since_snapshot(&cell, below) == Since::Broken
+                    && !baton_host::planted!("shifted-row-taken-for-written")
                 {
                     return Ok(self.committed_versions(cell, below));
                 }
@@ -205,7 +207,9 @@ impl Attempt<'_> {
             }
             version.author = Author::Stamp(at);
         }
-        if let Some(xid) = untimed_break {
+        if let Some(xid) = untimed_break
+            && !baton_host::planted!("row-followed-before-its-timestamp")
+        {
             return Next::AwaitRecord(xid);
         }
         let mut encoded = Vec::new();

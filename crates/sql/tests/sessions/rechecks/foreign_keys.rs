@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_host::sleep;
 
 use super::near_and_far;
-use crate::harness::{Connection, pipeline, query};
+use crate::harness::{Cluster, Connection, pipeline, query};
 
 const FAMILY: &str = "CREATE TABLE parent (id int PRIMARY KEY, code int UNIQUE);
                       CREATE TABLE child (id int PRIMARY KEY, parent int, state text);
@@ -258,7 +258,11 @@ fn a_pipeline_that_waited_briefly_for_a_pipeline_does_not_take_a_new_parent() {
         "SELECT pg_sleep(0.03)",
         "INSERT INTO parent VALUES (3, 3)",
     ];
-    near_and_far(FAMILY, async |[mut a, mut b, _]| {
+    // On another node, it would wait for the parent's leaf, and so outlast the replacement.
+    baton_simhost::run(1, async {
+        let node = Cluster::new().start_node(1).await;
+        let (mut a, mut b) = (node.connect().await, node.connect().await);
+        a.run(FAMILY).await;
         refer(&mut a, "").await;
         a.exchange(pipeline(&REPLACE)).await;
         b.exchange(pipeline(&[ADOPT, "DELETE FROM child WHERE id = 3"])).await;
@@ -267,6 +271,28 @@ fn a_pipeline_that_waited_briefly_for_a_pipeline_does_not_take_a_new_parent() {
         b.send(pipeline(&[ADOPT]));
         assert_eq!(b.answer().await, "ERROR:  23503");
     });
+}
+
+#[test]
+fn a_statement_that_outlasts_its_parents_replacement_takes_the_new_one() {
+    for how in ["", "(code)"] {
+        for (load, expected) in [
+            ("UPDATE child SET parent = 3", "UPDATE 2"),
+            (
+                "INSERT INTO child SELECT n, 3 FROM generate_series(3, 4) n
+                 WHERE n = 3 OR pg_sleep(1)::text = ''",
+                "INSERT 0 2",
+            ),
+        ] {
+            near_and_far(FAMILY, async move |[mut a, mut b, _]| {
+                refer(&mut a, how).await;
+                a.run(&format!("{REPLACE}; UPDATE child SET state = 'held' WHERE id = 2")).await;
+                b.start_waiting(load).await;
+                a.run("COMMIT").await;
+                assert_eq!(b.answer().await, expected, "{how}");
+            });
+        }
+    }
 }
 
 #[test]

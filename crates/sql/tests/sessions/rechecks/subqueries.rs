@@ -14,6 +14,11 @@ fn a_row_is_not_matched_with_another_row_of_the_old_snapshot() {
         "DELETE FROM t WHERE v::text LIKE ANY (SELECT v::text FROM u) RETURNING id",
         "DELETE FROM t WHERE EXISTS (SELECT FROM u WHERE u.v = t.v) RETURNING id",
         "DELETE FROM t WHERE EXISTS (SELECT FROM u WHERE u.v = t.v LIMIT 1) RETURNING id",
+        "DELETE FROM t WHERE EXISTS (SELECT FROM u WHERE u.v = t.v LIMIT ALL) RETURNING id",
+        "DELETE FROM t WHERE EXISTS (SELECT FROM u WHERE u.v = t.v LIMIT NULL) RETURNING id",
+        "DELETE FROM t WHERE EXISTS (SELECT FROM u WHERE u.v = t.v GROUP BY u.v) RETURNING id",
+        "WITH w AS MATERIALIZED (TABLE u) DELETE FROM t WHERE EXISTS (SELECT FROM w WHERE w.v = t.v)
+         RETURNING id",
         "DELETE FROM t WHERE EXISTS (SELECT FROM u WHERE u.v BETWEEN t.v AND t.v + 0) RETURNING id",
         "DELETE FROM t WHERE id IN (SELECT id FROM t WHERE v IN (SELECT v FROM u) FOR UPDATE)
          RETURNING id",
@@ -59,6 +64,9 @@ fn a_subquery_that_is_no_join_runs_again() {
         ("NOT EXISTS (WITH w AS (TABLE u) SELECT FROM w WHERE w.v = t.v AND v = 11)", "DELETE 1"),
         ("NOT EXISTS (SELECT WHERE t.v = 11)", "DELETE 1"),
         ("NOT EXISTS (SELECT FROM u WHERE v = 11 GROUP BY v HAVING u.v = t.v)", "DELETE 1"),
+        ("EXISTS (SELECT count(*) FROM u WHERE u.v = t.v GROUP BY u.v)", "DELETE 2"),
+        ("v IN (SELECT 10 UNION ALL SELECT 11 UNION ALL SELECT 20)", "DELETE 2"),
+        ("EXISTS (SELECT FROM u, (SELECT t.v) z WHERE u.v = t.v)", "DELETE 2"),
         ("v NOT IN (SELECT v FROM u WHERE name = 'eleven')", "DELETE 1"),
     ] {
         check(MOVE, format!("DELETE FROM t WHERE {condition}").leak(), expected);
