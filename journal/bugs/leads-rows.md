@@ -1,7 +1,16 @@
 # Leads about rows, foreign keys and their locks
 
-`crates/sim/tests/moving_keys.rs` fails at seed 0 with any of three repairs taken out: the shifted rows, the write by key, and following a moved child.
-Its 40 seeds do not notice [the second waiter](waiter-loses-a-moved-row.md), which only that bug's own test shows.
+With a repair taken out, the simulator fails:
+
+| Repair | Planted bug | Caught by |
+| --- | --- | --- |
+| Moved keys | `shifted-row-taken-for-written`, `write-by-key-gives-up-a-moved-row`, `row-followed-before-its-timestamp` | `crates/sim/tests/moving_keys.rs` |
+| Cascades beside updates | `moved-child-not-followed` | The same |
+| Retaken keys | `key-retaken-under-a-snapshot`, `waiter-takes-a-new-row` | The same |
+| Re-checks | `recheck-matches-afresh` | The same |
+| Rows changed within migrations | `rule-21-tree-read-before-its-birth` | Random runs, as `seeds.rs` requires |
+| Renames under waiters | `names-resolved-before-a-wait` | `crates/sim/tests/renames.rs` |
+| Work behind a commit | `rule-5-session-stays`, `rule-5-fault-told-outside-a-block` | A story. Random runs caught both at seeds 1 and 21 when this was written. |
 
 Ruled out by reading:
 
@@ -17,8 +26,8 @@ Reproduced and fixed:
 
 - [`Spill::rekeyed` never clears](old-rekey-refuses-a-key-share.md).
 - [In a cell that is full of lockers, a holder's own update gets `40P01`](full-cell-deadlocks-its-holders.md).
+- [`REINDEX CONCURRENTLY` gives upserts `40P01`](rebuild-deadlocks-upserts.md).
 
 Not attempted:
 
 - `histories/k4-hot-row-crawls-between-nodes`, which is a wait and not a wrong answer.
-- `REINDEX CONCURRENTLY` can give upserts `40P01`, since they claim an index and its twin in opposite orders.
