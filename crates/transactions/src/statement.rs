@@ -11,6 +11,7 @@ use baton_tree::Tree;
 use crate::commit::pipeline::Snapshot;
 use crate::database::system;
 use crate::row::cell::{Kind, Step};
+use crate::row::identity::Hold;
 use crate::row::read::{Reader, Viewpoint};
 use crate::row::write::{Base, Edit, Expects, Origin, Request};
 use crate::spans::Span;
@@ -28,6 +29,8 @@ struct State {
     transaction: Transaction,
     step: Step,
     snapshot: OnceCell<Arc<Snapshot>>,
+    /// See [`Hold::horizon`].
+    horizon: OnceCell<Arc<Snapshot>>,
     /// Its snapshot is its own, and above read committed may be newer than the transaction's.
     is_fresh: bool,
     /// It has gone for a key at which there was a commit that its snapshot may not show.
@@ -59,7 +62,8 @@ impl Transaction {
     fn open_statement(&self, snapshot: OnceCell<Arc<Snapshot>>, is_fresh: bool) -> Statement {
         let step = self.0.boundaries.borrow_mut().open();
         let (transaction, has_met_newer) = (self.clone(), Cell::new(false));
-        Statement(Rc::new(State { transaction, step, snapshot, is_fresh, has_met_newer }))
+        let horizon = OnceCell::new();
+        Statement(Rc::new(State { transaction, step, snapshot, horizon, is_fresh, has_met_newer }))
     }
 
     pub(crate) async fn put(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<()> {
@@ -270,7 +274,7 @@ impl Statement {
             holds_to_row: (sight == Sight::ByKey
                 && wait == Wait::Block
                 && !baton_host::planted!("waiter-takes-a-new-row"))
-            .then_some(&self.0.snapshot),
+            .then_some(Hold { snapshot: &self.0.snapshot, horizon: &self.0.horizon }),
             fresh_from: (sight != Sight::Latest).then_some(self.0.step),
             ..Request::new(tree, key, Expects::Row, lock)
         };

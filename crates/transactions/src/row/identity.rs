@@ -6,6 +6,7 @@
 //! above. Whoever ends the row from then on commits after the mark, which thus serves as a snapshot
 //! for this one purpose. It serves for no read, since it may lack commits that have been confirmed.
 
+use std::cell::OnceCell;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -22,14 +23,12 @@ use crate::{Result, RowLock};
 /// A leaf that takes longer to come may be lingering for a pipeline that has the row.
 const SLOW_LEAF: Duration = Duration::from_millis(5);
 
-pub enum Hold {
-    None,
-    /// It keeps the versions since the mark from being pruned.
-    Mark {
-        _horizon: Arc<Snapshot>,
-    },
-    /// No mark will do, so it takes a snapshot before any wait.
-    NeedsSnapshot,
+/// What a statement keeps for its waits. Either lasts while it follows the row to other keys.
+#[derive(Clone, Copy, Debug)]
+pub struct Hold<'s> {
+    pub snapshot: &'s OnceCell<Arc<Snapshot>>,
+    /// It keeps the versions since the statement's first mark from being pruned.
+    pub horizon: &'s OnceCell<Arc<Snapshot>>,
 }
 
 impl Attempt<'_> {
@@ -60,9 +59,9 @@ impl Attempt<'_> {
 
     /// Call it with the leaf still pinned, after a visit that ends in a wait.
     pub fn mark_row(&mut self, leaf: &LeafMut<'_>) -> Result<()> {
-        if self.request.holds_to_row.is_none() || self.request.snapshot.is_some() {
+        let (Some(hold), None) = (self.request.holds_to_row, self.request.snapshot) else {
             return Ok(());
-        }
+        };
         let cell = Cell::parse(leaf.get(self.request.key).unwrap_or_default())?;
         let own = self.transaction.xid_if_assigned();
         if cell.writers().any(|xid| Some(xid) == own) {
@@ -70,7 +69,7 @@ impl Attempt<'_> {
         }
         // It may have committed already, at a timestamp that this node has not heard of.
         if cell.versions.iter().any(|it| it.intent().is_some() && it.kind.is_break()) {
-            self.hold = Hold::NeedsSnapshot;
+            self.needs_snapshot = true;
             return Ok(());
         }
         // A foreign key's check goes on to read at its snapshot, and seldom waits.
@@ -81,18 +80,19 @@ impl Attempt<'_> {
         let stamps = cell.versions.iter().filter_map(Version::stamp);
         let mark = stamps.fold(latest.0, Ord::max);
         if self.transaction.lacks_past(self.request.tree, leaf.pruned(), mark) {
-            self.hold = Hold::NeedsSnapshot;
+            self.needs_snapshot = true;
         } else {
-            (self.request.snapshot, self.hold) = (Some(mark), Hold::Mark { _horizon: latest });
+            hold.horizon.get_or_init(|| latest);
+            self.request.snapshot = Some(mark);
         }
         Ok(())
     }
 
     /// Takes the statement's snapshot, unless it has that or a mark.
     pub async fn hold_to_row(&mut self) -> Result<()> {
-        if let (Some(kept), None) = (self.request.holds_to_row, self.request.snapshot) {
+        if let (Some(hold), None) = (self.request.holds_to_row, self.request.snapshot) {
             let snapshot = self.transaction.connection().take_snapshot().await?;
-            self.request.snapshot = Some(kept.get_or_init(|| snapshot).0);
+            self.request.snapshot = Some(hold.snapshot.get_or_init(|| snapshot).0);
         }
         Ok(())
     }

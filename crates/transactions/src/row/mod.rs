@@ -5,7 +5,7 @@ pub mod cell;
 mod fields;
 pub mod fit;
 pub mod history;
-mod identity;
+pub mod identity;
 pub mod moves;
 pub mod own;
 mod queue;

@@ -4,7 +4,6 @@
 //! job, or says what it lacks. This module gets that, and visits again. Usually one visit does.
 
 use std::borrow::Cow;
-use std::cell::OnceCell;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +14,6 @@ use baton_tree::{LeafMut, OverflowId, Tree};
 use futures::FutureExt;
 
 use crate::commit::knowledge::{Knowledge, LATEST};
-use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::Phase;
 use crate::database::NodeState;
 use crate::locks::deadlock::{Awaited, Party};
@@ -58,8 +56,8 @@ pub struct Request<'k> {
     /// committed an error if the snapshot shows a row there.
     pub snapshot: Option<Timestamp>,
     /// Without a snapshot, it won't mistake a row that gets the key during a wait for the one that it
-    /// found. If that takes a snapshot, it keeps it here.
-    pub holds_to_row: Option<&'k OnceCell<Arc<Snapshot>>>,
+    /// found.
+    pub holds_to_row: Option<Hold<'k>>,
     /// If given, a row that the transaction wrote at this step or later is left alone.
     pub fresh_from: Option<Step>,
     /// Others' locks in these modes don't count, because they are waiting for this transaction.
@@ -150,7 +148,8 @@ pub struct Attempt<'a> {
     pub request: Request<'a>,
     pub knowledge: Knowledge,
     pub place: Option<Place<'a>>,
-    pub hold: Hold,
+    /// No mark will do for its row, so it takes a snapshot before any wait.
+    pub needs_snapshot: bool,
     /// History with a change of key that may be newer than the snapshot. It is read once the row is
     /// locked, since a hot row could get more history than a reader can keep up with.
     pub unread_rekeys: Option<Spill>,
@@ -221,7 +220,7 @@ impl Transaction {
             request,
             knowledge: Knowledge::new(LATEST),
             place: None,
-            hold: Hold::None,
+            needs_snapshot: false,
             unread_rekeys: None,
             claimed: false,
             has_asked: false,
@@ -291,7 +290,7 @@ impl<'a> Attempt<'a> {
         {
             self.setbacks += 1;
         }
-        if matches!(self.hold, Hold::NeedsSnapshot) {
+        if self.needs_snapshot {
             self.hold_to_row().await?;
         }
         match next {

@@ -35,6 +35,25 @@ fn a_write_by_key_reaches_a_row_that_came_back_to_its_key() {
 }
 
 #[test]
+fn a_write_by_key_keeps_its_rows_trail_through_a_long_wait_at_another_key() {
+    near_and_far(LIST, async |[mut a, mut b, mut c]| {
+        a.run("BEGIN; UPDATE list SET votes = 1 WHERE place = 1").await;
+        // The first waiter is there before the second, which it keeps waiting at the new key.
+        c.start_waiting("BEGIN; SELECT FROM list WHERE name = 'a' FOR UPDATE").await;
+        b.start_waiting("UPDATE list SET votes = 2 WHERE place = 1 RETURNING name").await;
+        a.run("UPDATE list SET place = 9 WHERE place = 1; COMMIT").await;
+        c.answer().await;
+        for _ in 0..5 {
+            a.run("UPDATE list SET votes = votes + 1 WHERE place = 2").await;
+            baton_host::sleep(std::time::Duration::from_millis(200)).await;
+        }
+        c.run("UPDATE list SET place = 1 WHERE place = 9; COMMIT").await;
+        let answer = b.answer().await;
+        assert!(["a, UPDATE 1", "UPDATE 0"].contains(&&*answer), "{answer}");
+    });
+}
+
+#[test]
 fn the_second_waiter_follows_a_row_that_the_first_moves_on() {
     near_and_far(LIST, async |[mut a, mut b, mut c]| {
         a.run("BEGIN; UPDATE list SET place = 7 WHERE name = 'a'").await;
