@@ -13,7 +13,13 @@ worker. Each had also asked for room before any had allocated, so all counted on
 **Fix.** A node runs one conversion for each of its workers, of rows, `COPY` fields and parameters alike. The others wait in order, until a cancel or
 their timeout. Each asks for room when its turn comes.
 
-**Test.** `huge_rows_are_converted_in_turns_and_each_needs_room_when_its_turn_comes` and `the_wait_for_such_a_turn_can_be_canceled`, in
-`crates/sql/tests/no_room.rs`.
+That alone still aborted the small node, for two more reasons. The reply's buffer doubled when the command's tag followed the row, and now has room for it.
+And the allocator kept freed blocks of 17, 34 and 68 MB in arenas that can't be joined. A node with under 2 GiB now maps each block of 8 MiB or more by itself.
 
-**Cost.** A node with more cores than workers converts fewer huge values at once. Smaller values are not concerned.
+The readers then filled the heap to just where each was refused when it came to send its row, and none got through. So a conversion that runs alone asks
+for half of its room.
+
+**Test.** Three tests of huge rows and their turns in `crates/sql/tests/no_room.rs`, and `memory::each_of_many_readers_of_a_huge_value_gets_it_or_is_refused`
+on a real node.
+
+**Cost.** A node with more cores than workers converts fewer huge values at once. One with under 2 GiB faults in each huge block anew.

@@ -64,6 +64,7 @@ pub fn run(options: Options) -> Result<()> {
     config.cache.fit_logs_to(memory::spare(cache, threads) as usize);
     machine::become_server()?;
     config.clients.fit_to_files(machine::most_files());
+    memory::expect_huge_values();
     memory::prepare(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());

@@ -4,6 +4,7 @@
 //! delays a failover by 120 ms for each gigabyte, and on huge pages by 8 ms. But the first touch of
 //! a huge page can take 10 ms in a virtual machine, and would stall every session of a worker.
 
+mod mapped;
 mod thread_cache;
 
 use std::alloc::{GlobalAlloc, Layout};
@@ -16,7 +17,7 @@ use baton_model::heap;
 use rustix::mm::{Advice, madvise};
 use rustix::process::{Resource, getrlimit};
 
-use thread_cache::ThreadCache;
+use mapped::Mapped;
 
 /// mimalloc, which asks the kernel for transparent huge pages, with a count of what is in use.
 struct Counted;
@@ -45,22 +46,22 @@ fn count(bytes: isize) {
 unsafe impl GlobalAlloc for Counted {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         count(layout.size().cast_signed());
-        unsafe { ThreadCache.alloc(layout) }
+        unsafe { Mapped.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         count(layout.size().cast_signed());
-        unsafe { ThreadCache.alloc_zeroed(layout) }
+        unsafe { Mapped.alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         count(size.cast_signed() - layout.size().cast_signed());
-        unsafe { ThreadCache.realloc(block, layout, size) }
+        unsafe { Mapped.realloc(block, layout, size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         count(-layout.size().cast_signed());
-        unsafe { ThreadCache.dealloc(block, layout) }
+        unsafe { Mapped.dealloc(block, layout) }
     }
 }
 
@@ -165,6 +166,14 @@ pub fn prepare(cache_bytes: usize) {
         use_small_arenas();
     }
     fault_in_ahead(cache_bytes);
+}
+
+/// For a node, whose clients decide how large its blocks are. A large one has room for the holes
+/// that they leave, and is spared the first touch of each.
+pub fn expect_huge_values() {
+    if available() < 2 * USUAL_ARENA {
+        mapped::enable();
+    }
 }
 
 /// Each stretch that the allocator hands back to the kernel splits a huge page for good, and costs

@@ -1,10 +1,12 @@
 //! A node with little memory fills its cache under ordinary work, and lives.
 
-use crate::harness::{Cluster, Process, baton, number, under_ulimit};
+use std::time::Duration;
+
+use crate::harness::{Cluster, Process, baton, eventually, number, under_ulimit};
 
 const ROWS: i64 = 130_000;
 
-fn works_within_256_mib(options: &str) {
+fn start_within(kib: u32, options: &str) -> Cluster {
     let mut cluster = Cluster::plan(1);
     cluster.start_storage();
     let (storage, node) = (&cluster.storage, &mut cluster.nodes[0]);
@@ -12,8 +14,13 @@ fn works_within_256_mib(options: &str) {
         "node --id 0 --storage {storage} --sql {} --peer {} --http {} --silence-ms 5000 {options}",
         node.sql, node.peer, node.http
     ));
-    node.process = Some(Process::start(&mut under_ulimit("-d 262144", &command)));
+    node.process = Some(Process::start(&mut under_ulimit(&format!("-d {kib}"), &command)));
     cluster.await_health(0, 200);
+    cluster
+}
+
+fn works_within_256_mib(options: &str) {
+    let cluster = start_within(256 << 10, options);
     let mut client = cluster.connect(0);
     client.batch_execute("CREATE TABLE t (id int PRIMARY KEY, body text)").unwrap();
     let fill = format!("INSERT INTO t SELECT generate_series(1, {ROWS}), repeat('x', 900)");
@@ -44,4 +51,29 @@ fn a_cache_may_take_over_a_third_of_a_small_limit() {
 #[test]
 fn the_default_threads_fit_a_small_limit() {
     works_within_256_mib("");
+}
+
+#[test]
+fn each_of_many_readers_of_a_huge_value_gets_it_or_is_refused() {
+    let cluster = start_within(600_000, "--cache 64MiB --threads 2");
+    let mut writer = cluster.connect(0);
+    writer.batch_execute("CREATE TABLE t (body bytea)").unwrap();
+    writer.execute("INSERT INTO t VALUES ($1)", &[&vec![7u8; 17_000_000]]).unwrap();
+    let read = |client: &mut postgres::Client| {
+        let Err(error) = client.batch_execute("TABLE t") else { return true };
+        assert!(error.code().is_some_and(|it| it.code().starts_with("53")), "{error:?}");
+        false
+    };
+    let readers = Vec::from_iter((0..40).map(|_| cluster.connect(0)));
+    std::thread::scope(|scope| {
+        for mut reader in readers {
+            scope.spawn(move || {
+                for _ in 0..30 {
+                    read(&mut reader);
+                    std::thread::sleep(Duration::from_millis(50));
+                }
+            });
+        }
+    });
+    eventually("a lone reader to get the value", || read(&mut writer).then_some(()));
 }

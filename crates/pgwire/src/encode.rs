@@ -82,6 +82,10 @@ fn message(out: &mut Vec<u8>, kind: u8, body: impl FnOnce(&mut Vec<u8>)) {
 }
 
 fn plain(out: &mut Vec<u8>, kind: u8, body: &[u8]) {
+    if body.len() >= 1 << 20 {
+        // Room for the replies after it, so that they don't make the buffer double.
+        out.reserve(body.len() + (64 << 10));
+    }
     message(out, kind, |out| out.extend_from_slice(body));
 }
 

@@ -65,7 +65,10 @@ pub(crate) fn is_long_input(ty: Type, input: &[u8]) -> bool {
 /// Whether a row must go through [`encode_apart`]. Fails if it is too large to be sent at all.
 #[inline]
 pub(crate) fn is_huge(row: &[Value]) -> Result<bool> {
-    Ok(baton_values::check_row(row)? >= HUGE_VALUE)
+    let bytes = baton_values::row_size(row)?;
+    // Text takes up to twice the room, and is copied once. A huge row asks again in its turn.
+    baton_values::check_room(if bytes < HUGE_VALUE { 4 * bytes } else { 2 * bytes })?;
+    Ok(bytes >= HUGE_VALUE)
 }
 
 /// Lets a node run one conversion for each of its workers. More would take the workers' cores, and
@@ -84,9 +87,13 @@ pub(crate) async fn apart<T: Send + 'static>(
     room: usize,
     convert: impl FnOnce(&dyn Context) -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let turn = env.session.engine.converters.0.clone().acquire_owned();
+    let Converters(turns) = &env.session.engine.converters;
+    let turn = turns.clone().acquire_owned();
     let turn = env.connection.interruptible(turn).await.or_sql()?.expect("it is never closed");
-    baton_values::check_room(room)?;
+    // Readers of stored rows fill the heap until less than this is left, and all of them would then
+    // be refused. So one conversion may take half from what the limit leaves for work under way.
+    let is_alone = turns.available_permits() + 1 == baton_host::workers();
+    baton_values::check_room(if is_alone { room / 2 } else { room })?;
     let (zone, style, now) = (env.time_zone(), env.interval_style(), env.transaction_time());
     // The thread keeps the turn if the session ends meanwhile. Otherwise the session gives it up,
     // and so copies the result before the next conversion asks for room.

@@ -91,6 +91,18 @@ fn huge_rows_are_converted_in_turns_and_each_needs_room_when_its_turn_comes() {
     assert_eq!(endings[2..], ["ERROR:  53200"; 4]);
 }
 
+/// A stored row is read if there is room for three times its size, which leaves this much.
+#[test]
+fn a_huge_row_that_is_converted_alone_needs_room_for_only_twice_its_size() {
+    let _turn = LIMIT.lock();
+    harness::with_session(async |session| {
+        baton_model::heap::set_limit(35_000_000);
+        let answer = session.ask("SELECT repeat('x', 17000000)").await;
+        baton_model::heap::set_limit(usize::MAX);
+        assert!(answer.ends_with("x, SELECT 1"), "{answer:.40}");
+    });
+}
+
 #[test]
 fn the_wait_for_such_a_turn_can_be_canceled() {
     let _turn = LIMIT.lock();

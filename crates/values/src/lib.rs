@@ -42,7 +42,7 @@ pub use function::{
 };
 pub use json::Jsonb;
 pub use like_records::LikeRecords;
-pub use limits::{MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE, check_room, check_row};
+pub use limits::{MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE, check_room, check_row, row_size};
 pub use number::parse_number_literal;
 pub use numeric::Numeric;
 pub use overload::{Overload, Signature, resolve_overload};

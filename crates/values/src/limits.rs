@@ -27,6 +27,13 @@ pub fn check_room(bytes: usize) -> Result<()> {
 /// Gives its size.
 #[inline]
 pub fn check_row(row: &[Value]) -> Result<usize> {
+    // Text takes up to twice the room, and is copied once.
+    row_size(row).and_then(|bytes| check_room(4 * bytes).map(|()| bytes))
+}
+
+/// Fails if the row is too large for any node.
+#[inline]
+pub fn row_size(row: &[Value]) -> Result<usize> {
     let bytes = row.iter().map(Value::memory_size).sum::<usize>();
     if bytes > MAX_ROW_SIZE {
         return Err(sql_error!(
@@ -34,8 +41,7 @@ pub fn check_row(row: &[Value]) -> Result<usize> {
             "a row may have at most {MAX_ROW_SIZE} bytes"
         ));
     }
-    // Text takes up to twice the room, and is copied once.
-    check_room(4 * bytes).map(|()| bytes)
+    Ok(bytes)
 }
 
 pub(crate) fn check_size(bytes: usize) -> Result<()> {
