@@ -108,7 +108,14 @@ impl Access {
     }
 
     pub async fn default_privileges(&self) -> Result<Vec<DefaultPrivileges>> {
-        Ok(self.store().get(store::DEFAULT_PRIVILEGES_KEY).await?.unwrap_or_default())
+        let store = self.store();
+        let mut defaults = store.get(store::DEFAULT_PRIVILEGES_KEY).await?.unwrap_or_default();
+        store
+            .postponed()
+            .await?
+            .iter()
+            .for_each(|change| change.apply_to_privileges(&mut defaults));
+        Ok(defaults)
     }
 
     /// Takes its turn among the changes of the directory.
@@ -212,25 +219,32 @@ impl Access {
         self.lock_directory().await?;
         let mut directory = Directory::clone(&self.directory());
         let outcome = change(&mut directory)?;
-        self.require_room("roles, schemas and enums", &*self.directory(), &directory)?;
+        self.store_directory(&self.directory(), &directory).await.map(|()| outcome)
+    }
+
+    pub(crate) async fn store_directory(
+        &self,
+        old: &Directory,
+        directory: &Directory,
+    ) -> Result<()> {
+        self.require_room("roles, schemas and enums", old, directory)?;
         // A new database has no indexes of an earlier release.
-        if self.directory().roles.is_empty() && !baton_host::planted!("stale-indexes") {
+        if old.roles.is_empty() && !baton_host::planted!("stale-indexes") {
             self.note_indexes_checked(true).await?;
         }
-        let settings_changed = directory.settings != self.directory().settings;
         let records = self.begin_change(DIRECTORY_LOCK).await?;
-        records.put(store::DIRECTORY_KEY, &directory).await?;
-        if settings_changed {
+        records.put(store::DIRECTORY_KEY, directory).await?;
+        if directory.settings != old.settings {
             records.put(store::SETTINGS_KEY, &directory.settings).await?;
         }
-        self.refresh().await?;
-        Ok(outcome)
+        self.refresh().await
     }
 
     /// Keeps others from changing the directory until the transaction ends.
     pub async fn lock_directory(&self) -> Result<()> {
         self.lock(DIRECTORY_LOCK, TableLock::ShareUpdateExclusive, Wait::Block).await?;
-        self.refresh().await
+        self.refresh().await?;
+        Box::pin(self.store_postponed()).await
     }
 
     /// Keeps a schema, an enum or a role from being dropped before this transaction's new
@@ -255,7 +269,12 @@ impl Access {
 
     /// Every node must be able to hold and rewrite a record, above all when a superuser has to lock
     /// out the role that filled it. One that is too large already may still shrink.
-    fn require_room<T: Serialize>(&self, what: impl Display, old: &T, new: &T) -> Result<()> {
+    pub(crate) fn require_room<T: Serialize>(
+        &self,
+        what: impl Display,
+        old: &T,
+        new: &T,
+    ) -> Result<()> {
         let size = store::size(new);
         if size <= MAX_RECORD_BYTES
             || size <= store::size(old)

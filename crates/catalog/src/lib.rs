@@ -11,6 +11,7 @@ mod change;
 mod error;
 mod pace;
 mod plans;
+mod postponed;
 mod schema;
 mod snapshot;
 mod store;
@@ -21,6 +22,7 @@ pub use cache::Catalog;
 pub use error::{OrSqlError, to_sql_error};
 pub use pace::Pace;
 pub use plans::Dependencies;
+pub use postponed::RoleChange;
 pub use schema::*;
 pub use store::Revision;
 pub use table::{

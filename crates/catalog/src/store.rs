@@ -8,6 +8,7 @@
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
 //! | `u` | nothing: it is there if those checks had to pass over definitions that couldn't be read |
+//! | `w`, transaction ID | its postponed [`crate::RoleChange`]s, which it deletes before it commits |
 //! | `r`, OID | a [`crate::Relation`] |
 //! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
 //!
@@ -91,7 +92,13 @@ impl Store {
     pub async fn directory(&self) -> Result<Directory> {
         let mut directory: Directory = self.get(DIRECTORY_KEY).await?.unwrap_or_default();
         directory.settings = self.get(SETTINGS_KEY).await?.unwrap_or_default();
+        self.postponed().await?.iter().for_each(|change| change.apply_to_directory(&mut directory));
         Ok(directory)
+    }
+
+    pub fn postponed_key(&self) -> Option<Vec<u8>> {
+        let xid = self.statement.transaction().xid_if_assigned()?;
+        Some([b"w", &xid.0.to_be_bytes()[..]].concat())
     }
 
     /// Whether there is a record under this key that an earlier format wrote.

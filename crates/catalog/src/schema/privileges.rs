@@ -66,6 +66,13 @@ impl Acl {
         }
     }
 
+    /// Grants or revokes. An owner has its rights without a grant.
+    pub fn change(&mut self, owner: Oid, grantees: &[Oid], privileges: Privileges, revoke: bool) {
+        for &grantee in grantees.iter().filter(|grantee| **grantee != owner) {
+            if revoke { self.revoke(grantee, privileges) } else { self.grant(grantee, privileges) }
+        }
+    }
+
     /// An owner's rights go with the object. If a grant to it were kept, it would outlast them.
     pub fn change_owner(&mut self, owner: &mut Oid, new: Oid) {
         self.0.retain(|(grantee, _)| ![*owner, new].contains(grantee));

@@ -1,15 +1,12 @@
 //! The settings with which new sessions start: those of a role, and those of the whole cluster.
 
-use baton_catalog::{DefaultScope, Directory};
+use baton_catalog::{DefaultScope, RoleChange};
 use baton_syntax::{DefaultSetting, SettingScope};
 use baton_values::{Result, SqlError, sql_error};
 
 use super::{Env, resolve, role};
 use crate::DATABASE;
 use crate::settings::join_values;
-
-/// Any role may set its own, and every node keeps them all in memory.
-const MAX_BYTES_PER_SCOPE: usize = 16 << 10;
 
 pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
     if let Some(other) = change.database.as_ref().filter(|name| *name != DATABASE) {
@@ -22,30 +19,22 @@ pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
         }
         Ok(role)
     };
-    let role = resolve::in_locked_directory(env, find).await?;
+    let role =
+        resolve::locked(env, find, async |_| resolve::lock_directory_if_superuser(env).await)
+            .await?;
     let scope = DefaultScope { role, in_database: change.database.is_some() };
     let setting = change.name.as_ref().map(|name| check(env, name, &change.values)).transpose()?;
-    let edit = |directory: &mut Directory| {
-        let mut settings = directory.settings.remove(&scope).unwrap_or_default();
-        match setting {
-            Some((name, value)) => {
-                settings.retain(|(other, _)| *other != name);
-                settings.extend(value.map(|value| (name, value)));
-            }
-            None => {
-                let own = env.session.settings.borrow();
-                settings.retain(|(name, _)| own.require_right(name, directory).is_err());
-            }
+    let directory = env.access.directory();
+    let changed = match setting {
+        Some(setting) => vec![setting],
+        None => {
+            let own = env.session.settings.borrow();
+            let names = directory.settings.get(&scope).into_iter().flatten().map(|(name, _)| name);
+            let names = names.filter(|name| own.require_right(name, &directory).is_ok());
+            names.map(|name| (name.clone(), None)).collect()
         }
-        let bytes = settings.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>();
-        if bytes > MAX_BYTES_PER_SCOPE {
-            let message = format!("default settings may have at most {MAX_BYTES_PER_SCOPE} bytes");
-            return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
-        }
-        directory.settings.extend((!settings.is_empty()).then_some((scope, settings)));
-        Ok(())
     };
-    env.access.change_directory(edit).await
+    env.access.change_role(RoleChange::Settings(scope, changed)).await
 }
 
 /// Tries a setting on a copy of the session's, and returns its proper name and its value.

@@ -1,6 +1,6 @@
 //! `GRANT` and `REVOKE`. Only an object's owner may do either.
 
-use baton_catalog::{Acl, DefaultPrivileges, Named, PUBLIC_ROLE, Privileges, Relation};
+use baton_catalog::{Acl, DefaultPrivileges, Named, PUBLIC_ROLE, Privileges, Relation, RoleChange};
 use baton_syntax::{Grant, GrantTarget};
 use baton_transactions::TableLock;
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
@@ -55,9 +55,8 @@ impl Parties {
     async fn lock(&self, env: &Env, target: &GrantTarget) -> Result<()> {
         resolve::pin(env, [&self.grantees[..], &self.creators, &self.schemas].concat()).await?;
         match target {
-            GrantTarget::Schemas(_) | GrantTarget::Future { .. } => {
-                env.access.lock_directory().await
-            }
+            GrantTarget::Schemas(_) => env.access.lock_directory().await,
+            GrantTarget::Future { .. } => resolve::lock_directory_if_superuser(env).await,
             _ => self.relations(env, target).await.map(drop),
         }
     }
@@ -126,11 +125,7 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
                     let (oid, acl) = (env.access.new_oid().await?, Acl::default());
                     let blank =
                         DefaultPrivileges { oid, creator, schema, sequences: *sequences, acl };
-                    env.access
-                        .change_default_privileges(|all| {
-                            apply_to_future(grant, grantees, blank, all)
-                        })
-                        .await?;
+                    env.access.change_role(of_future(grant, grantees, blank)?).await?;
                 }
             }
         }
@@ -147,21 +142,25 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
     Ok(())
 }
 
-fn apply_to_future(
-    grant: &Grant,
-    grantees: &[Oid],
-    blank: DefaultPrivileges,
-    defaults: &mut Vec<DefaultPrivileges>,
-) -> Result<()> {
-    let scope = |it: &DefaultPrivileges| (it.creator, it.schema, it.sequences);
-    let existing = defaults.extract_if(.., |it| scope(it) == scope(&blank)).next();
-    let mut default = existing.unwrap_or(blank);
-    let all =
-        if default.sequences { Privileges::ALL_ON_SEQUENCE } else { Privileges::ALL_ON_TABLE };
-    apply(grant, grantees, all, default.creator, &mut default.acl).map(|()| defaults.push(default))
+fn of_future(grant: &Grant, grantees: &[Oid], blank: DefaultPrivileges) -> Result<RoleChange> {
+    let all = if blank.sequences { Privileges::ALL_ON_SEQUENCE } else { Privileges::ALL_ON_TABLE };
+    let (privileges, revoke) = (check(grant, grantees, all, blank.creator)?, grant.revoke);
+    Ok(RoleChange::DefaultPrivileges { blank, grantees: grantees.to_vec(), privileges, revoke })
 }
 
-/// `all` is every privilege that this kind of object has.
+/// The privileges that the statement is about. `all` is every one that this kind of object has.
+fn check(grant: &Grant, grantees: &[Oid], all: Privileges, owner: Oid) -> Result<Privileges> {
+    let privileges = grant.privileges.unwrap_or(all);
+    if let Some((name, _)) = (privileges - all).iter_names().next() {
+        let message = format!("invalid privilege type {name} for this object");
+        return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
+    }
+    if grant.revoke && grantees.contains(&owner) {
+        return Err(SqlError::unsupported("revoking a privilege from the owner"));
+    }
+    Ok(privileges)
+}
+
 fn apply(
     grant: &Grant,
     grantees: &[Oid],
@@ -169,20 +168,6 @@ fn apply(
     owner: Oid,
     acl: &mut Acl,
 ) -> Result<()> {
-    let privileges = grant.privileges.unwrap_or(all);
-    if let Some((name, _)) = (privileges - all).iter_names().next() {
-        let message = format!("invalid privilege type {name} for this object");
-        return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
-    }
-    for &grantee in grantees {
-        match (grant.revoke, grantee == owner) {
-            (true, true) => {
-                return Err(SqlError::unsupported("revoking a privilege from the owner"));
-            }
-            (true, false) => acl.revoke(grantee, privileges),
-            (false, true) => {}
-            (false, false) => acl.grant(grantee, privileges),
-        }
-    }
+    acl.change(owner, grantees, check(grant, grantees, all, owner)?, grant.revoke);
     Ok(())
 }

@@ -166,6 +166,7 @@ async fn alter(
 
 /// Ends one step of a statement that takes several transactions.
 async fn commit_and_begin(env: &Env) -> Result<()> {
+    env.access.finish_changes().await?;
     let committed = env.transaction().commit().await;
     env.access.set_transaction(Some(env.connection.begin(Isolation::ReadCommitted)));
     // Whatever became of this step, the later ones are not done, so the statement has failed.

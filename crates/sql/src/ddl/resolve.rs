@@ -57,3 +57,12 @@ pub(super) async fn in_locked_directory<T>(env: &Env, find: impl Fn() -> Result<
     env.access.lock_directory().await?;
     find()
 }
+
+/// Before a change that any role may make to itself. Only a superuser, who may make it to others too,
+/// waits for the directory now: see [`baton_catalog::RoleChange`].
+pub(super) async fn lock_directory_if_superuser(env: &Env) -> Result<()> {
+    if env.access.directory().is_superuser(env.access.role()) {
+        env.access.lock_directory().await?;
+    }
+    Ok(())
+}

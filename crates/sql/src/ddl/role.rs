@@ -1,11 +1,11 @@
 //! Creates, alters and drops roles. Only a superuser may, except that a role sets its own password.
 
-use baton_catalog::{Acl, Directory, Relation, Role, SUPERUSER, ScramVerifier};
+use baton_catalog::{Acl, Directory, Relation, Role, RoleChange, SUPERUSER, ScramVerifier};
 use baton_syntax::{Alteration, RoleOption};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use super::drop::Found;
-use super::resolve::{in_locked_directory, locked};
+use super::resolve::{in_locked_directory, lock_directory_if_superuser, locked};
 use super::{Env, relations_where};
 use crate::password;
 
@@ -62,7 +62,8 @@ pub(super) async fn alter(env: &Env, name: &str, how: &Alteration) -> Result<()>
                 }
                 resolve(env, name)
             };
-            set_options(env, in_locked_directory(env, find).await?, name, options).await
+            let oid = locked(env, find, async |_| lock_directory_if_superuser(env).await).await?;
+            set_options(env, oid, name, options).await
         }
         Alteration::Rename(to) => {
             in_locked_directory(env, || env.require_superuser("rename role")).await?;
@@ -83,17 +84,21 @@ fn role_mut(directory: &mut Directory, oid: Oid) -> Result<&mut Role> {
     directory.roles.iter_mut().find(|role| role.oid == oid).ok_or_else(|| no_role(&oid.to_string()))
 }
 
-/// The directory is locked, so the role keeps its name.
+/// Unless only a password is set, the directory is locked, so the role keeps its name.
 async fn set_options(env: &Env, oid: Oid, name: &str, options: &[RoleOption]) -> Result<()> {
     for option in options {
-        let verifier = match option {
-            RoleOption::Password(Some(password)) => verifier(password).await?,
+        match option {
+            RoleOption::Password(password) => {
+                let verifier = verifier(password.as_deref().unwrap_or_default()).await?;
+                env.access.change_role(RoleChange::Password(oid, verifier)).await?;
+                continue;
+            }
             RoleOption::InRoles(groups) => {
                 set_memberships(env, groups, &[name.to_owned()], true).await?;
                 continue;
             }
-            _ => None,
-        };
+            _ => {}
+        }
         let set = |directory: &mut Directory| {
             let role = role_mut(directory, oid)?;
             match *option {
@@ -106,8 +111,7 @@ async fn set_options(env: &Env, oid: Oid, name: &str, options: &[RoleOption]) ->
                 RoleOption::Superuser(on) => role.superuser = on,
                 RoleOption::Login(on) => role.login = on,
                 RoleOption::Inherit(on) => role.inherit = on,
-                RoleOption::Password(_) => role.password = verifier,
-                RoleOption::InRoles(_) => {}
+                RoleOption::Password(_) | RoleOption::InRoles(_) => {}
             }
             Ok(())
         };

@@ -431,7 +431,7 @@ impl Conversation<'_> {
             env.start_clock();
             env.connection.check().or_sql()?;
         }
-        if !self.cursors.is_empty() || !env.deferred.is_empty() {
+        if !self.cursors.is_empty() || !env.deferred.is_empty() || env.access.has_changes() {
             self.expect_data();
             Box::pin(self.finish_deferred_work(&env)).await?;
         }
@@ -469,6 +469,7 @@ impl Conversation<'_> {
         for cursor in self.cursors.values_mut() {
             cursor.read_to_end(env).await?;
         }
-        env.deferred.run(env).await
+        env.deferred.run(env).await?;
+        env.access.finish_changes().await
     }
 }

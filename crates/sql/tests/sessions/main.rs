@@ -21,6 +21,7 @@ mod migrations;
 mod observing;
 mod old_snapshots;
 mod open_differences;
+mod own_changes;
 mod parameters;
 mod plans;
 mod portals;

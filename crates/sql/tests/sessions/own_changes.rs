@@ -1,0 +1,104 @@
+//! What any role may change about itself holds up nobody else's change of roles, schemas or enums.
+
+use crate::harness::{Cluster, Connection, Node};
+
+const ROLES: &str = "CREATE USER app; CREATE USER other; CREATE USER reader;
+                     GRANT CREATE ON SCHEMA public TO app";
+const OWN_CHANGES: &str = "ALTER ROLE app SET lock_timeout = '7s'; ALTER ROLE app PASSWORD 'own';
+                           ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO reader";
+const SETTINGS: &str = "SELECT setconfig FROM pg_db_role_setting";
+
+async fn as_app(node: &Node) -> Connection {
+    node.connect_with(&[("user", "app"), ("database", "baton")]).await.expect("the role may log in")
+}
+
+/// The superuser is on the first node, and `app` on the second.
+fn with_roles(story: impl AsyncFnOnce(&Node, Connection, Connection) + 'static) {
+    baton_simhost::run(1, async move {
+        let cluster = Cluster::new();
+        let (near, far) = (cluster.start_node(1).await, cluster.start_node(2).await);
+        let mut admin = near.connect().await;
+        admin.run(&format!("{ROLES}; SET lock_timeout = '1s'")).await;
+        story(&near, admin, as_app(&far).await).await;
+    });
+}
+
+async fn has_password(node: &Node, role: &str) -> bool {
+    let (engine, role) = (node.engine.clone(), role.to_owned());
+    let verifier = node.machine.call(async move { engine.verifier(&role).await });
+    verifier.await.expect("the node is running").unwrap().is_some()
+}
+
+#[test]
+fn an_open_change_of_oneself_holds_up_no_superuser_and_undoes_nothing() {
+    with_roles(async |node, mut admin, mut app| {
+        app.run(&format!("BEGIN; {OWN_CHANGES}")).await;
+        admin.run("DROP ROLE other; CREATE USER late PASSWORD 'x'; CREATE SCHEMA s").await;
+        admin.run("ALTER ROLE app NOINHERIT; ALTER ROLE app SET timezone = 'UTC'").await;
+        admin.run("ALTER DEFAULT PRIVILEGES FOR ROLE app GRANT INSERT ON TABLES TO late").await;
+        assert_eq!(admin.ask(SETTINGS).await, "{TimeZone=UTC}, SELECT 1");
+        assert!(!has_password(node, "app").await);
+        app.run("COMMIT; CREATE TABLE t ()").await;
+
+        assert!(has_password(node, "app").await && has_password(node, "late").await);
+        assert_eq!(admin.ask(SETTINGS).await, "{TimeZone=UTC,lock_timeout=7s}, SELECT 1");
+        let outcome = "SELECT has_table_privilege('reader', 't', 'SELECT'), has_table_privilege('late', 't', 'INSERT'),
+            (SELECT rolinherit FROM pg_roles WHERE rolname = 'app'), to_regrole('other'), to_regnamespace('s')";
+        assert_eq!(admin.ask(outcome).await, "t|t|f|NULL|s, SELECT 1");
+        assert_eq!(as_app(node).await.ask("SHOW lock_timeout").await, "7s, SHOW");
+    });
+}
+
+#[test]
+fn a_transaction_sees_its_own_changes_until_they_are_rolled_back() {
+    for level in ["READ COMMITTED", "REPEATABLE READ"] {
+        with_roles(async move |node, mut admin, mut app| {
+            app.run(&format!("BEGIN ISOLATION LEVEL {level}; SAVEPOINT s; {OWN_CHANGES}")).await;
+            assert_eq!(app.ask(SETTINGS).await, "{lock_timeout=7s}, SELECT 1");
+            let granted = "CREATE TABLE t (); SELECT has_table_privilege('reader', 't', 'SELECT')";
+            assert_eq!(app.ask(granted).await, "CREATE TABLE, t, SELECT 1");
+            // This needs the directory's lock, and so stores the earlier changes.
+            app.run("CREATE TYPE state AS ENUM (); ROLLBACK TO s").await;
+            assert_eq!(app.ask(SETTINGS).await, "SELECT 0");
+            assert_eq!(app.ask(granted).await, "CREATE TABLE, f, SELECT 1");
+            app.run("ALTER ROLE app SET timezone = 'UTC'; SAVEPOINT s").await;
+            app.run("CREATE TYPE state AS ENUM (); ALTER ROLE app RESET ALL; ROLLBACK TO s").await;
+            app.run("COMMIT").await;
+            assert_eq!(admin.ask(SETTINGS).await, "{TimeZone=UTC}, SELECT 1");
+            assert!(!has_password(node, "app").await);
+        });
+    }
+}
+
+#[test]
+fn changes_of_oneself_and_of_others_apply_in_their_order() {
+    with_roles(async |node, mut admin, _| {
+        admin.run("BEGIN; SET ROLE app; ALTER ROLE app PASSWORD 'own'").await;
+        admin.run("ALTER ROLE app SET timezone = 'UTC'; RESET ROLE").await;
+        admin.run("ALTER ROLE app PASSWORD NULL; ALTER ROLE app RESET ALL; COMMIT").await;
+        assert!(!has_password(node, "app").await);
+        assert_eq!(admin.ask(SETTINGS).await, "SELECT 0");
+    });
+}
+
+#[test]
+fn a_role_that_is_dropped_under_its_own_changes_leaves_nothing_behind() {
+    with_roles(async |_, mut admin, mut app| {
+        admin.run("REVOKE CREATE ON SCHEMA public FROM app").await;
+        app.run("BEGIN; ALTER ROLE app SET timezone = 'UTC'; ALTER ROLE app PASSWORD 'own'").await;
+        admin.run("DROP ROLE app; CREATE USER app").await;
+        app.run("COMMIT").await;
+        assert_eq!(admin.ask(SETTINGS).await, "SELECT 0");
+    });
+}
+
+#[test]
+fn two_transactions_cannot_pass_the_limit_on_settings_together() {
+    with_roles(async |node, _, mut app| {
+        let (mut twin, long) = (as_app(node).await, "x".repeat(10_000));
+        app.run(&format!("BEGIN; ALTER ROLE app SET my.first = '{long}'")).await;
+        twin.run(&format!("SET lock_timeout = '1s'; ALTER ROLE app SET my.second = '{long}'"))
+            .await;
+        assert_eq!(app.ask("COMMIT").await, "ERROR:  54000");
+    });
+}
