@@ -192,3 +192,11 @@ fn a_backup_sends_an_upload_again_that_paused_or_was_damaged() {
     output(bucket.offer_to(&mut baton(&words)));
     output(bucket.offer_to(&mut baton("restore --verify-only --from s3://ledger/monday")));
 }
+
+#[test]
+fn a_listing_that_is_cut_short_is_asked_for_again() {
+    let (cluster, bucket) = (Cluster::start(1), Bucket::start());
+    bucket.cut_listings();
+    output(bucket.offer_to(&mut backup(&cluster, "s3://ledger/monday")));
+    output(bucket.offer_to(&mut baton("restore --verify-only --from s3://ledger/monday")));
+}

@@ -21,6 +21,8 @@ struct State {
     objects: BTreeMap<String, Vec<u8>>,
     requests: usize,
     ignores_next: bool,
+    cuts_listings: bool,
+    has_cut: bool,
     refusals: Vec<&'static str>,
 }
 
@@ -78,6 +80,11 @@ impl Bucket {
         self.state.lock().ignores_next = true;
     }
 
+    /// From now on, closes the connection in the middle of every other listing.
+    pub fn cut_listings(&self) {
+        self.state.lock().cuts_listings = true;
+    }
+
     /// Answers the next puts with these codes, as bad requests.
     pub fn refuse_puts(&self, codes: &[&'static str]) {
         self.state.lock().refusals.extend(codes);
@@ -112,6 +119,9 @@ fn serve(mut stream: &TcpStream, state: &Mutex<State>, puts: &Gate) -> io::Resul
             "HTTP/1.1 {status} Status\r\nContent-Length: {}\r\nETag: \"0\"\r\n{headers}\r\n",
             body.len()
         );
+        if state.lock().cuts(&body) {
+            return stream.write_all(&[head.as_bytes(), &body[..body.len() / 2]].concat());
+        }
         stream.write_all(&[head.into_bytes(), body].concat())?;
     }
 }
@@ -158,6 +168,12 @@ impl State {
             }
             _ => failure(404, "NoSuchBucket"),
         }
+    }
+
+    fn cuts(&mut self, body: &[u8]) -> bool {
+        let may_cut = self.cuts_listings && body.starts_with(b"<ListBucketResult>");
+        self.has_cut ^= may_cut;
+        may_cut && self.has_cut
     }
 
     fn get(&self, name: &str, range: Option<&String>) -> Response {

@@ -25,7 +25,7 @@ const REQUEST_TIME: Duration = Duration::from_secs(300);
 pub(crate) const OUTAGE: Duration = REQUEST_TIME.saturating_mul(3);
 /// The first requests only read, so a short silence already shows that one has stalled.
 const FIRST_SILENCE: Duration = Duration::from_secs(8);
-const FIRST_OUTAGE: Duration = FIRST_SILENCE.saturating_add(Duration::from_secs(2));
+pub(crate) const FIRST_OUTAGE: Duration = FIRST_SILENCE.saturating_add(Duration::from_secs(2));
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Location {

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use object_store::client::HttpError;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 
-use crate::location::OUTAGE;
+use crate::location::{FIRST_OUTAGE, OUTAGE};
 use crate::{Error, Result};
 
 /// What a store answers when an upload has paused, been damaged or been delayed on its way. It gives
@@ -46,28 +47,44 @@ impl Store {
     }
 
     pub(crate) async fn is_empty(&self) -> Result<bool> {
-        let first = self.probe.list(None).next().await.transpose();
-        Ok(first.map_err(|error| self.failed(error))?.is_none())
+        let first = || async { self.probe.list(None).next().await.transpose() };
+        Ok(self.persist(FIRST_OUTAGE, first).await?.is_none())
     }
 
     /// The length of each object under `prefix`, by its name.
     pub(crate) async fn list(&self, prefix: &str) -> Result<baton_model::HashMap<String, u64>> {
-        let objects = self.objects.list(Some(&prefix.into()));
-        let lengths = objects.map_ok(|object| (object.location.into(), object.size));
-        lengths.try_collect().await.map_err(|error| self.failed(error))
+        let lengths = || {
+            let objects = self.objects.list(Some(&prefix.into()));
+            objects.map_ok(|object| (object.location.into(), object.size)).try_collect()
+        };
+        self.persist(OUTAGE, lengths).await
     }
 
     /// Returns the object's length, once it is durable.
     pub(crate) async fn put(&self, name: &str, object: Vec<u8>) -> Result<u64> {
-        let (length, began) = (object.len() as u64, baton_host::now());
-        let object = PutPayload::from(object);
+        let (name, length, object) = (name.into(), object.len() as u64, PutPayload::from(object));
+        self.persist(OUTAGE, || self.objects.put(&name, object.clone())).await.map(|_| length)
+    }
+
+    /// Repeats a request that was spoiled, or whose answer broke off, for up to `limit`.
+    /// `object_store` resumes an object that breaks off, but not a listing.
+    async fn persist<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        limit: Duration,
+        request: impl Fn() -> F,
+    ) -> Result<T> {
+        let began = baton_host::now();
         loop {
-            let put = self.objects.put(&name.into(), object.clone()).await;
-            match put.map_err(|error| self.failed(error)) {
-                Err(Error::Store { cause, .. })
-                    if SPOILED.iter().any(|code| cause.ends_with(code))
-                        && began.elapsed() < OUTAGE => {}
-                result => return result.map(|_| length),
+            let error = match request().await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
+            let broke_off = causes(&error).any(|cause| cause.is::<HttpError>());
+            let error = self.failed(error);
+            let is_spoiled = matches!(&error, Error::Store { cause, .. }
+                if SPOILED.iter().any(|code| cause.ends_with(code)));
+            if !(broke_off || is_spoiled) || began.elapsed() >= limit {
+                return Err(error);
             }
             baton_host::sleep(RESEND_PAUSE).await;
         }
@@ -88,13 +105,14 @@ impl Store {
     }
 
     fn failed(&self, error: object_store::Error) -> Error {
-        let mut cause: &dyn std::error::Error = &error;
-        while let Some(deeper) = cause.source() {
-            cause = deeper;
-        }
+        let cause = causes(&error).last().expect("it is its own first cause");
         let cause = cause.to_string().split_whitespace().collect::<Vec<_>>().join(" ");
         let code = cause.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
         let cause = code.map_or(cause.clone(), |(code, _)| format!("the store answered {code}"));
         Error::Store { place: self.place(), cause }
     }
+}
+
+fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source())
 }
