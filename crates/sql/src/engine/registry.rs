@@ -38,7 +38,7 @@ pub(crate) struct Registry {
 #[derive(Default)]
 struct Sessions {
     by_pid: BTreeMap<i32, Arc<Handle>>,
-    last_serial: i32,
+    last_serial: Option<i32>,
 }
 
 /// A demand that a session end. The stronger one stands.
@@ -118,12 +118,16 @@ impl Registry {
         let secret = baton_host::random_u64() as i32;
         let base = pid_base(self.node);
         let mut sessions = self.sessions.lock();
+        // Each process starts somewhere else, since an operator may still have its forerunner's IDs.
+        let mut serial =
+            sessions.last_serial.unwrap_or(now.rem_euclid(PIDS_PER_NODE.into()) as i32);
         let pid = loop {
-            sessions.last_serial = sessions.last_serial % (PIDS_PER_NODE - 1) + 1;
-            if !sessions.by_pid.contains_key(&(base + sessions.last_serial)) {
-                break base + sessions.last_serial;
+            serial = serial % (PIDS_PER_NODE - 1) + 1;
+            if !sessions.by_pid.contains_key(&(base + serial)) {
+                break base + serial;
             }
         };
+        sessions.last_serial = Some(serial);
         let (node, connected, phase_started) = (self.node, now, now);
         let activity =
             Activity { pid, node, role, connected, phase_started, ..Activity::default() };

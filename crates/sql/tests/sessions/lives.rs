@@ -357,3 +357,17 @@ fn a_cancel_through_another_node_has_acted_when_it_returns() {
         assert_eq!(session.answer().await, "ERROR:  57014");
     });
 }
+
+#[test]
+fn a_pid_from_before_a_restart_names_no_session_after_it() {
+    with_nodes(async |cluster, nodes| {
+        let mut old = nodes[2].connect().await;
+        let pid = old.ask("SELECT pg_backend_pid()").await.replace(", SELECT 1", "");
+        nodes[2].machine.kill();
+        let mut new = cluster.start_node(3).await.connect().await;
+        let terminate = format!("SELECT pg_terminate_backend({pid})");
+        let answer = nodes[0].connect().await.ask(&terminate).await;
+        assert!(answer.ends_with("f, SELECT 1"), "{answer}");
+        assert_eq!(new.ask("SELECT 1").await, "1, SELECT 1");
+    });
+}
