@@ -107,6 +107,7 @@ impl Cache {
             }
             Effect::Load(block) => self.spawn(async move |cache| {
                 if let Some(result) = cache.read_stored(block).await {
+                    let result = cache.or_filler(block, result).await;
                     cache.latch_block(block, |shard| shard.bucket.loaded(block, result));
                 }
             }),

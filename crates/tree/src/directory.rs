@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use baton_cache::{BlockMut, Mode};
+use baton_cache::{BlockMut, Cache, Mode};
 use baton_model::BlockId;
 
 use crate::forest::plant;
@@ -134,7 +134,13 @@ impl Forest {
     }
 
     async fn cut_to_stump(&self, tree: Tree) -> Result<()> {
-        let mut root = Node(self.cache().write(tree.root).await?);
+        let mut root = self.cache().write(tree.root).await;
+        if !root.as_ref().is_ok_and(|root| !Cache::is_filler(root)) {
+            drop(root);
+            self.fell_past(tree, tree.root).await?;
+            root = self.cache().write(tree.root).await;
+        }
+        let mut root = Node(root?);
         if root.is_in(tree.id) {
             let leftmost = root.child(0);
             Kind::Stump.mark(&mut root.0);
@@ -148,10 +154,6 @@ impl Forest {
     /// lengthens the chain ahead of it.
     async fn clear(&self, tree: Tree) -> Result<()> {
         let key = tree.id.key();
-        let position = |stump: &[u8]| {
-            let is_ours = Kind::Stump.is(stump) && Node(stump).tree() == tree.id;
-            is_ours.then(|| get_link(stump, NEXT))
-        };
         // The children of the blocks freed so far, which are the next to go, and in that order.
         let (mut coming, mut fetched) = (VecDeque::new(), 0usize);
         loop {
@@ -161,7 +163,7 @@ impl Forest {
                 self.cache().prefetch(id, Mode::Exclusive);
                 fetched += 1;
             }
-            let Some(next) = position(&self.cache().write(tree.root).await?) else {
+            let Some(next) = position(tree, &self.cache().write(tree.root).await?) else {
                 return Ok(());
             };
             let other = match next {
@@ -171,9 +173,14 @@ impl Forest {
             if other == tree.root {
                 continue;
             }
-            let ([mut stump, other], mut reserve) =
-                self.0.space.pin_to_free([tree.root, other]).await?;
-            if position(&stump) != Some(next) {
+            let mut pinned = self.0.space.pin_to_free([tree.root, other]).await;
+            if next.is_some() && !pinned.as_ref().is_ok_and(|([_, it], _)| !Cache::is_filler(it)) {
+                drop(pinned);
+                self.fell_past(tree, other).await?;
+                pinned = self.0.space.pin_to_free([tree.root, other]).await;
+            }
+            let ([mut stump, other], mut reserve) = pinned?;
+            if position(tree, &stump) != Some(next) || Cache::is_filler(&other) {
                 baton_host::rare!("tree-felled-by-two");
             } else if next.is_some() {
                 let mut node = Node(other);
@@ -197,7 +204,13 @@ impl Forest {
     }
 }
 
-fn set_position(stump: &mut BlockMut, next: Option<BlockId>, below: Option<BlockId>) {
+/// The next block to free, if this is the tree's stump.
+pub fn position(tree: Tree, stump: &[u8]) -> Option<Option<BlockId>> {
+    let is_ours = Kind::Stump.is(stump) && Node(stump).tree() == tree.id;
+    is_ours.then(|| get_link(stump, NEXT))
+}
+
+pub fn set_position(stump: &mut BlockMut, next: Option<BlockId>, below: Option<BlockId>) {
     stump.put(NEXT, &link_bytes(next));
     stump.put(BELOW, &link_bytes(below));
 }

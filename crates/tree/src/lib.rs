@@ -25,6 +25,7 @@ mod merge;
 mod node;
 mod overflow;
 mod run;
+mod salvage;
 mod scan;
 mod scrub;
 mod space;

@@ -11,6 +11,7 @@ mod reports;
 mod scan;
 mod settle;
 mod slices;
+mod write_off;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use baton_host::{Instant, planted, rare, until_true};
 use baton_membership::Channel;
-use baton_model::{BlockId, BucketId, Damage, HashMap, LifeId, View, ViewNumber};
+use baton_model::{BlockId, BucketId, Damage, HashMap, LifeId, Version, View, ViewNumber};
 use baton_recovery::Message;
 use bytes::Bytes;
 use futures::future::{join, select};
@@ -49,6 +50,8 @@ pub(crate) struct Recovery {
     /// For each bucket, the last view all of whose dead changes this node has seen stored. It keeps
     /// a run of views from undoing each other's progress.
     settled: Mutex<HashMap<BucketId, Arc<View>>>,
+    /// The lost versions whose contents nobody needs.
+    written_off: Mutex<HashMap<BlockId, Version>>,
 }
 
 /// What the tasks of one view's recovery share.

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use baton_cache::CacheError;
 use baton_host::timeout;
+use baton_model::{BLOCK_HEADER, BlockId};
 use baton_sim::blocks::{self, block_of};
 use baton_sim::sql::{self, Query};
 use baton_sim::{Scenario, Stack};
@@ -233,4 +234,81 @@ fn a_dropped_table_that_could_not_be_read_at_first_gives_its_room_back() {
         let grown = stored().await.len() - before;
         assert!(grown < places.len() / 2, "{grown} more blocks, for a table of {}", places.len());
     });
+}
+
+/// Each victim is a level of a table's tree, and which of that level's blocks. The root is on top.
+fn drop_damaged_table(victims: &'static [(u8, usize)]) {
+    const MARK: &[u8] = b"to be erased";
+    tell_once(Scenario::story(Stack::Sql, 2, 0), async move |stage| {
+        let run = async |node, text: &str| {
+            sql::connect(stage, Some(node)).await.query(&Query::new(text), &[]).await.unwrap();
+        };
+        let (disk, size) = (stage.storage.disk(), stage.scenario.block_size as u64);
+        let stored = async || {
+            run(0, "CHECKPOINT").await;
+            flush_staging(stage).await;
+            let read = |(file, at): (PathBuf, u64)| {
+                (disk.read_part(&file, at + BLOCK_HEADER as u64..at + size), file, at)
+            };
+            Vec::from_iter(disk.written_pieces("/data/blocks".as_ref(), size).into_iter().map(read))
+        };
+        let has_rows = |body: &[u8]| body.windows(MARK.len()).any(|it| it == MARK);
+        run(0, "CREATE TABLE other (n int)").await;
+        run(0, "CREATE TABLE t (k int PRIMARY KEY, s text)").await;
+        run(0, "INSERT INTO t SELECT g, 'to be erased' FROM generate_series(1, 6000) g").await;
+        // The rows are stamped in the background, and a restart would repair what was stored last.
+        run(0, "VACUUM t").await;
+        millis(3000).await;
+        // A node's first byte is 1, its second is its level, and it names its tree from byte 8.
+        let mut nodes = stored().await;
+        let leaf = nodes.iter().find(|(body, ..)| has_rows(body)).unwrap().0.clone();
+        nodes.retain(|(body, ..)| body[0] == 1 && body[8..16] == leaf[8..16]);
+        let top = nodes.iter().map(|(body, ..)| body[1]).max().unwrap();
+        assert!(top > 1, "the tree is too low");
+        stage.servers().into_iter().for_each(Machine::cut_power);
+        let mut harmed = Vec::new();
+        for &(level, nth) in victims {
+            let mut row = nodes.iter().filter(|(body, ..)| body[1] == level.min(top));
+            let (_, file, at) = row.nth(nth).unwrap();
+            disk.flip_bit(file, at + 100, 0);
+            harmed.push(BlockId(at / size));
+        }
+        stage.heal();
+        within(5000, stage.whole()).await;
+        for id in harmed {
+            let read = async move |_: &_, cache: &baton_cache::Cache, _: &_| {
+                Ok(cache.read(id).await.is_ok())
+            };
+            assert_eq!(blocks::on_node(stage, 0, read).await, Some(false), "{id} was repaired");
+        }
+        run(0, "DROP TABLE t").await;
+        // This fells the tree too, and then reads every block.
+        run(1, "VACUUM FULL other").await;
+        run(1, "VACUUM FULL").await;
+        assert!(!stored().await.iter().any(|(body, ..)| has_rows(body)), "{victims:?}");
+    });
+}
+
+#[test]
+fn a_dropped_table_is_freed_past_its_damaged_leaves() {
+    drop_damaged_table(&[(0, 0)]);
+    drop_damaged_table(&[(0, 5), (0, 40)]);
+}
+
+#[test]
+fn a_dropped_table_is_freed_past_its_damaged_inner_blocks() {
+    drop_damaged_table(&[(1, 0)]);
+    drop_damaged_table(&[(1, 1), (0, 9)]);
+}
+
+#[test]
+fn a_dropped_table_is_freed_past_its_damaged_root() {
+    drop_damaged_table(&[(u8::MAX, 0)]);
+}
+
+/// Expected to fail: only the first of them named the second, so that one stays damaged.
+#[test]
+#[should_panic(expected = "is damaged")]
+fn a_dropped_table_is_freed_past_damaged_neighbours() {
+    drop_damaged_table(&[(0, 5), (0, 6)]);
 }

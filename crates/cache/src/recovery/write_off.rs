@@ -1,0 +1,45 @@
+//! Giving up a lost block whose contents nobody needs, so that it can be written again.
+//!
+//! The cache loads *filler* in place of the lost version, and the caller overwrites all of it by a
+//! logged change. Filler is never stored, so no replay starts from it, and that change has the same
+//! result on a backup's sound copy. No byte of filler is zero, since zeroing those is not logged.
+
+use baton_model::{BlockId, Damage, Page, Version};
+
+use crate::Cache;
+
+const FILLER: u8 = 0xFF;
+
+impl Cache {
+    /// The stored version of a block, if every server has said that it has no sound copy.
+    pub async fn lost_version(&self, block: BlockId) -> Option<Version> {
+        let storage = self.0.life.storage();
+        storage.lost_version(block).await?;
+        storage.stored_versions(vec![block]).await.ok()?.pop()
+    }
+
+    /// From now on, this life reads that version as filler while it is the newest, and lost.
+    pub fn write_off(&self, block: BlockId, version: Version) {
+        self.0.recovery.written_off.lock().insert(block, version);
+    }
+
+    pub fn is_filler(body: &[u8]) -> bool {
+        body.iter().all(|&byte| byte == FILLER)
+    }
+
+    /// For a load, which comes only while storage has the block's newest version.
+    pub(crate) async fn or_filler(
+        &self,
+        block: BlockId,
+        stored: Result<Page, Damage>,
+    ) -> Result<Page, Damage> {
+        let written_off = || self.0.recovery.written_off.lock().get(&block).copied();
+        if stored.is_err()
+            && let Some(version) = written_off()
+            && self.lost_version(block).await == Some(version)
+        {
+            return Ok(Page::new(block, version, &vec![FILLER; self.body_size()]));
+        }
+        stored
+    }
+}
