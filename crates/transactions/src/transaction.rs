@@ -197,6 +197,7 @@ impl Transaction {
         if self.connection().0.leaves.borrow().is_dashing() {
             writer.progress.lock().dashing_on = Some(baton_host::worker());
         }
+        self.tie_advisory_locks_to(&writer);
         let writer = self.0.writer.get_or_init(|| writer);
         self.check_running().map(|()| writer)
     }

@@ -29,6 +29,7 @@ use baton_model::HashMap;
 use baton_model::waits::Cause;
 use baton_values::{SqlError, SqlState, check_utf8, sql_error};
 use futures::FutureExt;
+use futures::future::OptionFuture;
 
 use cursor::Cursor;
 pub(crate) use guest::receive_errands;
@@ -381,12 +382,16 @@ impl<'c> Conversation<'c> {
         // Within an exchange PostgreSQL has no such limit. Ours stays while others may have to wait.
         let limit = limit.filter(|_| self.is_ready || self.may_block_others());
         let (mut timer, mut parting) = (limit.map(baton_host::sleep), None);
+        let open = self.block.has_run_statement().then(|| self.env.transaction());
+        let unlocking = open.map(async |it| it.unlock_tables_once_aborted().await);
+        let mut unlocking = pin!(OptionFuture::from(unlocking).fuse());
         let arrival = poll_fn(|cx| {
             self.state.handle.waker.register(cx.waker());
             self.check_signal()?;
             if self.client.poll_receive(cx, &mut self.requests)?.is_ready() {
                 return Poll::Ready(Ok(()));
             }
+            let _ = unlocking.poll_unpin(cx);
             let wait = || baton_host::sleep(PARTING_SILENCE);
             if self.is_dismissed() && parting.get_or_insert_with(wait).poll_unpin(cx).is_ready() {
                 return Poll::Ready(Err(Stop::Fatal(leaving())));

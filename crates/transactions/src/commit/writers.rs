@@ -1,6 +1,6 @@
 //! This life's transactions that have an ID and have not ended, and a cache of final outcomes.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use baton_model::{HashMap, LifeId, Timestamp};
 use parking_lot::Mutex;
@@ -53,6 +53,8 @@ pub struct Writer {
     pub session: SessionId,
     /// It only holds a lock for its session, and will never commit.
     pub is_holder: bool,
+    /// The holders of the advisory locks that its transaction took before it had this ID.
+    pub holders: OnceLock<Vec<Arc<Writer>>>,
     pub progress: Watched<Progress>,
 }
 
@@ -134,7 +136,8 @@ impl Writers {
     fn begin_as(&self, session: SessionId, is_holder: bool) -> Arc<Writer> {
         let progress =
             Watched::new(Progress { phase: Phase::Running, releases: 0, dashing_on: None });
-        let mut writer = Arc::new(Writer { xid: Xid(0), session, is_holder, progress });
+        let holders = OnceLock::new();
+        let mut writer = Arc::new(Writer { xid: Xid(0), session, is_holder, holders, progress });
         let mut next = self.next_serial.lock();
         Arc::get_mut(&mut writer).expect("not shared yet").xid = Xid::new(self.life, *next);
         self.shard(writer.xid).active.insert(writer.xid, writer.clone());
@@ -175,6 +178,7 @@ impl Writers {
         let abortable = |phase| matches!(phase, Phase::Running | Phase::Certifying(_));
         if writer.enter_if(abortable, Phase::Ended(Verdict::Aborted)) {
             self.remember(writer.xid, Verdict::Aborted);
+            writer.holders.get().into_iter().flatten().for_each(|holder| self.abort(holder));
         }
     }
 }

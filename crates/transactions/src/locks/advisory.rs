@@ -89,6 +89,16 @@ impl Transaction {
         !self.0.advisory.borrow().is_empty()
     }
 
+    /// Has the locks that it holds so far go at once if a question aborts its new ID.
+    pub(crate) fn tie_advisory_locks_to(&self, writer: &Writer) {
+        let locks = self.0.advisory.borrow();
+        if !locks.is_empty() {
+            writer
+                .holders
+                .get_or_init(|| locks.values().map(|(_, it)| it.writer.clone()).collect());
+        }
+    }
+
     async fn lock_key(&self, key: AdvisoryKey, mode: AdvisoryMode, wait: Wait) -> Result<bool> {
         let lock = match mode {
             AdvisoryMode::Shared => RowLock::Share,

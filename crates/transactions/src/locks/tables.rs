@@ -17,7 +17,9 @@ use futures::future::{Either, select, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::commit::knowledge::Standing;
+use crate::commit::outcomes::Verdict;
 use crate::commit::pipeline::Dependency;
+use crate::commit::writers::Phase;
 use crate::database::NodeState;
 use crate::database::system::TABLE_LOCKS;
 use crate::locks::deadlock::{Awaited, Party};
@@ -349,6 +351,19 @@ impl Transaction {
             }
         }
         tables.update(|uses| uses.retain(|used| used.serial < serial));
+    }
+
+    /// Gives up its weak locks as soon as a question has aborted it. Poll this only while it waits for
+    /// its client, who may never come back. Whatever it is asked to do next then fails.
+    pub async fn unlock_tables_once_aborted(&self) {
+        let writer = self.xid_if_assigned().and_then(|_| self.writer().ok());
+        let Some(writer) = writer else { return };
+        writer
+            .progress
+            .until(|now| (now.phase == Phase::Ended(Verdict::Aborted)).then_some(()))
+            .await;
+        let tables = &self.connection().0.session.tables;
+        tables.update(|uses| uses.retain(|used| used.transaction != self.0.serial));
     }
 
     /// [`Self::forget_schema_version`] for every table. Call it as each statement starts.

@@ -300,6 +300,35 @@ fn a_question_about_outcomes_frees_no_advisory_lock() {
     });
 }
 
+/// Has `b` abort the transaction of `a`, which took its locks before it had an ID, and is now idle.
+async fn abort_by_question(a: &mut Connection, b: &mut Connection) {
+    a.run("BEGIN; SELECT pg_advisory_lock(2), pg_advisory_xact_lock(1); TABLE entry").await;
+    a.run(ADD[0]).await;
+    let id = a.ask("SELECT pg_current_xact_id()").await.replace(", SELECT 1", "");
+    assert_eq!(b.ask(&format!("SELECT baton_outcome('{id}')")).await, "aborted, SELECT 1");
+}
+
+#[test]
+fn a_transaction_that_a_question_aborts_loses_its_advisory_locks_and_its_session_none() {
+    near_and_far(ACCOUNTS, async |[mut a, mut b, _]| {
+        abort_by_question(&mut a, &mut b).await;
+        assert_eq!(b.ask("SELECT pg_try_advisory_lock(1)").await, "t, SELECT 1");
+        assert_eq!(b.ask("SELECT pg_try_advisory_lock(2)").await, "f, SELECT 1");
+        assert_eq!(a.ask("SELECT pg_try_advisory_xact_lock(1)").await, "ERROR:  40001");
+        a.run("ROLLBACK").await;
+        assert_eq!(a.ask("SELECT pg_try_advisory_lock(1)").await, "f, SELECT 1");
+    });
+}
+
+#[test]
+fn a_transaction_that_a_question_aborts_loses_its_table_locks() {
+    near_and_far(ACCOUNTS, async |[mut a, mut b, _]| {
+        abort_by_question(&mut a, &mut b).await;
+        assert_eq!(b.ask("SET lock_timeout = '1s'; DROP TABLE entry").await, "SET, DROP TABLE");
+        assert_eq!(a.ask("COMMIT").await, "ERROR:  40001");
+    });
+}
+
 #[test]
 fn a_try_does_not_wait_for_room_among_a_rows_lockers() {
     baton_simhost::run(1, async {
