@@ -197,6 +197,7 @@ impl Statement {
             request.snapshot = None;
         }
         let Some(duplicate) = duplicate else {
+            transaction.note_fresh_read(|| Span::point(tree, key));
             if value.is_some() && !transaction.0.moves.borrow().is_empty() {
                 Box::pin(transaction.note_arrival(tree, key)).await?;
             }

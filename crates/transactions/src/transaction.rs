@@ -266,8 +266,8 @@ impl Transaction {
         }
     }
 
-    /// What a constraint's check has read stays true while the check's locks are held, so it needs
-    /// certifying only if a rollback to a savepoint gives them up.
+    /// What a constraint's check has read, or that an insert's key was free, stays true while their
+    /// locks are held. So it needs certifying only if a rollback to a savepoint gives those up.
     pub(crate) fn note_fresh_read(&self, span: impl FnOnce() -> Span) {
         if self.isolation() == Isolation::Serializable && self.snapshot_if_taken().is_some() {
             let step = self.0.boundaries.borrow().current();

@@ -48,6 +48,9 @@ impl Statement {
                 count = leaf.search(key).err().map_or(0, |index| leaf.insert_run(index, &run));
                 if let Some((last, _)) = rows[..count].last() {
                     let keys = Span::new(tree, key, Some(successor(last)));
+                    for (key, _) in &rows[..count] {
+                        transaction.note_fresh_read(|| Span::point(tree, key));
+                    }
                     transaction.note_writes(keys, count as u64, &leaf);
                     connection.0.leaves.borrow_mut().keep(tree, &leaf);
                 }

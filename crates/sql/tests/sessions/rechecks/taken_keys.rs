@@ -84,3 +84,47 @@ fn an_upsert_refuses_to_write_twice_a_row_that_took_its_key_during_the_statement
         assert_eq!(b.answer().await, "ERROR:  21000");
     });
 }
+
+const SERIALIZABLE: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+
+#[test]
+fn a_key_that_was_free_under_a_savepoint_counts_as_read_at_serializable() {
+    for (own, answer) in [
+        ("INSERT INTO lease VALUES (7, 'a') ON CONFLICT (id) DO NOTHING", "ERROR:  23505"),
+        ("INSERT INTO lease VALUES (7, 'h')", "INSERT 0 1"),
+        ("INSERT INTO lease VALUES (8, 'g')", "INSERT 0 1"),
+        ("INSERT INTO lease SELECT generate_series(4, 999)", "INSERT 0 996"),
+        ("UPDATE lease SET id = 7 WHERE id = 2", "UPDATE 1"),
+    ] {
+        for (other, end) in [("(7, 'g')", "ERROR:  40001"), ("(7000, 'z')", "COMMIT")] {
+            near_and_far(LEASES, async move |[mut a, mut b, _]| {
+                a.run(&format!("{SERIALIZABLE}; SAVEPOINT s")).await;
+                assert_eq!(a.ask(own).await, answer);
+                a.run("ROLLBACK TO s; UPDATE lease SET state = 'new' WHERE id = 1").await;
+                b.run(&format!("{SERIALIZABLE}; SELECT state FROM lease WHERE id = 1")).await;
+                b.run(&format!("INSERT INTO lease VALUES {other}; COMMIT")).await;
+                assert_eq!(a.ask("COMMIT").await, end, "{own}, then {other}");
+            });
+        }
+    }
+}
+
+#[test]
+fn inserts_that_were_rolled_back_fail_no_lone_serializable_transaction() {
+    let fill = "INSERT INTO lease SELECT generate_series(4, 999); INSERT INTO lease VALUES (0)";
+    for ddl in [
+        "SELECT 1",
+        "TRUNCATE lease",
+        "CREATE INDEX ON lease (state, id)",
+        "ALTER TABLE lease ALTER id TYPE bigint",
+        "DROP TABLE lease; CREATE TABLE lease (id int PRIMARY KEY)",
+    ] {
+        for (before, after) in [(ddl, ""), ("", ddl)] {
+            near_and_far(LEASES, async move |[mut a, ..]| {
+                a.run(&format!("{SERIALIZABLE}; SELECT 1; {before}; SAVEPOINT s; {after}")).await;
+                a.run(&format!("{fill}; ROLLBACK TO s; {fill}")).await;
+                assert_eq!(a.ask("COMMIT").await, "COMMIT", "{before}, savepoint, {after}");
+            });
+        }
+    }
+}
