@@ -1,4 +1,4 @@
-# Open: a hot row crawls between nodes
+# A hot row crawled between nodes
 
 **Found by.** An earlier audit (K4), and the tester of `histories`.
 
@@ -7,8 +7,23 @@
 **How it showed.** Eight clients on eight nodes, offered 45 payments a second between two accounts with syncs of 10 ms, made 26. Waits
 reached 17 s.
 
-**Cause.** Each waiter's claim is a logged change, which pulls the row's leaf from its holder behind a sync.
+**Cause.** A payment took three flushes, one after another. Its leaf left for the next waiter, behind a flush. That waiter logged a claim,
+which took another. Only the third was the commit's.
 
-**Fix.** Not attempted. The queue would have to move from the row's cell to its holder's node, which is a new design.
+**Fix.** The master's queue for the leaf serves as the queue for the row, which needs no log.
 
-**Test.** `crates/sql/tests/sessions/hot_rows.rs`: `a_load_that_one_node_serves_does_not_crawl_on_eight` is expected to fail.
+- A transaction keeps the leaf until its commit, if it had a claim or another node has just written the row. That is so if the row's stamp is
+  above all that its node had heard of when the write began, so a leaf whose nodes each have rows of their own is not kept.
+- A waiter asks for the leaf with the seniority of its first request, and a claim alone no longer lets it take the leaf from the row's holder.
+- A newcomer that finds the row free and claimed waits once without a claim, for at most 500 ms. Otherwise the claims never ran out once
+  there were some: with the first change alone, the case made 36 a second.
+
+The case now makes all 45, with 1.3 flushes each. The longest wait was 0.44 s.
+
+**Cost.** Such a leaf's other rows, and a reader that is not lent a copy, wait up to 16 ms for the holder to begin its commit. Hot rows that
+share a leaf are thus less often held side by side.
+
+**Limits.** A holder that takes over 16 ms to reach its commit loses the leaf as before. So does one whose rivals already hold another row,
+since they may be keeping a leaf that it needs. Such a row still changes nodes once in about three syncs.
+
+**Test.** `crates/sql/tests/sessions/hot_rows.rs`: `a_load_that_one_node_serves_does_not_crawl_on_eight`, which was expected to fail.

@@ -203,6 +203,10 @@ impl Cache {
         self.0.clock.fetch_max(issued.0, Ordering::Relaxed);
     }
 
+    pub fn latest_heard_of(&self) -> Timestamp {
+        Timestamp(self.0.clock.load(Ordering::Relaxed))
+    }
+
     /// That of a transaction which begins now. No other node's has the same.
     pub fn seniority_now(&self) -> Seniority {
         let Seniority(shared) = self.least_seniority();
@@ -212,7 +216,7 @@ impl Cache {
     /// That of anyone else. While the clock stands still, such requests are served in their order.
     fn least_seniority(&self) -> Seniority {
         let places = MAX_MEMBERS as u64 + 1;
-        Seniority((self.0.clock.load(Ordering::Relaxed) + 2).saturating_mul(places))
+        Seniority((self.latest_heard_of().0 + 2).saturating_mul(places))
     }
 
     /// The length of every block's body.

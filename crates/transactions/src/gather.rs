@@ -112,7 +112,8 @@ impl Connection {
     ) -> Result<BlockId> {
         self.0.leaves.borrow_mut().fetching += 1;
         let _fetching = Fetching(self);
-        let mut pinning = std::pin::pin!(self.pin_leaf(tree, key, known, blocks_others));
+        let now = self.node().cache.seniority_now();
+        let mut pinning = std::pin::pin!(self.pin_leaf(tree, key, known, blocks_others, now));
         let (leaf, was_away) = match pinning.as_mut().now_or_never() {
             Some(leaf) => (leaf?, false),
             None => (self.interruptible(pinning).await??, true),

@@ -1,6 +1,10 @@
 //! The leaves that a connection keeps on its node, from its prefetch until its commit stamps them.
 
+use std::pin::pin;
+use std::task::Poll;
+
 use baton_cache::{Linger, Seniority, Terms};
+use baton_host::Instant;
 use baton_model::BlockId;
 use baton_tree::{LeafMut, Tree};
 
@@ -11,16 +15,24 @@ const MAX_KEPT: usize = 16;
 /// A pipeline or a commit may keep another node waiting for 64 ms. That is several fetches on a slow
 /// network, so it is reached only when a node or storage is silent.
 const PATIENCE: u8 = 5;
+/// One that may be waiting for its client has 16 ms, since the leaf's other rows wait too.
+const PATIENCE_FOR_CLIENT: u8 = 3;
 
 #[derive(Default)]
 pub struct Leaves {
     kept: Vec<(Tree, Linger)>,
+    /// Those of locked rows that go round the nodes. They stay while the client is heard from.
+    contested: Vec<Linger>,
     /// How many prefetches for writing are waiting.
     pub fetching: usize,
     /// `None` unless the transaction is a pipeline that will commit without hearing from its client.
     pub gathering: Option<Gathering>,
     /// From when it began to gather.
     seniority: Seniority,
+    /// It holds a row that a slow queue waits for.
+    pub leads_queue: bool,
+    /// When it joined that queue, or was sent on an errand that has come back undone.
+    pub queued_since: Option<Instant>,
 }
 
 impl Leaves {
@@ -43,6 +55,15 @@ impl Leaves {
         self.add(tree, leaf, if self.gathering.is_some() { patient } else { Linger::BRIEF });
     }
 
+    /// Keeps the leaf of a row that other nodes want. Were it to go to them now, each move would
+    /// cost a flush, only to show them that the row is locked. So they queue for the leaf instead.
+    pub fn keep_until_commit(&mut self, leaf: &LeafMut<'_>, seniority: Seniority) {
+        if self.contested.len() < MAX_KEPT {
+            let terms = Terms { seniority, patience: PATIENCE_FOR_CLIENT, ..Linger::BRIEF };
+            self.contested.push(leaf.block().linger_on(terms));
+        }
+    }
+
     pub fn keep_for_a_moment(&mut self, tree: Tree, leaf: &LeafMut<'_>) {
         self.add(tree, leaf, Linger::BRIEF);
     }
@@ -55,6 +76,7 @@ impl Leaves {
 
     /// Lets the leaves go during a wait for someone who may need them.
     pub fn loosen(&mut self) {
+        self.contested.clear();
         self.kept.clear();
     }
 
@@ -64,12 +86,17 @@ impl Leaves {
         self.kept.clear();
     }
 
+    pub fn forget_queues(&mut self) {
+        self.contested.clear();
+        (self.leads_queue, self.queued_since) = (false, None);
+    }
+
     /// Ends the pipeline at its commit, which waits for storage alone. Its leaves then stay for their
     /// stamps, or the next node to write them would have to ask what became of it.
     pub fn hand_to_commit(&mut self) -> Vec<Linger> {
         self.gathering = None;
         let mut lingers = Vec::<Linger>::with_capacity(self.kept.len());
-        for (_, linger) in self.kept.drain(..) {
+        for linger in self.contested.drain(..).chain(self.kept.drain(..).map(|(_, kept)| kept)) {
             if lingers.iter().all(|other| other.id() != linger.id()) {
                 linger.renew(Terms { patience: PATIENCE, ..Linger::BRIEF });
                 lingers.push(linger);
@@ -99,13 +126,15 @@ impl Leaves {
 
 impl Connection {
     /// Pins a key's leaf. One that is `known` is taken even if another node has asked for it, or a
-    /// gate would let only one waiter through each time that the leaf came by.
+    /// gate would let only one waiter through each time that the leaf came by. `seniority` counts
+    /// only outside a pipeline.
     pub(crate) async fn pin_leaf(
         &self,
         tree: Tree,
         key: &[u8],
         known: Option<BlockId>,
         blocks_others: bool,
+        seniority: Seniority,
     ) -> Result<LeafMut<'_>> {
         let (forest, cache) = (self.node().forest(), &self.node().cache);
         if let Some(id) = known
@@ -116,11 +145,24 @@ impl Connection {
         let seniority = {
             let leaves = self.0.leaves.borrow();
             match (blocks_others, leaves.is_dashing()) {
+                (true, _) if leaves.leads_queue => Seniority::FIRST,
                 (true, _) => Seniority::BLOCKER,
                 (false, true) => leaves.seniority,
-                (false, false) => cache.seniority_now(),
+                (false, false) => seniority,
             }
         };
-        Ok(forest.write_as(tree, key, seniority).await?)
+        let mut pinning = pin!(forest.write_as(tree, key, seniority));
+        if let Poll::Ready(leaf) = futures::poll!(&mut pinning) {
+            return Ok(leaf?);
+        }
+        let leaf = pinning.await?;
+        // Blockers don't grow older, so if they also kept the leaves that were here already, one
+        // after another could keep a leaf for ever.
+        if seniority == Seniority::FIRST {
+            let terms =
+                Terms { seniority: Seniority::BLOCKER, patience: PATIENCE, ..Linger::BRIEF };
+            self.0.leaves.borrow_mut().add(tree, &leaf, terms);
+        }
+        Ok(leaf)
     }
 }

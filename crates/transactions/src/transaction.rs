@@ -97,6 +97,7 @@ impl State {
             self.trees.take().into_iter().for_each(|tree| node.sweeper.check_tree(tree));
         }
         self.snapshot.take();
+        connection.leaves.borrow_mut().forget_queues();
         self.unlock_keys_since(0);
         connection
             .session

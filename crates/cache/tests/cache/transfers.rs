@@ -154,6 +154,31 @@ fn a_keeper_holds_up_younger_users_only() {
     assert!(older > moment);
 }
 
+#[test]
+fn streams_of_blockers_of_both_ranks_leave_turns_to_each_other_and_to_the_rest() {
+    let ranks = [[Seniority::FIRST; 4].as_slice(), &[Seniority::BLOCKER, Seniority(20)]].concat();
+    let turns = run(1, async move {
+        let (_cluster, nodes) = lazy_cluster(6).await;
+        let end = baton_host::now() + Duration::from_secs(1);
+        let take_turns = nodes.iter().zip(ranks).zip(1..).map(|((node, rank), name)| {
+            on(node, async move |cache: Cache| {
+                let mut turns = 0;
+                while baton_host::now() < end {
+                    {
+                        let mut block = cache.write_as(BLOCK, rank).await.unwrap();
+                        turns += u32::from(block[0] != name);
+                        block.put(0, &[name]);
+                    }
+                    baton_host::sleep(Duration::from_micros(100)).await;
+                }
+                turns
+            })
+        });
+        futures::future::join_all(take_turns).await
+    });
+    assert!(turns.iter().all(|&turns| turns > 20), "{turns:?}");
+}
+
 /// The hint that a node gets of a change while the holder's log can't be flushed.
 fn hint_of_an_unflushed_change(bug: Option<&str>) -> Option<u64> {
     let story = async {

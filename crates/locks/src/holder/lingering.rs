@@ -17,7 +17,8 @@ use smallvec::SmallVec;
 pub struct Seniority(pub u64);
 
 impl Seniority {
-    /// For a keeper that waits for no block, and so may hold up everyone.
+    /// For a keeper that waits for no block, and so may hold up everyone. Also for the request of a
+    /// blocker that many are known to be waiting for.
     pub const FIRST: Self = Self(0);
     /// For a user that others may be waiting for, however old they are.
     pub const BLOCKER: Self = Self(1);

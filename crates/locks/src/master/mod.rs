@@ -45,6 +45,8 @@ struct Work {
     step: Step,
     /// How many requests of blockers have been served since any other.
     blockers_served: u8,
+    /// How many that are [`Seniority::FIRST`] have been served since a plain blocker's.
+    firsts_served: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -66,6 +68,27 @@ impl Job {
 impl Work {
     fn oldest(&self) -> Option<Seniority> {
         self.jobs.iter().filter_map(Job::seniority).min()
+    }
+
+    /// Blockers don't grow older, so a stream of them must leave some turns to the rest, and a
+    /// stream of the first among them to the other blockers.
+    fn share_turns(&mut self, served: Job) {
+        let is_plain_blocker = |job: &Job| job.seniority() == Some(Seniority::BLOCKER);
+        let is_blocker = |job: &Job| job.seniority().is_some_and(|it| it <= Seniority::BLOCKER);
+        let count = |so_far: u8| (so_far + 1).min(BLOCKERS_IN_A_ROW);
+        (self.blockers_served, self.firsts_served) = match served.seniority() {
+            Some(Seniority::FIRST) => (count(self.blockers_served), count(self.firsts_served)),
+            Some(Seniority::BLOCKER) => (count(self.blockers_served), 0),
+            _ => (0, self.firsts_served),
+        };
+        let due = |served, is_owed: &dyn Fn(&Job) -> bool| {
+            (served == BLOCKERS_IN_A_ROW).then(|| self.jobs.iter().position(is_owed)).flatten()
+        };
+        let next = due(self.blockers_served, &|job| !is_blocker(job))
+            .or_else(|| due(self.firsts_served, &is_plain_blocker));
+        if let Some(next) = next {
+            self.jobs.make_contiguous()[..=next].rotate_right(1);
+        }
     }
 }
 
@@ -291,15 +314,7 @@ impl Master {
         let work = self.work.get_mut(&block).expect("the block has a job");
         work.step = Step::Idle;
         let job = work.jobs.pop_front().expect("the block has a job");
-        // Blockers don't grow older, so a stream of them must leave some turns to the rest.
-        let is_blocker = |job: &Job| job.seniority() == Some(Seniority::BLOCKER);
-        work.blockers_served =
-            if is_blocker(&job) { work.blockers_served.saturating_add(1) } else { 0 };
-        if work.blockers_served >= BLOCKERS_IN_A_ROW
-            && let Some(other) = work.jobs.iter().position(|job| !is_blocker(job))
-        {
-            work.jobs.make_contiguous()[..=other].rotate_right(1);
-        }
+        work.share_turns(job);
         job
     }
 

@@ -14,6 +14,7 @@ struct Stage {
     origin_node: Node,
     /// A superuser's session at the row's home.
     home: Connection,
+    home_machine: baton_simhost::Machine,
     storage: baton_simhost::Machine,
 }
 
@@ -47,9 +48,10 @@ impl Stage {
         }
         let origin = nodes.iter().position(|node| node.errands() > 0).expect("one sends errands");
         let origin_node = nodes[origin].clone();
+        let home_machine = nodes[1 - origin].machine;
         sessions.swap(0, origin);
         let [origin, home] = sessions;
-        Self { origin, origin_node, home, storage: cluster.storage() }
+        Self { origin, origin_node, home, home_machine, storage: cluster.storage() }
     }
 
     /// Runs unnamed statements after a payment of nothing, and checks that an errand was sent.
@@ -147,6 +149,37 @@ fn a_long_wait_ends_on_its_own_node() {
         assert_eq!(stage.home.ask(waiting).await, "1, SELECT 1");
         stage.home.run("COMMIT").await;
         assert_eq!(stage.origin.answer().await, "1|49, UPDATE 1");
+    });
+}
+
+#[test]
+fn time_spent_at_the_home_counts_in_the_queue_on_its_own_node() {
+    story(async |mut stage| {
+        stage.home.run("BEGIN; UPDATE account SET balance = 50 WHERE id = 1").await;
+        stage.origin.send(call("pay", &["1"]).into_iter().chain([Request::Sync]));
+        let mut later = [stage.origin_node.connect().await, stage.origin_node.connect().await];
+        for session in &mut later {
+            session.start_waiting("UPDATE account SET balance = balance * 2 WHERE id = 1").await;
+        }
+        baton_host::sleep(Duration::from_secs(3)).await;
+        stage.home.run("COMMIT").await;
+        assert_eq!(stage.origin.answer().await, "1|99, UPDATE 1");
+    });
+}
+
+#[test]
+fn a_read_times_out_while_its_home_cannot_answer() {
+    story(async |mut stage| {
+        let read = "SELECT balance FROM account WHERE id = 1";
+        stage.origin.exchange([parse("read", read), Request::Sync]).await;
+        stage.origin.run("SET statement_timeout = 200").await;
+        let before = stage.origin_node.errands();
+        stage.storage.pause();
+        stage.home_machine.pause();
+        stage.origin.send(call("read", &[]).into_iter().chain([Request::Sync]));
+        let answer = baton_host::timeout(Duration::from_millis(600), stage.origin.answer()).await;
+        assert_eq!(answer.as_deref(), Ok("ERROR:  57014"));
+        assert_eq!(stage.origin_node.errands(), before + 1);
     });
 }
 

@@ -36,9 +36,7 @@ fn longest_wait(node_count: u16) -> Duration {
     })
 }
 
-/// Expected to fail. Each waiter's claim pulls the row's leaf from its holder, behind a sync.
 #[test]
-#[should_panic(expected = "on eight nodes")]
 fn a_load_that_one_node_serves_does_not_crawl_on_eight() {
     for (nodes, place) in [(1, "one node"), (8, "eight nodes")] {
         let waited = longest_wait(nodes);

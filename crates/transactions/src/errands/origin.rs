@@ -111,8 +111,8 @@ impl Connection {
     }
 
     /// Has another node run a transaction for this connection, which has none open. A cancel
-    /// or a timeout is passed on, but the wait lasts until the outcome is known, and the future must
-    /// be run to its end.
+    /// or a timeout is passed on, but if it `writes`, the wait lasts until the outcome is known, and
+    /// the future must be run to its end.
     pub async fn send_errand(
         &self,
         home: LifeId,
@@ -130,6 +130,9 @@ impl Connection {
                 loop {
                     baton_host::rare!("errand: it is cancelled");
                     node.tell(home, &Message::Cancel(number));
+                    if !writes {
+                        return Ok(Delivery::Declined(Bytes::new()));
+                    }
                     if let Ok(delivery) = baton_host::timeout(CANCEL_AGAIN, &mut delivering).await {
                         return delivery;
                     }
@@ -173,11 +176,15 @@ impl Connection {
             return Ok(declined);
         }
         let stub = Stub { place, promised: promised.as_ref().map(|writer| writer.xid) };
+        let sent = baton_host::now();
         let delivery = deliver(Some(stub)).await.map_err(|error| {
             // Only a later life of some node can now say what became of a promised ID.
             node.life.end(format_args!("it could not finish an errand: {error}"));
             OutcomeUnknown
         })?;
+        if matches!(delivery, Delivery::Declined(_)) {
+            self.0.leaves.borrow_mut().queued_since = Some(sent);
+        }
         match (promised, &delivery) {
             (Some(writer), Delivery::Committed(_)) => {
                 self.0.reserved.take();

@@ -39,8 +39,16 @@ struct Turn {
     has_pass: bool,
     /// It may go now, though it is not the first.
     is_let_through: bool,
+    /// It has gone for the row that way. It keeps its place, in case it has to come back.
+    is_trying: bool,
     /// It has been overtaken enough, and even dashing transactions must wait for it.
     is_urgent: bool,
+}
+
+impl Waiter {
+    fn let_through(&self) {
+        self.turn.update(|turn| turn.is_let_through = true);
+    }
 }
 
 impl Default for Gates {
@@ -57,7 +65,7 @@ fn name(tree: Tree, key: &[u8]) -> u64 {
 fn admit(queue: &VecDeque<Arc<Waiter>>, mut barred: Modes) {
     for (at, waiter) in queue.iter().enumerate() {
         if at > 0 && !barred.has(waiter.mode) {
-            waiter.turn.update(|turn| turn.is_let_through = true);
+            waiter.let_through();
         }
         barred = barred.union(waiter.mode.rivals());
     }
@@ -95,7 +103,8 @@ impl Gates {
         Some(self.shard(gate).get(&gate)?.front()?.session)
     }
 
-    /// One who has waited `since` some time goes ahead of later arrivals, but not of the first.
+    /// One who has waited `since` some time goes ahead of later arrivals, but not of the first. It
+    /// shares their pass, which it would otherwise spoil by waiting in front of them.
     pub fn join(
         &self,
         request: &Request<'_>,
@@ -110,7 +119,10 @@ impl Gates {
         let queue = shard.entry(gate).or_default();
         waiter.turn.lock().is_first = queue.is_empty();
         let later = queue.iter().skip(1).rev().take_while(|other| other.since > since).count();
-        queue.insert(queue.len() - later, waiter.clone());
+        let at = queue.len() - later;
+        let has_pass = queue.get(at).is_some_and(|next| next.turn.lock().has_pass);
+        waiter.turn.lock().has_pass = has_pass;
+        queue.insert(at, waiter.clone());
         Place { gates: self, gate, waiter }
     }
 }
@@ -131,6 +143,10 @@ impl Place<'_> {
         self.waiter.turn.lock().is_first
     }
 
+    pub fn is_followed(&self) -> bool {
+        self.gates.shard(self.gate)[&self.gate].len() > 1
+    }
+
     pub fn make_urgent(&self) {
         self.waiter.turn.lock().is_urgent = true;
     }
@@ -140,7 +156,11 @@ impl Place<'_> {
     }
 
     pub async fn turn(&self) {
-        self.waiter.turn.until(|turn| (turn.is_first || turn.is_let_through).then_some(())).await;
+        let may_go = |turn: &mut Turn| {
+            turn.is_trying = std::mem::take(&mut turn.is_let_through) && !turn.is_first;
+            (turn.is_first || turn.is_trying).then_some(())
+        };
+        self.waiter.turn.until(may_go).await;
     }
 
     /// For the first, as it begins a wait that those behind it need not share. `barred` has the
@@ -149,20 +169,23 @@ impl Place<'_> {
         admit(&self.gates.shard(self.gate)[&self.gate], barred);
     }
 
-    /// Leaves from the head of the gate, with the row free. If this begins the node's turn at the
+    /// Leaves the gate, with the row free. If this begins the node's turn at the
     /// row, those waiting now may follow within it. Dashing waiters behind a dashing one all go at
     /// once, since waking one takes longer than its work.
     pub fn leave_with_turn(self) {
+        if !self.is_first() {
+            return;
+        }
         let shard = self.gates.shard(self.gate);
         let followers = shard[&self.gate].iter().skip(1).take(MAX_PASSES);
         if !self.has_pass() {
             followers.clone().for_each(|waiter| waiter.turn.lock().has_pass = true);
         }
-        if self.waiter.is_dashing && self.is_first() {
+        if self.waiter.is_dashing && !self.waiter.turn.lock().is_trying {
             for waiter in
                 followers.take_while(|waiter| waiter.is_dashing && !waiter.turn.lock().is_urgent)
             {
-                waiter.turn.update(|turn| turn.is_let_through = true);
+                waiter.let_through();
             }
         }
     }
@@ -177,7 +200,7 @@ impl Drop for Place<'_> {
         match queue.front() {
             None => drop(shard.remove(&self.gate)),
             Some(next) if index == Some(0) => next.turn.update(|turn| turn.is_first = true),
-            Some(_) if self.waiter.turn.lock().is_let_through => {}
+            Some(_) if self.waiter.turn.lock().is_trying => {}
             // It has given up, and may have been all that those behind it were waiting for.
             Some(_) => admit(queue, Modes::default()),
         }

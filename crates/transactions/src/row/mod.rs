@@ -2,6 +2,7 @@
 
 mod bulk;
 pub mod cell;
+pub mod delay;
 mod fields;
 pub mod fit;
 pub mod history;

@@ -64,7 +64,7 @@ impl Attempt<'_> {
         }
     }
 
-    fn is_for_row(&self) -> bool {
+    pub fn is_for_row(&self) -> bool {
         ![system::ADVISORY_LOCKS, system::TABLE_LOCKS].contains(&self.request.tree)
     }
 
@@ -92,7 +92,7 @@ impl Attempt<'_> {
     /// Joins the row's gate, and says whether it is at the head.
     fn reach_gate(&mut self) -> bool {
         let session = self.transaction.connection().0.session.id;
-        let (since, is_dashing) = (self.since(), self.is_dashing());
+        let (since, is_dashing) = (self.queued_since(), self.is_dashing());
         let join = || self.node.gates.join(&self.request, session, since, is_dashing);
         let place = self.place.get_or_insert_with(join);
         if self.is_urgent {
@@ -102,17 +102,21 @@ impl Attempt<'_> {
         place.is_first()
     }
 
+    fn has_pass(&self) -> bool {
+        self.place.as_ref().is_some_and(|place| place.has_pass())
+    }
+
     fn is_held_back(&mut self, is_dashing: bool) -> bool {
         let (node, request) = (self.node, self.request);
         let session = self.transaction.connection().0.session.id;
-        node.gates.holds_back(&request, session, || self.since(), is_dashing)
+        node.gates.holds_back(&request, session, || self.queued_since(), is_dashing)
     }
 
     fn takes_turns(&self) -> bool {
         matches!(self.request.wait, Wait::Block | Wait::Later)
     }
 
-    fn is_dashing(&self) -> bool {
+    pub fn is_dashing(&self) -> bool {
         !self.is_urgent && self.leaves().is_dashing()
     }
 
@@ -183,14 +187,19 @@ impl Attempt<'_> {
             Wait::Block if queues && !self.reach_gate() => Next::Queue,
             Wait::Block => {
                 let is_upgrade = !is_newcomer && !is_for_row;
-                if is_upgrade || queues && (rival.life() != self.node.id || !is_for_row) {
+                let is_free_row = is_for_row && holders.is_empty();
+                let stands_back =
+                    is_free_row && !is_dashing && !self.claimed && self.delay.stands_back();
+                if is_upgrade
+                    || queues && !stands_back && (rival.life() != self.node.id || !is_for_row)
+                {
                     self.claim(leaf, cell, litter)?;
                 }
                 if let Some(place) = self.place.as_ref().filter(|_| queues) {
                     let barred = holders.iter().map(|(_, held)| held.rivals());
                     place.begin_wait(barred.fold(Modes::default(), Modes::union));
                 }
-                Next::Await(rival)
+                if stands_back { Next::StandBack(rival) } else { Next::Await(rival) }
             }
             _ => self.decline_to_wait(rival)?,
         };
@@ -211,7 +220,7 @@ impl Attempt<'_> {
 
     /// The last claim that comes before this transaction's turn, of those that no gate here stands for.
     fn claim_ahead(&self, cell: &Cell<'_>, is_dashing: bool) -> Option<Xid> {
-        if self.place.as_ref().is_some_and(|place| place.has_pass()) {
+        if self.has_pass() {
             return None;
         }
         let claims = cell.lockers.iter().filter(|locker| locker.waiting);
@@ -251,7 +260,8 @@ impl Attempt<'_> {
             .map(|claim| claim.xid)
     }
 
-    /// Leaves a claim in the cell, if there is room for one.
+    /// Leaves a claim in the cell, if there is room for one. If another node has broken into this
+    /// node's turn at a row, the claim goes first, or the rest of the turn would wait a whole round.
     fn claim(
         &mut self,
         leaf: &mut LeafMut<'_>,
@@ -262,6 +272,7 @@ impl Attempt<'_> {
         if !cell.lockers.contains(&claim) {
             match cell.lockers.iter_mut().find(|old| old.waiting && old.xid == claim.xid) {
                 Some(old) => *old = claim,
+                None if self.is_for_row() && self.has_pass() => cell.lockers.insert(0, claim),
                 None => cell.lockers.push(claim),
             }
             let mut encoded = Vec::new();

@@ -38,7 +38,9 @@ impl Attempt<'_> {
         leaf: &mut LeafMut<'_>,
         decide: &mut impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
     ) -> Result<Next, E> {
-        if self.request.expects != Expects::NoRow && self.transaction.connection().must_gather(leaf)
+        if self.request.expects != Expects::NoRow
+            && !self.keeps_its_place()
+            && self.transaction.connection().must_gather(leaf)
         {
             self.place = None;
             return Ok(Next::Gather);
@@ -58,6 +60,7 @@ impl Attempt<'_> {
         }
         let horizon = self.node.horizon.get();
         let litter = cell.tidy(|xid| self.look(xid), horizon);
+        self.delay.note_visit(&cell);
         if cell.writers().fold(false, |any, xid| any | (self.look(xid) == Standing::Unknown)) {
             return Ok(self.meet_strangers(leaf, cell, &litter)?);
         }
@@ -277,6 +280,9 @@ impl Attempt<'_> {
         self.transaction.note_write(tree, key, leaf, ends_row || has_overflow);
         let is_insert = self.request.expects == Expects::NoRow;
         self.transaction.0.has_locked.update(|has| has || !is_insert);
+        if !is_insert {
+            self.take_over(leaf, &cell);
+        }
         self.leaves().note_write(tree, key, leaf, is_insert);
         self.claimed = false;
         self.begin_turn();

@@ -6,7 +6,6 @@
 use std::borrow::Cow;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_host::Instant;
 use baton_model::{BlockId, Timestamp};
@@ -20,6 +19,7 @@ use crate::locks::deadlock::{Awaited, Party};
 use crate::locks::gate::Place;
 use crate::locks::mode::{Mode, Modes};
 use crate::row::cell::{Body, Cell, Kind, Spill, Step, Version};
+use crate::row::delay::{Delay, OVERDUE_AFTER};
 use crate::row::fit::HUGE_VALUE;
 use crate::row::identity::Hold;
 use crate::row::read::Picked;
@@ -30,10 +30,6 @@ use crate::{Error, Found, Isolation, Result, Transaction, Wait, Xid};
 const MAX_SPINS: u8 = 8;
 /// A write is paced before its size is known, as if this many filled a block.
 const ROWS_PER_BLOCK: usize = 16;
-/// A waiter is *urgent* once it has had more than this many setbacks and waited this long. Time
-/// alone would make a whole queue urgent after a pause, and it would then never drain.
-const SETBACKS: u32 = 3;
-const URGENT_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Expects {
@@ -129,6 +125,8 @@ pub enum Next {
     Spin(Xid),
     /// Wait for this transaction to let go.
     Await(Xid),
+    /// The same, with no claim, and so only for a while.
+    StandBack(Xid),
     /// Wait until this local transaction has its timestamp, and can be stamped.
     AwaitRecord(Xid),
     Fetch(Body<'static>),
@@ -174,9 +172,7 @@ pub struct Attempt<'a> {
     /// Values that it has put in overflow, and that no cell refers to yet.
     pub stored: Vec<Stored>,
     awaited: Awaited,
-    /// When a visit first failed to finish, and how many have for reasons other than the queue.
-    since: Option<Instant>,
-    setbacks: u32,
+    pub delay: Delay,
     pub is_urgent: bool,
 }
 
@@ -234,8 +230,7 @@ impl Transaction {
             missing: None,
             stored: Vec::new(),
             awaited: Awaited::default(),
-            since: None,
-            setbacks: 0,
+            delay: Delay::new(&node.cache),
             is_urgent: false,
         };
         loop {
@@ -245,7 +240,14 @@ impl Transaction {
                 let mut leaf = attempt.pin().await?;
                 self.check_running()?;
                 let next = attempt.visit(&mut leaf, &mut decide)?;
-                if matches!(next, Next::Queue | Next::Spin(_) | Next::Await(_) | Next::Gather) {
+                if matches!(
+                    next,
+                    Next::Queue
+                        | Next::Spin(_)
+                        | Next::Await(_)
+                        | Next::StandBack(_)
+                        | Next::Gather
+                ) {
                     attempt.mark_row(&leaf)?;
                 }
                 next
@@ -268,15 +270,13 @@ impl<'a> Attempt<'a> {
     async fn pin(&mut self) -> Result<LeafMut<'a>> {
         let (connection, Request { tree, key, .. }) = (self.transaction.connection(), self.request);
         let known = self.leaf.or_else(|| self.leaves().likely_leaf(tree, key));
-        let blocks_others = self.claimed || self.transaction.0.has_locked.get();
-        let pinning = connection.pin_leaf(tree, key, known, blocks_others);
+        // One that is only in line for a client's turn must not take the leaf from the row's holder.
+        let is_next = self.claimed && (self.is_urgent || self.is_dashing() || !self.is_for_row());
+        let blocks_others = is_next || self.transaction.0.has_locked.get();
+        let pinning = connection.pin_leaf(tree, key, known, blocks_others, self.delay.seniority);
         let leaf = connection.interruptible(self.hold_during(pin!(pinning))).await??;
         self.leaf = Some(leaf.block().id());
         Ok(leaf)
-    }
-
-    pub fn since(&mut self) -> Instant {
-        *self.since.get_or_insert_with(baton_host::now)
     }
 
     /// Gets what a visit lacked. Returns the answer if no more visits are needed.
@@ -288,7 +288,7 @@ impl<'a> Attempt<'a> {
         if !matches!(next, Next::Queue | Next::Spin(_) | Next::Learn | Next::Later)
             && !std::mem::take(&mut self.let_through)
         {
-            self.setbacks += 1;
+            self.delay.setbacks += 1;
         }
         if self.needs_snapshot {
             self.hold_to_row().await?;
@@ -305,6 +305,10 @@ impl<'a> Attempt<'a> {
             }
             Next::Queue => self.wait(None, since).await?,
             Next::Await(xid) => self.wait(Some(xid), since).await?,
+            Next::StandBack(xid) => {
+                let waiting = baton_host::timeout(OVERDUE_AFTER, self.wait(Some(xid), since));
+                waiting.await.unwrap_or(Ok(()))?;
+            }
             Next::Spin(xid) => {
                 let is_over = node.writers.get(xid).is_none_or(|rival| rival.outspin());
                 self.spins = if is_over { self.spins - 1 } else { 0 };
@@ -342,7 +346,6 @@ impl<'a> Attempt<'a> {
                 connection.interruptible(forest.make_room(tree, key, len)).await??
             }
             Next::Gather => {
-                self.withdraw().await?;
                 // It is only a guess, and may be for an index that has been dropped.
                 if connection.clear_obstacles(async || self.hold_to_row().await).await.is_err() {
                     self.leaves().gathering = None;
@@ -356,7 +359,7 @@ impl<'a> Attempt<'a> {
             baton_host::yield_now().await;
         }
         self.knowledge.refresh(node);
-        self.is_urgent = self.setbacks > SETBACKS && since.elapsed() > URGENT_AFTER;
+        self.review_urgency();
         Ok(None)
     }
 
@@ -375,9 +378,7 @@ impl<'a> Attempt<'a> {
         let place = self.place.as_ref().expect("it has joined the gate");
         let party = Party::Gate(self.node.id, place.gate());
         connection.wait_for(party, since, place.turn().map(Ok)).await?;
-        if !place.is_first() {
-            (self.place, self.let_through) = (None, true);
-        }
+        self.let_through = !place.is_first();
         Ok(())
     }
 

@@ -10,3 +10,4 @@ mod sequences;
 mod space;
 mod table_locks;
 mod torture;
+mod turns;
