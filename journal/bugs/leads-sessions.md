@@ -26,4 +26,3 @@ Ruled out by trying them:
 Open:
 
 - A cancel that HAProxy sends to a frozen node is lost: [fixed, unless it is encrypted](cancel-goes-to-a-frozen-node.md).
-- `ALTER CONSTRAINT` is accepted while deferred checks are pending, where PostgreSQL says `55006`.
