@@ -15,6 +15,11 @@ The need is the cache, up to 32 MiB for the allocator, 26 MiB, and 7 MiB for eac
 Those figures were fitted to 15 runs of 0.3.0 that filled a node's cache under limits of 96 to 512 MiB. They refuse all 6 that aborted, and 1 of the 9 that did not.
 That one had 24 workers for 12 clients, and ended within 8 MiB of its limit. The cgroup's limit was not tried on a running server.
 
-**Test.** cli `errors::more_cache_or_threads_than_the_memory_holds`, and `test_a_node_with_too_many_workers_is_refused_or_does_not_abort` in `tests/clients/test_connections.py`, which was an expected failure.
+Of 9 more set-ups that only just passed this check, 2 still aborted, since the allocator takes the limit in steps. So within 32 MiB of `ulimit -d`, a server uses less cache, and logs that.
+
+Storage took about 120 MiB more than a node during a bulk load, and has more threads. So it needs 138 MiB more of `ulimit -d`. That is not asked of a cgroup, where it would refuse
+the defaults of small servers that do light work.
+
+**Test.** cli `errors::more_cache_or_threads_than_the_memory_holds`, `memory::a_cache_that_only_just_fits_is_made_smaller`, and `test_a_node_with_too_many_workers_is_refused_or_does_not_abort` in `tests/clients/test_connections.py`, which was an expected failure.
 
 **Cost.** A server whose cache is too large for its memory is refused even if its database is so small that it would never have filled it.

@@ -57,12 +57,12 @@ pub fn run(options: Options) -> Result<()> {
     let cache = options.cache.unwrap_or_else(|| memory::available() / 4);
     let threads =
         options.threads.unwrap_or_else(|| memory::workers_for(baton_host::cores(), cache));
-    memory::require_room(cache, threads)?;
     let certificate_files = options.tls_cert.clone().zip(options.tls_key.clone());
     let mut config = configure(options)?;
+    machine::become_server()?;
+    let cache = memory::fit_cache(cache, threads, 0)?;
     config.cache.capacity_bytes = cache as usize;
     config.cache.fit_logs_to(memory::spare(cache, threads) as usize);
-    machine::become_server()?;
     config.clients.fit_to_files(machine::most_files());
     memory::expect_huge_values();
     memory::prepare(config.cache.capacity_bytes);

@@ -35,6 +35,9 @@ pub struct Options {
     threads: Option<usize>,
 }
 
+/// What buffers and the threads for the disk take of `ulimit -d` during a bulk load, as measured.
+const BUFFER_BYTES: u64 = 138 << 20;
+
 pub fn default_cache() -> u64 {
     (memory::available() / 8).min(6 << 30)
 }
@@ -45,10 +48,11 @@ fn default_threads() -> usize {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let bytes = options.cache.unwrap_or_else(default_cache) as usize;
-    let threads = options.threads.unwrap_or_else(default_threads);
-    memory::require_room(bytes as u64, threads)?;
     let usual = ServerConfig::new(options.dir, options.listen, options::secret()?);
+    machine::become_server()?;
+    let threads = options.threads.unwrap_or_else(default_threads);
+    let cache = options.cache.unwrap_or_else(default_cache);
+    let bytes = memory::fit_cache(cache, threads, BUFFER_BYTES)? as usize;
     let config = ServerConfig {
         mirrors: options.mirrors,
         create: options.create || options::is_on(options::CREATE),
@@ -60,7 +64,6 @@ pub fn run(options: Options) -> Result<()> {
         queued_append_bytes: usual.queued_append_bytes.min(bytes / 4),
         ..usual
     };
-    machine::become_server()?;
     memory::prepare(bytes);
     baton_host::run(threads, async {
         let stop = machine::stop_signal();

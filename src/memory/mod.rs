@@ -88,17 +88,43 @@ struct Need {
     stacks: u64,
 }
 
+impl Need {
+    fn of(workers: usize) -> Self {
+        let total = |base, each| base + workers as u64 * each;
+        Self {
+            resident: total(BASE.resident, WORKER.resident),
+            stacks: total(BASE.stacks, WORKER.stacks),
+        }
+    }
+}
+
 /// How many workers a node has by default, given so many cores and its cache.
 pub fn workers_for(cores: usize, cache_bytes: u64) -> usize {
     let most = cores.min((available() / BYTES_PER_WORKER) as usize).min(12);
-    (2..=most).rfind(|&workers| require_room(cache_bytes, workers).is_ok()).unwrap_or(1)
+    (2..=most).rfind(|&workers| require_room(cache_bytes, workers, 0).is_ok()).unwrap_or(1)
+}
+
+/// The cache that a server may fill, given the size that it was told, and what else it keeps within
+/// `ulimit -d` that a node does not.
+///
+/// Under `ulimit -d`, up to an arena of the limit may be of no use to the allocator. Most servers
+/// that near to the limit would work, so they give up a part of their cache, and are not refused.
+pub fn fit_cache(cache_bytes: u64, workers: usize, extra: u64) -> Result<u64> {
+    require_room(cache_bytes, workers, extra)?;
+    let limit = getrlimit(Resource::Data).current.unwrap_or(u64::MAX);
+    let Need { resident, stacks } = Need::of(workers);
+    let safe = limit.saturating_sub(resident + stacks + extra + SMALL_ARENA).max(cache_bytes / 2);
+    if safe < cache_bytes {
+        tracing::warn!("`ulimit -d` is tight, so the cache has only {} MiB", safe >> 20);
+    }
+    Ok(safe.min(cache_bytes))
 }
 
 /// Refuses a cache and workers that the process could not fill and use without running out of memory.
-pub fn require_room(cache_bytes: u64, workers: usize) -> Result<()> {
+fn require_room(cache_bytes: u64, workers: usize, extra: u64) -> Result<()> {
     let cache = cache_bytes.saturating_add(SMALL_ARENA.min(cache_bytes / 8));
-    let resident = cache.saturating_add(BASE.resident + workers as u64 * WORKER.resident);
-    let mapped = resident.saturating_add(BASE.stacks + workers as u64 * WORKER.stacks);
+    let resident = cache.saturating_add(Need::of(workers).resident);
+    let mapped = resident.saturating_add(Need::of(workers).stacks + extra);
     let info = rustix::system::sysinfo();
     let machine = (info.totalram + info.totalswap) * u64::from(info.mem_unit);
     for (need, limit, limiter) in [

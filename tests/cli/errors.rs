@@ -86,6 +86,7 @@ fn more_cache_or_threads_than_the_memory_holds() {
             assert_advises(&mut under_ulimit("-d 262144", &command), &advice);
         }
     }
+    assert_advises(&mut under_ulimit("-d 131072", &baton(&storage)), "`ulimit -d` allows 128 MiB");
     for mut command in servers() {
         assert_advises(command.args(["--cache", "100000GiB"]), "or give it more memory");
     }

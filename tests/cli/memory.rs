@@ -1,8 +1,10 @@
 //! A node with little memory fills its cache under ordinary work, and lives.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::time::Duration;
 
-use crate::harness::{Cluster, Process, baton, eventually, number, under_ulimit};
+use crate::harness::{Cluster, Process, baton, eventually, free_address, number, under_ulimit};
 
 const ROWS: i64 = 130_000;
 
@@ -76,4 +78,18 @@ fn each_of_many_readers_of_a_huge_value_gets_it_or_is_refused() {
         }
     });
     eventually("a lone reader to get the value", || read(&mut writer).then_some(()));
+}
+
+#[test]
+fn a_cache_that_only_just_fits_is_made_smaller() {
+    let [storage, sql, peer] = [(); 3].map(|()| free_address());
+    let command = baton(&format!(
+        "node --id 0 --storage {storage} --sql {sql} --peer {peer} --cache 80MiB --threads 4"
+    ));
+    let mut node = under_ulimit("-d 204800", &command).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(node.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let line = lines.find(|line| line.contains("ulimit -d") || line.contains("storage"));
+    node.kill().unwrap();
+    node.wait().unwrap();
+    assert!(line.as_ref().is_some_and(|it| it.contains("the cache has only 58 MiB")), "{line:?}");
 }
