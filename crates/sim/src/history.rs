@@ -154,6 +154,8 @@ pub struct History {
     pub serials: Vec<Serial>,
     pub silences: Vec<Silence>,
     pub outages: Vec<Outage>,
+    /// Times with no fault, in which no client holds its locks for long.
+    pub calms: Vec<Range<Instant>>,
     /// Times for which two of three mirrors were out.
     pub blackouts: Vec<Range<Instant>>,
     pub last: FinalState,

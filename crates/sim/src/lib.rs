@@ -29,5 +29,5 @@ pub use copies::Replica;
 pub use logs::print_logs;
 pub use process::secret;
 pub use run::{Run, random_run, simulate, simulate_seed};
-pub use scenario::{Scenario, Stack, Weather};
+pub use scenario::{Scenario, Stack, Weather, Workload};
 pub use sweep::{Summary, Sweep};

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use baton_sim::{Scenario, Stack, Sweep, marks};
+use baton_sim::{Scenario, Stack, Sweep, Workload, marks};
 use clap::Parser;
 use tracing_subscriber::filter::Targets;
 
@@ -20,6 +20,8 @@ struct Options {
     count: u64,
     #[arg(long, value_enum, default_value_t = Stack::Sql)]
     stack: Stack,
+    #[arg(long, value_enum, default_value_t = Workload::Usual, conflicts_with = "stack")]
+    workload: Workload,
     /// Runs only those of the seeds that have this many storage servers: 1 or 3.
     #[arg(long, value_name = "N")]
     storage_servers: Option<usize>,
@@ -47,11 +49,12 @@ fn main() -> ExitCode {
     }
     let first = options.seed.unwrap_or_else(|| baton_host::random_u64() >> 24);
     if let Some(filter) = options.log {
-        println!("{:#?}", Scenario::draw(options.stack, first));
+        println!("{:#?}", Scenario::draw(options.stack, first).with_workload(options.workload));
         baton_sim::print_logs(filter);
     }
     let sweep = Sweep {
         stack: options.stack,
+        workload: options.workload,
         seeds: first..first + options.count,
         storage_servers: options.storage_servers,
         bug: options.plant,
@@ -71,7 +74,7 @@ fn main() -> ExitCode {
         summary.faults.iter().for_each(|(fault, times)| println!("{times:>10} {fault}"));
         summary.marks.iter().for_each(|(mark, times)| println!("{times:>10} {mark}"));
     }
-    if options.count > 1 && options.stack == Stack::Sql {
+    if options.count > 1 && options.stack == Stack::Sql && options.workload == Workload::Usual {
         let unreached =
             marks::rare_marks().into_iter().filter(|mark| !summary.marks.contains_key(&**mark));
         unreached.for_each(|mark| println!("never reached: {mark}"));

@@ -14,7 +14,7 @@ use futures::future::{Either, select};
 use crate::checks::Checker;
 use crate::cluster::{Cluster, NodeMachine, PEER_PORT, SQL_PORT};
 use crate::mirrors::address_of;
-use crate::scenario::{Scenario, Stack};
+use crate::scenario::{Scenario, Stack, Weather};
 use crate::sql::PASSWORD;
 
 pub fn secret() -> Secret {
@@ -119,7 +119,12 @@ async fn run_node(
 
 type Exit = Result<(), Box<dyn std::error::Error>>;
 
-fn cache_config(scenario: &Scenario) -> baton_cache::Config {
+pub fn cache_config(scenario: &Scenario) -> baton_cache::Config {
+    if scenario.weather == Weather::LongLogs {
+        let mut shipped = baton_cache::Config::default();
+        shipped.fit_logs_to(0);
+        return shipped;
+    }
     baton_cache::Config {
         working_set: if scenario.cache_overdraws {
             baton_cache::Config::default().working_set

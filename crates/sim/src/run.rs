@@ -124,6 +124,9 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     let tally = faults::inject(cluster).await;
     cluster.heal();
     cluster.lateness.set(commit_after_healing(cluster).await.err());
+    if cluster.scenario.has_impatience {
+        sql::stop_long_transactions(cluster).await?;
+    }
     cluster.pace.stop();
     step("finishing the clients' transactions", join_all(clients)).await?;
     Ok(tally)
@@ -137,10 +140,14 @@ async fn commit_after_healing(cluster: &Cluster) -> Verdict {
     let (pace, count, deadline) = (&cluster.pace, cluster.scenario.commits, now() + limit);
     commit_until(cluster, pace.commits() + MIXED_COMMITS, deadline).await?;
     pace.orderly.set(true);
+    let calm_since = now();
     let again = one_in(4).then(|| (pace.commits() + count, now() + limit));
     commit_until(cluster, count, deadline).await?;
     if let Some((target, deadline)) = again {
         commit_until(cluster, target, deadline).await?;
+    }
+    if cluster.scenario.has_impatience && !cluster.scenario.is_starved() {
+        cluster.history().calms.push(calm_since..now());
     }
     Ok(())
 }

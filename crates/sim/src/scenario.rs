@@ -23,6 +23,20 @@ pub enum Weather {
     Outages,
     /// One long spell of a full, hung or unreadable disk at a time. No seed draws this by itself.
     BadDisks,
+    /// Writers outrun the disks, and their node dies. The logs and their readers have shipped limits.
+    LongLogs,
+}
+
+/// What a run adds to the scenario that its seed draws.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Workload {
+    Usual,
+    /// Disks that stay full, hung or unreadable.
+    BadDisks,
+    /// Timeouts and cancels, and a bound on each client's wait once the faults have healed.
+    Impatient,
+    /// The death of a node whose log is near the lowest shipped bound, and a bound on each wait.
+    LongLogs,
 }
 
 #[derive(Clone, Debug)]
@@ -54,6 +68,8 @@ pub struct Scenario {
     pub changes_schema: bool,
     /// Clients send what drivers and pools add to a transaction.
     pub has_drivers: bool,
+    /// Some clients time out or cancel, and after healing nobody else's wait may reach five seconds.
+    pub has_impatience: bool,
     pub tiny_transaction_limits: bool,
     /// Older snapshots may lose their row versions.
     pub snapshot_lifetime: Duration,
@@ -109,6 +125,7 @@ impl Scenario {
             longest_filler: pick(&[1, 40, 40, 300, 3000]),
             changes_schema: pick(&[0, 0, 1]) == 1,
             has_drivers: true,
+            has_impatience: false,
             tiny_transaction_limits: !(seed / 2).is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
@@ -142,6 +159,7 @@ impl Scenario {
             longest_filler: 1,
             changes_schema: false,
             has_drivers: false,
+            has_impatience: false,
             tiny_transaction_limits: false,
             weather: Weather::Storm,
             faults: 0,
@@ -158,6 +176,29 @@ impl Scenario {
     pub(crate) fn is_starved(&self) -> bool {
         let is_cramped = !self.cache_overdraws && self.cache_blocks <= 48;
         self.stack == Stack::Sql && is_cramped && is_slow(&self.host)
+    }
+
+    pub fn with_workload(self, workload: Workload) -> Self {
+        let single = |weather| Self {
+            weather,
+            faults: 1,
+            grows: false,
+            ends_in_disaster: false,
+            ..self.clone()
+        };
+        match workload {
+            Workload::Usual => self,
+            Workload::BadDisks => single(Weather::BadDisks),
+            Workload::Impatient => Self { has_impatience: true, ..self },
+            Workload::LongLogs => Self {
+                nodes: self.nodes.max(3),
+                cache_blocks: 1 << 16,
+                lock_limit: 1 << 20,
+                silence: Duration::from_millis(300),
+                tiny_transaction_limits: false,
+                ..single(Weather::LongLogs)
+            },
+        }
     }
 
     pub fn with_bug(mut self, bug: Option<&str>) -> Self {

@@ -7,12 +7,13 @@ use std::ops::Range;
 use std::sync::mpsc;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use parking_lot::Mutex;
 
 use crate::checks::{Checker, Violation};
 use crate::faults::Tally;
-use crate::run::{Run, simulate_seed};
-use crate::scenario::{Scenario, Stack};
+use crate::run::{Run, random_run, simulate};
+use crate::scenario::{Scenario, Stack, Workload};
 
 /// In real time. Virtual limits cannot stop a loop inside one poll, so its thread is left behind.
 const LONGEST_RUN: Duration = Duration::from_secs(600);
@@ -20,6 +21,7 @@ const LONGEST_RUN: Duration = Duration::from_secs(600);
 #[derive(Clone, Debug)]
 pub struct Sweep {
     pub stack: Stack,
+    pub workload: Workload,
     pub seeds: Range<u64>,
     /// Skips the seeds that have another number of storage servers.
     pub storage_servers: Option<usize>,
@@ -44,6 +46,7 @@ impl Sweep {
     pub fn new(stack: Stack, seeds: Range<u64>) -> Self {
         Self {
             stack,
+            workload: Workload::Usual,
             seeds,
             storage_servers: None,
             bug: None,
@@ -77,9 +80,11 @@ impl Sweep {
 
     /// On a fresh thread, so that no thread-local state carries over, and a panic names its seed.
     fn run_seed(&self, seed: u64) -> Run<Tally> {
-        let (stack, bug, (sender, result)) = (self.stack, self.bug.clone(), mpsc::channel());
+        let scenario = Scenario::draw(self.stack, seed).with_workload(self.workload);
+        let (scenario, (sender, result)) =
+            (scenario.with_bug(self.bug.as_deref()), mpsc::channel());
         let thread = std::thread::Builder::new().name(format!("seed {seed}")).stack_size(16 << 20);
-        let run = move || drop(sender.send(simulate_seed(stack, seed, bug.as_deref())));
+        let run = move || drop(sender.send(simulate(scenario, random_run)));
         thread.spawn(run).expect("a thread starts");
         let hung = |_| Run::failed(Checker::Progress.violation("a task never yields"));
         result.recv_timeout(LONGEST_RUN).unwrap_or_else(hung)
@@ -88,7 +93,12 @@ impl Sweep {
     pub fn replay_command(&self, seed: u64) -> String {
         let stack = if self.stack == Stack::Blocks { " --stack blocks" } else { "" };
         let bug = self.bug.as_ref().map_or(String::new(), |bug| format!(" --plant {bug}"));
-        format!("cargo run --profile sim -p baton-sim -- --seed {seed}{stack}{bug} --log info")
+        let workload =
+            self.workload.to_possible_value().filter(|_| self.workload != Workload::Usual);
+        let workload =
+            workload.map_or(String::new(), |it| format!(" --workload {}", it.get_name()));
+        let options = format!("--seed {seed}{stack}{workload}{bug}");
+        format!("cargo run --profile sim -p baton-sim -- {options} --log info")
     }
 }
 

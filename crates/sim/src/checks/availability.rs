@@ -28,6 +28,17 @@ pub fn survivors_keep_answering(history: &History) -> Verdict {
     Ok(())
 }
 
+/// The cluster's progress says nothing of a client that starves.
+pub fn nobody_waits_long_in_a_calm(history: &History) -> Verdict {
+    for calm in &history.calms {
+        for silence in &history.silences {
+            let overlap = silence.during.end.min(calm.end) - silence.during.start.max(calm.start);
+            require!(Checker::Availability, overlap <= LONGEST_STALL, "{silence:?} in {calm:?}");
+        }
+    }
+    Ok(())
+}
+
 pub fn victims_stop_committing(history: &History) -> Verdict {
     for outage in &history.outages {
         let fenced = outage.during.start + TIME_TO_FENCE..outage.during.end;

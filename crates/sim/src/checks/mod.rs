@@ -26,7 +26,7 @@ pub enum Checker {
     /// An outcome is definite, true and final, no ID or sequence value is issued twice, and an
     /// ordered sequence's values rise.
     Outcome,
-    /// After a crash, the survivors answer within five seconds.
+    /// After a crash, the survivors answer within five seconds, and so does a cluster with no fault.
     Availability,
     /// A sick node is soon out and stays out, and no healthy one is evicted.
     Eviction,
@@ -86,6 +86,7 @@ pub fn check(history: &History) -> Verdict {
     data::only_whole_commits_are_seen(history)?;
     order::commits_and_snapshots_fit_one_timeline(history)?;
     availability::survivors_keep_answering(history)?;
+    availability::nobody_waits_long_in_a_calm(history)?;
     availability::victims_stop_committing(history)?;
     availability::one_mirror_serves_nobody(history)
 }

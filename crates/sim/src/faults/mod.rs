@@ -2,6 +2,7 @@
 
 mod bad_disks;
 mod disks;
+mod long_logs;
 mod network;
 mod nodes;
 mod outages;
@@ -62,6 +63,7 @@ const OUTAGES: &[Fault] = faults![node_outage: 3, sick_node_outage: 3, slow_disk
 const MIRROR_OUTAGES: &[Fault] =
     faults![mirror_outage: 3, mirror_and_node_outage: 6, majority_outage: 3];
 const BAD_DISKS: &[Fault] = faults![long_full_disk: 1, hung_disk: 1, failing_reads: 1];
+const LONG_LOGS: &[Fault] = faults![long_log_outage: 1];
 /// These come alone. Each says why.
 const SPECIAL: &[Fault; 3] = faults![empty_folder: 1, roll_back_mirror: 1, grow: 1];
 
@@ -85,6 +87,8 @@ pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
             injector.suffer(choose(&[OUTAGES], MIRROR_OUTAGES)).await;
         } else if scenario.weather == Weather::BadDisks {
             injector.suffer(draw([BAD_DISKS])).await;
+        } else if scenario.weather == Weather::LongLogs {
+            injector.suffer(draw([LONG_LOGS])).await;
         } else if cluster.is_mirrored() && one_in(16) {
             join_all(under_way.drain(..)).await;
             injector.suffer(roll_back_mirror).await;

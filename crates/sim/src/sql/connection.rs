@@ -104,6 +104,8 @@ pub enum Protocol {
 pub struct Connection {
     stream: TcpStream,
     pub protocol: Protocol,
+    /// The process ID and the secret that a cancel must give.
+    pub key: (i32, i32),
     input: BytesMut,
     /// The name of each statement that the server has parsed.
     prepared: HashMap<String, String>,
@@ -115,11 +117,24 @@ pub struct Connection {
     unanswered: u32,
 }
 
+/// Sends a cancel, and waits for the server to close the connection.
+pub async fn cancel(address: SocketAddr, (process, secret): (i32, i32)) -> io::Result<()> {
+    let (mut stream, mut request) = (baton_host::connect(address).await?, BytesMut::new());
+    frontend::cancel_request(process, secret, &mut request);
+    stream.write_all(&request).await?;
+    stream.read_buf(&mut request).await.map(drop)
+}
+
 impl Connection {
-    pub async fn open(address: SocketAddr, protocol: Protocol) -> Result<Self, Failure> {
+    pub async fn open(
+        address: SocketAddr,
+        protocol: Protocol,
+        setting: Option<(&str, &str)>,
+    ) -> Result<Self, Failure> {
         let mut connection = Self {
             stream: baton_host::connect(address).await?,
             protocol,
+            key: (0, 0),
             input: BytesMut::new(),
             prepared: HashMap::default(),
             parsing: Vec::new(),
@@ -129,7 +144,7 @@ impl Connection {
         };
         let mut output = BytesMut::new();
         let settings = [("user", "baton"), ("database", "baton"), ("deadlock_timeout", "20")];
-        frontend::startup_message(settings, &mut output)?;
+        frontend::startup_message(settings.into_iter().chain(setting), &mut output)?;
         let scram = Scram::new();
         loop {
             connection.stream.write_all_buf(&mut output).await?;
@@ -139,6 +154,9 @@ impl Connection {
                 }
                 Message::AuthenticationSaslContinue(challenge) => {
                     frontend::sasl_response(&scram.answer(challenge.data()), &mut output)?;
+                }
+                Message::BackendKeyData(key) => {
+                    connection.key = (key.process_id(), key.secret_key())
                 }
                 Message::ErrorResponse(body) => return Err(Failure::refused(&body)),
                 Message::ReadyForQuery(_) => return Ok(connection),

@@ -1,6 +1,7 @@
 //! The workload of the whole stack: applications that speak the PostgreSQL protocol.
 
 mod connection;
+mod impatience;
 mod migrations;
 mod program;
 mod scram;
@@ -18,11 +19,13 @@ use crate::checks::{Checker, LONGEST_STALL, Verdict, require};
 use crate::cluster::Cluster;
 use crate::history::{Attempt, AttemptId, Ending, FinalState, Outcome, Row};
 use crate::scenario::Weather;
+use impatience::Impatience;
 use program::Author;
 use session::number;
 use statement::{SCHEMA, SCRATCH, TABLES};
 
 pub use connection::{Failure, Query};
+pub(crate) use impatience::stop_long_transactions;
 pub use program::{Delivery, Program};
 pub use scram::PASSWORD;
 pub use session::Session;
@@ -30,10 +33,18 @@ pub use statement::Statement;
 
 /// Connects to `node`, or to any node, however long that takes.
 pub async fn connect(cluster: &Rc<Cluster>, node: Option<usize>) -> Session {
+    connect_as(cluster, node, None).await
+}
+
+async fn connect_as(
+    cluster: &Rc<Cluster>,
+    node: Option<usize>,
+    impatience: Option<Impatience>,
+) -> Session {
     let mut longest_pause = 2;
     loop {
         let node = node.unwrap_or_else(|| below(cluster.scenario.nodes));
-        if let Some(session) = Session::open(cluster, node).await {
+        if let Some(session) = Session::open_as(cluster, node, impatience).await {
             return session;
         }
         sleep(millis(0..longest_pause)).await;
@@ -91,10 +102,17 @@ pub async fn look_up(cluster: &Rc<Cluster>, id: AttemptId) -> Outcome {
 /// Runs random transactions until the run is over.
 pub async fn client(cluster: Rc<Cluster>) {
     let mut own_rows = Vec::new();
-    let mut session = connect(&cluster, None).await;
+    let reconnect = async || {
+        let is_impatient = cluster.scenario.has_impatience && one_in(2);
+        connect_as(&cluster, None, is_impatient.then(Impatience::draw)).await
+    };
+    let mut session = reconnect().await;
     while cluster.pace.turn().await {
-        if !session.is_open() || one_in(100) {
-            session = connect(&cluster, None).await;
+        if !session.is_open() || one_in(if session.impatience.is_some() { 30 } else { 100 }) {
+            session = reconnect().await;
+        }
+        if session.impatience == Some(Impatience::Cancels) && one_in(2) {
+            impatience::cancel_soon(&session);
         }
         if one_in(12) {
             pry(&cluster, &mut session).await;

@@ -7,7 +7,8 @@ use std::time::Duration;
 use baton_host::{Instant, now, sleep, timeout};
 use baton_simhost::random::{below, one_in, pick};
 
-use super::connection::{Connection, Failure, Protocol, Query, Replies, Rows};
+use super::connection::{self, Connection, Failure, Protocol, Query, Replies, Rows};
+use super::impatience::Impatience;
 use super::program::{Delivery, Program};
 use super::statement::{Meaning, Statement};
 use crate::checks::{Checker, LONGEST_STALL, Verdict, require};
@@ -41,6 +42,7 @@ pub struct Session {
     /// How long it waits for a reply before it hangs up.
     pub patience: Duration,
     habit: Habit,
+    pub(super) impatience: Option<Impatience>,
     /// How many writes the current attempt had made at its last savepoint, and readings.
     savepoint: (usize, usize),
     /// What an attempt was last told by a statement that must repeat.
@@ -62,9 +64,17 @@ fn register(row: &[String]) -> Register {
 
 impl Session {
     pub async fn open(cluster: &Rc<Cluster>, node: usize) -> Option<Self> {
+        Self::open_as(cluster, node, None).await
+    }
+
+    pub(super) async fn open_as(
+        cluster: &Rc<Cluster>,
+        node: usize,
+        impatience: Option<Impatience>,
+    ) -> Option<Self> {
         let patience = match cluster.scenario.weather {
             Weather::Storm => Duration::from_millis(pick(&[200, 1000, 8000])),
-            Weather::Outages | Weather::BadDisks => LONGEST_STALL * 2,
+            Weather::Outages | Weather::BadDisks | Weather::LongLogs => LONGEST_STALL * 2,
         };
         use Habit::*;
         let habit = match cluster.scenario.has_drivers {
@@ -73,18 +83,27 @@ impl Session {
             }
             false => Plain,
         };
+        // If its `BEGIN` were stopped, what follows the first `Sync` would rightly commit by itself.
+        let habit = if habit == SyncsTwice && impatience.is_some() { Plain } else { habit };
         let mut session = Self {
             cluster: cluster.clone(),
             node,
             connection: None,
             patience,
             habit,
+            impatience,
             savepoint: (0, 0),
             told: None,
         };
         let protocol = if one_in(5) { Protocol::Simple } else { Protocol::Prepared };
         let sent = now();
-        let opened = timeout(patience, Connection::open(cluster.sql_address(node), protocol)).await;
+        let setting = match impatience {
+            Some(Impatience::Timeout(name, limit)) => Some((name, limit.to_string())),
+            _ => None,
+        };
+        let setting = setting.as_ref().map(|(name, limit)| (*name, limit.as_str()));
+        let opening = Connection::open(cluster.sql_address(node), protocol, setting);
+        let opened = timeout(patience, opening).await;
         session.connection = session.judge(sent, opened.unwrap_or(Err(Failure::Lost)), &[]).ok();
         session.is_open().then_some(session)
     }
@@ -95,6 +114,17 @@ impl Session {
 
     pub(super) fn prepares(&self) -> bool {
         self.connection.as_ref().is_some_and(|open| open.protocol == Protocol::Prepared)
+    }
+
+    /// Cancels whatever the session is running when this is awaited.
+    pub(super) fn cancel(&self) -> impl Future<Output = ()> + use<> {
+        let address = self.cluster.sql_address(self.node);
+        let key = self.connection.as_ref().map(|open| open.key);
+        async move {
+            if let Some(key) = key {
+                let _ = timeout(LONGEST_STALL, connection::cancel(address, key)).await;
+            }
+        }
     }
 
     pub fn node(&self) -> usize {
@@ -115,6 +145,7 @@ impl Session {
         if let Some(code) = failure.code()
             && !RETRYABLE.contains(&code)
             && !excused.contains(&code)
+            && self.impatience.is_none_or(|impatience| impatience.code() != code)
             && !(code == DAMAGED && self.cluster.may_be_rotten.get() && !self.cluster.is_mirrored())
             && !(code == DAMAGED && self.cluster.majority_was_unreadable.get())
             && !(code == DISK_FULL && self.cluster.disk_has_been_full.get())
@@ -172,7 +203,11 @@ impl Session {
         let asks_next_xid = program.asks_next_xid;
         let failed = self.send_program(id, program).await.is_err();
         if failed && self.connection.as_ref().is_some_and(Connection::in_transaction) {
-            let _ = self.query(&Query::new("ROLLBACK"), &[]).await;
+            // A cancel that comes late may stop this too.
+            while self.query(&Query::new("ROLLBACK"), &[]).await.is_err()
+                && self.impatience.is_some()
+                && self.is_open()
+            {}
         }
         if !failed && self.habit == Habit::Resets {
             sleep(linger()).await;

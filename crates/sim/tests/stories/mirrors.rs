@@ -1,8 +1,10 @@
 //! Three mirrors that hold different things when one of them is lost.
 
+use baton_model::BlockId;
+use baton_sim::checks::LONGEST_STALL;
 use baton_sim::history::{AttemptId, Outcome};
 use baton_sim::sql::{self, Session, Statement};
-use baton_sim::{Scenario, Stack};
+use baton_sim::{Scenario, Stack, blocks};
 use baton_simhost::{DiskImage, Link, Machine};
 
 use crate::stage::*;
@@ -180,5 +182,37 @@ fn a_mirror_whose_blocks_have_all_rotted_is_mended_with_no_reader() {
         blocks.iter().for_each(|(file, start)| rotten.disk().flip_bit(file, start + 100, 0));
         stage.may_be_rotten.set(true);
         within(20_000, stage.mirrors_whole()).await;
+    });
+}
+
+/// Expected to fail. A block that only one mirror has stored is read once a second has it, and that
+/// one takes its writes in turn, though somebody waits for this one.
+#[test]
+#[should_panic(expected = "a read waited behind other blocks' writes")]
+fn a_read_does_not_wait_for_a_slow_mirrors_queue_of_writes() {
+    let scenario = Scenario { storage_servers: 3, ..Scenario::story(Stack::Blocks, 3, 0) };
+    tell_once(scenario, async |stage| {
+        let ids = || (1000..1400).map(BlockId);
+        stage.mirrors_whole().await;
+        stage.mirrors()[2].kill();
+        stage.mirrors()[1].disk().set_write_rate("/data/blocks".as_ref(), Some(20 << 10));
+        let write = blocks::on_node(stage, 0, async move |_, cache, _| {
+            for id in ids() {
+                cache.write(id).await?.put(0, &[1]);
+            }
+            cache.checkpoint().await
+        });
+        let die = async {
+            millis(1000).await;
+            stage.machine(0).kill();
+        };
+        futures::join!(write, die);
+        for id in ids().rev() {
+            let began = baton_host::now();
+            blocks::on_node(stage, 1, async move |_, cache, _| cache.read(id).await.map(drop))
+                .await;
+            assert!(began.elapsed() < LONGEST_STALL, "a read waited behind other blocks' writes");
+        }
+        stage.mirrors()[1].disk().set_write_rate("/data/blocks".as_ref(), None);
     });
 }

@@ -1,0 +1,21 @@
+//! Random runs of workloads that no seed draws by itself. `--workload` runs more of them.
+
+use baton_sim::{Stack, Sweep, Workload};
+
+fn all_pass(workload: Workload, seeds: u64) {
+    let sweep = Sweep { workload, ..Sweep::new(Stack::Sql, 0..seeds) };
+    let summary = sweep.run(|_, _, _| {});
+    if let Some((&seed, violation)) = summary.failures.first_key_value() {
+        panic!("{violation}\n{}", sweep.replay_command(seed));
+    }
+}
+
+#[test]
+fn the_cluster_keeps_its_promises_on_bad_disks() {
+    all_pass(Workload::BadDisks, 8);
+}
+
+#[test]
+fn the_cluster_keeps_its_promises_to_clients_that_time_out_and_cancel() {
+    all_pass(Workload::Impatient, 8);
+}
