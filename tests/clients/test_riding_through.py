@@ -343,6 +343,47 @@ def test_haproxy_waits_for_a_slow_reader(bank: list[Node], tmp_path: Path) -> No
             raise EOFError from error
 
 
+@pytest.mark.xfail(raises=ConnectionResetError, reason="the reset discards what is not yet sent")
+def test_haproxy_passes_on_the_last_answer_of_a_drained_node(tmp_path: Path) -> None:
+    with (
+        baton_up() as nodes,
+        haproxy(nodes, nodes, tmp_path) as front,
+        closing(psycopg.connect(front.url(), sslmode="disable", autocommit=True)) as db,
+        socket.socket(fileno=os.dup(db.fileno())) as line,
+    ):
+        line.settimeout(30)
+        [(own,)] = db.execute("SELECT baton_node_id()").fetchall()
+        victim = nodes[own - 1].pid()
+        db.pgconn.send_query(b"SELECT repeat('x', 1000) FROM generate_series(1, 1000)")
+        answer = line.recv(1)
+        os.kill(victim, signal.SIGTERM)
+        while b"SELECT 1000" not in answer:
+            time.sleep(0.02)
+            more = line.recv(4096)
+            assert more
+            answer += more
+
+
+@pytest.mark.xfail(raises=TimeoutError, reason="HAProxy sends its reset only once")
+def test_haproxys_reset_reaches_a_client_whose_path_was_down(tmp_path: Path) -> None:
+    with (
+        baton_up() as nodes,
+        haproxy(nodes, nodes, tmp_path) as front,
+        closing(psycopg.connect(front.url(), sslmode="disable")) as db,
+        socket.socket(fileno=os.dup(db.fileno())) as line,
+    ):
+        line.settimeout(10)
+        [(own,)] = db.execute("SELECT baton_node_id()").fetchall()
+        victim = nodes[own - 1].pid()
+        time.sleep(1)
+        deafen(line)
+        os.kill(victim, signal.SIGKILL)
+        time.sleep(2)
+        line.setsockopt(socket.SOL_SOCKET, DETACH_FILTER, 0)
+        with pytest.raises(ConnectionResetError):
+            line.recv(1)
+
+
 def test_the_python_example_leaves_a_node_that_freezes_after_an_error(bank: list[Node]) -> None:
     session = runpy.run_path(str(EXAMPLES / "pay.py"))["session"]
     node, victim = bank[0], bank[0].pid()
