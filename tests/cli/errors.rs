@@ -9,7 +9,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, assert_advises, baton, free_address, output, under_ulimit};
+use crate::harness::{Cluster, Process, assert_advises, baton, free_address, output, under_ulimit};
 
 fn node(storage: &str, sql: &str, peer: &str) -> Command {
     baton(&format!("node --id 9 --threads 1 --storage {storage} --sql {sql} --peer {peer}"))
@@ -122,6 +122,26 @@ fn newer_stored_formats() {
     }
     let mut storage = baton(&format!("storage --listen {} --dir", newer.storage));
     assert_advises(storage.arg(newer.folder()), "use the release that wrote it");
+}
+
+/// It would misread today's definitions, and it refuses any version but these.
+#[test]
+fn nothing_has_a_version_that_release_0_3_0_accepts() {
+    let (cluster, scratch) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let backup = scratch.path().join("backup");
+    cluster.operate(&format!("backup --to {}", backup.display()));
+    let manifest = std::fs::read(backup.join("manifest.json")).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    assert!(manifest["format"].as_u64().unwrap() > 1);
+    for name in ["control.0", "control.1"] {
+        assert!(std::fs::read(cluster.folder().join(name)).unwrap()[24] > 4);
+    }
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut status = baton(&format!("status --storage {}", listener.local_addr().unwrap()));
+    let (_status, mut hello) = (Process::start(&mut status), [0; 53]);
+    listener.accept().unwrap().0.read_exact(&mut hello).unwrap();
+    assert!(hello[16] > 4, "a node of 0.3.0 could reach storage, and so join");
 }
 
 #[test]

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Result};
 
 pub const NAME: &str = "manifest.json";
-/// The format of the whole backup.
-const FORMAT: u32 = 1;
+/// The format of the whole backup. Format 1 is laid out the same, and is read too. The releases that
+/// wrote it would misread today's definitions of tables, so they must refuse this one.
+const FORMAT: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -73,7 +74,7 @@ impl Manifest {
         }
         let unreadable = |error| Error::damaged(format!("{NAME} cannot be read ({error})"));
         let AnyFormat { format } = serde_json::from_slice(bytes).map_err(unreadable)?;
-        if format != FORMAT {
+        if !(1..=FORMAT).contains(&format) {
             return Err(Error::Format { found: format, known: FORMAT });
         }
         let sealed: Sealed<Self> = serde_json::from_slice(bytes).map_err(unreadable)?;

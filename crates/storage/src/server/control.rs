@@ -32,7 +32,7 @@ use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS};
 
 /// The format of the whole folder.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// Written ahead of need, so that a full disk cannot stop a change of view.
 const RESERVED: u64 = 128 << 10;
 
@@ -196,21 +196,22 @@ impl ControlFiles {
 fn decode(path: &Path, payload: &[u8]) -> Result<Record, ServerError> {
     let damaged = |error| ServerError::damaged(path, error);
     match postcard::take_from_bytes(payload).map_err(damaged)? {
-        (FORMAT, record) => decode_format_4(record).map_err(damaged),
+        (FORMAT, record) => postcard::from_bytes(record).map_err(damaged),
+        (4, record) => upgrade_format_4(record).map_err(damaged),
         (3, record) => upgrade_format_3(record).map_err(damaged),
         (2, record) => postcard::from_bytes(record).map(format_2::Record::upgrade).map_err(damaged),
         (found, _) => Err(ServerError::Format { found, known: FORMAT }),
     }
 }
 
-/// Release 0.3.0 ends the record before `arriving_at`, and ignores it in the records of later ones.
-fn decode_format_4(record: &[u8]) -> postcard::Result<Record> {
+/// Format 4 ends before `arriving_at`.
+fn upgrade_format_4(record: &[u8]) -> postcard::Result<Record> {
     postcard::from_bytes(&postcard::to_extend(&None::<String>, record.to_vec())?)
 }
 
 /// Format 3 is the same, but for the fields from `origin` on.
 fn upgrade_format_3(record: &[u8]) -> postcard::Result<Record> {
     let blank = <(Option<Origin>, Witnesses, Incarnation, Positions, bool, Restarts)>::default();
-    let record = decode_format_4(&postcard::to_extend(&blank, record.to_vec())?)?;
+    let record = upgrade_format_4(&postcard::to_extend(&blank, record.to_vec())?)?;
     Ok(Record { witnesses: record.cursors, rebuilt_in: record.place.restored_in, ..record })
 }
