@@ -1,4 +1,4 @@
-# Many dead logs left the survivors no memory for large work
+# Partly fixed: many dead logs leave the survivors too little memory
 
 **Found by** the tester of the fixes for long logs (`t-log`).
 
@@ -23,4 +23,9 @@ With the first alone, three runs had one abort and 53 such errors. An earlier tr
 **Cost.** With many dead logs at one reader, the scan has fewer reads in flight for each, and the background replay reads a log that doesn't fit up to twice as often.
 A node with over two workers and under 3 GiB beside its cache keeps a shorter log: by 1.25 MiB for each further worker.
 
-**Left.** The logs still pile up while nodes die faster than the disk stores what they had changed, since all are retired together.
+**Still open.** With all four changes, three runs on a very busy machine passed. Two runs at 1b81526 or just after, with a fifth more throughput, did not. They had 147 and 26 such errors, and the first had three aborts.
+- A count of the heap by size showed buffers of 2 to 8 MiB and more at its peaks, which are in no budget. Whose they are was not found. A master's collected changes for one block, and a link's send buffer, are the likeliest.
+- Between those runs, small nodes began to map blocks of 8 MiB or more apart from the allocator's arenas. Once the arenas have taken the whole limit, such a mapping fails though they have room. That may explain the aborts, and was not tested.
+- The logs pile up while nodes die faster than the disk stores what they had changed, since all are retired together.
+
+What is open has no test in the suites.
