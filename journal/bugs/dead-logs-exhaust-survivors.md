@@ -29,3 +29,4 @@ A node with over two workers and under 3 GiB beside its cache keeps a shorter lo
 - The logs pile up while nodes die faster than the disk stores what they had changed, since all are retired together.
 
 What is open has no test in the suites.
+The tester `t-small` also got aborts and such errors, on nodes of 200 MiB with a cache of 64 MiB: `t-small/small-nodes-abort-after-kills`.

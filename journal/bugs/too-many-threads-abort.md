@@ -23,3 +23,6 @@ the defaults of small servers that do light work.
 **Test.** cli `errors::more_cache_or_threads_than_the_memory_holds`, `memory::a_cache_that_only_just_fits_is_made_smaller`, and `test_a_node_with_too_many_workers_is_refused_or_does_not_abort` in `tests/clients/test_connections.py`, which was an expected failure.
 
 **Cost.** A server whose cache is too large for its memory is refused even if its database is so small that it would never have filled it.
+
+**Still open,** with no test. Under `ulimit -d` of about 136 to 150 MiB, a node passes the check and then aborts as it starts its threads, as 0.3.0 does. By its mapped memory, the allocator has taken 128 MiB before the
+program can tell it to take less. The tester `t-small` found that with storage (`t-small/accepted-limit-aborts-the-start`), which is now refused at such limits.
