@@ -13,8 +13,12 @@ After the upgrade every life ended with `XX001` or `40001`, and 0.2.0 no longer 
 Damaged definitions are passed over: the others are found from both ends of the catalog, and
 by their names. The first life that can read them all repeats the checks.
 
-**Still open:** A unique index that is both wrong and set aside keeps its old entries, so it may let in a duplicate of an older row until `REINDEX`. The log says so. Refusing
-all writes instead would also stop the tables whose index is right. A table whose definition becomes readable again is unchecked until a node next starts a life.
+A unique index that was both wrong and set aside could then let in a duplicate of an older row. It is now `Doubted`: a write that needs a new key in it gets
+`55000` until `REINDEX`, while reads and deletes go on. That costs such a table its inserts meanwhile, even if the index was right.
+`upgrade::a_wrong_unique_index_that_was_set_aside_lets_no_duplicate_in` shows it. An index that release 0.3.0 set aside looks like one of a failed
+`CREATE INDEX CONCURRENTLY`, and stays as it is.
+
+**Still open:** A table whose definition becomes readable again is unchecked until a node next starts a life.
 
 **Test:** cli `upgrade::a_damaged_definition_keeps_no_other_table_from_being_mended_and_served` and `a_value_that_an_earlier_release_freed_does_not_stop_the_upgrade`.
 

@@ -13,4 +13,4 @@ blocks.
 
 **Test:** `an_upgrade_with_no_room_to_rebuild_an_index_sets_it_aside` in `crates/sql/tests/sessions/full_disk.rs`.
 
-**Cost:** Until the `REINDEX`, queries do without the index, and a unique one refuses only the duplicates of the entries that it has.
+**Cost:** Until the `REINDEX`, queries do without the index, and a unique one [takes no new key](one-table-stops-the-upgrade.md).

@@ -241,6 +241,30 @@ fn a_damaged_table_does_not_keep_the_check_of_its_index_from_ending() {
 }
 
 #[test]
+fn a_wrong_unique_index_that_was_set_aside_lets_no_duplicate_in() {
+    let mut cluster = restore("stale-index", "upgraded");
+    let fiftieth = &(4585 * 86_400_000_000i64).to_le_bytes()[..7];
+    overwrite(&cluster, fiftieth, b"damaged");
+    cluster.start_all();
+    let mut client = cluster.connect(0);
+    overwrite(&cluster, b"damaged", fiftieth);
+    for write in [
+        REPEAT_TRIP,
+        "INSERT INTO trip SELECT id + 1000, at FROM trip",
+        "INSERT INTO trip SELECT 1000, at FROM trip WHERE id = 50 ON CONFLICT DO NOTHING",
+        "UPDATE trip SET at = at + interval '1 day' WHERE id = 50",
+    ] {
+        assert_eq!(answer(&mut client, write), "ERROR:  55000\n", "{write}");
+    }
+    client.batch_execute("DELETE FROM trip WHERE id = 2").unwrap();
+    let name =
+        answer(&mut client, "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid");
+    client.batch_execute(&format!("REINDEX INDEX CONCURRENTLY {name}")).unwrap();
+    assert_eq!(answer(&mut client, REPEAT_TRIP), "ERROR:  23505\n");
+    client.batch_execute("INSERT INTO trip VALUES (1000, now())").unwrap();
+}
+
+#[test]
 fn a_unique_index_keeps_its_entries_if_its_table_could_not_be_read() {
     let mut cluster = restore("stale-index", "right");
     overwrite(&cluster, b"note 200.", b"unsound .");

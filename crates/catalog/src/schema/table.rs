@@ -100,6 +100,9 @@ pub enum IndexState {
     Ready,
     /// It is about to be dropped, and nobody touches it.
     Abandoned,
+    /// A unique index that an upgrade could not check or rebuild. No query may read it, and it takes
+    /// no new entry, since it may lack the key of an older row.
+    Doubted,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

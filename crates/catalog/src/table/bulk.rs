@@ -58,6 +58,9 @@ impl Rows<'_> {
                 }
             }
             self.insert_entries(Some(index), &entries, rows, expressions).await?;
+            if let Some(&[row, ..]) = entries.bounds.first() {
+                self.require_trusted(index).map_err(|error| Refused { row, error })?;
+            }
         }
         Ok(table.bounds.iter().map(|bounds| table.get(bounds).0.into()).collect())
     }

@@ -11,7 +11,7 @@ use baton_values::{Result, SqlError, Value, sql_error};
 use super::layout::{self, Entry};
 use super::{IndexExpressions, RowKey, Rows, Wanted, long};
 use crate::error::Failure;
-use crate::{IndexState, Key, OrSqlError};
+use crate::{Index, IndexState, Key, OrSqlError};
 
 /// The row that an `INSERT ... ON CONFLICT` ran into. It is not locked.
 #[derive(Clone, Debug)]
@@ -102,6 +102,9 @@ impl Rows<'_> {
             return self.conflict(*tree, entry, other).map(Err);
         }
         let is_claimed = |tree| contested.iter().any(|(claimed, _)| *claimed == tree);
+        for &at in arbiters.iter().filter(|at| is_claimed(table.indexes[**at].tree)) {
+            self.require_trusted(at)?;
+        }
         if !is_claimed(table.tree) {
             self.insert_row(&key, row, expressions).await?;
         }
@@ -334,9 +337,20 @@ impl Rows<'_> {
     ) -> Result<()> {
         let tree = self.table.indexes[at].tree;
         match self.claim(tree, &entry.key, &entry.value).await? {
-            Inserted::Done => Ok(()),
+            Inserted::Done => self.require_trusted(at),
             Inserted::Duplicate(_) => Err(self.duplicate(at, row, expressions)),
         }
+    }
+
+    /// Fails if a key that is free in this index may yet be a duplicate.
+    pub(super) fn require_trusted(&self, at: usize) -> Result<()> {
+        let Index { name, state: IndexState::Doubted, .. } = &self.table.indexes[at] else {
+            return Ok(());
+        };
+        let message = format!("unique index \"{name}\" takes no new key until it has been rebuilt");
+        Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}")
+            .with_detail("The upgrade could not make sure that it agrees with its table.")
+            .with_hint("Remove the cause that the node's log names, and run REINDEX."))
     }
 
     /// Inserts into one of the table's trees.

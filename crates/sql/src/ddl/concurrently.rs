@@ -29,7 +29,7 @@ pub(super) async fn retire(env: &Env, table: Oid, index: Oid) -> Result<()> {
         let mut draft = Draft::of(env, &found);
         let index = &mut draft.table.indexes[at];
         index.state = match index.state {
-            IndexState::Ready => IndexState::Building,
+            IndexState::Ready | IndexState::Doubted => IndexState::Building,
             state if seen_by_all != Some(stage(index)) => state,
             IndexState::Building => IndexState::Announced,
             IndexState::Announced => IndexState::Abandoned,

@@ -115,15 +115,15 @@ impl Draft<'_> {
         Ok(Err(error))
     }
 
-    /// The index keeps its entries. They may well be right, and are all that refuses a duplicate.
+    /// The index keeps its entries. They may well be right, and then tell a duplicate for what it is.
     async fn set_aside(&mut self, at: usize, cause: &str) -> Result<()> {
         let index = &mut self.table.indexes[at];
-        index.state = IndexState::Building;
+        index.state = if index.is_unique() { IndexState::Doubted } else { IndexState::Building };
         tracing::warn!(
             index = index.name,
             cause,
-            "an index may disagree with its table, and no query will use it. If it is unique, it may \
-             let a duplicate in: remove the cause and run REINDEX"
+            "an index may disagree with its table, and no query will use it. If it is unique, it \
+             takes no new key: remove the cause and run REINDEX"
         );
         self.save().await
     }
