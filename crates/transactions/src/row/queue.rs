@@ -270,9 +270,13 @@ impl Attempt<'_> {
     ) -> Result<()> {
         let claim = Locker { waiting: true, urgent: self.is_urgent, ..self.locker()? };
         if !cell.lockers.contains(&claim) {
+            // Beside sharers, it may be waiting for an urgent claim, which must not then wait for it.
+            let is_shared =
+                cell.lockers.iter().any(|it| !it.waiting && !it.mode.conflicts_with(it.mode));
+            let goes_first = self.is_for_row() && self.has_pass() && !is_shared;
             match cell.lockers.iter_mut().find(|old| old.waiting && old.xid == claim.xid) {
                 Some(old) => *old = claim,
-                None if self.is_for_row() && self.has_pass() => cell.lockers.insert(0, claim),
+                None if goes_first => cell.lockers.insert(0, claim),
                 None => cell.lockers.push(claim),
             }
             let mut encoded = Vec::new();

@@ -146,3 +146,39 @@ fn nobody_waits_five_seconds_for_rows_that_are_held_during_inserts() {
         });
     }
 }
+
+/// Updates some of three rows in the order of their keys, or locks them as a foreign key's check does.
+async fn update_or_refer(connection: &Connection, tree: Tree) -> Result<()> {
+    let transaction = connection.begin(ReadCommitted);
+    for at in (1..=3).filter(|_| !one_in(3)) {
+        let statement = transaction.statement();
+        match one_in(3) {
+            true => drop(statement.lock(tree, &key(at), by_key(RowLock::KeyShare)).await?),
+            false => drop(add(&statement, tree, at, Sight::ByKey, 1).await?),
+        }
+        connection.confirm().await?;
+        sleep(millis(if one_in(7) { within(2..=60) } else { 1 })).await;
+    }
+    transaction.commit().await.unwrap();
+    Ok(())
+}
+
+#[test]
+fn turns_at_rows_that_have_sharers_make_no_deadlock() {
+    for seed in seeds(3) {
+        baton_simhost::run(seed, async {
+            let bed = baton_testbed::Cluster::new(8192, baton_cache::Config::default());
+            let cluster = Cluster::start_on(bed, 3, Config::default()).await;
+            let clients: [_; 36] = cluster.clients(ReadCommitted).await;
+            assert_eq!(clients[0].insert(3, 30).await, Ok(Inserted::Done));
+            clients[0].commit().await.unwrap();
+            let (tree, end) = (cluster.tree, now() + Duration::from_secs(20));
+            let work = async move |connection: Connection| {
+                while now() < end {
+                    assert_eq!(update_or_refer(&connection, tree).await, Ok(()));
+                }
+            };
+            join_all(clients.iter().map(|client| client.call(work))).await;
+        });
+    }
+}
