@@ -1,4 +1,4 @@
-# The audit's waits passed 5 s
+# Open: the audit's waits still pass 5 s now and then
 
 **Found by.** The project's audit.
 
@@ -21,7 +21,10 @@ their node already, which starved other nodes. Two of the old tests caught that.
 
 **Cost.** Not measured here. In the simulated test below, fairness takes about 6% off the payments.
 
-**Limits.** A wait is still as long as its queue takes. The longest were 2.7 to 4.4 s, so a much slower machine fails the audit.
+**What is left.** Ten runs of ten passed before the needless deadlock was fixed, with longest waits of 2.7 to 4.4 s. One run failed after that.
+Eight of its nine stalls began around two rewrites of the table, which took 2.2 s, and ended during a mirror's rebuild. That run was not traced.
+The deadlock's fix brings cause 4 back for a row that has sharers, which may have had a part. A wait is also as long as its queue takes, so
+a slower machine fails more often.
 
 **Test.** `crates/transactions/tests/transactions/turns.rs` has causes 1 and 6, and a crowd like the audit's, which waited 6.8 s before.
 Causes 2 to 4 have only that crowd. `time_spent_at_the_home_counts_in_the_queue_on_its_own_node` in `crates/sql/tests/sessions/errands.rs` has cause 5.
@@ -56,3 +59,5 @@ other promise. None was made on fewer cores. The traced builds are 388f378 with 
 | | 1 | 3 | 120 | 213,019 | 0 | 2.8 |
 | | 1 | 4 | 120 | 143,450 | 0 | 3.8 |
 | | 1 | 5 | 120 | 182,514 | 0 | 3.9 |
+| With the deadlock's fix | 3 | 1 | 120 | 136,177 | 0 | 3.3 |
+| | 3 | 3 | 120 | 132,994 | **9** | 6.6 |
