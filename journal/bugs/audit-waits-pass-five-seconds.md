@@ -21,7 +21,7 @@ their node already, which starved other nodes. Two of the old tests caught that.
 
 **Cost.** Not measured here. In the simulated test below, fairness takes about 6% off the payments.
 
-**What is left.** Ten runs of ten passed before the needless deadlock was fixed, with longest waits of 2.7 to 4.4 s. One run failed after that.
+**What is left.** Ten runs of ten passed before the needless deadlock was fixed, with longest waits of 2.7 to 4.4 s. One of four failed after that.
 Eight of its nine stalls began around two rewrites of the table, which took 2.2 s, and ended during a mirror's rebuild. That run was not traced.
 The deadlock's fix brings cause 4 back for a row that has sharers, which may have had a part. A wait is also as long as its queue takes, so
 a slower machine fails more often.
@@ -61,3 +61,5 @@ other promise. None was made on fewer cores. The traced builds are 388f378 with 
 | | 1 | 5 | 120 | 182,514 | 0 | 3.9 |
 | With the deadlock's fix | 3 | 1 | 120 | 136,177 | 0 | 3.3 |
 | | 3 | 3 | 120 | 132,994 | **9** | 6.6 |
+| | 1 | 2 | 120 | 159,164 | 0 | 3.4 |
+| | 3 | 4 | 120 | 163,090 | 0 | 3.6 |
