@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod epochs;
+mod false_forks;
 mod file_systems;
 mod folders;
 mod growth;

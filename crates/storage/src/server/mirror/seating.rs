@@ -206,7 +206,8 @@ impl Service {
         } else if !self.is_whole() && self.link.mirrors() == MAX_MIRRORS {
             self.await_voters(seat, &survey).await?;
         }
-        if seat == self.link.mirrors() {
+        let is_new_seat = seat == self.link.mirrors();
+        if is_new_seat {
             while baton_host::timeout(SHORT_PASS, self.copy_from(&helpers)).await.is_err() {}
         }
         let was_vacated: Vec<_> = others.iter().map(|&other| self.is_vacated(other)).collect();
@@ -217,6 +218,11 @@ impl Service {
             Either::Right(_) => return Err(Obstacle::NotNext),
         }
         if others.iter().zip(was_vacated).any(|(&other, was)| was && !self.is_vacated(other)) {
+            return Err(Obstacle::NotNext);
+        } else if is_new_seat && self.has_been_reclaimed(&survey) {
+            // The others may have noted a restart without this mirror, which is still copying. It
+            // must learn of that before it gets past the note, so this can't wait for the retry.
+            self.survey().await;
             return Err(Obstacle::NotNext);
         }
         self.begin_serving().await;
@@ -258,6 +264,14 @@ impl Service {
         }
         self.save_apart().await;
         Ok(())
+    }
+
+    /// Whether the seat of a mirror in the `survey` has been claimed again since.
+    fn has_been_reclaimed(&self, survey: &Survey) -> bool {
+        let seats = &self.record.lock().place.seats;
+        survey.iter().any(|(_, it)| {
+            it.seat.is_some_and(|seat| seats.incarnation(seat) > it.seats.incarnation(seat))
+        })
     }
 
     /// A rebuilt mirror would prove the others' folders with nothing but their own contents. So if
