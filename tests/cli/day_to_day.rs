@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 
 use crate::bank::{self, Bank};
-use crate::harness::{Cluster, baton};
+use crate::harness::{Cluster, baton, output};
 
 fn buckets(cluster: &Cluster) -> Vec<u64> {
     let status = cluster.status();
@@ -102,4 +102,11 @@ fn a_check_that_misses_a_mirror_fails() {
         !check.status.success() && said.contains(&format!("{absent} could not be checked")),
         "{check:?}"
     );
+}
+
+#[test]
+fn the_program_calls_itself_by_the_changelogs_newest_release() {
+    let mut lines = include_str!("../../CHANGELOG.md").lines();
+    let release = lines.find_map(|line| line.strip_prefix("## ")).unwrap();
+    assert_eq!(output(&mut baton("--version")), format!("baton {release}\n"));
 }
