@@ -55,3 +55,17 @@ Read, and not run, by another model that wrote none of them. The three weaker on
 | The simulator's SQL client and disk | 2aee50a | Errors of damage are excused once several disks were unreadable, in new tests only. | As strict |
 | `a_child_that_waited_for_its_parent_…` | 88bdbab | No longer expected to fail, and covers four kinds of key. | Stricter |
 | `crowds.rs`, storage's `renames.rs`, `a_low_file_limit`, `greed.rs`, `compare.sh`, `cluster.py` | Several | Options and shared helpers. | As strict |
+
+## From 388f378 to 70133c0
+
+Read, and not run, by another model that wrote none of them. None is weaker, and no fault test's limits, timing, workload or seed changed.
+
+| Test | What changed | Verdict |
+|-|-|-|
+| `test_haproxy_passes_on_the_reset_of_a_killed_node` | It is now `test_haproxy_resets_the_clients_of_a_failed_node`, must pass, and adds a freeze and the proxy's death. | Stricter |
+| cli `format_3.rs` | It is now `formats.rs`, and adds errors, a log-in, backups and format 4. | Stricter |
+| `create_table_as_refuses_a_parameter_as_unsupported` | `a_table_can_be_made_from_a_query_with_parameters` demands the rows instead. | Rightly changed |
+| The simulator's `bad_disks.rs` | It is now `workloads.rs`, with the same seeds and scenario. | As strict |
+| `moving_keys.rs` | It adds planted bugs and four workloads. | Stricter |
+| `metering.rs` | A chain of `EXISTS` must now give its rows, and is no longer refused. | Rightly changed |
+| Expected failures of fixed bugs | Each must now pass, in place or as a test elsewhere. | Stricter |

@@ -13,6 +13,7 @@ import socketserver
 import struct
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -382,6 +383,22 @@ def test_haproxys_reset_reaches_a_client_whose_path_was_down(tmp_path: Path) -> 
         line.setsockopt(socket.SOL_SOCKET, DETACH_FILTER, 0)
         with pytest.raises(ConnectionResetError):
             line.recv(1)
+
+
+@pytest.mark.xfail(raises=PermissionError, reason="with no USER, the file takes 2.6 to be root")
+def test_haproxy_starts_as_an_ordinary_user_with_no_environment() -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder).chmod(0o755)
+        shipped = (ROOT / "deploy/haproxy.cfg").read_text()
+        config = Path(folder) / "haproxy.cfg"
+        config.write_text(re.sub(r"\b[58]43\d\b", lambda _: str(free_ports()), shipped))
+        shutil.copy(ROOT / "deploy/haproxy.cfg.lua", folder)
+        command = ["/usr/sbin/haproxy", "-db", "-f", str(config)]
+        user = "postgres" if os.geteuid() == 0 else None
+        with suppress(subprocess.TimeoutExpired):
+            ended = subprocess.run(command, env={}, user=user, timeout=5, capture_output=True)
+            assert b"Cannot set uid" in ended.stderr
+            raise PermissionError
 
 
 def test_the_python_example_leaves_a_node_that_freezes_after_an_error(bank: list[Node]) -> None:
