@@ -22,3 +22,22 @@ Not measured: the end of compression, which these runs on loopback never used, a
 
 A cost in availability: when a mirror's older folder is found out while another mirror is down, the other two go on in a new epoch, which ends every
 node's life. Running nodes used to read on.
+
+## With the later repairs
+
+`18f433c` against `e06a44b`, built and run in the same way, but shorter: the failover had `--repeat 3 --warmup 3`. Each cell lists the runs in their order.
+The machine was virtual, and its host was busy at first. Its cores waited for the host for 24, 149 and 1 s in all during the runs of `18f433c`, and for 120, 2 and 0 s during
+those of `e06a44b`, which explains the worst run of each. The books were correct in every run.
+
+| | `18f433c` | `e06a44b` |
+| --- | --- | --- |
+| Loading, in s | 9.8, 11.6, 9.3 | 11.9, 11.2, 10.0 |
+| `-c 512`, 12 s, a second | 59,483, 35,901, 67,708 | 44,703, 61,398, 65,031 |
+| `-c 512 --skew 0`, 8 s, a second | 63,818, 37,383, 76,457 | 51,112, 65,776, 68,928 |
+| `-c 64 --skew 0 --stepwise`, 6 s, a second | 23,645, 12,091, 24,639 | 13,560, 22,877, 26,996 |
+| `-c 64 --stepwise`, 6 s, a second | 16,891, 8,537, 17,273 | 10,642, 16,793, 18,348 |
+| A survivor's wait after a kill, median, in ms | 60, 63, 38 | 70, 34, 33 |
+| The same, worst of three | 106, 94, 93 | 101, 104, 79 |
+
+Every median of `e06a44b` lies within the old range, except that of the median wait, which is below it. Those ranges are too wide to show a cost of a tenth. In the one undisturbed run of
+`18f433c`, pipelines were faster than in either of `e06a44b`'s: the skewed load then lost 4 to 9%, and the even one 10 to 14%. Transactions that are sent statement by statement lay on both sides of it.
