@@ -69,3 +69,5 @@ Read, and not run, by another model that wrote none of them. None is weaker, and
 | `moving_keys.rs` | It adds planted bugs and four workloads. | Stricter |
 | `metering.rs` | A chain of `EXISTS` must now give its rows, and is no longer refused. | Rightly changed |
 | Expected failures of fixed bugs | Each must now pass, in place or as a test elsewhere. | Stricter |
+
+A third model read the tests that lost lines from there to cda5fef, and found each as strict as before.

@@ -264,6 +264,34 @@ fn a_wrong_unique_index_that_was_set_aside_lets_no_duplicate_in() {
     client.batch_execute("INSERT INTO trip VALUES (1000, now())").unwrap();
 }
 
+/// Expected to fail. Only the first of two equal rows has an entry.
+#[test]
+#[should_panic(expected = "a duplicate got in")]
+fn a_key_stays_taken_when_the_older_of_its_two_rows_is_deleted() {
+    let (_cluster, mut client) = open("stale-index", "with-duplicate");
+    client.batch_execute("DELETE FROM trip WHERE id = 1").unwrap();
+    let again = "INSERT INTO trip SELECT 1000, at FROM trip WHERE id = 101";
+    assert!(client.batch_execute(again).is_err(), "a duplicate got in");
+}
+
+/// Expected to fail. A stale entry counts as a conflict.
+#[test]
+#[should_panic(expected = "a row was skipped")]
+fn an_index_that_was_set_aside_skips_no_row_that_conflicts_with_none() {
+    let mut cluster = restore("stale-index", "upgraded");
+    let fiftieth = &(4585 * 86_400_000_000i64).to_le_bytes()[..7];
+    overwrite(&cluster, fiftieth, b"damaged");
+    cluster.start_all();
+    let mut client = cluster.connect(0);
+    overwrite(&cluster, b"damaged", fiftieth);
+    for shift in ["+", "-"] {
+        let row = format!("SELECT 1000, at {shift} interval '1 hour' FROM trip WHERE id = 1");
+        let inserted =
+            client.execute(&format!("INSERT INTO trip {row} ON CONFLICT DO NOTHING"), &[]);
+        assert_ne!(inserted.ok(), Some(0), "a row was skipped");
+    }
+}
+
 #[test]
 fn a_unique_index_keeps_its_entries_if_its_table_could_not_be_read() {
     let mut cluster = restore("stale-index", "right");
