@@ -1,4 +1,4 @@
-# Open: an index that was set aside skips an insert
+# An index that was set aside skipped an insert
 
 **Found by.** The tester of the last fixes to upgrades and growth.
 
@@ -6,8 +6,10 @@
 
 **How it showed.** `INSERT ... ON CONFLICT DO NOTHING` inserted nothing, though its row conflicted with none.
 
-**Cause.** By reading, `Rows::try_insert` reports a conflict with a stale entry of a `Doubted` index before it calls `require_trusted`.
+**Cause.** `Rows::try_insert` reported a conflict with a stale entry of a `Doubted` index before it called `require_trusted`.
 
-**Fix.** Not attempted yet. That call should come first. An interrupted `DROP INDEX CONCURRENTLY`, which leaves such an index `Building`, was not tried.
+**Fix.** That call comes first. An interrupted `DROP INDEX CONCURRENTLY`, which leaves such an index `Building`, was not tried.
 
-**Test.** cli `upgrade::an_index_that_was_set_aside_skips_no_row_that_conflicts_with_none` is expected to fail.
+**Test.** cli `upgrade::an_index_that_was_set_aside_skips_no_row_that_conflicts_with_none`.
+
+**Cost.** An upsert that meets a true conflict in such an index gets `55000` too.

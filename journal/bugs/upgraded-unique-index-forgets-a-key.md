@@ -1,4 +1,4 @@
-# Open: an upgraded unique index forgets a key that two rows had
+# An upgraded unique index forgot a key that two rows had
 
 **Found by.** The tester of the last fixes to upgrades and growth.
 
@@ -6,8 +6,10 @@
 
 **How it showed.** A wrong unique index of 0.2.0 had let in a duplicate. After the upgrade, the older row was deleted, and the other's key could be inserted again.
 
-**Cause.** By reading, `fill_as_far_as_possible` gives only the first of the equal rows an entry, and leaves the index `Building`.
+**Cause.** `fill_as_far_as_possible` gives only the first of the equal rows an entry, and left the index `Building`.
 
-**Fix.** Not attempted yet. The index should be `Doubted` after that fill.
+**Fix.** A unique index is `Doubted` after that fill.
 
-**Test.** cli `upgrade::a_key_stays_taken_when_the_older_of_its_two_rows_is_deleted` is expected to fail.
+**Test.** cli `upgrade::a_key_stays_taken_when_the_older_of_its_two_rows_is_deleted`.
+
+**Cost.** Its table takes no new key until the duplicates are mended and the index is rebuilt.

@@ -264,9 +264,7 @@ fn a_wrong_unique_index_that_was_set_aside_lets_no_duplicate_in() {
     client.batch_execute("INSERT INTO trip VALUES (1000, now())").unwrap();
 }
 
-/// Expected to fail. Only the first of two equal rows has an entry.
 #[test]
-#[should_panic(expected = "a duplicate got in")]
 fn a_key_stays_taken_when_the_older_of_its_two_rows_is_deleted() {
     let (_cluster, mut client) = open("stale-index", "with-duplicate");
     client.batch_execute("DELETE FROM trip WHERE id = 1").unwrap();
@@ -274,9 +272,7 @@ fn a_key_stays_taken_when_the_older_of_its_two_rows_is_deleted() {
     assert!(client.batch_execute(again).is_err(), "a duplicate got in");
 }
 
-/// Expected to fail. A stale entry counts as a conflict.
 #[test]
-#[should_panic(expected = "a row was skipped")]
 fn an_index_that_was_set_aside_skips_no_row_that_conflicts_with_none() {
     let mut cluster = restore("stale-index", "upgraded");
     let fiftieth = &(4585 * 86_400_000_000i64).to_le_bytes()[..7];

@@ -85,7 +85,10 @@ impl Rows<'_> {
                 false if self.has_distinct_null(at, row, expressions)? => None,
                 false => layout::entry(table, at, &key, row, expressions)?,
             };
-            contested.extend(entry.map(|entry| (tree, entry)));
+            if let Some(entry) = entry {
+                self.require_trusted(at)?;
+                contested.push((tree, entry));
+            }
         }
         // A key that is given back stays locked, so none is taken before all have been seen free.
         for (tree, entry) in contested.iter().filter(|_| contested.len() > 1) {
@@ -102,9 +105,6 @@ impl Rows<'_> {
             return self.conflict(*tree, entry, other).map(Err);
         }
         let is_claimed = |tree| contested.iter().any(|(claimed, _)| *claimed == tree);
-        for &at in arbiters.iter().filter(|at| is_claimed(table.indexes[**at].tree)) {
-            self.require_trusted(at)?;
-        }
         if !is_claimed(table.tree) {
             self.insert_row(&key, row, expressions).await?;
         }
@@ -342,7 +342,7 @@ impl Rows<'_> {
         }
     }
 
-    /// Fails if a key that is free in this index may yet be a duplicate.
+    /// Fails if this index may lack a key that a row has, or have one that no row has.
     pub(super) fn require_trusted(&self, at: usize) -> Result<()> {
         let Index { name, state: IndexState::Doubted, .. } = &self.table.indexes[at] else {
             return Ok(());

@@ -153,8 +153,8 @@ impl Draft<'_> {
                 tracing::warn!(
                     index,
                     cause = error.message,
-                    "an index does not fit its table's rows, and no query will use it: \
-                     mend those rows and run REINDEX"
+                    "an index does not fit its table's rows, and no query will use it. If it is \
+                     unique, it takes no new key: mend those rows and run REINDEX"
                 );
             }
             Err(error) => return Err(error),
@@ -163,7 +163,7 @@ impl Draft<'_> {
     }
 
     /// The wrong index has let in rows that the right one refuses. They stay, since only their owner
-    /// can choose among them, and the index goes on refusing any more.
+    /// can choose among them. They get no entry, so a unique index can't tell that a key is free.
     async fn fill_as_far_as_possible(&mut self, at: usize) -> Result<()> {
         let (index, transaction) = (&mut self.table.indexes[at], self.env.transaction());
         transaction.drop_tree(index.tree).await.or_sql()?;
@@ -178,6 +178,9 @@ impl Draft<'_> {
                 Err(error) if !is_fault_of_row(&error) => return Err(error),
                 _ => {}
             }
+        }
+        if self.table.indexes[at].is_unique() {
+            self.table.indexes[at].state = IndexState::Doubted;
         }
         Ok(())
     }
