@@ -15,6 +15,4 @@ felling zeroes it by a logged change. Storing a blank page instead would give a 
 
 **Cost:** One reading of the database and one checkpoint for each such block.
 
-**Still open:** A damaged block that nothing readable names stays damaged, and still stops backups: the second of two neighbours, or a free block. So does one whose node dies between
-zeroing and storing it. Nothing shows whether an unnamed block belonged to the dropped tree or to a live one, and the parents that named it are freed first.
-`a_dropped_table_is_freed_past_damaged_neighbours` is expected to fail.
+A damaged block that nothing readable names had [a later repair](unused-damage-stops-backups.md).

@@ -1,7 +1,7 @@
 //! `baton backup`.
 
-use anyhow::Result;
-use baton_backup::{Location, Sizes};
+use anyhow::{Result, bail};
+use baton_backup::{Error, Location, Sizes};
 use baton_storage::Storage;
 use indicatif::HumanBytes;
 
@@ -22,7 +22,12 @@ pub fn run(Options { target, to }: &Options) -> Result<()> {
     let take = async |storage: &Storage| {
         let (store, bar) = (to.create()?, Bar::new("copying"));
         let progress = |done, total| bar.show(done, total);
-        Ok(baton_backup::take(storage, &store, Sizes::default(), &progress).await?)
+        match baton_backup::take(storage, &store, Sizes::default(), &progress).await {
+            Err(Error::Storage(baton_storage::Error::DamagedBlock(damage))) => {
+                bail!("{damage}; run `baton check`, which mends a block that nothing needs")
+            }
+            result => Ok(result?),
+        }
     };
     let manifest = baton_host::run(1, target.with_storage(take))?;
     let (moment, size) = (&manifest.taken_at, HumanBytes(manifest.bytes()));

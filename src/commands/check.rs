@@ -21,6 +21,18 @@ async fn check(storage: &Storage, secret: &Secret) -> Result<()> {
     }
     stored.problems.iter().try_for_each(say)?;
 
+    // A mirror that is away may have a sound copy.
+    if !stored.damaged.is_empty() && stored.unreachable.is_empty() {
+        let mend =
+            async |peer: &str| baton_node::mend(storage, peer, secret, &stored.damaged).await;
+        match ask_any_node(storage, "mend the blocks", mend).await {
+            Ok(mended) => mended.iter().try_for_each(|block| {
+                say(format_args!("block {block} has been written again, and no rows were lost"))
+            })?,
+            Err(error) => say(error)?,
+        }
+    }
+
     let check = async |peer: &str| baton_node::check(storage, peer, secret).await;
     let findings = ask_any_node(storage, "run the check", check).await?;
     let Findings { tree_blocks, free_blocks, entries, problems } = findings;

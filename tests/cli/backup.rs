@@ -1,6 +1,7 @@
 //! `baton backup` and `baton restore`.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Instant;
@@ -106,6 +107,46 @@ fn a_cluster_without_nodes_is_backed_up_and_its_restore_can_be_backed_up_again()
 fn files(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn a_check_mends_a_damaged_free_block_that_stopped_a_backup() {
+    const BLOCK: usize = 8192;
+    let (mut cluster, scratch) = (Cluster::start(1), TempDir::new().unwrap());
+    let mut client = cluster.connect(0);
+    let mut run = |text: &str| client.batch_execute(text).unwrap();
+    run("CREATE TABLE kept AS SELECT 7::bigint AS n");
+    run("CREATE TABLE gone AS SELECT 'to be freed' FROM generate_series(1, 100000)");
+    run("CHECKPOINT");
+    let file = cluster.folder().join("blocks/0000000000000000");
+    let has_rows = |block: &[u8]| block.windows(11).any(|it| it == b"to be freed");
+    let victim =
+        eventually("its blocks", || fs::read(&file).unwrap().chunks(BLOCK).position(has_rows));
+    run("DROP TABLE gone");
+    run("VACUUM FULL kept");
+    // A restart would repair the block from the latest batches of writes.
+    for _ in 0..8 {
+        run("UPDATE kept SET n = n");
+        run("CHECKPOINT");
+    }
+    cluster.stop_node(0, Signal::TERM);
+    cluster.kill_mirror(0);
+    let blocks = fs::OpenOptions::new().write(true).open(&file).unwrap();
+    blocks.write_all_at(b"rot", (victim * BLOCK + 100) as u64).unwrap();
+    cluster.start_all();
+
+    assert_advises(&mut backup(&cluster, scratch.path().join("first")), "run `baton check`");
+    let check = baton(&format!("check --storage {}", cluster.storage)).output().unwrap();
+    let report = String::from_utf8_lossy(&check.stdout);
+    assert!(report.contains(&format!("block {victim} has been written again")), "{report}");
+    assert!(!check.status.success(), "the operator must hear of a disk that rots");
+    assert!(cluster.operate("check").ends_with("sound\n"));
+    output(&mut backup(&cluster, scratch.path().join("second")));
+    let mut restored = Cluster::plan(1);
+    output(&mut restore(scratch.path().join("second"), &restored.folder()));
+    restored.start_all();
+    assert_eq!(number(&mut restored.connect(0), "SELECT n FROM kept"), 7);
+    assert!(restored.operate("check").ends_with("sound\n"));
 }
 
 #[test]

@@ -93,6 +93,13 @@ impl BlockMut {
         edits.zero(page, range.start, range.len());
     }
 
+    /// Gives the block a new version with the same contents.
+    pub fn renew(&mut self) {
+        let first = self[0];
+        self.put(0, &[!first]);
+        self.put(0, &[first]);
+    }
+
     /// Asks that the block stay on this node a little longer, even if another wants it.
     pub fn linger(&self) -> Linger {
         self.linger_on(Linger::BRIEF)

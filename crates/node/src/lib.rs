@@ -13,4 +13,4 @@ mod ports;
 
 pub use http::page_key;
 pub use node::{Config, Node, Parts, StartError};
-pub use operator::{Findings, OperatorError, Unfinished, check, reset_password};
+pub use operator::{Findings, OperatorError, Unfinished, check, mend, reset_password};

@@ -1,9 +1,11 @@
 //! Questions put to a node over its peer port, by an operator's command or by another node's
 //! cluster page. A connection carries one question and its answer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use baton_membership::connect_operator;
+use baton_model::BlockId;
 use baton_storage::Storage;
 use baton_wire::{HANDSHAKE_TIME, Receiver, Secret, Sender, WireError};
 use serde::de::DeserializeOwned;
@@ -20,6 +22,7 @@ enum Question {
     Check,
     Report,
     ResetPassword(String),
+    Mend(BTreeSet<BlockId>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -45,6 +48,8 @@ pub enum Unfinished {
     Indexes(String),
     #[error("it could not change the role: {0}")]
     Role(String),
+    #[error("it could not write the damaged blocks again: {0}")]
+    Blocks(String),
 }
 
 /// The result of a check of the trees, the free space and the indexes.
@@ -64,6 +69,17 @@ pub async fn check(
     secret: &Secret,
 ) -> Result<Findings, OperatorError> {
     Ok(ask::<Result<_, Unfinished>>(storage, peer, secret, Question::Check).await??)
+}
+
+/// Has the node at `peer` write again those `damaged` blocks that it can without loss. Returns them.
+pub async fn mend(
+    storage: &Storage,
+    peer: &str,
+    secret: &Secret,
+    damaged: &BTreeSet<BlockId>,
+) -> Result<Vec<BlockId>, OperatorError> {
+    let question = Question::Mend(damaged.clone());
+    Ok(ask::<Result<_, Unfinished>>(storage, peer, secret, question).await??)
 }
 
 /// Has the node at `peer` give the first superuser this password. Returns that role's name.
@@ -121,9 +137,15 @@ async fn answer(state: Arc<State>, sender: Sender, mut receiver: Receiver) {
             }
             sender.send(&reset.map_err(|error| Unfinished::Role(error.to_string())));
         }
+        Ok(Ok(Question::Mend(damaged))) => sender.send(&mend_here(&state, damaged).await),
         Ok(Err(_)) | Err(_) => return,
     }
     sender.drained(0).await;
+}
+
+async fn mend_here(state: &State, damaged: BTreeSet<BlockId>) -> Result<Vec<BlockId>, Unfinished> {
+    let parts = state.current().filter(|_| state.is_serving()).ok_or(Unfinished::NotServing)?;
+    parts.database.mend(damaged).await.map_err(|error| Unfinished::Blocks(error.to_string()))
 }
 
 async fn check_here(state: &State) -> Result<Findings, Unfinished> {

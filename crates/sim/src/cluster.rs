@@ -11,7 +11,7 @@ use std::time::Duration;
 use baton_cache::Cache;
 use baton_host::sleep;
 use baton_membership::Life;
-use baton_model::{LifeId, NodeId, View};
+use baton_model::{BlockId, LifeId, NodeId, View};
 use baton_simhost::{Link, Machine};
 use baton_storage::Storage;
 use tokio::sync::{Notify, SetOnce};
@@ -283,6 +283,13 @@ impl Cluster {
             Stack::Sql => sql::write_through(self, node, keys).await,
             Stack::Blocks => blocks::write_through(self, node, keys).await,
         }
+    }
+
+    /// Has `node` write damaged blocks again, as `baton check` does.
+    pub async fn mend(&self, node: usize) -> Result<Vec<BlockId>, baton_node::OperatorError> {
+        let (storage, peer) = (self.observer(), self.peer_address(node));
+        let damaged = storage.verify().await.expect("storage answers").damaged;
+        baton_node::mend(&storage, &peer, &process::secret(), &damaged).await
     }
 
     /// What `baton check` would report.

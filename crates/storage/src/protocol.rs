@@ -375,6 +375,8 @@ pub struct Verification {
     pub blocks: u64,
     /// A line for each piece of damage.
     pub problems: Vec<String>,
+    /// The blocks among those.
+    pub damaged: std::collections::BTreeSet<BlockId>,
     /// The addresses of the mirrors that could not be checked.
     pub unreachable: Vec<String>,
 }

@@ -20,6 +20,7 @@ mod error;
 mod gather;
 mod leaves;
 mod locks;
+mod mend;
 mod observe;
 mod peers;
 mod purge;

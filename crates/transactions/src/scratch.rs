@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use baton_cache::{BlockMut, CacheError};
 use baton_host::timeout;
-use baton_model::{BlockId, LifeId, Slot, Timestamp, Version};
+use baton_model::{BlockId, LifeId, MAX_MEMBERS, Slot, Timestamp, Version};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -77,6 +77,10 @@ pub fn keep_until(block: &mut BlockMut, at: Timestamp) {
 /// Slots borrow the address ranges of the highest life numbers. Each life starts at number 0.
 pub fn address(slot: Slot, number: u64) -> BlockId {
     outcomes::address(LifeId((1 << 24) - 1 - u32::from(slot.0)), number)
+}
+
+pub fn is_scratch(id: BlockId) -> bool {
+    id >= address(Slot(MAX_MEMBERS as u8 - 1), 0)
 }
 
 pub struct Scratch {

@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use baton_cache::{Block, CacheError, Mode};
-use baton_model::{BlockId, HashMap};
+use baton_model::{BlockId, Damage, HashMap};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{FIRST_ALLOCATED, Kind, POOL, get_u16, reserve_of, slots};
@@ -43,8 +43,8 @@ pub struct Problem {
 }
 
 /// The free lists at one moment.
-struct FreeLists {
-    high_water: u64,
+pub(crate) struct FreeLists {
+    pub high_water: u64,
     /// Each free block, trunks included, and how many times it is listed.
     listed: HashMap<BlockId, u32>,
     trunks: Vec<BlockId>,
@@ -217,6 +217,13 @@ impl Forest {
         Ok(())
     }
 
+    pub(crate) async fn sound_free_lists(&self) -> Result<FreeLists> {
+        self.free_lists().await.map_err(|stop| match stop {
+            Stop::Unsound(cause) => CacheError::Damaged(Damage::of(cause)).into(),
+            Stop::Failed(error) => error,
+        })
+    }
+
     async fn free_lists(&self) -> Result<FreeLists, Stop> {
         loop {
             slots().for_each(|slot| self.cache().prefetch(reserve_of(slot), Mode::Shared));
@@ -249,6 +256,10 @@ impl Forest {
 }
 
 impl FreeLists {
+    pub fn has(&self, id: BlockId) -> bool {
+        self.listed.contains_key(&id)
+    }
+
     fn add(&mut self, list: &List<Block>) -> Result<(), Stop> {
         let allocated = FIRST_ALLOCATED..self.high_water;
         let fits = list.len() <= list_capacity(list.0.len());

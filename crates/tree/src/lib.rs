@@ -24,6 +24,7 @@ mod leaf;
 mod merge;
 mod node;
 mod overflow;
+mod reclaim;
 mod run;
 mod salvage;
 mod scan;
@@ -42,6 +43,7 @@ pub use layout::{Limits, SYSTEM_TREES};
 pub use leaf::{Leaf, LeafMut};
 pub use node::Node;
 pub use overflow::OverflowId;
+pub use reclaim::Lost;
 pub use run::Run;
 pub use scan::{Direction, Scan};
 

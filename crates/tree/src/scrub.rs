@@ -11,7 +11,7 @@ use baton_model::BlockId;
 use crate::layout::{FIRST_ALLOCATED, Kind, POOL};
 use crate::node::{Node, slot_at};
 use crate::space::{List, Pool};
-use crate::{Direction, Forest, Result, Tree, TreeId};
+use crate::{Direction, Forest, Lost, Result, Tree, TreeId};
 
 const READ_AHEAD: u64 = 64;
 
@@ -46,10 +46,19 @@ impl Forest {
     pub async fn scrub_all(&self) -> Result<()> {
         let allocated = FIRST_ALLOCATED..Pool(self.cache().read(POOL).await?).high_water();
         let fixed = Tree::all_fixed().flat_map(|tree| [tree.root, tree.root.next()]);
+        let mut lost = Lost::new();
         for id in fixed.chain(allocated.clone().map(BlockId)) {
             if allocated.contains(&(id.0 + READ_AHEAD)) {
                 self.cache().prefetch(BlockId(id.0 + READ_AHEAD), Mode::Shared);
             }
+            if let Err(error) = self.scrub(id).await {
+                lost.insert(id, self.cache().lost_version(id).await.ok_or(error)?);
+            }
+        }
+        if !lost.is_empty() {
+            self.reclaim(lost.clone()).await?;
+        }
+        for id in lost.into_keys() {
             self.scrub(id).await?;
         }
         Ok(())

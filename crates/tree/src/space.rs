@@ -22,10 +22,10 @@ use tokio::sync::Notify;
 
 use crate::forest::pin_all;
 use crate::layout::{
-    FIRST_ALLOCATED, FORMAT, Kind, POOL, get_link, get_u16, get_u64, link_bytes, reserve_of,
+    FIRST_ALLOCATED, FORMAT, Kind, POOL, get_link, get_u16, get_u64, link_bytes, reserve_of, slots,
     u16_bytes,
 };
-use crate::{Result, TreeError};
+use crate::{Lost, Result, TreeError};
 
 pub const DISK_FULL: TreeError = TreeError::Cache(CacheError::DiskFull);
 /// How many blocks an urgent need takes from a full disk at a time.
@@ -65,7 +65,7 @@ impl Pool<BlockMut> {
 pub struct List<B>(pub B);
 
 const LEN: usize = 2;
-const NEXT_TRUNK: usize = 8;
+const NEXT_TRUNK: usize = FIRST_TRUNK;
 const IDS: usize = 16;
 
 pub fn list_capacity(body_size: usize) -> usize {
@@ -288,6 +288,47 @@ impl Space {
     /// Returns the reserve of a slot that has no member to the pool.
     pub async fn take_back(&self, slot: Slot) -> Result<()> {
         self.spill(reserve_of(slot), 0).await
+    }
+
+    /// Takes the `lost` blocks off the lists, and cuts the chain of trunks before a lost one. Says
+    /// whether to look again, because something has moved.
+    pub async fn unlist(&self, lost: &Lost) -> Result<bool> {
+        let before = self.cache.read(POOL).await?.version();
+        for slot in slots() {
+            self.unlist_from(reserve_of(slot), lost).await?;
+        }
+        let mut next = Some(POOL);
+        while let Some(list) = next {
+            next = self.unlist_from(list, lost).await?;
+        }
+        Ok(self.cache.read(POOL).await?.version() != before)
+    }
+
+    /// Returns the next trunk. The pool reads as an empty list that is followed by the first one.
+    async fn unlist_from(&self, id: BlockId, lost: &Lost) -> Result<Option<BlockId>> {
+        let is_list = |block: &[u8]| id.0 < FIRST_ALLOCATED || Kind::Trunk.is(block);
+        let is_lost = |id: &BlockId| lost.contains_key(id);
+        let copy = List(self.cache.read(id).await?);
+        if !is_list(&copy.0) || !copy.ids().chain(copy.next_trunk()).any(|id| is_lost(&id)) {
+            return Ok(copy.next_trunk().filter(|_| is_list(&copy.0)));
+        }
+        drop(copy);
+        let ids = if id == POOL { &[POOL][..] } else { &[POOL, id] };
+        let mut blocks = self.cache.write_all(ids).await?;
+        touch(&mut blocks[0]);
+        let mut list = List(blocks.pop().expect("the list"));
+        if is_list(&list.0) {
+            Vec::from_iter(list.ids().filter(is_lost)).into_iter().for_each(|id| list.remove(id));
+            list.0.put(NEXT_TRUNK, &link_bytes(list.next_trunk().filter(|id| !is_lost(id))));
+        }
+        let next = list.next_trunk().filter(|_| is_list(&list.0));
+        BlockMut::finish_together(blocks.into_iter().chain([list.0]));
+        Ok(next)
+    }
+
+    /// For a block that could not be read, and has been written again.
+    pub fn trust_again(&self, id: BlockId) {
+        self.stock.lock().unreadable.remove(&id);
     }
 
     /// Waits until the stock is down to half.

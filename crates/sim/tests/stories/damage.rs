@@ -15,7 +15,7 @@ use crate::stage::*;
 const KEY: u64 = 7;
 
 /// Stores a spare block until the staging file has no other, so that a restart repairs none.
-async fn flush_staging(stage: &Stage) {
+pub async fn flush_staging(stage: &Stage) {
     let change = async |_: &_, cache: &baton_cache::Cache, _: &_| {
         for _ in 0..5 {
             {
@@ -306,9 +306,8 @@ fn a_dropped_table_is_freed_past_its_damaged_root() {
     drop_damaged_table(&[(u8::MAX, 0)]);
 }
 
-/// Expected to fail: only the first of them named the second, so that one stays damaged.
+/// Only the first of them named the second.
 #[test]
-#[should_panic(expected = "is damaged")]
 fn a_dropped_table_is_freed_past_damaged_neighbours() {
     drop_damaged_table(&[(0, 5), (0, 6)]);
 }

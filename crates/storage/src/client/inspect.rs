@@ -63,6 +63,7 @@ impl Storage {
             };
             let place = if is_alone { String::new() } else { format!("mirror {address}: ") };
             all.blocks = all.blocks.max(found.blocks);
+            all.damaged.extend(found.damaged);
             all.problems.extend(found.problems.iter().map(|problem| format!("{place}{problem}")));
         }
         if self.link.mirrors() == 2 {
@@ -94,8 +95,12 @@ impl Storage {
                 }
                 Answer::Scanned(Some(scan)) => {
                     found.blocks += scan.found.len() as u64;
-                    let damage = scan.found.into_iter().filter_map(|(_, version)| version.err());
-                    found.problems.extend(damage.map(|error| error.to_string()));
+                    for (block, version) in scan.found {
+                        if let Err(error) = version {
+                            found.problems.push(error.to_string());
+                            found.damaged.insert(block);
+                        }
+                    }
                     Request::ScanBlocks(scan.next)
                 }
                 Answer::Scanned(None) => return Ok(found),

@@ -88,7 +88,8 @@ impl NodeState {
             return Ok(Verdict::Aborted);
         }
         let highest = Timestamp(get_u64(&bits, place.group + HIGHEST));
-        let times = self.cache.read(BlockId(get_u64(&bits, place.group + TIMESTAMP_BLOCK))).await?;
+        let times =
+            self.read_scratch(BlockId(get_u64(&bits, place.group + TIMESTAMP_BLOCK))).await?;
         if !Purpose::Timestamps.holds(&times, place.first.0) {
             baton_host::rare!("commit-timestamp-forgotten");
             return Ok(Verdict::CommittedBy(highest));

@@ -115,7 +115,7 @@ impl NodeState {
 
     /// The block that holds a spill, for [`chunk_at`].
     pub async fn read_spill(&self, spill: Spill) -> Result<Block> {
-        let block = self.cache.read(spill.block).await?;
+        let block = self.read_scratch(spill.block).await?;
         if Purpose::Versions.holds(&block, spill.generation) {
             return Ok(block);
         }
@@ -132,7 +132,7 @@ impl NodeState {
         for slot in (0..slots as u8).map(Slot) {
             for first in (0..).map(|number| number * batch) {
                 let ids = (first..first + batch).map(|number| scratch::address(slot, number));
-                let blocks = try_join_all(ids.map(|id| self.cache.read(id))).await?;
+                let blocks = try_join_all(ids.map(|id| self.read_scratch(id))).await?;
                 if blocks.iter().all(|block| block.version() == Version(0)) {
                     break;
                 }

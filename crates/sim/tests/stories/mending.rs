@@ -1,0 +1,188 @@
+//! Blocks that are damaged on every server, and what `baton check` and `VACUUM FULL` do about them.
+
+use std::path::PathBuf;
+
+use baton_model::{BLOCK_HEADER, BlockId};
+use baton_sim::sql::{self, Query};
+use baton_sim::{Scenario, Stack};
+use baton_simhost::Machine;
+
+use crate::damage::flush_staging;
+use crate::stage::*;
+
+const FREE: u8 = 0;
+const TRUNK: u8 = 3;
+/// Those below are at fixed addresses.
+const FIRST_ALLOCATED: u64 = 256;
+
+struct Stored {
+    file: PathBuf,
+    at: u64,
+    id: BlockId,
+    body: Vec<u8>,
+}
+
+impl Stored {
+    fn is_allocated(&self, kind: u8) -> bool {
+        (FIRST_ALLOCATED..1 << 56).contains(&self.id.0) && self.body[0] == kind
+    }
+
+    fn has(&self, text: &str) -> bool {
+        self.body.windows(text.len()).any(|it| it == text.as_bytes())
+    }
+
+    fn harm(&self, stage: &Stage) {
+        stage.storage.disk().flip_bit(&self.file, self.at + 100, 0);
+    }
+}
+
+async fn run(stage: &Stage, node: usize, text: &str) {
+    sql::connect(stage, Some(node)).await.query(&Query::new(text), &[]).await.unwrap();
+}
+
+async fn fill(stage: &Stage, node: usize, table: &str, rows: u32) {
+    run(stage, node, &format!("CREATE TABLE {table} (k int PRIMARY KEY, s text)")).await;
+    let select = format!("SELECT g, repeat('{table}', 20) FROM generate_series(1, {rows}) g");
+    run(stage, node, &format!("INSERT INTO {table} {select}")).await;
+}
+
+/// The blocks on disk, once a table has been kept and a larger one dropped.
+async fn prepare(stage: &Stage) -> Vec<Stored> {
+    fill(stage, 0, "kept", 300).await;
+    fill(stage, 0, "gone", 3000).await;
+    run(stage, 0, "DROP TABLE gone").await;
+    run(stage, 0, "VACUUM kept").await;
+    millis(5000).await;
+    run(stage, 0, "CHECKPOINT").await;
+    flush_staging(stage).await;
+    let (disk, size) = (stage.storage.disk(), stage.scenario.block_size as u64);
+    let read = |(file, at): (PathBuf, u64)| {
+        let block = disk.read_part(&file, at..at + size);
+        let id = BlockId(u64::from_le_bytes(block[8..16].try_into().unwrap()));
+        Stored { file, at, id, body: block[BLOCK_HEADER..].to_vec() }
+    };
+    disk.written_pieces("/data/blocks".as_ref(), size).into_iter().map(read).collect()
+}
+
+/// Harms the blocks while no cache has them.
+async fn lose(stage: &Stage, victims: &[&Stored]) {
+    stage.servers().into_iter().for_each(Machine::cut_power);
+    victims.iter().for_each(|victim| victim.harm(stage));
+    stage.heal();
+    within(5000, stage.whole()).await;
+    assert!(!stage.observer().verify().await.unwrap().damaged.is_empty(), "they were repaired");
+}
+
+/// Some free blocks, and a trunk that is not the only one.
+fn unused(stored: &[Stored], seed: u64) -> Vec<&Stored> {
+    let trunks = Vec::from_iter(stored.iter().filter(|block| block.is_allocated(TRUNK)));
+    assert!(trunks.len() > 2, "{} trunks", trunks.len());
+    let free = stored.iter().filter(|block| block.is_allocated(FREE) && block.id.0 > 0);
+    free.step_by(150).chain([trunks[seed as usize % trunks.len()]]).collect()
+}
+
+async fn count(stage: &Stage, node: usize, table: &str) -> String {
+    let query = Query::new(format!("SELECT count(*) FROM {table}"));
+    format!("{:?}", sql::connect(stage, Some(node)).await.query(&query, &[]).await.unwrap())
+}
+
+#[test]
+fn lost_free_blocks_and_trunks_are_overwritten_beside_other_work() {
+    for seed in 0..6 {
+        tell_once(Scenario::story(Stack::Sql, 2, seed), async move |stage| {
+            let stored = prepare(stage).await;
+            let before = count(stage, 0, "kept").await;
+            lose(stage, &unused(&stored, seed)).await;
+            let churn = async {
+                for _ in 0..4 {
+                    fill(stage, 1, "other", 400).await;
+                    run(stage, 1, "DROP TABLE other").await;
+                }
+            };
+            let (first, second, ()) = futures::join!(stage.mend(0), stage.mend(1), churn);
+            assert!(!first.unwrap().is_empty() | !second.unwrap().is_empty());
+            assert_eq!(stage.problems().await, [""; 0]);
+            // This takes every block that is free.
+            fill(stage, 0, "again", 4000).await;
+            assert_eq!(count(stage, 1, "kept").await, before);
+        });
+    }
+}
+
+#[test]
+fn a_mending_that_a_crash_cuts_short_is_finished_by_the_next() {
+    let mut cut_short = 0;
+    for seed in 0..12 {
+        let was_cut = std::rc::Rc::new(std::cell::Cell::new(false));
+        let noted = was_cut.clone();
+        tell_once(Scenario::story(Stack::Sql, 2, seed), async move |stage| {
+            let stored = prepare(stage).await;
+            lose(stage, &unused(&stored, seed)).await;
+            let crash = async {
+                while baton_simhost::times_reached("tree-frees-an-unlisted-block") == 0 {
+                    baton_host::sleep(std::time::Duration::from_micros(100)).await;
+                }
+                millis(seed * seed).await;
+                stage.machines()[0].kill();
+            };
+            noted.set(futures::join!(stage.mend(0), crash).0.is_err());
+            stage.heal();
+            within(30_000, stage.whole()).await;
+            stage.mend(1).await.unwrap();
+            assert_eq!(stage.problems().await, [""; 0]);
+        });
+        cut_short += u32::from(was_cut.get());
+    }
+    assert!(cut_short > 2, "only {cut_short} were cut short");
+}
+
+#[test]
+fn a_block_that_a_cache_still_has_is_stored_again() {
+    for node in 0..2 {
+        tell_once(Scenario::story(Stack::Sql, 2, 0), async move |stage| {
+            let stored = prepare(stage).await;
+            let before = count(stage, 0, "kept").await;
+            let leaf = stored.iter().rfind(|block| block.has("keptkept")).unwrap();
+            leaf.harm(stage);
+            assert_eq!(stage.mend(node).await.unwrap(), [leaf.id]);
+            cold_start(stage).await;
+            assert_eq!(count(stage, 1, "kept").await, before);
+        });
+    }
+}
+
+#[test]
+fn nothing_is_overwritten_while_a_table_has_damage() {
+    tell(Stack::Sql, 2, async |stage| {
+        let stored = prepare(stage).await;
+        let mut victims = unused(&stored, 0);
+        let leaves = stored.iter().filter(|block| block.has("keptkept"));
+        victims.extend(leaves.skip(3).take(2));
+        lose(stage, &victims).await;
+        let damaged = stage.observer().verify().await.unwrap().damaged;
+        assert_eq!(stage.mend(0).await.unwrap(), []);
+        assert_eq!(stage.observer().verify().await.unwrap().damaged, damaged);
+        run(stage, 1, "DROP TABLE kept").await;
+        stage.mend(0).await.unwrap();
+        assert_eq!(stage.problems().await, [""; 0]);
+    });
+}
+
+#[test]
+fn lost_scratch_blocks_are_made_blank() {
+    for is_by_check in [true, false] {
+        tell(Stack::Sql, 1, async move |stage| {
+            stage.write_through(0, 0..8).await;
+            let stored = prepare(stage).await;
+            // Scratch blocks have the highest addresses.
+            let last = &stored.iter().map(|block| &block.file).max().unwrap();
+            lose(stage, &Vec::from_iter(stored.iter().filter(|block| block.file == **last))).await;
+            if is_by_check {
+                assert!(!stage.mend(0).await.unwrap().is_empty());
+            } else {
+                run(stage, 0, "VACUUM FULL kept").await;
+            }
+            assert_eq!(stage.problems().await, [""; 0]);
+        });
+    }
+}

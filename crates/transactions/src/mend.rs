@@ -1,0 +1,72 @@
+//! Writing again a block that is damaged on every server, where that loses nothing.
+
+use std::collections::BTreeSet;
+
+use baton_cache::{Block, Cache, CacheError};
+use baton_model::BlockId;
+use baton_tree::{Lost, TreeError};
+
+use crate::database::NodeState;
+use crate::scratch::is_scratch;
+use crate::{Database, Result};
+
+impl Database {
+    /// Stores again those of the `damaged` blocks that some node has in its cache, and overwrites those
+    /// that nothing needs. Returns both.
+    pub async fn mend(&self, damaged: BTreeSet<BlockId>) -> Result<Vec<BlockId>> {
+        let (cache, mut mended, mut lost) = (&self.0.cache, Vec::new(), Lost::new());
+        for id in damaged {
+            let Some(version) = cache.lost_version(id).await else { continue };
+            if is_scratch(id) {
+                self.0.read_scratch(id).await?;
+            }
+            match cache.write(id).await {
+                Ok(mut block) if !Cache::is_filler(&block) => {
+                    block.renew();
+                    mended.push(id);
+                }
+                Ok(_) | Err(CacheError::Damaged(_)) => drop(lost.insert(id, version)),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        cache.checkpoint().await?;
+        if !lost.is_empty() {
+            self.0.audit_trees().await?;
+            match self.forest().reclaim(lost).await {
+                Ok(freed) => mended.extend(freed),
+                // A tree that is in use has damage, which a check reports.
+                Err(TreeError::Cache(CacheError::Damaged(_))) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(mended)
+    }
+}
+
+impl NodeState {
+    /// Reads a block. If it is a scratch block and lost, it is first made blank. To a snapshot that
+    /// needed it, it has then been reused too early, which can give an error but no wrong answer (rule 21).
+    pub async fn read_scratch(&self, id: BlockId) -> Result<Block> {
+        let read = self.cache.read(id).await;
+        if !is_scratch(id) || read.as_ref().is_ok_and(|block| !Cache::is_filler(block)) {
+            return Ok(read?);
+        }
+        Box::pin(self.blank_if_lost(id, read.err())).await?;
+        Ok(self.cache.read(id).await?)
+    }
+
+    async fn blank_if_lost(&self, id: BlockId, error: Option<CacheError>) -> Result<()> {
+        match error {
+            Some(error @ CacheError::Damaged(_)) => {
+                self.cache.write_off(id, self.cache.lost_version(id).await.ok_or(error)?);
+            }
+            Some(error) => return Err(error.into()),
+            None => {}
+        }
+        let mut block = self.cache.write(id).await?;
+        if Cache::is_filler(&block) {
+            block.zero(0..block.len());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,110 @@
+//! Overwriting lost blocks that no tree uses, since a backup fails on them.
+//!
+//! No split or merge can touch a block that can't be read. So if a tree has one, it keeps its range
+//! of keys, and a walk over all keys of its level meets it. A lost block that no walk meets is free, or
+//! was a dropped tree's. It is taken off the free lists, so that nobody allocates its filler, and
+//! is then freed like any block that is in no tree and on no list. A crash leaves it to be found again.
+
+use std::collections::BTreeMap;
+
+use baton_cache::{BlockMut, Cache, CacheError};
+use baton_model::{BlockId, Version};
+
+use crate::layout::{FIRST_ALLOCATED, Kind};
+use crate::node::{Node, Target};
+use crate::{Forest, Result, Tree, TreeError};
+
+/// Blocks that no cache and no server has, with their stored versions.
+pub type Lost = BTreeMap<BlockId, Version>;
+
+impl Forest {
+    /// Frees those of the `lost` blocks that no tree uses, and returns them. While any tree that is
+    /// in use has damage, it fails and frees none.
+    pub async fn reclaim(&self, mut lost: Lost) -> Result<Vec<BlockId>> {
+        let all = lost.clone();
+        // A drop frees the lost blocks that it meets, and no longer needs those that it has missed.
+        self.finish_drops().await?;
+        let listed = self.entries().await?.into_iter().map(|entry| entry.tree);
+        for tree in Tree::all_fixed().chain(listed) {
+            match self.strike_blocks_of(tree, &mut lost).await {
+                Ok(()) | Err(TreeError::Dropped(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.finish_drops().await?;
+        while self.0.space.unlist(&lost).await? {}
+        for (id, version) in self.unlisted_blocks(&lost).await? {
+            self.free_unlisted(id, version, lost.get(&id) == Some(&version)).await?;
+        }
+        self.cache().checkpoint().await?;
+        let mut freed = Vec::new();
+        for (id, version) in all {
+            if self.cache().read(id).await.is_ok_and(|block| block.version() > version) {
+                self.0.space.trust_again(id);
+                freed.push(id);
+            }
+        }
+        Ok(freed)
+    }
+
+    /// Reads every block of a tree. A disk may give back one that was lost, so none counts as unused.
+    async fn strike_blocks_of(&self, tree: Tree, lost: &mut Lost) -> Result<()> {
+        let read = async |id| self.cache().read(id).await;
+        let root = Node(read(tree.root).await?);
+        if !root.is_in(tree.id) {
+            return Err(TreeError::Dropped(tree.id));
+        }
+        let levels = 0..=root.level();
+        drop(root);
+        lost.remove(&tree.root);
+        for level in levels {
+            let mut next = Some(Vec::new());
+            while let Some(key) = next {
+                let node = self.find(tree, level, Target::At(&key), read).await?;
+                lost.remove(&node.0.id());
+                next = node.high().map(<[u8]>::to_vec);
+                drop(node);
+                baton_host::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// The blocks that were free or lost at some version, and on no list after that. A lost trunk
+    /// leaves many. The lost ones come last, so that whoever finds them again finds the rest too.
+    async fn unlisted_blocks(&self, lost: &Lost) -> Result<Vec<(BlockId, Version)>> {
+        let (lists, mut found) = (self.sound_free_lists().await?, Vec::new());
+        let allocated = FIRST_ALLOCATED..lists.high_water;
+        for id in allocated.clone().map(BlockId).filter(|&id| !lists.has(id)) {
+            match self.cache().read(id).await {
+                Ok(block) if Kind::Free.is(&block) || Kind::Trunk.is(&block) => {
+                    found.push((id, block.version()));
+                }
+                Ok(_) | Err(CacheError::Damaged(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+            baton_host::yield_now().await;
+        }
+        found
+            .extend(lost.iter().filter(|(id, _)| allocated.contains(&id.0)).map(|(&a, &b)| (a, b)));
+        let lists = self.sound_free_lists().await?;
+        found.retain(|&(id, _)| !lists.has(id));
+        Ok(found)
+    }
+
+    /// Whatever lists a block or takes it into a tree gives it a new version, and so does this.
+    async fn free_unlisted(&self, id: BlockId, version: Version, is_lost: bool) -> Result<()> {
+        if is_lost {
+            self.cache().write_off(id, version);
+        }
+        let ([mut block], mut reserve) = self.0.space.pin_to_free([id]).await?;
+        let is_unused = Cache::is_filler(&block) || Kind::Free.is(&block) || Kind::Trunk.is(&block);
+        if is_unused && block.version() == version {
+            baton_host::rare!("tree-frees-an-unlisted-block");
+            block.renew();
+            reserve.free(&mut block);
+            BlockMut::finish_together([block, reserve.0]);
+        }
+        Ok(())
+    }
+}
