@@ -55,7 +55,8 @@ impl Backup {
     /// succeeds, a server refuses the folder. Returns the number of blocks.
     pub async fn restore(&self, dir: &Path, progress: Progress<'_>) -> Result<u64> {
         let Manifest { block_size, last_life, clock, .. } = self.manifest;
-        let last_life = last_life.skip_ahead(baton_host::random_u64()).ok_or(Error::OutOfLives)?;
+        let last_life =
+            last_life.skip_for_restore(baton_host::random_u64()).ok_or(Error::OutOfLives)?;
         let dir = dir.to_owned();
         let seed = Arc::new(blocking(move || Seed::create(dir, block_size)).await?);
 

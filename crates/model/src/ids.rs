@@ -66,6 +66,10 @@ number! {
 
 impl LifeId {
     const SKIPPED: u32 = 1 << 16;
+    /// A skip is longer by less than this. Two that each go on for 30 lives meet once in 1,000 times.
+    const SPREAD: u32 = 59_392;
+    /// Two skips, as long as any release has made them.
+    const OVERRIDES: u32 = 4 * Self::SKIPPED;
     /// The highest lives lend their addresses to the members' scratch blocks.
     const LAST: u32 = (1 << 24) - 1 - crate::MAX_MEMBERS as u32;
 
@@ -74,8 +78,15 @@ impl LifeId {
     /// issued again. The `random` share keeps it clear of others that go on from the same point.
     /// `None` if that would leave too few.
     pub fn skip_ahead(self, random: u64) -> Option<Self> {
-        let last = self.0.saturating_add(Self::SKIPPED + random as u32 % Self::SKIPPED);
+        let last = self.0.saturating_add(Self::SKIPPED + random as u32 % Self::SPREAD);
         (last <= Self::LAST - Self::SKIPPED).then_some(Self(last))
+    }
+
+    /// The same for a restore, whose original may itself have skipped ahead after the backup. A
+    /// database that has used up many lives can't spare that room, if 127 restores are to fit.
+    pub fn skip_for_restore(self, random: u64) -> Option<Self> {
+        let spared = if self.0 < 3 * Self::OVERRIDES { Self::OVERRIDES } else { 0 };
+        Self(self.0 + spared).skip_ahead(random)
     }
 }
 
@@ -88,5 +99,32 @@ impl BlockId {
     pub fn bucket(self, buckets: usize) -> BucketId {
         let hash = (self.0 / Self::RUN).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
         BucketId(((hash * buckets as u64) >> 32) as u16)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONGEST: u64 = LifeId::SPREAD as u64 - 1;
+
+    #[test]
+    fn the_shortest_skip_of_a_restore_clears_two_overrides_and_65_536_lives() {
+        let overridden = LifeId(9).skip_ahead(LONGEST).unwrap().skip_ahead(LONGEST).unwrap();
+        assert!(LifeId(9).skip_for_restore(0).unwrap().0 >= overridden.0 + 65_536);
+    }
+
+    /// Expected to fail: a backup can't know how many came after it.
+    #[test]
+    #[should_panic(expected = "a life is used again")]
+    fn a_restore_clears_any_number_of_overrides() {
+        let overridden = (0..3).try_fold(LifeId(9), |life, _| life.skip_ahead(LONGEST)).unwrap();
+        assert!(LifeId(9).skip_for_restore(0).unwrap() >= overridden, "a life is used again");
+    }
+
+    #[test]
+    fn there_are_lives_for_127_restores_in_a_row() {
+        let mut lives = std::iter::successors(Some(LifeId(0)), |it| it.skip_for_restore(LONGEST));
+        assert!(lives.nth(127).is_some());
     }
 }

@@ -85,6 +85,31 @@ fn a_backup_that_waits_for_an_epoch_holds_only_what_its_cut_leaves() {
 }
 
 #[test]
+fn a_restore_lies_above_the_lives_of_an_epoch_that_began_after_its_backup() {
+    for seed in 0..8 {
+        run_with(config(seed), async move {
+            let stage = Stage::start(3).await;
+            let storage = stage.connect().await;
+            until_in_sync(&stage, &storage).await;
+            stage.back_up(&storage, |_, _| ()).await.unwrap().unwrap();
+            cut_power(&stage);
+            stage.mirrors[..2].iter().for_each(|&mirror| start_mirror(mirror, &stage.mirrors));
+            sleep(A_WHILE).await;
+            assert!(abandon_the_third(&stage).await);
+            let original = read_counters(stage.mirrors[0]).await.0;
+
+            let restored = Machine::new("restored");
+            stage.restore(restored).await.unwrap().unwrap();
+            start_mirror(restored, &[]);
+            assert!(
+                read_counters(restored).await.0 > original,
+                "seed {seed}: a life is used again"
+            );
+        });
+    }
+}
+
+#[test]
 fn a_backup_that_an_epoch_overtakes_starts_over() {
     for seed in 0..9 {
         run_with(config(seed), async move {
