@@ -69,7 +69,10 @@ pub struct Awaited(Option<(Xid, u64)>);
 enum Finding {
     NoCycle,
     Cycle,
-    AnotherIsLooking,
+    /// A higher session of the cycle is looking too, and goes first.
+    HigherIsLooking,
+    /// A lower one is, and may have passed this one before it began to look.
+    LowerIsLooking,
 }
 
 struct Waiting<'s>(&'s Session);
@@ -148,8 +151,10 @@ impl NodeState {
             || start.has_looked && others.clone().any(|edge| !edge.has_looked);
         Ok(if is_for_another || !first.iter().map(identity).eq(second.iter().map(identity)) {
             Finding::NoCycle
-        } else if others.any(|edge| edge.looking && edge.session > start.session) {
-            Finding::AnotherIsLooking
+        } else if others.clone().any(|edge| edge.looking && edge.session > start.session) {
+            Finding::HigherIsLooking
+        } else if others.any(|edge| edge.looking) {
+            Finding::LowerIsLooking
         } else {
             Finding::Cycle
         })
@@ -209,19 +214,23 @@ impl Connection {
         } else {
             baton_host::sleep(self.0.timeouts.get().deadlock).await;
         }
+        // The victim is one that has said that it is looking, and then seen no other say so.
+        let mut looking = true;
         loop {
-            publish(Edge { looking: true, ..edge });
-            let pause = match self.node().look_for_cycle(edge).await {
+            publish(Edge { looking, ..edge });
+            let pause;
+            (pause, looking) = match self.node().look_for_cycle(edge).await {
                 Err(error) => return error,
-                Ok(Finding::Cycle) => {
+                Ok(Finding::Cycle) if looking => {
                     self.node().counters.deadlocks.add_one();
                     return Error::Deadlock;
                 }
-                Ok(Finding::AnotherIsLooking) => DEFERENCE,
-                Ok(Finding::NoCycle) => LATER_LOOKS,
+                Ok(Finding::Cycle | Finding::LowerIsLooking) => (DEFERENCE, true),
+                Ok(Finding::HigherIsLooking) => (DEFERENCE, false),
+                Ok(Finding::NoCycle) => (LATER_LOOKS, true),
             };
             edge.has_looked |= pause == LATER_LOOKS;
-            publish(edge);
+            publish(Edge { looking: looking && pause == DEFERENCE, ..edge });
             baton_host::sleep(pause).await;
         }
     }

@@ -276,6 +276,31 @@ fn a_deadlock_has_exactly_one_victim() {
     });
 }
 
+/// The first to look is still hearing from the far node when the second has been all the way round.
+#[test]
+fn a_deadlock_has_one_victim_though_one_look_overtakes_another() {
+    for lag in (0..200).step_by(5) {
+        baton_simhost::run(lag, async move {
+            let cluster = Cluster::start(3).await;
+            let clients: [_; 3] = cluster.clients(ReadCommitted).await;
+            for (at, client) in (10..).zip(&clients) {
+                assert_eq!(client.insert(at, 0).await, Ok(Inserted::Done));
+            }
+            let link = clients[0].machine.link_to(clients[2].machine);
+            link.set_delay(baton_simhost::Delay::micros(40_000, 40_000));
+            let close_ring = async |(index, client): (u32, &Client)| {
+                baton_host::sleep(millis([0, lag, 600][index as usize])).await;
+                let result = client.insert(10 + (index + 1) % 3, 0).await;
+                baton_host::sleep(millis(100)).await;
+                client.rollback();
+                result.err()
+            };
+            let results = join_all((0..).zip(&clients).map(close_ring)).await;
+            assert_eq!(Vec::from_iter(results.into_iter().flatten()), [Error::Deadlock], "{lag}");
+        });
+    }
+}
+
 #[test]
 fn a_long_wait_is_not_a_deadlock_and_its_closer_is_the_victim() {
     near_and_far(async |cluster| {
