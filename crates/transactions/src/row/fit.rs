@@ -43,10 +43,15 @@ impl Attempt<'_> {
         let (tree, key) = (self.request.tree, self.request.key);
         let limits = self.node.forest().limits();
         limits.check(key, 0)?;
+        let (max, holders) =
+            (limits.cell - key.len(), cell.lockers.iter().filter(|it| !it.waiting));
+        let is_crowded = holders.count() * LOCKER_LEN > max / 2;
         match cell.versions.first().map_or(0, |new| new.inline_len()) {
             len if len > MAX_VALUE => return Err(Error::ValueTooLong { len, max: MAX_VALUE }),
             len if len > max_inline(limits) => {
-                if let Some(next) = self.move_to_overflow(cell, 0, self.builds_on_fetched) {
+                // A recipe can't leave the cell, and would take the room that a crowd has left.
+                let shares = self.builds_on_fetched && !is_crowded;
+                if let Some(next) = self.move_to_overflow(cell, 0, shares) {
                     return Ok(Some(next));
                 }
             }
@@ -56,9 +61,7 @@ impl Attempt<'_> {
 
         let mut encoded = self.transaction.connection().0.buffer.borrow_mut();
         cell.encode(&mut encoded);
-        let (max, holders) =
-            (limits.cell - key.len(), cell.lockers.iter().filter(|it| !it.waiting));
-        let joins_crowd = joins && holders.count() * LOCKER_LEN > max / 2;
+        let joins_crowd = joins && is_crowded;
         let max = if joins_crowd { max.saturating_sub(ROOM_TO_WRITE) } else { max };
         while encoded.len() > max {
             if let Some(next) = self.shrink(cell, max, encoded.len(), joins_crowd)? {
@@ -131,7 +134,7 @@ impl Attempt<'_> {
                 let are_all_known = unknown.count() == 0;
                 match self.request.wait {
                     _ if !are_all_known => Ok(Some(Next::Learn)),
-                    Wait::Block => Ok(Some(Next::Await(xid))),
+                    Wait::Block => Ok(Some(Next::AwaitRoom(xid))),
                     _ => self.decline_to_wait(xid).map(Some),
                 }
             }

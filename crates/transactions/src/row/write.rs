@@ -127,6 +127,8 @@ pub enum Next {
     Await(Xid),
     /// The same, with no claim, and so only for a while.
     StandBack(Xid),
+    /// Wait for this holder of a full cell, but look again now and then, since any other will do.
+    AwaitRoom(Xid),
     /// Wait until this local transaction has its timestamp, and can be stamped.
     AwaitRecord(Xid),
     Fetch(Body<'static>),
@@ -246,6 +248,7 @@ impl Transaction {
                         | Next::Spin(_)
                         | Next::Await(_)
                         | Next::StandBack(_)
+                        | Next::AwaitRoom(_)
                         | Next::Gather
                 ) {
                     attempt.mark_row(&leaf)?;
@@ -307,6 +310,13 @@ impl<'a> Attempt<'a> {
             Next::Await(xid) => self.wait(Some(xid), since).await?,
             Next::StandBack(xid) => {
                 let waiting = baton_host::timeout(OVERDUE_AFTER, self.wait(Some(xid), since));
+                waiting.await.unwrap_or(Ok(()))?;
+            }
+            Next::AwaitRoom(xid) => {
+                // The later waits are long enough for a search for a deadlock.
+                let longest = connection.0.timeouts.get().deadlock + 2 * OVERDUE_AFTER;
+                let patience = since.elapsed().clamp(OVERDUE_AFTER / 4, longest);
+                let waiting = baton_host::timeout(patience, self.wait(Some(xid), since));
                 waiting.await.unwrap_or(Ok(()))?;
             }
             Next::Spin(xid) => {

@@ -2,6 +2,7 @@
 
 mod crowds;
 mod faults;
+mod full_cells;
 mod harness;
 mod isolation;
 mod model;

@@ -1,0 +1,94 @@
+//! More sharers of one lock than its cell has room for.
+
+use baton_transactions::Isolation::ReadCommitted;
+use baton_transactions::RowLock::{KeyShare, NoKeyUpdate};
+use baton_transactions::*;
+
+use crate::harness::*;
+
+fn share(client: &Client, wait: Wait) -> Step<Result<bool>> {
+    client.call(async move |connection| {
+        connection.advisory_lock(AdvisoryKey::One(5), AdvisoryMode::Shared, wait).await
+    })
+}
+
+/// Returns how many of the clients have got the advisory lock.
+async fn fill(clients: &[Client]) -> usize {
+    let mut count = 0;
+    while count < clients.len() && share(&clients[count], Wait::NoWait).await == Ok(true) {
+        count += 1;
+    }
+    count
+}
+
+#[test]
+fn whichever_sharer_lets_go_makes_room_for_the_next() {
+    near_and_far(async |cluster| {
+        let clients: [_; 40] = cluster.clients(ReadCommitted).await;
+        let count = fill(&clients).await;
+        let waiting = share(&clients[count], Wait::Block).blocks().await;
+        baton_host::sleep(millis(60_000)).await;
+        clients[count / 2].call(async |connection| connection.advisory_unlock_all()).await;
+        assert_eq!(baton_host::timeout(millis(3000), waiting).await.ok(), Some(Ok(true)));
+    });
+}
+
+#[test]
+fn a_deadlock_with_the_sharers_that_fill_a_cell_is_found() {
+    near_and_far(async |cluster| {
+        let clients: [_; 40] = cluster.clients(ReadCommitted).await;
+        let count = fill(&clients).await;
+        assert!(clients[count].add(2, 1).await.is_ok());
+        let rivals = Vec::from_iter(clients[..count].iter().map(|client| client.add(2, 1)));
+        // They have all looked for a cycle by now, so the next to look is the one that closes it.
+        baton_host::sleep(millis(1200)).await;
+        let newcomer = share(&clients[count], Wait::Block);
+        let first = futures::future::select(newcomer, futures::future::select_all(rivals));
+        let error = match baton_host::timeout(millis(5000), first).await.expect("all still wait") {
+            futures::future::Either::Left((result, _)) => result.err(),
+            futures::future::Either::Right(((result, ..), _)) => result.err(),
+        };
+        assert_eq!(error, Some(Error::Deadlock));
+    });
+}
+
+/// Expected to fail: each sharer takes room in the lock's one cell.
+#[test]
+#[should_panic(expected = "sharers were turned away")]
+fn any_number_of_sessions_share_an_advisory_lock() {
+    near_and_far(async |cluster| {
+        let clients: [_; 40] = cluster.clients(ReadCommitted).await;
+        assert_eq!(fill(&clients).await, clients.len(), "sharers were turned away");
+    });
+}
+
+#[test]
+fn sharers_that_fill_a_cell_can_each_change_a_part_of_its_big_row() {
+    baton_simhost::run(1, async {
+        let bed = baton_testbed::Cluster::new(2048, baton_cache::Config::default());
+        let cluster = Cluster::start_on(bed, 2, Config::tiny()).await;
+        let clients: [_; 120] = cluster.clients(ReadCommitted).await;
+        let mut value = Vec::from_iter((0..1000u32).flat_map(u32::to_le_bytes));
+        let put = async |client: &Client, value: &[u8]| {
+            let change = client.change(1, by_key(NoKeyUpdate), Change::Put(value.into()));
+            let written = baton_host::timeout(millis(500), change).await;
+            assert_eq!(written.ok(), Some(Ok(Found::Row(()))), "it waits for another sharer");
+        };
+        put(&clients[0], &value).await;
+        clients[0].commit().await.unwrap();
+        let mut count = 0;
+        while clients[count].lock(1, KeyShare, Wait::NoWait).await.is_ok() {
+            count += 1;
+        }
+        for (number, client) in clients[..count].iter().enumerate().rev() {
+            for _ in 0..3 {
+                value.splice(number * 40..number * 40, [number as u8; 35]);
+                put(client, &value).await;
+            }
+            client.commit().await.unwrap();
+        }
+        let read = clients[0]
+            .run(async |statement, tree| statement.get(tree, &key(1), Sight::Snapshot).await);
+        assert_eq!(read.await.unwrap().unwrap().value, value);
+    });
+}
