@@ -8,7 +8,7 @@
 
 **Cause.** `Rows::try_insert` reported a conflict with a stale entry of a `Doubted` index before it called `require_trusted`.
 
-**Fix.** That call comes first. An interrupted `DROP INDEX CONCURRENTLY`, which leaves such an index `Building`, was not tried.
+**Fix.** That call comes first. Plain inserts and an interrupted `DROP INDEX CONCURRENTLY` [came later](old-set-aside-index-takes-a-duplicate.md).
 
 **Test.** cli `upgrade::an_index_that_was_set_aside_skips_no_row_that_conflicts_with_none`.
 

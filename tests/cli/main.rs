@@ -9,6 +9,7 @@ mod errors;
 mod formats;
 mod harness;
 mod huge_rows;
+mod leftovers;
 mod long_jobs;
 mod memory;
 mod monitoring;

@@ -28,7 +28,7 @@ pub fn hold_ports() -> impl Sized {
 }
 
 /// What psql prints for a statement.
-fn answer(client: &mut Client, statement: &str) -> String {
+pub fn answer(client: &mut Client, statement: &str) -> String {
     let line = |message: &SimpleQueryMessage| {
         let SimpleQueryMessage::Row(row) = message else { return None };
         let values: Vec<_> = (0..row.len()).map(|index| row.get(index).unwrap_or("")).collect();
@@ -120,7 +120,7 @@ fn their_backups_restore_whole() {
 }
 
 /// Restores one of the backups that the script `make` in this folder describes.
-fn restore(folder: &str, backup: &str) -> Cluster {
+pub fn restore(folder: &str, backup: &str) -> Cluster {
     let (unpacked, cluster) = (tempfile::tempdir().unwrap(), Cluster::plan(2));
     let archive =
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/cli/{folder}/backups.tar.xz"));
@@ -130,13 +130,13 @@ fn restore(folder: &str, backup: &str) -> Cluster {
     cluster
 }
 
-fn open(folder: &str, backup: &str) -> (Cluster, Client) {
+pub fn open(folder: &str, backup: &str) -> (Cluster, Client) {
     let (cluster, client) = open_unchecked(restore(folder, backup));
     assert!(cluster.operate("check").ends_with("sound\n"));
     (cluster, client)
 }
 
-fn open_unchecked(mut cluster: Cluster) -> (Cluster, Client) {
+pub fn open_unchecked(mut cluster: Cluster) -> (Cluster, Client) {
     cluster.start_all();
     cluster.operate("reset-password");
     let client = cluster.connect(1);
@@ -173,7 +173,7 @@ fn a_stored_nullif_keeps_the_type_that_its_release_gave_it() {
 }
 
 const FIRST_TRIP: &str = "SELECT id FROM trip WHERE at AT TIME ZONE 'MSK' = '2012-06-02 04:00'";
-const REPEAT_TRIP: &str = "INSERT INTO trip SELECT 1000, at FROM trip WHERE id = 50";
+pub const REPEAT_TRIP: &str = "INSERT INTO trip SELECT 1000, at FROM trip WHERE id = 50";
 
 #[test]
 fn an_index_whose_expression_has_changed_its_meaning_is_rebuilt() {
@@ -214,7 +214,7 @@ fn an_index_of_the_whole_row_is_rebuilt_with_the_columns_that_were_added_since()
 }
 
 /// Overwrites the first `from` in each file of blocks that has one.
-fn overwrite(cluster: &Cluster, from: &[u8], to: &[u8]) {
+pub fn overwrite(cluster: &Cluster, from: &[u8], to: &[u8]) {
     let mut found = 0;
     for entry in std::fs::read_dir(cluster.folder().join("blocks")).unwrap() {
         let path = entry.unwrap().path();

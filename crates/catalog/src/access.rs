@@ -62,13 +62,32 @@ pub struct Access {
     private: RefCell<Definitions>,
     /// What has been looked up since [`Access::start_recording`].
     pub(crate) recording: RefCell<Option<Recording>>,
+    pub(crate) is_upgrading: Cell<bool>,
 }
 
 impl Access {
     pub fn new(catalog: Arc<Catalog>) -> Self {
-        let (transaction, viewpoint, acting, directory, generation, private, recording) =
-            Default::default();
-        Self { catalog, transaction, viewpoint, acting, directory, generation, private, recording }
+        let (
+            transaction,
+            viewpoint,
+            acting,
+            directory,
+            generation,
+            private,
+            recording,
+            is_upgrading,
+        ) = Default::default();
+        Self {
+            catalog,
+            transaction,
+            viewpoint,
+            acting,
+            directory,
+            generation,
+            private,
+            recording,
+            is_upgrading,
+        }
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
@@ -344,6 +363,7 @@ impl Access {
             self.remember(|cache| cache.relations.remove(&oid));
             return Ok(None);
         };
+        self.require_checked(&relation).await?;
         if let Relation::Table(table) = &mut relation {
             let table = Arc::make_mut(table);
             transaction.learn_birth(table.tree).await.or_sql()?;

@@ -5,7 +5,7 @@
 //! depends on no node and no block but those of the tables that it names (rule 23).
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use baton_model::{HashMap, Timestamp};
 use baton_transactions::SchemaVersion;
@@ -23,6 +23,9 @@ pub struct Catalog {
     pub(crate) listed: RwLock<Option<Listed>>,
     virtual_tables: Vec<Arc<VirtualTable>>,
     generations: AtomicU64,
+    /// Whether the upgrade had passed over some definitions when this life began.
+    pub(crate) has_unchecked: AtomicBool,
+    pub(crate) met_unchecked: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -57,8 +60,15 @@ impl Definitions {
 
 impl Catalog {
     pub fn new(virtual_tables: Vec<Arc<VirtualTable>>) -> Arc<Self> {
-        let (committed, listed, generations) = Default::default();
-        Arc::new(Self { committed, listed, virtual_tables, generations })
+        let (committed, listed, generations, has_unchecked, met_unchecked) = Default::default();
+        Arc::new(Self {
+            committed,
+            listed,
+            virtual_tables,
+            generations,
+            has_unchecked,
+            met_unchecked,
+        })
     }
 
     pub fn virtual_tables(&self) -> &[Arc<VirtualTable>] {

@@ -3,15 +3,14 @@
 //! The caller holds a lock on the relation that keeps out other DDL (`ShareUpdateExclusive` or a
 //! stronger one that conflicts with itself), and starts from the definition that it got under it.
 
-use std::collections::BTreeSet;
 use std::fmt::Display;
 
-use baton_transactions::{Sequence, Sight, TableLock, Wait};
+use baton_transactions::{Sequence, TableLock, Wait};
 use baton_values::{FIRST_USER_OID, Oid, Result, sql_error};
 use serde::Serialize;
 
 use crate::access::DIRECTORY_LOCK;
-use crate::store::{self, Revision, Store};
+use crate::store::{self, Store};
 use crate::{Access, DefaultPrivileges, Directory, Header, OrSqlError, Relation};
 
 const MAX_RECORD_BYTES: usize = 8 << 20;
@@ -32,64 +31,6 @@ impl Access {
     /// An even number that no object has had.
     pub async fn new_oid(&self) -> Result<Oid> {
         Ok(self.transaction().connection().next_value(&OIDS).await.or_sql()? as Oid)
-    }
-
-    pub async fn needs_upgrade(&self) -> Result<bool> {
-        Ok(self.has_first_format().await? || !self.unchecked_revisions().await?.is_empty())
-    }
-
-    /// Whether the definitions are still those of catalog format 1. Changing the directory says
-    /// that they have been upgraded.
-    pub async fn has_first_format(&self) -> Result<bool> {
-        self.store().is_outdated(store::DIRECTORY_KEY).await
-    }
-
-    /// Those since the release that made the database, for which its indexes are yet to be checked.
-    pub async fn unchecked_revisions(&self) -> Result<Vec<Revision>> {
-        let mut unchecked = Vec::new();
-        if self.store().get::<()>(store::DIRECTORY_KEY).await?.is_some() {
-            let was_partial = self.store().get::<()>(store::PASSED_OVER_KEY).await?.is_some();
-            let is_repeated = was_partial && self.relations_if_whole().await?.is_some();
-            for revision in Revision::ALL {
-                let checked = self.store().get::<()>(&[revision as u8]).await?;
-                unchecked.extend((checked.is_none() || is_repeated).then_some(revision));
-            }
-        }
-        Ok(unchecked)
-    }
-
-    async fn relations_if_whole(&self) -> Result<Option<Vec<Relation>>> {
-        store::unless_damaged(self.store().list(store::RELATION_PREFIX, Sight::Latest).await)
-    }
-
-    /// The stored relations whose definitions can be read, and whether those are all of them.
-    pub async fn readable_relations(&self) -> Result<(Vec<Relation>, bool)> {
-        if let Some(all) = self.relations_if_whole().await? {
-            return Ok((all, true));
-        }
-        // One that lies between two damaged blocks is still found by its name.
-        let store = self.store();
-        let mut oids = BTreeSet::from_iter(store.list_around_damage(store::NAME_PREFIX).await?);
-        let outer = store.list_around_damage::<Relation>(store::RELATION_PREFIX).await?;
-        oids.extend(outer.iter().map(|relation| relation.oid));
-        let mut readable = Vec::new();
-        for oid in oids {
-            let read = store.get::<Relation>(&store::relation_key(oid)).await;
-            readable.extend(store::unless_damaged(read)?.flatten());
-        }
-        Ok((readable, false))
-    }
-
-    /// Unless `all` were, the checks are repeated by the first life that can read every definition.
-    pub async fn note_indexes_checked(&self, all: bool) -> Result<()> {
-        match all {
-            true => self.store().delete(store::PASSED_OVER_KEY).await?,
-            false => self.store().put(store::PASSED_OVER_KEY, &()).await?,
-        }
-        for revision in Revision::ALL {
-            self.store().put(&[revision as u8], &()).await?;
-        }
-        Ok(())
     }
 
     /// Whether a relation or an index has this name. Takes no lock.
@@ -230,7 +171,7 @@ impl Access {
         self.require_room("roles, schemas and enums", old, directory)?;
         // A new database has no indexes of an earlier release.
         if old.roles.is_empty() && !baton_host::planted!("stale-indexes") {
-            self.note_indexes_checked(true).await?;
+            self.note_checked(None).await?;
         }
         let records = self.begin_change(DIRECTORY_LOCK).await?;
         records.put(store::DIRECTORY_KEY, directory).await?;

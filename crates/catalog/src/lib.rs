@@ -8,6 +8,7 @@
 mod access;
 mod cache;
 mod change;
+mod checked;
 mod error;
 mod pace;
 mod plans;

@@ -4,10 +4,11 @@
 //! | --- | --- |
 //! | `c`, transaction ID | that ID, as a *stamp*: see [`Store::stamp`] |
 //! | `d` | the [`Directory`] |
-//! | `i`, `j` | nothing: each is there once the indexes have been checked for one [`Revision`] |
+//! | `i`, `j`, `k` | nothing: each is there once the tables have been checked for one [`Revision`] |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
 //! | `u` | nothing: it is there if those checks had to pass over definitions that couldn't be read |
+//! | `v` | the relations that they did check then, unless the release was before 0.5 |
 //! | `w`, transaction ID | its postponed [`crate::RoleChange`]s, which it deletes before it commits |
 //! | `r`, OID | a [`crate::Relation`] |
 //! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
@@ -36,6 +37,7 @@ pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
 pub(crate) const SETTINGS_KEY: &[u8] = b"s";
 pub(crate) const PASSED_OVER_KEY: &[u8] = b"u";
+pub(crate) const CHECKED_KEY: &[u8] = b"v";
 pub(crate) const NAME_PREFIX: u8 = b'n';
 pub(crate) const RELATION_PREFIX: u8 = b'r';
 
@@ -47,10 +49,14 @@ pub enum Revision {
     ZonesAndWholeRows = b'i',
     /// Of the order of `"char"`s, and of a `CASE` that compares rows.
     CharsAndCases = b'j',
+    /// No new meaning, but what the upgrades for those two passed over: generated columns, checks,
+    /// and the unique indexes that were not ready.
+    Leftovers = b'k',
 }
 
 impl Revision {
-    pub(crate) const ALL: [Self; 2] = [Self::ZonesAndWholeRows, Self::CharsAndCases];
+    pub(crate) const ALL: [Self; 3] =
+        [Self::ZonesAndWholeRows, Self::CharsAndCases, Self::Leftovers];
 }
 
 pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {

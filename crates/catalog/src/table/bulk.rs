@@ -93,14 +93,16 @@ impl Rows<'_> {
         let Some(&[row, ..]) = order.get(sorted.len() - rest.len()) else {
             return outcome.map(drop).map_err(|error| Refused { row: 0, error });
         };
-        let error = match outcome {
-            Ok(Inserted::Done) => unreachable!("a row is left over"),
-            Ok(Inserted::Duplicate(_)) => self.duplicate(
-                index.unwrap_or_else(|| self.clustered_at()),
-                &rows[row],
-                expressions,
-            ),
-            Err(error) => error,
+        let error = match (outcome, index) {
+            (Ok(Inserted::Done), _) => unreachable!("a row is left over"),
+            (Ok(Inserted::Duplicate(other)), Some(at)) => {
+                let taken = self.key_taken(at, rest[0].0, &other, &rows[row], expressions);
+                Box::pin(taken).await.unwrap_or_else(|error| error)
+            }
+            (Ok(Inserted::Duplicate(_)), None) => {
+                self.duplicate(self.clustered_at(), &rows[row], expressions)
+            }
+            (Err(error), _) => error,
         };
         Err(Refused { row, error })
     }

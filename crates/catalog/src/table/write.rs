@@ -338,8 +338,33 @@ impl Rows<'_> {
         let tree = self.table.indexes[at].tree;
         match self.claim(tree, &entry.key, &entry.value).await? {
             Inserted::Done => self.require_trusted(at),
-            Inserted::Duplicate(_) => Err(self.duplicate(at, row, expressions)),
+            Inserted::Duplicate(other) => {
+                Err(Box::pin(self.key_taken(at, &entry.key, &other, row, expressions)).await?)
+            }
         }
+    }
+
+    /// The error for a row whose key is in a secondary index already. In one that is not trusted,
+    /// that may be a stale entry, whose own row is gone or has another key.
+    pub(super) async fn key_taken(
+        &self,
+        at: usize,
+        key: &[u8],
+        other: &Duplicate,
+        row: &[Value],
+        expressions: &dyn IndexExpressions,
+    ) -> Result<SqlError> {
+        if let Err(doubt) = self.require_trusted(at) {
+            let holder = layout::read_entry(key, &other.value)?.0;
+            let held = match self.get(&holder, Sight::Latest, Wanted::ALL).await? {
+                Some(row) => layout::possible_entry(self.table, at, &holder, &row, expressions)?,
+                None => None,
+            };
+            if held.is_none_or(|held| held.key != key) {
+                return Ok(doubt);
+            }
+        }
+        Ok(self.duplicate(at, row, expressions))
     }
 
     /// Fails if this index may lack a key that a row has, or have one that no row has.

@@ -218,7 +218,7 @@ impl Binder<'_, '_> {
                 ),
             };
             index.is_unique()
-                && index.state == IndexState::Ready
+                && matches!(index.state, IndexState::Ready | IndexState::Doubted)
                 && within(&parts, &keys)
                 && within(&keys, &parts)
                 && predicate.iter().all(|term| implies(&given, term))

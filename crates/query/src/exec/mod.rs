@@ -23,6 +23,7 @@ mod moving;
 mod pending;
 mod prefetch;
 mod race;
+mod regenerate;
 mod relay;
 mod scan;
 mod simple;
@@ -50,6 +51,7 @@ pub use link::can_refer;
 pub use memory::MemoryPool;
 pub use pending::{DeferredChecks, DeferredMark};
 pub use prefetch::{add_to_route, prefetch};
+pub use regenerate::regenerate;
 pub use turn::{end_long_turn, taking_turns};
 
 use crate::Environment;

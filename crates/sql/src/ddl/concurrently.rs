@@ -29,9 +29,9 @@ pub(super) async fn retire(env: &Env, table: Oid, index: Oid) -> Result<()> {
         let mut draft = Draft::of(env, &found);
         let index = &mut draft.table.indexes[at];
         index.state = match index.state {
-            IndexState::Ready | IndexState::Doubted => IndexState::Building,
+            IndexState::Ready => IndexState::Building,
             state if seen_by_all != Some(stage(index)) => state,
-            IndexState::Building => IndexState::Announced,
+            IndexState::Building | IndexState::Doubted => IndexState::Announced,
             IndexState::Announced => IndexState::Abandoned,
             IndexState::Abandoned => {
                 env.transaction().drop_tree(draft.table.indexes.remove(at).tree).await.or_sql()?;

@@ -249,6 +249,10 @@ pub(super) async fn reindex_concurrently(env: &Env, kind: Kind, name: &Name) -> 
             std::mem::swap(&mut own.tree, &mut twin.tree);
             std::mem::swap(&mut own.state, &mut twin.state);
             std::mem::swap(&mut own.complete_since, &mut twin.complete_since);
+            // Nobody has added to such a tree, and it must not go on refusing new keys.
+            if twin.state == IndexState::Doubted {
+                twin.state = IndexState::Announced;
+            }
             // The trees keep their order, or writers from before and after this could deadlock.
             indexes.swap(own_at, twin_at);
         }

@@ -5,39 +5,82 @@
 //! and looked for in `public` and in the schemas of the relations that the view was made from.
 
 mod indexes;
+mod rows;
+mod suspects;
 
 use std::sync::Arc;
 
 use baton_catalog::{ColumnDefault, Key, Relation, Revision, StoredSql, Table, View, Viewpoint};
-use baton_query::Purpose;
+use baton_query::{Purpose, TableExpressions};
 use baton_syntax::format1;
 use baton_transactions::{TableLock, Wait};
 use baton_values::{NO_TYPMOD, Result, SqlError, SqlState, Type, Typmod, sql_error};
 
 use super::{Draft, Env, stored, view};
+use suspects::Suspects;
 
-/// Leaves its transaction for the caller to commit. Unless it `may_rebuild`, it only sets wrong
-/// indexes aside.
-pub(crate) async fn run(env: &Env, may_rebuild: bool) -> Result<()> {
+/// Leaves its transaction for the caller to commit. Unless the disk `has_room`, it only sets wrong
+/// indexes aside, and updates no row.
+pub(crate) async fn run(env: &Env, has_room: bool) -> Result<()> {
     env.access.set_viewpoint(Arc::new(Viewpoint::default()));
-    env.is_upgrading.set(true);
+    env.access.begin_upgrade();
     env.access.lock_directory().await?;
-    let (relations, is_whole) = env.access.readable_relations().await?;
+    let (mut relations, is_whole) = env.access.readable_relations().await?;
     if !is_whole {
         tracing::warn!("the upgrade passes over definitions that are damaged: run `baton check`");
     }
     if env.access.has_first_format().await? {
-        bind_tables(env, &relations).await?;
         env.access.change_directory(|_| Ok(())).await?;
     }
     let revisions = env.access.unchecked_revisions().await?;
-    if revisions.contains(&Revision::ZonesAndWholeRows) {
-        // An earlier upgrade may have left some unbound, since it didn't look in `public`.
-        Box::pin(bind_views(env, &relations)).await?;
+    if revisions.is_empty() {
+        return Ok(());
     }
-    if !revisions.is_empty() {
-        Box::pin(indexes::mend(env, &revisions, may_rebuild)).await?;
-        env.access.note_indexes_checked(is_whole).await?;
+    // An earlier upgrade may have left some unbound: it could not read them, or didn't look in `public`.
+    Box::pin(bind_tables(env, &mut relations)).await?;
+    Box::pin(bind_views(env, &relations)).await?;
+    Box::pin(mend_tables(env, &relations, &revisions, has_room)).await?;
+    env.access.note_checked((!is_whole).then_some(&relations)).await
+}
+
+async fn mend_tables(
+    env: &Env,
+    relations: &[Relation],
+    revisions: &[Revision],
+    has_room: bool,
+) -> Result<()> {
+    let checked = env.access.checked().await?;
+    let is_due = |relation: &&Relation| {
+        matches!(relation, Relation::Table(it) if Suspects::of(it, revisions) != Suspects::default())
+            && checked.as_ref().is_none_or(|checked| !checked.has(relation.oid))
+    };
+    for listed in relations.iter().filter(is_due) {
+        let Some(Relation::Table(table)) = lock(env, listed).await? else { continue };
+        // A table with a text that no longer binds can't be written, and has been warned of.
+        if let Err(error) = TableExpressions::bind(&**env, &table).await
+            && error.state != SqlState::DATA_CORRUPTED
+        {
+            require_fault_of_text(error)?;
+            continue;
+        }
+        let mut draft = Draft::of(env, &table);
+        // A build reads only the columns that the index lists, and those releases added no new ones.
+        match draft.follow_whole_rows().await {
+            Ok(widened) if widened.is_empty() => {}
+            Ok(_) => draft.save().await?,
+            Err(error) => drop(require_fault_of_text(error)?),
+        }
+        // An update needs right indexes, and a check may read a generated column.
+        let Suspects { indexes, checks, has_generated } = Suspects::of(&table, revisions);
+        for at in indexes {
+            draft.check_index(at, has_room).await?;
+        }
+        if has_generated {
+            draft.mend_generated(has_room).await?;
+        }
+        for at in checks {
+            draft.test_check(at).await?;
+        }
     }
     Ok(())
 }
@@ -50,19 +93,26 @@ async fn lock(env: &Env, listed: &Relation) -> Result<Option<Relation>> {
     }
 }
 
-async fn bind_tables(env: &Env, relations: &[Relation]) -> Result<()> {
-    for relation in relations {
+fn is_unbound(relation: &Relation) -> bool {
+    stored::stored_sql(relation).iter().any(|sql| sql.binding.is_none())
+}
+
+/// Each table that it binds takes the place of the listed one.
+async fn bind_tables(env: &Env, relations: &mut [Relation]) -> Result<()> {
+    for relation in
+        relations.iter_mut().filter(|it| matches!(it, Relation::Table(_)) && is_unbound(it))
+    {
         if let Some(Relation::Table(table)) = lock(env, relation).await? {
-            Draft::of(env, &table).upgrade(&table).await?;
+            *relation = Draft::of(env, &table).upgrade(&table).await?.into();
         }
     }
     Ok(())
 }
 
 async fn bind_views(env: &Env, relations: &[Relation]) -> Result<()> {
-    let is_unbound = |it: &Relation| matches!(it, Relation::View(it) if it.query.binding.is_none());
     let mut views = Vec::new();
-    for relation in relations.iter().filter(|it| is_unbound(it)) {
+    for relation in relations.iter().filter(|it| matches!(it, Relation::View(_)) && is_unbound(it))
+    {
         if let Some(Relation::View(view)) = lock(env, relation).await? {
             views.push(view);
         }
@@ -140,7 +190,28 @@ async fn bind_view(env: &Env, view: &View, search_path: Vec<String>) -> Result<V
 }
 
 impl Draft<'_> {
-    async fn upgrade(mut self, old: &Table) -> Result<()> {
+    /// Undoes `work` if it fails, and returns its error inside. The outer one ends the upgrade.
+    async fn attempt<T>(
+        &mut self,
+        work: impl AsyncFnOnce(&mut Self) -> Result<T>,
+    ) -> Result<Result<T>> {
+        let (transaction, before) = (self.env.transaction(), self.table.clone());
+        let savepoint = transaction.savepoint();
+        let error = match Box::pin(work(self)).await {
+            Err(error) => error,
+            done => return Ok(done),
+        };
+        if error.state == SqlState::ADMIN_SHUTDOWN
+            || transaction.rollback_to(&savepoint).await.is_err()
+        {
+            return Err(error);
+        }
+        self.env.access.rolled_back();
+        self.table = before;
+        Ok(Err(error))
+    }
+
+    async fn upgrade(mut self, old: &Table) -> Result<Table> {
         let mut new = old.clone();
         for column in &mut new.columns {
             let target = Some((column.ty, NO_TYPMOD));
@@ -168,7 +239,10 @@ impl Draft<'_> {
             }
         }
         self.table = new;
-        if self.table == *old { Ok(()) } else { self.save().await }
+        if self.table != *old {
+            self.save().await?;
+        }
+        Ok(self.table)
     }
 
     async fn bind_text(
@@ -177,6 +251,9 @@ impl Draft<'_> {
         purpose: Purpose,
         target: Option<(Type, Typmod)>,
     ) -> Result<()> {
+        if sql.binding.is_some() {
+            return Ok(());
+        }
         match async { self.store(&format1::expression(&sql.text)?, purpose, target).await }.await {
             Ok((bound, _)) => *sql = bound,
             Err(error) => warn(&self.table.name, sql, &require_fault_of_text(error)?),

@@ -31,6 +31,7 @@ use crate::huge::Converters;
 use crate::session::{PlanCache, receive_errands};
 use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
 
+const LATE_CHECK_PERIOD: Duration = Duration::from_millis(200);
 /// How long a login waits for storage before it sends the client to another node.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(3);
 /// How long open transactions get to finish when the node leaves.
@@ -271,11 +272,11 @@ impl Service {
         if !self.begin().needs_upgrade().await? {
             return Ok(());
         }
-        let attempt = async |may_rebuild| {
+        let attempt = async |has_room| {
             let env = Session::unlisted(engine, self.clone());
             env.begin();
             env.start_statement().await?;
-            let upgraded = Box::pin(crate::ddl::upgrade::run(&env, may_rebuild)).await;
+            let upgraded = Box::pin(crate::ddl::upgrade::run(&env, has_room)).await;
             upgraded.inspect_err(|_| env.transaction().rollback())?;
             commit(&env.access).await
         };
@@ -283,6 +284,18 @@ impl Service {
             // Nobody can make room until a node serves.
             Err(error) if error.state == SqlState::DISK_FULL => attempt(false).await,
             outcome => outcome,
+        }
+    }
+}
+
+/// Repeats the upgrade whenever a statement has met a table that it had to pass over.
+async fn check_late_tables(engine: Arc<Engine>, service: Arc<Service>) {
+    loop {
+        baton_host::sleep(LATE_CHECK_PERIOD).await;
+        if service.catalog.has_met_unchecked()
+            && let Err(error) = Box::pin(service.upgrade(&engine)).await
+        {
+            tracing::warn!(cause = error.message, "the upgrade could not check a table");
         }
     }
 }
@@ -302,6 +315,9 @@ impl Attached {
         service.upgrade(&engine).await?;
         service.initialize(engine.config.first_password.as_deref()).await?;
         let life = service.life.clone();
+        if service.begin().guard_unchecked().await? {
+            life.spawn(check_late_tables(engine.clone(), service.clone()));
+        }
         for worker in baton_host::workers_for_clients() {
             let (engine, service) = (engine.clone(), service.clone());
             life.spawn_on(worker, || receive_errands(engine, service));

@@ -68,8 +68,6 @@ pub(crate) struct Environment {
     pub consulted: Cell<Consulted>,
     /// Whether the transaction has run a query, after which its modes are fixed.
     pub queried: Cell<bool>,
-    /// Set in the session that upgrades an earlier release's definitions.
-    pub is_upgrading: Cell<bool>,
     /// The point of view of the last statement, if that only read, and nothing has been done or
     /// received since it started.
     pub last_read: RefCell<Option<Statement>>,
@@ -144,7 +142,6 @@ impl Environment {
             snapshots_directory: RefCell::default(),
             new_labels: RefCell::default(),
             missing_label: Cell::new(None),
-            is_upgrading: Cell::new(false),
             read_by_cursors: RefCell::default(),
         })
     }
@@ -419,7 +416,7 @@ impl baton_query::Environment for Environment {
     }
 
     fn is_upgrading(&self) -> bool {
-        self.is_upgrading.get()
+        self.access.is_upgrading()
     }
 
     fn seems_ordered(&self, sequence: Oid) -> bool {

@@ -1,94 +1,12 @@
 //! Mends the indexes whose expressions may give other values than when an earlier release filled
-//! them: see [`Revision`]. Releases before 0.3 also kept an index's entries when its table got a
-//! column, or a column became `timestamptz`.
+//! them.
 
-use baton_catalog::{
-    Index, IndexState, Meaning, OrSqlError, Relation, Revision, Rows, Scan, StoredSql, Table,
-    Wanted,
-};
+use baton_catalog::{IndexState, OrSqlError, Rows, Scan, Wanted};
 use baton_query::TableExpressions;
 use baton_transactions::{Direction, Sight};
-use baton_values::{Result, SqlError, SqlState, Type};
+use baton_values::{Result, SqlError, SqlState};
 
-use super::{lock, require_fault_of_text};
-use crate::ddl::refill::may_read_whole_row;
-use crate::ddl::{Draft, Env};
-
-pub(super) async fn mend(env: &Env, revisions: &[Revision], may_rebuild: bool) -> Result<()> {
-    for listed in &env.access.readable_relations().await?.0 {
-        if !matches!(listed, Relation::Table(table) if !suspects(table, revisions).is_empty()) {
-            continue;
-        }
-        let Some(Relation::Table(table)) = lock(env, listed).await? else { continue };
-        // A table with a text that no longer binds can't be written, and has been warned of.
-        if let Err(error) = TableExpressions::bind(&**env, &table).await
-            && error.state != SqlState::DATA_CORRUPTED
-        {
-            require_fault_of_text(error)?;
-            continue;
-        }
-        let mut draft = Draft::of(env, &table);
-        // A build reads only the columns that the index lists, and those releases added no new ones.
-        match draft.follow_whole_rows().await {
-            Ok(widened) if widened.is_empty() => {}
-            Ok(_) => draft.save().await?,
-            Err(error) => drop(require_fault_of_text(error)?),
-        }
-        for at in suspects(&table, revisions) {
-            tracing::info!(index = table.indexes[at].name, "checking an earlier release's index");
-            let mend = async |draft: &mut Draft<'_>| match draft.index_agrees(at).await? {
-                true => Ok(()),
-                false => draft.mend_index(at, may_rebuild).await,
-            };
-            match Box::pin(draft.attempt(mend)).await? {
-                Ok(()) => {}
-                Err(error) if error.state == SqlState::DISK_FULL && may_rebuild => {
-                    return Err(error);
-                }
-                Err(error) => draft.set_aside(at, &error.message).await?,
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Checking an index reads its table before any node serves, so those that can't differ are spared.
-fn suspects(table: &Table, revisions: &[Revision]) -> Vec<usize> {
-    let is_suspect = |index: &Index, sql: &StoredSql| {
-        revisions.iter().any(|revision| may_differ(*revision, table, index, sql))
-    };
-    let suspects = table.secondary_indexes().filter(|(_, index)| {
-        index.state == IndexState::Ready && index.expressions().any(|sql| is_suspect(index, sql))
-    });
-    suspects.map(|(at, _)| at).collect()
-}
-
-fn may_differ(revision: Revision, table: &Table, index: &Index, sql: &StoredSql) -> bool {
-    let text = sql.text.to_lowercase();
-    let mentions = |words: &[&str]| words.iter().any(|word| text.contains(word));
-    let reads =
-        |test: fn(Type) -> bool| index.columns_used.iter().any(|at| test(table.columns[*at].ty));
-    match revision {
-        Revision::ZonesAndWholeRows => {
-            let count = |kind: fn(&Meaning) -> bool| {
-                sql.marks().iter().filter(|it| kind(&it.meaning)).count()
-            };
-            let combines = count(|it| matches!(it, Meaning::OwnColumn(_))) > 1
-                || count(|it| matches!(it, Meaning::Constant { .. })) > 0;
-            mentions(&["zone", "timestamptz", "msk", "sgt"])
-                || may_read_whole_row(sql)
-                || combines && reads(|ty| ty == Type::Timestamptz)
-        }
-        Revision::CharsAndCases => {
-            // The subscripts of a `name` are `"char"`s.
-            reads(|ty| !ty.sorts_as_stored())
-                || mentions(&["\"char\"", ".char", "_char"])
-                || mentions(&["["])
-                    && (mentions(&["name"]) || reads(|ty| ty.element().unwrap_or(ty) == Type::Name))
-                || text.split("case").skip(1).any(|rest| !rest.trim_start().starts_with("when"))
-        }
-    }
-}
+use crate::ddl::Draft;
 
 /// Whether it is a row's values that keep it out of an index, which must not keep the rest of the
 /// database from being served.
@@ -97,22 +15,21 @@ fn is_fault_of_row(error: &SqlError) -> bool {
 }
 
 impl Draft<'_> {
-    /// Undoes `work` if it fails, and returns its error inside. The outer one ends the upgrade.
-    async fn attempt(
-        &mut self,
-        work: impl AsyncFnOnce(&mut Self) -> Result<()>,
-    ) -> Result<Result<()>> {
-        let (transaction, before) = (self.env.transaction(), self.table.clone());
-        let savepoint = transaction.savepoint();
-        let Err(error) = work(self).await else { return Ok(Ok(())) };
-        if error.state == SqlState::ADMIN_SHUTDOWN
-            || transaction.rollback_to(&savepoint).await.is_err()
-        {
-            return Err(error);
+    pub(super) async fn check_index(&mut self, at: usize, has_room: bool) -> Result<()> {
+        tracing::info!(index = self.table.indexes[at].name, "checking an earlier release's index");
+        let mend = async |draft: &mut Self| {
+            let state = std::mem::replace(&mut draft.table.indexes[at].state, IndexState::Ready);
+            match draft.index_agrees(at).await? {
+                true if state == IndexState::Ready => Ok(()),
+                true => draft.save().await,
+                false => draft.mend_index(at, has_room).await,
+            }
+        };
+        match self.attempt(mend).await? {
+            Ok(()) => Ok(()),
+            Err(error) if error.state == SqlState::DISK_FULL && has_room => Err(error),
+            Err(error) => self.set_aside(at, &error.message).await,
         }
-        self.env.access.rolled_back();
-        self.table = before;
-        Ok(Err(error))
     }
 
     /// The index keeps its entries. They may well be right, and then tell a duplicate for what it is.
@@ -141,9 +58,9 @@ impl Draft<'_> {
         }
     }
 
-    async fn mend_index(&mut self, at: usize, may_rebuild: bool) -> Result<()> {
+    async fn mend_index(&mut self, at: usize, has_room: bool) -> Result<()> {
         let index = self.table.indexes[at].name.clone();
-        if !may_rebuild {
+        if !has_room {
             return self.set_aside(at, "the disk has no room to rebuild it").await;
         }
         match self.attempt(async |draft| draft.rebuild_index(at).await).await? {

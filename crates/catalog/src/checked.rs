@@ -1,0 +1,160 @@
+//! What the upgrade has checked of the tables that earlier releases wrote.
+//!
+//! It passes over a definition that it can't read. If that can be read later, its table may have a
+//! wrong index, so it is refused until the upgrade has run again, which that refusal asks for.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+use baton_transactions::Sight;
+use baton_values::{Oid, Result, sql_error};
+use serde::{Deserialize, Serialize};
+
+use crate::store::{self, Revision};
+use crate::{Access, Catalog, Relation, Table};
+
+/// Which relations have been checked, while that is not all of them.
+#[derive(Serialize, Deserialize)]
+pub struct Checked {
+    /// From this OID on, they are younger than the upgrade.
+    first_new: Oid,
+    older: BTreeSet<Oid>,
+}
+
+impl Checked {
+    pub fn has(&self, relation: Oid) -> bool {
+        relation >= self.first_new || self.older.contains(&relation)
+    }
+}
+
+fn has_expressions(table: &Table) -> bool {
+    table.indexes.iter().any(|index| index.expressions().next().is_some())
+        || table.columns.iter().any(|column| column.expression().is_some())
+        || !table.checks.is_empty()
+}
+
+impl Catalog {
+    /// Whether a table has been refused since the last call, because it is yet to be checked.
+    pub fn has_met_unchecked(&self) -> bool {
+        self.met_unchecked.swap(false, Ordering::Relaxed)
+    }
+}
+
+impl Access {
+    pub async fn needs_upgrade(&self) -> Result<bool> {
+        Ok(self.has_first_format().await? || !self.unchecked_revisions().await?.is_empty())
+    }
+
+    /// Lets this transaction use the tables that are yet to be checked, and cache them for nobody else.
+    pub fn begin_upgrade(&self) {
+        self.is_upgrading.set(true);
+        self.changed();
+    }
+
+    pub fn is_upgrading(&self) -> bool {
+        self.is_upgrading.get()
+    }
+
+    /// Call this after the upgrade and before the life serves. True if some tables may be refused.
+    pub async fn guard_unchecked(&self) -> Result<bool> {
+        let is_partial = self.checked().await?.is_some();
+        self.catalog().has_unchecked.store(is_partial, Ordering::Relaxed);
+        Ok(is_partial)
+    }
+
+    pub(crate) async fn require_checked(&self, relation: &Relation) -> Result<()> {
+        if !self.catalog().has_unchecked.load(Ordering::Relaxed) || self.is_upgrading() {
+            return Ok(());
+        }
+        let ask = || self.catalog().met_unchecked.store(true, Ordering::Relaxed);
+        let table = match relation {
+            Relation::Table(table) if has_expressions(table) => table,
+            // It can't be used as it is, perhaps for want of a table that can be read by now.
+            Relation::View(view) if view.query.binding.is_none() => {
+                ask();
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        if self.checked().await?.is_none_or(|checked| checked.has(table.oid)) {
+            return Ok(());
+        }
+        ask();
+        let message = format!("table \"{}\" has yet to be checked by the upgrade", table.name);
+        Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}")
+            .with_detail("Its definition could not be read when the nodes started.")
+            .with_hint("The check begins now. Try again in a moment."))
+    }
+
+    /// Whether the definitions are still those of catalog format 1. Changing the directory says
+    /// that they have been upgraded.
+    pub async fn has_first_format(&self) -> Result<bool> {
+        self.store().is_outdated(store::DIRECTORY_KEY).await
+    }
+
+    /// `None` unless this release's upgrade has had to pass over some relations.
+    pub async fn checked(&self) -> Result<Option<Checked>> {
+        self.store().get(store::CHECKED_KEY).await
+    }
+
+    /// Those since the release that made the database, for which some table is yet to be checked.
+    pub async fn unchecked_revisions(&self) -> Result<Vec<Revision>> {
+        let mut unchecked = Vec::new();
+        if self.store().get::<()>(store::DIRECTORY_KEY).await?.is_some() {
+            let was_partial = self.store().get::<()>(store::PASSED_OVER_KEY).await?.is_some();
+            let is_repeated = was_partial && self.can_check_more().await?;
+            for revision in Revision::ALL {
+                let checked = self.store().get::<()>(&[revision as u8]).await?;
+                unchecked.extend((checked.is_none() || is_repeated).then_some(revision));
+            }
+        }
+        Ok(unchecked)
+    }
+
+    async fn can_check_more(&self) -> Result<bool> {
+        let Some(checked) = self.checked().await? else { return Ok(true) };
+        let (readable, is_whole) = self.readable_relations().await?;
+        Ok(is_whole || readable.iter().any(|relation| !checked.has(relation.oid)))
+    }
+
+    /// The stored relations whose definitions can be read, and whether those are all of them.
+    pub async fn readable_relations(&self) -> Result<(Vec<Relation>, bool)> {
+        let store = self.store();
+        if let Some(all) =
+            store::unless_damaged(store.list(store::RELATION_PREFIX, Sight::Latest).await)?
+        {
+            return Ok((all, true));
+        }
+        // One that lies between two damaged blocks is still found by its name.
+        let mut oids = BTreeSet::from_iter(store.list_around_damage(store::NAME_PREFIX).await?);
+        let outer = store.list_around_damage::<Relation>(store::RELATION_PREFIX).await?;
+        oids.extend(outer.iter().map(|relation| relation.oid));
+        let mut readable = Vec::new();
+        for oid in oids {
+            let read = store.get::<Relation>(&store::relation_key(oid)).await;
+            readable.extend(store::unless_damaged(read)?.flatten());
+        }
+        Ok((readable, false))
+    }
+
+    /// Notes that every relation has been checked, or else `only` these and those noted before.
+    pub async fn note_checked(&self, only: Option<&[Relation]>) -> Result<()> {
+        let store = self.store();
+        if let Some(relations) = only {
+            let mut checked = match self.checked().await? {
+                Some(checked) => checked,
+                None => Checked { first_new: self.new_oid().await?, older: BTreeSet::new() },
+            };
+            checked.older.extend(relations.iter().map(|relation| relation.oid));
+            store.put(store::CHECKED_KEY, &checked).await?;
+            store.put(store::PASSED_OVER_KEY, &()).await?;
+        } else {
+            store.delete(store::CHECKED_KEY).await?;
+            store.delete(store::PASSED_OVER_KEY).await?;
+        }
+        for revision in Revision::ALL {
+            store.put(&[revision as u8], &()).await?;
+        }
+        Ok(())
+    }
+}

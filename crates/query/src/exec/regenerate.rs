@@ -1,0 +1,47 @@
+//! Computes a table's generated columns anew, for an upgrade that has changed what they mean.
+
+use std::sync::Arc;
+
+use baton_catalog::{Edit, Scan, Table, Wanted};
+use baton_transactions::{Direction, RowLock, Sight, Statement};
+use baton_values::{Result, Value};
+
+use super::writer::Writer;
+use super::{Run, eval_immutable};
+use crate::Environment;
+use crate::bind::{self, Binder, Lookups};
+
+/// Updates the rows that store another generated value than they would get now, under the table's
+/// constraints, and says how many there were. The caller's lock keeps other writers out.
+pub async fn regenerate(
+    env: &dyn Environment,
+    table: &Arc<Table>,
+    statement: Statement,
+    may_update: impl Fn(usize) -> Result<()>,
+) -> Result<u64> {
+    let rules = bind::run(Lookups::new(env), |binder: &mut Binder| binder.rules(table)).await?;
+    if rules.names_relations() {
+        env.load_relation_names().await?;
+    }
+    let mut rows =
+        Scan::new(table, &statement, None, Direction::Forward, Sight::Snapshot, Wanted::ALL);
+    let run = Run { statement: Some(statement), changes_old_rows: true, ..Run::bare(env) };
+    let (cx, mut count) = (run.context(), 0);
+    let writer = Writer::new(cx, &rules);
+    while let Some(row) = rows.next().await? {
+        cx.step().await?;
+        let mut is_stale = false;
+        for (column, value) in &rules.generated {
+            if eval_immutable(env, value, &row)? != row[*column] {
+                may_update(*column)?;
+                is_stale = true;
+            }
+        }
+        if is_stale {
+            let keep = |old: &[Value], _| Ok(Edit::Update(old.to_vec()));
+            writer.modify(rows.key(), Sight::Snapshot, RowLock::Update, keep).await?;
+            count += 1;
+        }
+    }
+    cx.settle_references().await.map(|()| count)
+}
