@@ -51,24 +51,8 @@ impl Access {
     pub async fn default_privileges(&self) -> Result<Vec<DefaultPrivileges>> {
         let store = self.store();
         let mut defaults = store.get(store::DEFAULT_PRIVILEGES_KEY).await?.unwrap_or_default();
-        store
-            .postponed()
-            .await?
-            .iter()
-            .for_each(|change| change.apply_to_privileges(&mut defaults));
+        store.postponed().await?.apply_to_privileges(&mut defaults);
         Ok(defaults)
-    }
-
-    /// Takes its turn among the changes of the directory.
-    pub async fn change_default_privileges(
-        &self,
-        change: impl FnOnce(&mut Vec<DefaultPrivileges>) -> Result<()>,
-    ) -> Result<()> {
-        self.lock_directory().await?;
-        let mut defaults = self.default_privileges().await?;
-        change(&mut defaults)?;
-        defaults.retain(|default| !default.acl.grants().is_empty());
-        self.store().put(store::DEFAULT_PRIVILEGES_KEY, &defaults).await
     }
 
     /// The header of a relation that `owner` is about to create.

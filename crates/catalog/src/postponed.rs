@@ -1,5 +1,5 @@
-//! The changes that any role may make to itself: its password, and its default settings and
-//! privileges.
+//! The changes of the directory that an ordinary role may make: to its own password, default
+//! settings and default privileges, and to the enums and schemas that it owns.
 //!
 //! These are parts of records that all roles share, so whoever stores one holds the directory's lock
 //! until its transaction ends. An unprivileged client could thus keep a superuser from locking out
@@ -7,18 +7,55 @@
 //! take back like any other, and are laid over what the transaction reads. They are stored when it
 //! next takes the directory's lock, which is at its commit at the latest. That record never commits.
 
+use std::collections::BTreeMap;
+
 use baton_values::{Oid, Result, sql_error};
 use serde::{Deserialize, Serialize};
 
 use crate::store::{self, Store};
 use crate::{
-    Access, DefaultPrivileges, DefaultScope, Directory, OrSqlError, Privileges, ScramVerifier,
+    Access, DefaultPrivileges, DefaultScope, Directory, Enum, OrSqlError, Privileges, Schema,
+    ScramVerifier,
 };
 
 /// Any role may set its own, and every node keeps them all in memory.
 const MAX_SETTINGS_BYTES: usize = 16 << 10;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Postponed {
+    roles: Vec<RoleChange>,
+    /// Each takes the place of the stored one, which nobody else can change since the transaction has
+    /// locked it. `None` drops it.
+    enums: BTreeMap<Oid, Option<Enum>>,
+    schemas: BTreeMap<Oid, Option<Schema>>,
+}
+
+impl Postponed {
+    fn is_empty(&self) -> bool {
+        self.roles.is_empty() && self.enums.is_empty() && self.schemas.is_empty()
+    }
+
+    pub fn apply_to_directory(self, directory: &mut Directory) {
+        self.roles.iter().for_each(|change| change.apply_to_directory(directory));
+        replace(&mut directory.enums, self.enums, |it| it.oid);
+        replace(&mut directory.schemas, self.schemas, |it| it.oid);
+    }
+
+    pub fn apply_to_privileges(&self, defaults: &mut Vec<DefaultPrivileges>) {
+        self.roles.iter().for_each(|change| change.apply_to_privileges(defaults));
+        let is_dropped = |schema: Oid| matches!(self.schemas.get(&schema), Some(None));
+        defaults.retain(|default| !default.schema.is_some_and(is_dropped));
+    }
+}
+
+/// Changed objects keep their places, and new ones go last.
+fn replace<T>(objects: &mut Vec<T>, mut changed: BTreeMap<Oid, Option<T>>, oid: fn(&T) -> Oid) {
+    let old = std::mem::take(objects).into_iter();
+    objects.extend(old.filter_map(|old| changed.remove(&oid(&old)).unwrap_or(Some(old))));
+    objects.extend(changed.into_values().flatten());
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub enum RoleChange {
     Password(Oid, Option<ScramVerifier>),
     /// Names with their values. One without a value is reset.
@@ -34,7 +71,7 @@ pub enum RoleChange {
 
 impl RoleChange {
     /// A role that has been dropped meanwhile is left so, as if this had come first.
-    pub(crate) fn apply_to_directory(&self, directory: &mut Directory) {
+    fn apply_to_directory(&self, directory: &mut Directory) {
         match self {
             Self::Password(role, verifier) => {
                 let found = directory.roles.iter_mut().filter(|it| it.oid == *role);
@@ -52,7 +89,7 @@ impl RoleChange {
         }
     }
 
-    pub(crate) fn apply_to_privileges(&self, defaults: &mut Vec<DefaultPrivileges>) {
+    fn apply_to_privileges(&self, defaults: &mut Vec<DefaultPrivileges>) {
         let Self::DefaultPrivileges { blank, grantees, privileges, revoke } = self else { return };
         let scope = |it: &DefaultPrivileges| (it.creator, it.schema, it.sequences);
         let existing = defaults.extract_if(.., |it| scope(it) == scope(blank)).next();
@@ -75,9 +112,8 @@ impl RoleChange {
 }
 
 impl Store {
-    /// The transaction's postponed changes, in order.
-    pub async fn postponed(&self) -> Result<Vec<RoleChange>> {
-        let Some(key) = self.postponed_key() else { return Ok(Vec::new()) };
+    pub async fn postponed(&self) -> Result<Postponed> {
+        let Some(key) = self.postponed_key() else { return Ok(Postponed::default()) };
         Ok(self.get(&key).await?.unwrap_or_default())
     }
 }
@@ -85,14 +121,32 @@ impl Store {
 impl Access {
     /// Makes a change for which the transaction has the right, without the directory's lock.
     pub async fn change_role(&self, change: RoleChange) -> Result<()> {
+        self.postpone(Postponed { roles: vec![change], ..Postponed::default() }).await
+    }
+
+    /// Creates, replaces or drops an enum. Unless it is new, the transaction has locked it against
+    /// other changes, and read it since.
+    pub async fn set_enum(&self, oid: Oid, new: Option<Enum>) -> Result<()> {
+        self.postpone(Postponed { enums: [(oid, new)].into(), ..Postponed::default() }).await
+    }
+
+    /// Likewise for a schema, whose default privileges are dropped with it. A new name takes the
+    /// directory's lock as well.
+    pub async fn set_schema(&self, oid: Oid, new: Option<Schema>) -> Result<()> {
+        self.postpone(Postponed { schemas: [(oid, new)].into(), ..Postponed::default() }).await
+    }
+
+    async fn postpone(&self, more: Postponed) -> Result<()> {
         let store = self.store();
         let mut directory = Directory::clone(&self.directory());
-        change.apply_to_directory(&mut directory);
-        change.require_room(&directory)?;
+        more.clone().apply_to_directory(&mut directory);
+        more.roles.iter().try_for_each(|change| change.require_room(&directory))?;
         let mut changes = store.postponed().await?;
-        changes.push(change);
+        changes.roles.extend(more.roles);
+        changes.enums.extend(more.enums);
+        changes.schemas.extend(more.schemas);
         self.require_room("roles, schemas and enums", &*self.directory(), &directory)?;
-        self.require_room("this transaction's changes of roles", &Vec::new(), &changes)?;
+        self.require_room("this transaction's changes of roles", &Vec::new(), &changes.roles)?;
         self.transaction().xid().or_sql()?;
         self.changed();
         store.put(&store.postponed_key().expect("it has an ID"), &changes).await?;
@@ -114,10 +168,10 @@ impl Access {
         if changes.is_empty() {
             return Ok(());
         }
-        changes.iter().try_for_each(|change| change.require_room(&directory))?;
+        changes.roles.iter().try_for_each(|change| change.require_room(&directory))?;
         let privileges = self.default_privileges().await?;
         store.delete(&store.postponed_key().expect("it has an ID")).await?;
-        if changes.iter().any(|change| matches!(change, RoleChange::DefaultPrivileges { .. })) {
+        if privileges != self.default_privileges().await? {
             store.put(store::DEFAULT_PRIVILEGES_KEY, &privileges).await?;
         }
         let stored = store.directory().await?;

@@ -9,7 +9,7 @@
 //! | `s` | the directory's default settings |
 //! | `u` | nothing: it is there if those checks had to pass over definitions that couldn't be read |
 //! | `v` | the relations that they did check then, unless the release was before 0.5 |
-//! | `w`, transaction ID | its postponed [`crate::RoleChange`]s, which it deletes before it commits |
+//! | `w`, transaction ID | its postponed changes of the directory, which it deletes before it commits |
 //! | `r`, OID | a [`crate::Relation`] |
 //! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
 //!
@@ -98,7 +98,7 @@ impl Store {
     pub async fn directory(&self) -> Result<Directory> {
         let mut directory: Directory = self.get(DIRECTORY_KEY).await?.unwrap_or_default();
         directory.settings = self.get(SETTINGS_KEY).await?.unwrap_or_default();
-        self.postponed().await?.iter().for_each(|change| change.apply_to_directory(&mut directory));
+        self.postponed().await?.apply_to_directory(&mut directory);
         Ok(directory)
     }
 

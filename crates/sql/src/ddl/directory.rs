@@ -35,12 +35,7 @@ pub(super) async fn create_schema(
     }
     let (oid, name) = (env.access.new_oid().await?, name.to_owned());
     let schema = Schema { oid, name, owner, acl: Acl::default(), comment: None };
-    env.access
-        .change_directory(|directory| {
-            directory.schemas.push(schema);
-            Ok(())
-        })
-        .await
+    env.access.set_schema(oid, Some(schema)).await
 }
 
 fn require_free_schema_name(directory: &Directory, name: &str) -> Result<()> {
@@ -59,17 +54,10 @@ pub(super) async fn change_schema(
     name: &str,
     change: impl FnOnce(&mut Schema),
 ) -> Result<()> {
-    let oid = resolve::in_locked_directory(env, || owned_schema(env, name)).await?.oid;
-    env.access
-        .change_directory(|directory| {
-            directory
-                .schemas
-                .iter_mut()
-                .find(|it| it.oid == oid)
-                .map(change)
-                .ok_or_else(|| no_schema(name))
-        })
-        .await
+    let oid = resolve::to_change(env, || Ok(owned_schema(env, name)?.oid)).await?;
+    let mut schema = owned_schema(env, name)?;
+    change(&mut schema);
+    env.access.set_schema(oid, Some(schema)).await
 }
 
 pub(super) fn owned_schema(env: &Env, name: &str) -> Result<Schema> {
@@ -87,19 +75,20 @@ pub(super) async fn alter_schema(env: &Env, name: &str, how: &Alteration) -> Res
     };
     match how {
         Alteration::SetOwner(role) => {
-            let lock = async |owner: &Oid| {
-                resolve::pin(env, [*owner]).await?;
-                env.access.lock_directory().await
+            let lock = async |&(schema, owner): &(Oid, Oid)| {
+                resolve::pin(env, [owner]).await?;
+                resolve::hold(env, [schema]).await?;
+                resolve::lock_directory_if_superuser(env).await
             };
             let find_owner = || {
-                let old = find()?.owner;
+                let Schema { oid, owner: old, .. } = find()?;
                 let new = new_owner(env, role, old, None)?;
                 if new != old {
                     env.require_superuser("give a schema to another role")?;
                 }
-                Ok(new)
+                Ok((oid, new))
             };
-            let owner = resolve::locked(env, find_owner, lock).await?;
+            let (_, owner) = resolve::locked(env, find_owner, lock).await?;
             change_schema(env, name, |schema| schema.acl.change_owner(&mut schema.owner, owner))
                 .await
         }
@@ -125,22 +114,27 @@ pub(super) async fn create_enum(env: &Env, name: &Name, labels: &[String]) -> Re
     require_free_type_name(env, schema, &name.name).await?;
     let (oid, owner) = (env.access.new_oid().await?, env.access.role());
     let created = Enum { oid, schema, owner, definition: Arc::new(definition), comment: None };
-    env.access
-        .change_directory(|directory| {
-            directory.enums.push(created);
-            Ok(())
-        })
-        .await
+    env.access.set_enum(oid, Some(created)).await
 }
 
+/// Waits for whoever is taking the name or giving it up.
 async fn require_free_type_name(env: &Env, schema: Oid, name: &str) -> Result<()> {
-    env.access.lock_directory().await?;
-    if env.access.directory().enum_named(schema, name).is_some()
-        || !env.access.hold_name(schema, name).await?
-    {
+    let is_free = env.access.hold_name(schema, name).await?;
+    env.access.refresh().await?;
+    if !is_free || env.access.directory().enum_named(schema, name).is_some() {
         return Err(sql_error!(DUPLICATE_OBJECT, "type \"{name}\" already exists"));
     }
     Ok(())
+}
+
+/// Replaces or drops an enum that the transaction has locked. Whoever wants a name that this may
+/// free waits for the outcome.
+pub(super) async fn replace_enum(env: &Env, old: &Enum, new: Option<Enum>) -> Result<()> {
+    let name = &old.definition.name;
+    if new.as_ref().is_none_or(|new| (new.schema, &new.definition.name) != (old.schema, name)) {
+        env.access.hold_name(old.schema, name).await?;
+    }
+    env.access.set_enum(old.oid, new).await
 }
 
 pub(super) fn find_enum(env: &Env, name: &Name) -> Result<Option<Enum>> {
@@ -150,7 +144,7 @@ pub(super) fn find_enum(env: &Env, name: &Name) -> Result<Option<Enum>> {
     }
 }
 
-pub(super) fn owned_enum(env: &Env, name: &Name) -> Result<Oid> {
+fn owned_enum(env: &Env, name: &Name) -> Result<Oid> {
     let found = find_enum(env, name)?.ok_or_else(|| no_type(name))?;
     require_owner(env, found.owner, "type", &name.name).map(|()| found.oid)
 }
@@ -163,13 +157,9 @@ fn copy_of_enum(env: &Env, oid: Oid) -> Enum {
     env.access.directory().enum_type(oid).expect("it was just found").clone()
 }
 
-pub(super) async fn change_enum(env: &Env, oid: Oid, change: impl FnOnce(&mut Enum)) -> Result<()> {
-    let gone = || sql_error!(UNDEFINED_OBJECT, "the type was dropped concurrently");
-    env.access
-        .change_directory(|it| {
-            it.enums.iter_mut().find(|it| it.oid == oid).map(change).ok_or_else(gone)
-        })
-        .await
+pub(super) async fn comment_on_enum(env: &Env, name: &Name, text: Option<String>) -> Result<()> {
+    let oid = resolve::to_change(env, || owned_enum(env, name)).await?;
+    env.access.set_enum(oid, Some(Enum { comment: text, ..copy_of_enum(env, oid) })).await
 }
 
 pub(super) fn has_column_of(relation: &Relation, enum_type: Oid) -> bool {
@@ -192,14 +182,17 @@ pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Resu
         };
         Ok((oid, other))
     };
-    // The directory is locked last, as in `DROP TYPE`, so that the two don't deadlock.
     let lock = async |&(oid, other): &(Oid, Option<Oid>)| {
         env.access.seize(oid).await?;
         resolve::pin(env, other).await?;
-        env.access.lock_directory().await
+        if let Alteration::SetOwner(_) = how {
+            resolve::lock_directory_if_superuser(env).await?;
+        }
+        Ok(())
     };
     let (oid, other) = resolve::locked(env, find, lock).await?;
-    let mut new = copy_of_enum(env, oid);
+    let old = copy_of_enum(env, oid);
+    let mut new = old.clone();
     let definition = Arc::make_mut(&mut new.definition);
     let place = |definition: &EnumType, label: &str| {
         let missing =
@@ -234,5 +227,5 @@ pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Resu
         Alteration::SetOwner(_) => new.owner = other.expect("it was found with the enum"),
         _ => unreachable!("the other alterations are not read for a type"),
     }
-    change_enum(env, oid, |it| *it = new).await
+    replace_enum(env, &old, Some(new)).await
 }

@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_catalog::{
-    Column, ColumnDefault, DefaultPrivileges, Index, Named, OrSqlError, Relation, Schema,
-    StoredSql, Table, View,
+    Column, ColumnDefault, Index, Named, OrSqlError, Relation, Schema, StoredSql, Table, View,
 };
 use baton_model::HashSet;
 use baton_syntax::{Kind, Name};
@@ -367,15 +366,11 @@ impl Dropping {
         Ok(())
     }
 
+    /// The caller has seized it.
     async fn enum_type(&self, env: &Env, oid: Oid) -> Result<()> {
-        env.access.seize(oid).await?;
         self.users_of(env, oid).await?;
-        env.access
-            .change_directory(|directory| {
-                directory.enums.retain(|it| it.oid != oid);
-                Ok(())
-            })
-            .await
+        let old = env.access.directory().enum_type(oid).expect("it has been seized").clone();
+        directory::replace_enum(env, &old, None).await
     }
 
     async fn schema(&self, env: &Env, name: &str) -> Found {
@@ -407,21 +402,17 @@ impl Dropping {
                 self.relation(env, oid).await?;
             }
         }
-        let forget = |defaults: &mut Vec<DefaultPrivileges>| {
-            defaults.retain(|default| default.schema != Some(schema));
-            Ok(())
-        };
-        env.access.change_default_privileges(forget).await?;
-        for found in env.access.directory().enums.iter().filter(|it| it.schema == schema) {
-            self.allow(env, format!("type {}", found.definition.name))?;
-            Box::pin(self.enum_type(env, found.oid)).await?;
+        for listed in env.access.directory().enums.iter().filter(|it| it.schema == schema) {
+            // During the wait it may be dropped, or go to another schema.
+            env.access.seize(listed.oid).await?;
+            if let Some(found) = env.access.directory().enum_type(listed.oid)
+                && found.schema == schema
+            {
+                self.allow(env, format!("type {}", found.definition.name))?;
+                Box::pin(self.enum_type(env, found.oid)).await?;
+            }
         }
         Box::pin(self.users_of(env, schema)).await?;
-        env.access
-            .change_directory(|directory| {
-                directory.schemas.retain(|it| it.oid != schema);
-                Ok(Ok(()))
-            })
-            .await
+        env.access.set_schema(schema, None).await.map(Ok)
     }
 }

@@ -37,7 +37,9 @@ impl Parties {
                 }
             }
             GrantTarget::Schemas(names) => {
-                names.iter().try_for_each(|name| directory::owned_schema(env, name).map(drop))?;
+                for name in names {
+                    parties.schemas.push(directory::owned_schema(env, name)?.oid);
+                }
             }
             _ => {}
         }
@@ -55,7 +57,10 @@ impl Parties {
     async fn lock(&self, env: &Env, target: &GrantTarget) -> Result<()> {
         resolve::pin(env, [&self.grantees[..], &self.creators, &self.schemas].concat()).await?;
         match target {
-            GrantTarget::Schemas(_) => env.access.lock_directory().await,
+            GrantTarget::Schemas(_) => {
+                resolve::hold(env, self.schemas.iter().copied()).await?;
+                resolve::lock_directory_if_superuser(env).await
+            }
             GrantTarget::Future { .. } => resolve::lock_directory_if_superuser(env).await,
             _ => self.relations(env, target).await.map(drop),
         }

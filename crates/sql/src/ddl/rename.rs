@@ -109,9 +109,7 @@ pub(super) async fn comment(
                 .await;
         }
         CommentTarget::Object(Kind::Type, name) => {
-            let oid =
-                resolve::in_locked_directory(env, || directory::owned_enum(env, name)).await?;
-            return directory::change_enum(env, oid, |it| it.comment.clone_from(text)).await;
+            return directory::comment_on_enum(env, name, text.clone()).await;
         }
         CommentTarget::Object(Kind::Role, _) => {
             return Err(SqlError::unsupported("COMMENT ON ROLE"));

@@ -29,12 +29,16 @@ pub(super) async fn locked<T: PartialEq>(
 /// Like `Access::pin`, but it is no error if an object has been dropped, since another may have
 /// taken its name.
 pub(super) async fn pin(env: &Env, objects: impl IntoIterator<Item = Oid>) -> Result<()> {
+    lock_each(env, objects, TableLock::AccessShare).await
+}
+
+async fn lock_each(
+    env: &Env,
+    objects: impl IntoIterator<Item = Oid>,
+    mode: TableLock,
+) -> Result<()> {
     for object in objects {
-        let transaction = env.transaction();
-        transaction
-            .lock_table(object.into(), TableLock::AccessShare, Wait::Block)
-            .await
-            .or_sql()?;
+        env.transaction().lock_table(object.into(), mode, Wait::Block).await.or_sql()?;
     }
     Ok(())
 }
@@ -51,6 +55,16 @@ pub(super) async fn seized(
     locked(env, find, seize).await
 }
 
+/// Finds a schema or an enum, and keeps others from changing it, but not from using it.
+pub(super) async fn to_change(env: &Env, find: impl Fn() -> Result<Oid>) -> Result<Oid> {
+    locked(env, find, async |found: &Oid| hold(env, [*found]).await).await
+}
+
+/// Keeps others from changing or dropping these schemas or enums.
+pub(super) async fn hold(env: &Env, objects: impl IntoIterator<Item = Oid>) -> Result<()> {
+    lock_each(env, objects, TableLock::ShareUpdateExclusive).await
+}
+
 /// Finds what a change of the directory is about, and keeps others from changing the directory.
 pub(super) async fn in_locked_directory<T>(env: &Env, find: impl Fn() -> Result<T>) -> Result<T> {
     find()?;
@@ -58,8 +72,8 @@ pub(super) async fn in_locked_directory<T>(env: &Env, find: impl Fn() -> Result<
     find()
 }
 
-/// Before a change that any role may make to itself. Only a superuser, who may make it to others too,
-/// waits for the directory now: see [`baton_catalog::RoleChange`].
+/// Before a change that names a role, and that an ordinary role may make too. Only a superuser waits
+/// for the directory now, and so for a rename of that role: see [`baton_catalog::RoleChange`].
 pub(super) async fn lock_directory_if_superuser(env: &Env) -> Result<()> {
     if env.access.directory().is_superuser(env.access.role()) {
         env.access.lock_directory().await?;

@@ -1,4 +1,4 @@
-//! What any role may change about itself holds up nobody else's change of roles, schemas or enums.
+//! What an ordinary role may change holds up nobody else's change of roles, schemas or enums.
 
 use crate::harness::{Cluster, Connection, Node};
 
@@ -57,7 +57,6 @@ fn a_transaction_sees_its_own_changes_until_they_are_rolled_back() {
             assert_eq!(app.ask(SETTINGS).await, "{lock_timeout=7s}, SELECT 1");
             let granted = "CREATE TABLE t (); SELECT has_table_privilege('reader', 't', 'SELECT')";
             assert_eq!(app.ask(granted).await, "CREATE TABLE, t, SELECT 1");
-            // This needs the directory's lock, and so stores the earlier changes.
             app.run("CREATE TYPE state AS ENUM (); ROLLBACK TO s").await;
             assert_eq!(app.ask(SETTINGS).await, "SELECT 0");
             assert_eq!(app.ask(granted).await, "CREATE TABLE, f, SELECT 1");
@@ -100,5 +99,118 @@ fn two_transactions_cannot_pass_the_limit_on_settings_together() {
         twin.run(&format!("SET lock_timeout = '1s'; ALTER ROLE app SET my.second = '{long}'"))
             .await;
         assert_eq!(app.ask("COMMIT").await, "ERROR:  54000");
+    });
+}
+
+const OWNED: &str = "CREATE SCHEMA own AUTHORIZATION app; CREATE SCHEMA spare AUTHORIZATION app;
+    SET ROLE app; CREATE TYPE own.state AS ENUM ('a'); CREATE TYPE spare.gone AS ENUM ();
+    ALTER DEFAULT PRIVILEGES IN SCHEMA spare GRANT SELECT ON TABLES TO reader; RESET ROLE";
+
+#[test]
+fn an_open_change_of_an_enum_or_a_schema_holds_up_no_other_and_undoes_nothing() {
+    for (change, question, before, after) in [
+        ("CREATE TYPE own.new AS ENUM ()", "to_regtype('own.new')", "NULL", "own.new"),
+        ("ALTER TYPE own.state ADD VALUE 'b'", "enum_range(NULL::own.state)", "{a}", "{a,b}"),
+        ("ALTER TYPE own.state RENAME TO new", "to_regtype('own.new')", "NULL", "own.new"),
+        ("ALTER TYPE spare.gone SET SCHEMA own", "to_regtype('own.gone')", "NULL", "own.gone"),
+        ("COMMENT ON TYPE own.state IS 'x'", "obj_description('own.state'::regtype)", "NULL", "x"),
+        ("DROP TYPE own.state", "to_regtype('own.state')", "own.state", "NULL"),
+        (
+            "GRANT USAGE ON SCHEMA own TO reader",
+            "has_schema_privilege('reader', 'own', 'USAGE')",
+            "f",
+            "t",
+        ),
+        ("COMMENT ON SCHEMA own IS 'x'", "obj_description('own'::regnamespace)", "NULL", "x"),
+        (
+            "DROP SCHEMA spare CASCADE",
+            "to_regnamespace('spare'), count(*) FROM pg_default_acl",
+            "spare|1",
+            "NULL|0",
+        ),
+    ] {
+        with_roles(async move |_, mut admin, mut app| {
+            let question = format!("SELECT {question}");
+            admin.run(OWNED).await;
+            app.run(&format!("BEGIN; SAVEPOINT s; {change}; ROLLBACK TO s")).await;
+            assert_eq!(app.ask(&question).await, format!("{before}, SELECT 1"), "{change}");
+            app.run(change).await;
+            admin.run("DROP ROLE other; CREATE USER late; CREATE SCHEMA s").await;
+            admin.run("CREATE TYPE s.late AS ENUM (); GRANT USAGE ON SCHEMA s TO late").await;
+            assert_eq!(admin.ask(&question).await, format!("{before}, SELECT 1"), "{change}");
+            app.run("COMMIT").await;
+            assert_eq!(admin.ask(&question).await, format!("{after}, SELECT 1"), "{change}");
+            let others = "SELECT to_regrole('other'), to_regtype('s.late'), has_schema_privilege('late', 's', 'USAGE')";
+            assert_eq!(admin.ask(others).await, "NULL|s.late|t, SELECT 1", "{change}");
+        });
+    }
+}
+
+#[test]
+fn changes_of_one_enum_one_schema_or_one_name_take_turns() {
+    const RIGHTS: &str = "SELECT has_schema_privilege('reader', 'own', 'USAGE'), has_schema_privilege('other', 'own', 'USAGE')";
+    const STATE: &str = "SELECT enum_range(NULL::own.state), obj_description('own.state'::regtype)";
+    const TYPES: &str = "SELECT oid::regtype FROM pg_type WHERE typtype = 'e' ORDER BY oid";
+    let (grant, add) =
+        ("GRANT USAGE ON SCHEMA own TO reader", "ALTER TYPE own.state ADD VALUE 'b'");
+    let (create, comment) = ("CREATE TYPE own.new AS ENUM ()", "COMMENT ON TYPE own.state IS 'x'");
+    for (first, second, answer, question, outcome) in [
+        (grant, "GRANT USAGE ON SCHEMA own TO other", "GRANT", RIGHTS, "t|t"),
+        (grant, "ALTER SCHEMA own OWNER TO other", "ALTER SCHEMA", RIGHTS, "t|t"),
+        (grant, "COMMENT ON SCHEMA own IS 'x'", "COMMENT", RIGHTS, "t|f"),
+        (grant, "DROP ROLE reader", "ERROR:  2BP01", RIGHTS, "t|f"),
+        (add, "ALTER TYPE own.state ADD VALUE 'c'", "ALTER TYPE", STATE, "{a,b,c}|NULL"),
+        (add, comment, "COMMENT", STATE, "{a,b}|x"),
+        (comment, add, "ALTER TYPE", STATE, "{a,b}|x"),
+        (create, create, "ERROR:  42710", TYPES, "own.state, spare.gone, own.new"),
+        (
+            create,
+            "ALTER TYPE own.state RENAME TO new",
+            "ERROR:  42710",
+            TYPES,
+            "own.state, spare.gone, own.new",
+        ),
+        (create, "DROP SCHEMA own CASCADE", "DROP SCHEMA", TYPES, "spare.gone"),
+        (
+            "DROP TYPE own.state",
+            "CREATE TYPE own.state AS ENUM ()",
+            "CREATE TYPE",
+            TYPES,
+            "spare.gone, own.state",
+        ),
+        (
+            "ALTER TYPE spare.gone SET SCHEMA own",
+            "DROP SCHEMA spare",
+            "DROP SCHEMA",
+            TYPES,
+            "own.state, own.gone",
+        ),
+    ] {
+        with_roles(async move |_, mut admin, mut app| {
+            admin
+                .run(&format!("{OWNED}; RESET lock_timeout; SET client_min_messages = error"))
+                .await;
+            app.run(&format!("BEGIN; {first}")).await;
+            admin.start_waiting(second).await;
+            app.run("COMMIT").await;
+            assert_eq!(admin.answer().await, answer, "{first}, then {second}");
+            let found = admin.ask(question).await;
+            assert_eq!(found.rsplit_once(", SELECT").unwrap().0, outcome, "{first}, then {second}");
+        });
+    }
+}
+
+/// Creating a role needs the directory's lock, and so stores the changes before it.
+#[test]
+fn changes_that_were_stored_early_are_still_rolled_back_with_their_savepoint() {
+    with_roles(async |_, mut admin, _| {
+        let own =
+            "SET ROLE app; ALTER ROLE app SET timezone = 'UTC'; CREATE TYPE state AS ENUM ('a')";
+        admin.run(&format!("BEGIN; {own}; SAVEPOINT s; ALTER TYPE state ADD VALUE 'b'")).await;
+        admin.run("RESET ROLE; CREATE ROLE late; ALTER ROLE app RESET ALL; DROP TYPE state").await;
+        admin.run("ROLLBACK TO s; COMMIT").await;
+        assert_eq!(admin.ask(SETTINGS).await, "{TimeZone=UTC}, SELECT 1");
+        let outcome = "SELECT enum_range(NULL::state), to_regrole('late')";
+        assert_eq!(admin.ask(outcome).await, "{a}|NULL, SELECT 1");
     });
 }
