@@ -527,11 +527,14 @@ impl Binder<'_, '_> {
     /// In stored text, a literal that names a sequence means the one that has the name at first.
     /// Any other text is looked up at each call, which the function's own overload does best.
     pub(super) fn sequence_argument(&mut self, function: &str, args: &mut [Expr]) -> Result<()> {
-        let ("nextval" | "currval" | "setval", Some(_), [sequence, ..]) =
-            (function, &self.stored, args)
-        else {
+        let ("nextval" | "currval" | "setval", [sequence, ..]) = (function, args) else {
             return Ok(());
         };
+        // A literal of digits is an OID, though text of digits is a name.
+        let is_oid = |it: &Value| matches!(it, Value::Text(text) if text.parse::<Oid>().is_ok());
+        if self.stored.is_none() && !sequence.as_constant().is_some_and(is_oid) {
+            return Ok(());
+        }
         *sequence = match &mut sequence.kind {
             Kind::Apply(Op::Cast(Cast { from: Type::Text, to: Type::RegClass }), name) => {
                 name[0].take()

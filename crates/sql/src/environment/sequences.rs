@@ -8,7 +8,7 @@ use std::sync::Arc;
 use baton_catalog::{Identity, OrSqlError, Privileges, Relation, Sequence, to_sql_error};
 use baton_syntax::read_name;
 use baton_transactions::{Error, SequenceState, TableLock, Wait};
-use baton_values::{Oid, Result, Value, sql_error};
+use baton_values::{Oid, Result, SqlState, Value, sql_error};
 
 use super::{Environment, declare_functions};
 
@@ -31,13 +31,7 @@ impl Environment {
     pub(super) async fn call_sequence_function(&self, name: &str, args: &[Value]) -> Result<Value> {
         let sequence = match args.first() {
             Some(Value::Int(oid)) => self.sequence(*oid as Oid).await?,
-            Some(text) if let Ok(oid) = text.as_str().parse() => self.sequence(oid).await?,
-            Some(text) => {
-                let name = read_name(text.as_str())?;
-                let found =
-                    self.access.relation(name.qualifier(), &name.name, TableLock::RowExclusive);
-                as_sequence(found.await?)?
-            }
+            Some(text) => self.sequence_named(text.as_str()).await?,
             None => {
                 let last = self.session.drawn.borrow().last_sequence;
                 let last = last.ok_or_else(|| not_yet_defined("lastval"))?;
@@ -79,6 +73,19 @@ impl Environment {
             self.access.require_any(self.access.role(), TO_DRAW, &relation)?;
         }
         self.draw(&sequence).await
+    }
+
+    /// Text is a name, even if it is all digits. But a parameter of no stated type arrives as text
+    /// too, where PostgreSQL would take a `regclass`, so digits that name nothing are an OID.
+    async fn sequence_named(&self, text: &str) -> Result<Arc<Sequence>> {
+        let name = read_name(text)?;
+        match self.access.relation(name.qualifier(), &name.name, TableLock::RowExclusive).await {
+            Err(error) if error.state == SqlState::UNDEFINED_TABLE => match text.parse() {
+                Ok(oid) => self.sequence(oid).await,
+                Err(_) => Err(error),
+            },
+            found => as_sequence(found?),
+        }
     }
 
     async fn sequence(&self, oid: Oid) -> Result<Arc<Sequence>> {

@@ -93,3 +93,16 @@ SELECT min_value, max_value FROM pg_sequences WHERE sequencename = 'widened';
 -- => -2147483648|-32766
 SELECT nextval('widened');
 -- => -32767
+
+-- Text of digits is a name, and a bare literal of digits is an OID.
+CREATE SEQUENCE "1259";
+SELECT nextval('1259'::text), nextval('1259'::varchar), nextval('"1259"'), currval('1259'::text), setval('1259'::text, 7);
+-- => 1|2|3|3|7
+SELECT nextval(relname::text) FROM pg_class WHERE relname = '1259';
+-- => 8
+SELECT nextval('1259');
+-- => ERROR:  42809
+CREATE TABLE by_digits (id int DEFAULT nextval('1259'::text));
+INSERT INTO by_digits DEFAULT VALUES RETURNING id;
+-- => 9
+-- => INSERT 0 1
