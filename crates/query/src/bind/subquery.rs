@@ -1,5 +1,7 @@
 //! Subqueries in expressions. Each becomes one value: a scalar, a boolean, an array or a set.
 
+use std::collections::BTreeSet;
+
 use baton_syntax::ast;
 use baton_values::{Comparison, Result, SqlError, Type, sql_error};
 
@@ -7,11 +9,13 @@ use super::compare::into_fields;
 use super::literal::array_of;
 use super::scope::Source;
 use super::{Binder, Bound, Place};
-use crate::plan::{Expr, Kind, Node, Op, Subquery, SubqueryId, SubqueryKind, SubqueryUse};
+use crate::plan::{
+    Expr, Kind, Node, Op, Operator, Slot, Subquery, SubqueryId, SubqueryKind, SubqueryUse,
+};
 
 impl Binder<'_, '_> {
     pub(super) fn subquery(&mut self, query: &ast::Query, kind: SubqueryKind) -> Result<Expr> {
-        let (node, mut outputs) = self.inner_query(query)?;
+        let (mut node, mut outputs) = self.inner_query(query)?;
         let output = match (kind, outputs.len()) {
             (SubqueryKind::Exists, _) => Expr::constant(true, Type::Bool),
             (_, 1) => outputs.swap_remove(0),
@@ -22,9 +26,54 @@ impl Binder<'_, '_> {
         }
         let is_from_correlated = self.from_reach == self.levels.len();
         match kind == SubqueryKind::Exists && is_plain_search(query) && !is_from_correlated {
-            true => Ok(self.add_joinable(kind, node, output)),
+            true => {
+                self.read_source_once(&mut node)?;
+                Ok(self.add_joinable(kind, node, output))
+            }
             false => Ok(self.add_subquery(kind, node, output)),
         }
+    }
+
+    /// Has a correlated `EXISTS` search the same rows each time, though its `FROM` locks rows or is
+    /// otherwise volatile. PostgreSQL joins to that `FROM`, and so reads it once: a second run of
+    /// `LIMIT 3 FOR UPDATE` would pass over the rows that the statement has written, and take three more.
+    fn read_source_once(&mut self, search: &mut Node) -> Result<()> {
+        let mut read = BTreeSet::new();
+        let mut node = search;
+        while node.operator.leaves_a_row() {
+            node.operator.each_expr(&mut |expr| expr.each_slot(|slot| _ = read.insert(slot)));
+            node = &mut node.inputs[0];
+        }
+        let Node { operator: Operator::Filter(conditions), inputs } = node else { return Ok(()) };
+        let source = &mut inputs[0];
+        if conditions.iter().any(Expr::is_volatile) || !source.is_volatile() {
+            return Ok(());
+        }
+        let is_outer = |slot: Slot| {
+            self.slots[slot.0].depth <= self.levels.len()
+                && self.slots[slot.0].source != Source::Other
+        };
+        let mut is_tied = false;
+        source.each_expr(&mut |expr| is_tied |= expr.reads(is_outer));
+        if is_tied || !conditions.iter().any(|condition| condition.reads(is_outer)) {
+            return Ok(());
+        }
+        // They may spare rows from being locked.
+        let own = conditions.extract_if(.., |condition| !condition.reads(is_outer)).collect();
+        conditions.iter().for_each(|link| link.each_slot(|slot| _ = read.insert(slot)));
+        read.retain(|slot| source.defines(*slot));
+        let row = self.row(read.iter().map(|slot| Expr::slot(*slot, Type::Any)).collect());
+        let rows = self.add_subquery(SubqueryKind::Array, source.take().filter(own), row);
+        let (call, _) = self.set_call("unnest", vec![rows])?;
+        let element = self.new_slot(Source::Input);
+        self.slots[element.0].depth += 1;
+        let field = |(at, slot)| {
+            (slot, Expr::apply(Op::Field(at), vec![Expr::slot(element, Type::Record)], Type::Any))
+        };
+        let each = Operator::Expand { calls: vec![(element, call)], ordinality: None };
+        *source =
+            Node::single().then(each).extend(read.into_iter().enumerate().map(field).collect());
+        Ok(())
     }
 
     fn inner_query(&mut self, query: &ast::Query) -> Result<(Node, Vec<Expr>)> {

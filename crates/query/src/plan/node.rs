@@ -1,8 +1,8 @@
 //! Operators, and the walks over a tree of them.
 
 use baton_catalog::Relation;
-use baton_values::Type;
 use baton_values::meter::spend;
+use baton_values::{Type, Value};
 
 use super::*;
 
@@ -205,6 +205,19 @@ impl Node {
 }
 
 impl Operator {
+    /// Whether it gives a row exactly if its input does.
+    pub fn leaves_a_row(&self) -> bool {
+        match self {
+            Operator::Sort(_) | Operator::Distinct { .. } | Operator::Extend(_) => true,
+            Operator::Aggregate { keys, calls, .. } => !keys.is_empty() && calls.is_empty(),
+            Operator::Limit(limit) => {
+                let count = limit.count.as_ref().map_or(Some(&Value::Null), Expr::as_constant);
+                limit.offset.is_none() && matches!(count, Some(Value::Null | Value::Int(1..)))
+            }
+            _ => false,
+        }
+    }
+
     fn each_own_slot(&self, visit: &mut impl FnMut(Slot)) {
         let visit = &mut |slot| {
             spend(1);

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use baton_values::{Comparison, Value};
+use baton_values::Comparison;
 
 use super::Planner;
 use crate::plan::*;
@@ -58,7 +58,7 @@ impl Planner<'_> {
             return None;
         };
         let mut node = node;
-        while leaves_a_row(&node.operator) {
+        while node.operator.leaves_a_row() {
             node = &node.inputs[0];
         }
         let Operator::Filter(conditions) = &node.operator else { return None };
@@ -133,18 +133,5 @@ fn inner_conditions(node: &mut Node) -> Option<&mut Vec<Expr>> {
         Operator::Filter(conditions)
         | Operator::Join(Join { kind: JoinKind::Inner, conditions, .. }) => Some(conditions),
         _ => None,
-    }
-}
-
-/// Whether it gives a row exactly if its input does.
-fn leaves_a_row(operator: &Operator) -> bool {
-    match operator {
-        Operator::Sort(_) | Operator::Distinct { .. } | Operator::Extend(_) => true,
-        Operator::Aggregate { keys, calls, .. } => !keys.is_empty() && calls.is_empty(),
-        Operator::Limit(limit) => {
-            let count = limit.count.as_ref().map_or(Some(&Value::Null), Expr::as_constant);
-            limit.offset.is_none() && matches!(count, Some(Value::Null | Value::Int(1..)))
-        }
-        _ => false,
     }
 }

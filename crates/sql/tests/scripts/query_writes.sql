@@ -151,3 +151,26 @@ WITH added AS (INSERT INTO unread VALUES (1), (0) RETURNING 1 / a) SELECT 1;
 -- => ERROR:  22012
 SELECT count(*) FROM unread;
 -- => 0
+
+-- An EXISTS reads its FROM once, though that locks rows or is otherwise volatile.
+CREATE TABLE queued (id int PRIMARY KEY, team int, state int);
+INSERT INTO queued SELECT n, n % 10, 0 FROM generate_series(1, 300) n;
+-- => INSERT 0 300
+UPDATE queued SET state = 1 WHERE EXISTS
+    (SELECT FROM (SELECT id FROM queued WHERE state = 0 ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED) b WHERE b.id = queued.id);
+-- => UPDATE 3
+UPDATE queued SET state = 2 WHERE state = 0 AND EXISTS
+    (SELECT 1 FROM (SELECT id, team FROM queued WHERE state = 0 ORDER BY id LIMIT 3 FOR UPDATE) b WHERE b.team = queued.team AND b.id > 4 ORDER BY b.id LIMIT 1);
+-- => UPDATE 60
+UPDATE queued SET state = 3 WHERE EXISTS (SELECT FROM (SELECT team FROM queued WHERE id = 7 FOR UPDATE) b WHERE b.team = queued.team);
+-- => UPDATE 30
+SELECT count(*) FROM queued WHERE EXISTS (SELECT FROM (SELECT id FROM queued ORDER BY random() LIMIT 100) b WHERE b.id = queued.id);
+-- => 100
+DELETE FROM queued WHERE NOT EXISTS (SELECT FROM (SELECT id FROM queued ORDER BY random() LIMIT 200 FOR UPDATE) b WHERE b.id = queued.id);
+-- => DELETE 100
+DELETE FROM queued WHERE EXISTS (SELECT FROM (SELECT id FROM queued ORDER BY id LIMIT 3 FOR UPDATE) b WHERE b.id >= queued.id);
+-- => DELETE 3
+WITH wanted AS MATERIALIZED (SELECT id FROM queued) DELETE FROM queued WHERE EXISTS
+    (SELECT FROM (SELECT id FROM queued WHERE id IN (TABLE wanted) ORDER BY id LIMIT 3 FOR UPDATE) b JOIN wanted USING (id)
+     WHERE (SELECT b.id + 0) = queued.id);
+-- => DELETE 3

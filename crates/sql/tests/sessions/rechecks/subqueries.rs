@@ -118,3 +118,12 @@ fn a_search_of_a_subquery_is_a_join_unless_that_is_correlated() {
         check(MOVE, format!("DELETE FROM t WHERE {condition}").leak(), expected);
     }
 }
+
+#[test]
+fn a_recheck_does_not_take_another_batch_of_locked_rows() {
+    let batch = "SELECT id FROM t WHERE v < 30 ORDER BY id LIMIT 1 FOR UPDATE";
+    let claim = format!(
+        "UPDATE t SET v = v + 50 WHERE EXISTS (SELECT FROM ({batch}) b WHERE b.id = t.id) RETURNING v"
+    );
+    check(MOVE, claim.leak(), "61, UPDATE 1");
+}
