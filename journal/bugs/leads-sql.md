@@ -20,6 +20,9 @@ Ruled out, since Baton's answer is what the statement means:
   A row of `bigint`s is compared with one of `integer`s by value. `->` gives a `json` string with a lone surrogate as it was written, and
   `->>` refuses it. A pattern that is too complex for PostgreSQL matches rightly. `to_regrole` of a dotted name is NULL. `ALTER CONSTRAINT ...
   NO INHERIT` changes nothing. The two about cursors, the `aclitem` and the `DROP USER` were read and not run.
+- **Over 10,000 queued checks and actions of foreign keys.** Past that number a statement only waits sooner for a locked parent. 248 runs with 10,001 and 21,000 rows gave
+  PostgreSQL's answers and tables: forward references, cascades, deferred checks under savepoints, and a parent that is deleted, replaced or locked meanwhile.
+  `rechecks::foreign_keys::a_long_queue_of_checks_leaves_no_orphan` keeps one.
 - **`RANGE '1 month' PRECEDING` at the ends of months.** Baton's frame holds just the rows within the month. PostgreSQL's never moves back,
   and so leaves some out.
 - **`to_number` under `FM9,999.9S`.** PostgreSQL drops the decimals and the sign of `1,234.5-`.

@@ -16,6 +16,10 @@ Three forms were still run again in 0.3.0, and are fixed too. An `EXISTS` over o
 
 The tester of the drivers found more (`recheck-of-grouped-exists`). An `EXISTS` with a plain `GROUP BY` or with `LIMIT ALL` is now a join. One whose `FROM` has an unused correlated column, and an `IN` over a `UNION ALL` of constants, no longer are. Its `(id, k) <= ANY (SELECT id, k FROM t)` has several rows that match, so PostgreSQL's answer depends on its plan, and that difference stays.
 
+That is no bug. Baton keeps the row if one row of the subquery matches both versions, and PostgreSQL does if its plan meets that row first. A generator ran 5,600 schedules on both, of which 3,684 waited. 75 differed, 23 of them with that very condition, and PostgreSQL gave Baton's answer to each of the 75 once its tables' rows were stored in another order, or its plan was a nested loop.
+
+A tester had once seen a re-check's subquery show a row newer than the snapshot. In those schedules a third session also committed during the wait, and none showed that. The generator waits until `pg_stat_activity` shows the statement blocked. A statement that starts late gives the same appearance to a script that only sleeps.
+
 **Test:** `crates/sql/tests/sessions/rechecks/subqueries.rs`, whose answers were checked on PostgreSQL 15. The tester's generator then gave 311 schedules with no difference.
 
 **Cost:** As in PostgreSQL, a row that goes from one match to another during the wait is now passed over. An `EXISTS` in a locking statement is planned once more.

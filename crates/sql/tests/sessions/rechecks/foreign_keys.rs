@@ -318,3 +318,22 @@ fn a_change_that_no_foreign_key_depends_on_leaves_the_children_unlocked() {
         assert_eq!(a.ask(retype).await, "ERROR:  55P03");
     });
 }
+
+/// Past 10,000 queued checks, a statement waits for a locked parent at once.
+#[test]
+fn a_long_queue_of_checks_leaves_no_orphan() {
+    const LOAD: &str =
+        "INSERT INTO child SELECT n, CASE n WHEN 10100 THEN 3 END, NULL, least(n + 1, 10100)
+                        FROM generate_series(3, 10100) n";
+    near_and_far(FAMILY, async |[mut a, mut b, _]| {
+        refer(&mut a, "").await;
+        a.run("ALTER TABLE child ADD next int REFERENCES child").await;
+        a.run("BEGIN; DELETE FROM parent WHERE id = 3").await;
+        b.start_waiting(LOAD).await;
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "ERROR:  23503");
+        a.run("INSERT INTO parent VALUES (3, 3)").await;
+        assert_eq!(b.ask(&LOAD.replace("n + 1, 10100", "n + 1, 10101")).await, "ERROR:  23503");
+        assert_eq!(b.ask(LOAD).await, "INSERT 0 10098");
+    });
+}
