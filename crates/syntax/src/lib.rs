@@ -13,6 +13,7 @@ mod lexer;
 mod limits;
 mod name;
 mod parser;
+mod shown;
 mod statement;
 
 use baton_values::Result;
@@ -20,6 +21,7 @@ use baton_values::Result;
 pub use limits::too_deep;
 pub use name::{DATABASE, Name, read_name, read_name_list};
 use parser::Parser;
+pub use shown::in_usual_form;
 pub use statement::*;
 
 /// Reads every statement of a client's text, leaving out empty ones.

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use baton_catalog::Collation;
 use baton_values::{Result, SqlError, quote_ident, sql_error};
 
 /// A cluster has one database.
@@ -39,11 +40,11 @@ impl Name {
     }
 
     /// Fails unless it is one of the names of the only collation.
-    pub fn require_collation(&self) -> Result<()> {
-        match (self.qualifier(), self.name.as_str()) {
-            (None | Some("pg_catalog"), "C" | "POSIX" | "default" | "ucs_basic") => Ok(()),
-            _ => Err(SqlError::unsupported(format_args!("the collation \"{self}\""))),
-        }
+    pub fn collation(&self) -> Result<Collation> {
+        let found = Collation::ALL.into_iter().find(|collation| collation.name() == self.name);
+        found
+            .filter(|_| matches!(self.qualifier(), None | Some("pg_catalog")))
+            .ok_or_else(|| SqlError::unsupported(format_args!("the collation \"{self}\"")))
     }
 
     /// As SQL spells it.

@@ -2,7 +2,9 @@
 //!
 //! Changing a type in this module changes the stored format, whose version is in `store`.
 
+mod collation;
 mod directory;
+mod part;
 mod privileges;
 mod spelling;
 mod stored;
@@ -13,16 +15,18 @@ use std::sync::Arc;
 use baton_values::{Oid, Type};
 use serde::{Deserialize, Serialize};
 
+pub use collation::Collation;
 pub use directory::{
     DefaultScope, Directory, Enum, INFORMATION_SCHEMA, PG_CATALOG, PUBLIC_SCHEMA, Role, SUPERUSER,
     Schema, ScramVerifier,
 };
+pub use part::{IndexPart, Key, PatternClass};
 pub use privileges::{Acl, DefaultPrivileges, PUBLIC_ROLE, Privileges};
 pub use spelling::{Spelling, spell_constant, spell_star};
 pub use stored::{Binding, Implied, Mark, Meaning, Source, SourceColumn, StoredSql};
 pub use table::{
-    Check, Column, ColumnDefault, Deferral, ForeignKey, Identity, Index, IndexKind, IndexPart,
-    IndexState, Key, ReferentialAction, Table,
+    Check, Column, ColumnDefault, Deferral, ForeignKey, Identity, Index, IndexKind, IndexState,
+    ReferentialAction, Table,
 };
 
 /// What tables, views and sequences have in common. Each of them derefs to it.

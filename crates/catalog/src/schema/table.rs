@@ -5,10 +5,10 @@
 
 use baton_model::Timestamp;
 use baton_transactions::Tree;
-use baton_values::{NO_TYPMOD, Oid, SortOrder, Type, Typmod, Value};
+use baton_values::{NO_TYPMOD, Oid, Type, Typmod, Value};
 use serde::{Deserialize, Serialize};
 
-use super::{Header, StoredSql};
+use super::{Collation, Header, IndexPart, Key, StoredSql};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -31,6 +31,7 @@ pub struct Table {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(into = "StoredColumn", try_from = "StoredColumn")]
 pub struct Column {
     pub name: String,
     pub ty: Type,
@@ -40,7 +41,43 @@ pub struct Column {
     /// The value in rows that were written before the column was added.
     pub missing: Value,
     pub dropped: bool,
+    /// `None` is its type's.
+    pub collation: Option<Collation>,
     pub comment: Option<String>,
+}
+
+/// Releases before 0.5 stored a flag for a dropped column where this has `options`.
+#[derive(Serialize, Deserialize)]
+struct StoredColumn {
+    name: String,
+    ty: Type,
+    typmod: Typmod,
+    not_null: bool,
+    default: Option<ColumnDefault>,
+    missing: Value,
+    /// That flag in the lowest bit, and the collation above it.
+    options: u8,
+    comment: Option<String>,
+}
+
+impl From<Column> for StoredColumn {
+    fn from(column: Column) -> Self {
+        let Column { name, ty, typmod, not_null, default, missing, dropped, collation, comment } =
+            column;
+        let options = Collation::number(collation) << 1 | u8::from(dropped);
+        Self { name, ty, typmod, not_null, default, missing, options, comment }
+    }
+}
+
+impl TryFrom<StoredColumn> for Column {
+    type Error = &'static str;
+
+    fn try_from(stored: StoredColumn) -> Result<Self, Self::Error> {
+        let StoredColumn { name, ty, typmod, not_null, default, missing, options, comment } =
+            stored;
+        let (dropped, collation) = (options & 1 == 1, Collation::numbered(options >> 1)?);
+        Ok(Self { name, ty, typmod, not_null, default, missing, dropped, collation, comment })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,18 +140,6 @@ pub enum IndexState {
     /// A unique index that an upgrade could not check or rebuild. No query may read it, and it takes
     /// no new entry, since it may lack the key of an older row.
     Doubted,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct IndexPart {
-    pub key: Key,
-    pub order: SortOrder,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Key {
-    Column(usize),
-    Expression { sql: StoredSql, ty: Type },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -250,6 +275,7 @@ impl Column {
             default: None,
             missing: Value::Null,
             dropped: false,
+            collation: None,
             comment: None,
         }
     }
@@ -327,14 +353,5 @@ impl ForeignKey {
     pub fn columns_set_on_delete(&self) -> Option<Vec<usize>> {
         let set = self.columns.iter().enumerate().filter(|(place, _)| self.on_delete.sets(*place));
         self.on_delete.listed().map(|_| set.map(|(_, column)| *column).collect())
-    }
-}
-
-impl IndexPart {
-    pub fn column(&self) -> Option<usize> {
-        match self.key {
-            Key::Column(column) => Some(column),
-            Key::Expression { .. } => None,
-        }
     }
 }

@@ -228,7 +228,7 @@ impl Binder<'_, '_> {
         if !matches!(ty.category(), Category::String | Category::Unknown) {
             return Err(sql_error!(DATATYPE_MISMATCH, "collations are not supported by type {ty}"));
         }
-        collation.require_collation().map(|()| expr)
+        collation.collation().map(|_| expr)
     }
 
     /// Subscripts and fields.

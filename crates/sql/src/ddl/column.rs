@@ -1,6 +1,6 @@
 //! Defines a column: its type, and where its values come from by default.
 
-use baton_catalog::{Column, ColumnDefault, Identity, Relation};
+use baton_catalog::{Collation, Column, ColumnDefault, Identity, Relation};
 use baton_query::{Expression, Purpose, resolve_type};
 use baton_syntax::ast::{BaseType, TypeName};
 use baton_syntax::{ColumnDefinition, Generation, SequenceOption};
@@ -55,8 +55,8 @@ pub(super) async fn column_type(env: &Env, name: &TypeName) -> Result<(Type, Typ
     resolve::locked(env, || resolve_type(&**env, name), pin).await
 }
 
-pub(super) fn require_collatable(ty: Type, has_collation: bool) -> Result<()> {
-    if has_collation && ty.element().unwrap_or(ty).category() != Category::String {
+pub(super) fn require_collatable(ty: Type, collation: Option<Collation>) -> Result<()> {
+    if collation.is_some() && ty.element().unwrap_or(ty).category() != Category::String {
         return Err(sql_error!(DATATYPE_MISMATCH, "collations are not supported by type {ty}"));
     }
     Ok(())
@@ -80,9 +80,9 @@ impl Draft<'_> {
             Some(ty) => (ty, NO_TYPMOD),
             None => column_type(self.env, &definition.ty).await?,
         };
-        require_collatable(ty, definition.has_collation)?;
-        let column =
-            Column { typmod, not_null: definition.not_null, ..Column::new(&definition.name, ty) };
+        let (not_null, collation) = (definition.not_null, definition.collation);
+        require_collatable(ty, collation)?;
+        let column = Column { typmod, not_null, collation, ..Column::new(&definition.name, ty) };
         admit_type(self.env, &column).await?;
         push(&mut self.table.columns, column)?;
         Ok(self.table.columns.len() - 1)

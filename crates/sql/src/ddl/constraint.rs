@@ -124,8 +124,12 @@ impl Draft<'_> {
                 (IndexKind::UniqueConstraint, self.name_or(name, &named_after, "key").await?)
             }
         };
-        let part =
-            |&column: &usize| IndexPart { key: Key::Column(column), order: SortOrder::ASCENDING };
+        let part = |&column: &usize| IndexPart {
+            key: Key::Column(column),
+            order: SortOrder::ASCENDING,
+            class: None,
+            collation: None,
+        };
         let index = self.new_index(name, kind, columns.iter().map(part).collect(), include).await?;
         Ok(Index { nulls_distinct, ..index })
     }
@@ -184,7 +188,11 @@ impl Draft<'_> {
             ));
         }
         if !found.can_be_referenced()
-            || found.parts.iter().any(|part| part.order != SortOrder::ASCENDING)
+            || found.parts.iter().any(|part| {
+                part.order != SortOrder::ASCENDING
+                    || part.class.is_some()
+                    || part.collation.is_some()
+            })
         {
             return Err(sql_error!(WRONG_OBJECT_TYPE, "index \"{index}\" can't serve as a key"));
         }

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use baton_catalog::{
-    Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning, Named, OrSqlError, StoredSql,
-    Table,
+    Collation, Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning, Named, OrSqlError,
+    PatternClass, StoredSql, Table,
 };
 use baton_query::Purpose;
 use baton_syntax::{CreateIndex, Kind, Name};
 use baton_transactions::TableLock;
-use baton_values::{Oid, Result, Type, sql_error};
+use baton_values::{Oid, Result, SqlError, Type, sql_error};
 
+use super::column::require_collatable;
 use super::concurrently::{Backfill, locate, retire};
 use super::constraint::positions;
 use super::drop::Dropping;
@@ -50,6 +51,21 @@ pub(super) fn label(sql: &StoredSql) -> Result<String> {
     })
 }
 
+fn require_accepted(class: PatternClass, ty: Type) -> Result<()> {
+    let name = class.name();
+    match (class.input(), ty) {
+        (Type::Text, Type::Text | Type::Varchar) | (Type::Bpchar, Type::Bpchar) => Ok(()),
+        // It would ignore trailing spaces.
+        (Type::Bpchar, Type::Text | Type::Varchar) => {
+            Err(SqlError::unsupported(format_args!("the operator class \"{name}\" on {ty}")))
+        }
+        _ => Err(sql_error!(
+            DATATYPE_MISMATCH,
+            "operator class \"{name}\" does not accept data type {ty}"
+        )),
+    }
+}
+
 impl Draft<'_> {
     async fn define_index(&self, create: &CreateIndex) -> Result<Index> {
         let (mut parts, mut labels, mut read) = (Vec::new(), Vec::new(), Vec::new());
@@ -69,7 +85,14 @@ impl Draft<'_> {
                 }
                 _ => (label(&sql)?, Key::Expression { sql, ty: bound.ty() }),
             };
-            parts.push(IndexPart { key, order: item.order });
+            require_collatable(bound.ty(), item.collation)?;
+            let implied = match key {
+                Key::Column(column) => self.table.columns[column].collation,
+                Key::Expression { .. } => None,
+            };
+            let collation =
+                item.collation.filter(|it| *it != implied.unwrap_or(Collation::Default));
+            parts.push(IndexPart { key, order: item.order, class: item.class, collation });
             labels.push(label);
             read.extend(bound.columns());
         }
@@ -126,17 +149,22 @@ impl Draft<'_> {
     }
 
     pub(super) fn require_ordered(&self, parts: &[IndexPart]) -> Result<()> {
-        let mut types = parts.iter().map(|part| match part.key {
-            Key::Column(column) => self.table.columns[column].ty,
-            Key::Expression { ty, .. } => ty,
-        });
-        match types.find(|ty| !ty.is_ordered()) {
-            Some(ty) => Err(sql_error!(
-                UNDEFINED_OBJECT,
-                "data type {ty} has no default operator class for access method \"btree\""
-            )),
-            None => Ok(()),
+        for part in parts {
+            let ty = match part.key {
+                Key::Column(column) => self.table.columns[column].ty,
+                Key::Expression { ty, .. } => ty,
+            };
+            require_collatable(ty, part.collation)?;
+            if let Some(class) = part.class {
+                require_accepted(class, ty)?;
+            } else if !ty.is_ordered() {
+                return Err(sql_error!(
+                    UNDEFINED_OBJECT,
+                    "data type {ty} has no default operator class for access method \"btree\""
+                ));
+            }
         }
+        Ok(())
     }
 
     /// Adds a secondary index, and fills it.

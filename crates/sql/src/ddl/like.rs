@@ -122,7 +122,7 @@ impl Draft<'_> {
 
     async fn copy_index(&self, model: &Model<'_>, old: &Index) -> Result<Index> {
         let (mut parts, mut labels) = (Vec::new(), Vec::new());
-        for IndexPart { key, order } in &old.parts {
+        for part @ IndexPart { key, .. } in &old.parts {
             let (key, label) = match key {
                 Key::Column(at) => (
                     Key::Column(self.places_of(model, &[*at])?[0]),
@@ -134,7 +134,7 @@ impl Draft<'_> {
                     (Key::Expression { sql, ty: *ty }, label)
                 }
             };
-            parts.push(IndexPart { key, order: *order });
+            parts.push(IndexPart { key, ..*part });
             labels.push(label);
         }
         let include = self.places_of(model, &old.include)?;

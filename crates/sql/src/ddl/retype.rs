@@ -1,6 +1,6 @@
 //! `ALTER COLUMN ... TYPE`, which rewrites the table only if some value would change.
 
-use baton_catalog::{Column, ColumnDefault, ForeignKey, Key, StoredSql, Table};
+use baton_catalog::{Collation, Column, ColumnDefault, ForeignKey, Key, StoredSql, Table};
 use baton_query::{Expression, Purpose};
 use baton_syntax::ast::{Expr, TypeName};
 use baton_syntax::{ColumnChange, SequenceOption, TableChange};
@@ -19,6 +19,7 @@ pub(super) struct Retype<'c> {
     written: &'c TypeName,
     to: (Type, Typmod),
     /// Over the row as it was before the statement.
+    collation: Option<Collation>,
     transform: Expression,
     keeps_values: bool,
 }
@@ -31,7 +32,7 @@ impl Draft<'_> {
     ) -> Result<Vec<Retype<'c>>> {
         let (env, table, mut retypes) = (&**self.env, self.snapshot(), Vec::<Retype>::new());
         for change in changes {
-            let TableChange::Column(name, ColumnChange::Type { ty, has_collation, using }) = change
+            let TableChange::Column(name, ColumnChange::Type { ty, collation, using }) = change
             else {
                 continue;
             };
@@ -40,7 +41,7 @@ impl Draft<'_> {
                 return Err(SqlError::unsupported("changing a column's type twice at once"));
             }
             let (before, to) = (table.columns[at].clone(), column_type(self.env, ty).await?);
-            require_collatable(to.0, *has_collation)?;
+            require_collatable(to.0, *collation)?;
             let itself = Expr::column(name.as_str());
             let using = using.as_ref().unwrap_or(&itself);
             let transform =
@@ -48,7 +49,16 @@ impl Draft<'_> {
                     .await
                     .map_err(|error| cannot_cast(error, "column", &before, to.0))?;
             let keeps_values = transform.keeps_values(env, at, &before);
-            retypes.push(Retype { at, before, written: ty, to, transform, keeps_values });
+            let collation = *collation;
+            retypes.push(Retype {
+                at,
+                before,
+                written: ty,
+                to,
+                collation,
+                transform,
+                keeps_values,
+            });
         }
         Ok(retypes)
     }
@@ -83,7 +93,7 @@ impl Draft<'_> {
     async fn retype_column(&mut self, retype: &Retype<'_>) -> Result<()> {
         let &Retype { at, to: (ty, typmod), ref before, .. } = retype;
         let column = &mut self.table.columns[at];
-        (column.ty, column.typmod) = (ty, typmod);
+        (column.ty, column.typmod, column.collation) = (ty, typmod, retype.collation);
         if !retype.keeps_values {
             column.missing = Value::Null;
         }

@@ -51,7 +51,9 @@ fn when(condition: bool, text: &str) -> &str {
 impl Source<'_> {
     pub(super) fn expression_text(&self, table: &Table, sql: &StoredSql) -> String {
         let spelled = Speller::expression(self.env, self, sql, table);
-        spelled.map_err(|error| self.failure.set(Some(error))).unwrap_or_default()
+        let text = spelled.map_err(|error| self.failure.set(Some(error))).unwrap_or_default();
+        // Text that an upgrade could not read is shown as it is.
+        baton_syntax::in_usual_form(&text).unwrap_or(text)
     }
 
     /// One column of an index, counted from 0 and on through its included columns.
@@ -86,7 +88,13 @@ impl Source<'_> {
             let order = index.parts[at].order;
             let nulls = if order.nulls_first { " NULLS FIRST" } else { " NULLS LAST" };
             let nulls = when(order.nulls_first != order.descending, nulls);
-            Some(self.index_column(table, index, at)? + when(order.descending, " DESC") + nulls)
+            let class = index.parts[at].class.map(|class| format!(" {}", class.name()));
+            let collation =
+                index.parts[at].collation.map(|it| format!(" COLLATE {}", quote_ident(it.name())));
+            let key = self.index_column(table, index, at)?
+                + &collation.unwrap_or_default()
+                + &class.unwrap_or_default();
+            Some(key + when(order.descending, " DESC") + nulls)
         };
         let parts = (0..index.parts.len()).filter_map(part).collect::<Vec<_>>().join(", ");
         let short = self.listing.spell(&self.names, table.oid).filter(|_| pretty);

@@ -23,12 +23,15 @@ fn has_foreign_keys(table: &Table) -> bool {
 /// The columns of an index, as if it were a table.
 fn index_columns(table: &Table, index: &Index) -> Vec<Column> {
     let copy = |&at: &usize| {
-        let Column { name, ty, typmod, .. } = &table.columns[at];
-        Column { typmod: *typmod, ..Column::new(name, *ty) }
+        let Column { ref name, ty, typmod, collation, .. } = table.columns[at];
+        Column { typmod, collation, ..Column::new(name, ty) }
     };
-    let parts = index.parts.iter().map(|part| match &part.key {
-        Key::Column(at) => copy(at),
-        Key::Expression { ty, .. } => Column::new("expr", *ty),
+    let parts = index.parts.iter().map(|part| {
+        let column = match &part.key {
+            Key::Column(at) => copy(at),
+            Key::Expression { ty, .. } => Column::new("expr", *ty),
+        };
+        Column { collation: part.collation.or(column.collation), ..column }
     });
     parts.chain(index.include.iter().map(copy)).collect()
 }
@@ -114,7 +117,7 @@ impl Source<'_> {
             });
             set!(out, attname = &column.name, atttypid = ty.oid(), atttypmod = column.typmod);
             set!(out, attndims = i32::from(matches!(ty, Type::Array(_))));
-            set!(out, attnotnull = column.not_null, attcollation = types::collation(ty));
+            set!(out, attnotnull = column.not_null, attcollation = types::collation_of(column));
             set!(out, atthasdef = column.default.is_some() && identity.is_empty());
             set!(
                 out,
@@ -154,6 +157,9 @@ impl Source<'_> {
             let option = |order: baton_values::SortOrder| {
                 i32::from(order.descending) + 2 * i32::from(order.nulls_first)
             };
+            let classes = parts.iter().zip(&columns).map(|(part, column)| {
+                part.class.map_or_else(|| types::operator_class(column.ty), types::pattern_class)
+            });
             let expressions = parts.iter().filter_map(|part| match &part.key {
                 Key::Expression { sql, .. } => Some(self.expression_text(table, sql)),
                 Key::Column(_) => None,
@@ -172,10 +178,8 @@ impl Source<'_> {
                 indisready = matches!(index.state, IndexState::Building | IndexState::Ready),
                 indislive = index.state != IndexState::Abandoned,
                 indkey = vector(keys.chain(index.include.iter().map(|at| at + 1))),
-                indcollation =
-                    vector(columns[..parts.len()].iter().map(|it| types::collation(it.ty))),
-                indclass =
-                    vector(columns[..parts.len()].iter().map(|it| types::operator_class(it.ty))),
+                indcollation = vector(columns[..parts.len()].iter().map(types::collation_of)),
+                indclass = vector(classes),
                 indoption = vector(parts.iter().map(|part| option(part.order))),
                 indexprs = index.has_expression().then_some(expressions),
                 indpred = index.predicate.as_ref().map(|sql| self.expression_text(table, sql)),

@@ -2,8 +2,8 @@
 //! one of that view's privileges.
 
 use baton_catalog::{
-    Column, ColumnDefault, Deferral, ForeignKey, Header, Identity, IndexKind, PG_CATALOG,
-    PUBLIC_ROLE, Privileges, Relation, Sequence, Table,
+    Collation, Column, ColumnDefault, Deferral, ForeignKey, Header, Identity, IndexKind,
+    PG_CATALOG, PUBLIC_ROLE, Privileges, Relation, Sequence, Table,
 };
 use baton_values::{Result, Type, format_type};
 
@@ -101,7 +101,11 @@ impl Source<'_> {
         }
     }
 
-    fn describe_type(&self, &Column { ty, typmod, .. }: &Column, out: &mut Output) {
+    fn describe_type(&self, &Column { ty, typmod, collation, .. }: &Column, out: &mut Output) {
+        if let Some(named) = collation.filter(|it| *it != Collation::Default) {
+            set!(out, collation_catalog = crate::DATABASE, collation_schema = "pg_catalog");
+            set!(out, collation_name = named.name());
+        }
         let (schema, name) = self.type_name(ty);
         let data_type = match ty {
             _ if ty.element().is_some() => "ARRAY".into(),

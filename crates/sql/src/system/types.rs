@@ -1,6 +1,6 @@
 //! The catalogs of types, and of the collations that `pg_type` refers to.
 
-use baton_catalog::{PG_CATALOG, SUPERUSER};
+use baton_catalog::{Collation, Column, PG_CATALOG, PatternClass, SUPERUSER};
 use baton_values::{Category, Oid, Type};
 
 use super::Source;
@@ -9,8 +9,6 @@ use super::directory::BTREE;
 use super::relations::has_row_type;
 use super::table::{Output, row, set};
 
-const DEFAULT_COLLATION: Oid = 100;
-const C_COLLATION: Oid = 950;
 /// Enums' labels have no OIDs of their own, so they are numbered from here as they are listed.
 const FIRST_LABEL: Oid = 3 << 30;
 
@@ -45,18 +43,36 @@ impl Layout {
     }
 }
 
-pub fn collation(ty: Type) -> Oid {
+fn collation_oid(collation: Collation) -> Oid {
+    match collation {
+        Collation::Default => 100,
+        Collation::C => 950,
+        Collation::Posix => 951,
+        Collation::UcsBasic => 962,
+    }
+}
+
+fn collation(ty: Type) -> Oid {
     match ty.element().unwrap_or(ty) {
-        Type::Name => C_COLLATION,
-        scalar if scalar.category() == Category::String => DEFAULT_COLLATION,
+        Type::Name => collation_oid(Collation::C),
+        scalar if scalar.category() == Category::String => collation_oid(Collation::Default),
         _ => 0,
     }
 }
 
+pub fn collation_of(column: &Column) -> Oid {
+    column.collation.map_or_else(|| collation(column.ty), collation_oid)
+}
+
 /// All of them compare bytes.
 pub fn collations(out: &mut Output) {
-    for (oid, name) in [(DEFAULT_COLLATION, "default"), (C_COLLATION, "C"), (951, "POSIX")] {
-        let locale = Some(name).filter(|_| oid != DEFAULT_COLLATION);
+    for collation in Collation::ALL {
+        let (oid, name) = (collation_oid(collation), collation.name());
+        let locale = match collation {
+            Collation::Default => None,
+            Collation::UcsBasic => Some("C"),
+            _ => Some(name),
+        };
         row!(out, oid = oid, collname = name, collnamespace = PG_CATALOG, collowner = SUPERUSER);
         set!(
             out,
@@ -81,7 +97,15 @@ pub fn operator_class(ty: Type) -> Oid {
     FIRST_OPERATOR_CLASS + ordered_as(ty).oid()
 }
 
-/// Each type has one order, so each class is the default.
+pub fn pattern_class(class: PatternClass) -> Oid {
+    match class {
+        PatternClass::Text => 4217,
+        PatternClass::Varchar => 4218,
+        PatternClass::Bpchar => 4219,
+    }
+}
+
+/// Each type has one order, which all of its classes give.
 pub fn operator_classes(out: &mut Output) {
     let has_class = |ty: &&Type| match ty {
         Type::AnyEnum | Type::AnyArray | Type::Record => true,
@@ -101,6 +125,10 @@ pub fn operator_classes(out: &mut Output) {
             opcintype = ty.oid()
         );
         set!(out, opcnamespace = PG_CATALOG, opcowner = SUPERUSER, opcdefault = true);
+    }
+    for class in PatternClass::ALL {
+        row!(out, oid = pattern_class(class), opcmethod = BTREE, opcname = class.name());
+        set!(out, opcnamespace = PG_CATALOG, opcowner = SUPERUSER, opcintype = class.input().oid());
     }
 }
 

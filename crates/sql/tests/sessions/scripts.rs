@@ -163,6 +163,7 @@ scripts!(
     roles,
     sequences,
     settings,
+    shown_as_declared,
     stored_meaning,
     syntax,
     transactions,

@@ -1,5 +1,6 @@
 //! The values and options that many statements take.
 
+use baton_catalog::Collation;
 use baton_values::{NoSession, Result, SqlError, Type, parse_text, sql_error};
 
 use crate::lexer::Kind;
@@ -88,8 +89,7 @@ impl Parser<'_> {
     }
 
     /// `COLLATE`, of which only the names of the one collation are taken.
-    pub(crate) fn collation(&mut self) -> Result<bool> {
-        let name = self.after("COLLATE", Self::name)?;
-        name.map_or(Ok(false), |name| name.require_collation().map(|()| true))
+    pub(crate) fn collation(&mut self) -> Result<Option<Collation>> {
+        self.after("COLLATE", Self::name)?.map(|name| name.collation()).transpose()
     }
 }

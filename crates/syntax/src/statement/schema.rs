@@ -1,5 +1,6 @@
 //! `CREATE`, `ALTER`, `DROP`, `TRUNCATE` and `COMMENT`, apart from the insides of tables and roles.
 
+use baton_catalog::{Collation, PatternClass};
 use baton_values::{KeywordClass, Result, SortOrder};
 
 use super::{CreateTable, Grant, Query, RoleOption, TableChange};
@@ -127,6 +128,8 @@ pub struct IndexItem {
     /// The text of a column's name or an expression.
     pub key: String,
     pub order: SortOrder,
+    pub class: Option<PatternClass>,
+    pub collation: Option<Collation>,
 }
 
 #[derive(Debug)]
@@ -319,13 +322,12 @@ impl Parser<'_> {
             true => self.in_parens(Self::expression_text)?,
             false => self.with_text(Self::index_key)?.1,
         };
-        self.collation()?;
+        let (collation, mut class) = (self.collation()?, None);
         if self.is_ident(0) && !self.at("NULLS FIRST") && !self.at("NULLS LAST") {
-            // Under the C collation, the pattern classes order as the default ones do.
-            let class = self.name()?.name;
-            if !["text", "varchar", "bpchar"].iter().any(|ty| class == format!("{ty}_pattern_ops"))
-            {
-                return self.unsupported(format_args!("the operator class \"{class}\""));
+            let name = self.name()?;
+            class = PatternClass::ALL.into_iter().find(|class| class.name() == name.name);
+            if class.is_none() || name.qualifier().is_some_and(|schema| schema != "pg_catalog") {
+                return self.unsupported(format_args!("the operator class \"{name}\""));
             }
             if self.at("(") {
                 return self.unsupported("a parameter of an operator class");
@@ -333,7 +335,7 @@ impl Parser<'_> {
         }
         let (descending, nulls_first) = (self.descending(), self.nulls_first());
         let order = SortOrder { descending, nulls_first: nulls_first.unwrap_or(descending) };
-        Ok(IndexItem { key, order })
+        Ok(IndexItem { key, order, class, collation })
     }
 
     pub(super) fn sequence_options(&mut self) -> Result<Vec<SequenceOption>> {

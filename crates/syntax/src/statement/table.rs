@@ -1,6 +1,6 @@
 //! Columns and constraints, in `CREATE TABLE` and `ALTER TABLE`.
 
-use baton_catalog::{Deferral, Identity, ReferentialAction};
+use baton_catalog::{Collation, Deferral, Identity, ReferentialAction};
 use baton_values::{Result, sql_error};
 
 use super::{Query, SequenceOption};
@@ -33,7 +33,7 @@ pub struct Like {
 pub struct ColumnDefinition {
     pub name: String,
     pub ty: TypeName,
-    pub has_collation: bool,
+    pub collation: Option<Collation>,
     pub not_null: bool,
     pub generation: Option<Generation>,
 }
@@ -111,7 +111,7 @@ pub enum TableChange {
 #[derive(Debug)]
 pub enum ColumnChange {
     Rename(String),
-    Type { ty: TypeName, has_collation: bool, using: Option<Expr> },
+    Type { ty: TypeName, collation: Option<Collation>, using: Option<Expr> },
     Default(Option<String>),
     NotNull(bool),
     AddIdentity(Identity, Vec<SequenceOption>),
@@ -181,7 +181,7 @@ impl Parser<'_> {
 
     fn column_definition(&mut self, constraints: &mut Vec<Constraint>) -> Result<ColumnDefinition> {
         let (name, ty) = (self.identifier()?, self.type_name()?);
-        let (mut not_null, mut generation, mut has_collation) = (None, None, false);
+        let (mut not_null, mut generation, mut collation) = (None, None, None);
         loop {
             self.refuse(&["COMPRESSION", "OPTIONS"])?;
             let constraint_name = self.after("CONSTRAINT", Self::identifier)?;
@@ -203,8 +203,8 @@ impl Parser<'_> {
                 constraints.push(self.constraint(constraint_name, kind)?);
             } else if constraint_name.is_some() {
                 return Err(self.unexpected());
-            } else if self.collation()? {
-                has_collation = true;
+            } else if let Some(declared) = self.collation()? {
+                collation = Some(declared);
             } else {
                 if not_null == Some(false) && matches!(generation, Some(Generation::Identity(..))) {
                     return Err(sql_error!(
@@ -213,7 +213,7 @@ impl Parser<'_> {
                     ));
                 }
                 let not_null = not_null.unwrap_or(false);
-                return Ok(ColumnDefinition { name, ty, has_collation, not_null, generation });
+                return Ok(ColumnDefinition { name, ty, collation, not_null, generation });
             }
         }
     }
@@ -431,9 +431,9 @@ impl Parser<'_> {
 
     fn column_change(&mut self) -> Result<ColumnChange> {
         if self.take("TYPE") || self.take("SET DATA TYPE") {
-            let (ty, has_collation) = (self.type_name()?, self.collation()?);
+            let (ty, collation) = (self.type_name()?, self.collation()?);
             let using = self.after("USING", Self::expression)?;
-            return Ok(ColumnChange::Type { ty, has_collation, using });
+            return Ok(ColumnChange::Type { ty, collation, using });
         }
         if self.take("SET STATISTICS") || self.take("SET STORAGE") {
             return self.value().map(|_| ColumnChange::Tune);

@@ -1,0 +1,34 @@
+//! The names of the one collation, which compares bytes.
+
+/// A name that a column or an index was given. It is kept only for dumps, since PostgreSQL's default
+/// may be another order, and for the tools that compare schemas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Collation {
+    Default = 1,
+    C = 2,
+    Posix = 3,
+    UcsBasic = 4,
+}
+
+impl Collation {
+    pub const ALL: [Self; 4] = [Self::Default, Self::C, Self::Posix, Self::UcsBasic];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Default => "default",
+            Self::C => "C",
+            Self::Posix => "POSIX",
+            Self::UcsBasic => "ucs_basic",
+        }
+    }
+
+    /// How it is stored.
+    pub(super) fn number(collation: Option<Self>) -> u8 {
+        collation.map_or(0, |it| it as u8)
+    }
+
+    pub(super) fn numbered(number: u8) -> Result<Option<Self>, &'static str> {
+        let mut all = Self::ALL.map(Some).into_iter().chain([None]);
+        all.find(|it| Self::number(*it) == number).ok_or("an unknown collation")
+    }
+}
