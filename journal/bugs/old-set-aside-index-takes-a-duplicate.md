@@ -12,7 +12,7 @@ drop made a `Doubted` index `Building`, and so did the last of a concurrent rebu
 
 **Fix.** The upgrade has a third `Revision`, under which it checks each unique `Building` index with a suspect expression. That becomes `Ready`, rebuilt if need be, or
 else `Doubted`. A drop leaves an index `Doubted` through its first wait, and a rebuild has its old tree take no entries from the swap on. An entry of a `Doubted` index
-gives `23505` only if its row has that key, and otherwise `55000`, which an upsert that names the index gets too.
+gives `23505` only if its row has that key, and otherwise `55000`, which an upsert that names the index gets too. `baton check` lists such an index as a problem, since a dump leaves it out.
 
 **Test.** `tests/cli/leftovers.rs`, on backups that 0.3.0 made, and on those after 0.4.0 had upgraded them.
 

@@ -5,13 +5,16 @@ use std::time::Duration;
 use postgres::Client;
 
 use crate::harness::{Cluster, eventually, number};
-use crate::upgrade::{REPEAT_TRIP, answer, open, open_unchecked, overwrite, restore};
+use crate::upgrade::{
+    REPEAT_TRIP, answer, open, open_in_doubt, open_unchecked, overwrite, restore,
+};
 
 const INVALID: &str = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
 /// A key that no trip has, but that the wrong index has an entry for.
 const STALE_KEY: &str = "SELECT 1000, at - interval '1 hour' FROM trip WHERE id = 1";
 
 fn after_either_release(backup: &str, test: impl Fn(&mut Client)) {
+    let open = if backup == "duplicate" { open_in_doubt } else { open };
     for release in [3, 4] {
         let (_cluster, mut client) = open("leftovers", &format!("{backup}-{release}"));
         test(&mut client);

@@ -136,6 +136,18 @@ pub fn open(folder: &str, backup: &str) -> (Cluster, Client) {
     (cluster, client)
 }
 
+/// Like [`open`], where all that the check may find is one unique index that was set aside.
+pub fn open_in_doubt(folder: &str, backup: &str) -> (Cluster, Client) {
+    let (cluster, client) = open_unchecked(restore(folder, backup));
+    let check = baton(&format!("check --storage {}", cluster.storage)).output().unwrap();
+    assert!(
+        check.stdout.ends_with(b"was set aside by an upgrade, and needs REINDEX\n"),
+        "{check:?}"
+    );
+    assert!(check.stderr.ends_with(b"problems: 1\n") && !check.status.success(), "{check:?}");
+    (cluster, client)
+}
+
 pub fn open_unchecked(mut cluster: Cluster) -> (Cluster, Client) {
     cluster.start_all();
     cluster.operate("reset-password");
@@ -186,7 +198,7 @@ fn an_index_whose_expression_has_changed_its_meaning_is_rebuilt() {
 
 #[test]
 fn duplicates_that_such_an_index_let_in_are_all_shown_and_no_more_are_taken() {
-    let (cluster, mut client) = open("stale-index", "with-duplicate");
+    let (cluster, mut client) = open_in_doubt("stale-index", "with-duplicate");
     assert_eq!(answer(&mut client, FIRST_TRIP), "1\n101\n");
     assert_eq!(answer(&mut client, REPEAT_TRIP), "ERROR:  23505\n");
     let invalid = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
@@ -266,7 +278,7 @@ fn a_wrong_unique_index_that_was_set_aside_lets_no_duplicate_in() {
 
 #[test]
 fn a_key_stays_taken_when_the_older_of_its_two_rows_is_deleted() {
-    let (_cluster, mut client) = open("stale-index", "with-duplicate");
+    let (_cluster, mut client) = open_in_doubt("stale-index", "with-duplicate");
     client.batch_execute("DELETE FROM trip WHERE id = 1").unwrap();
     let again = "INSERT INTO trip SELECT 1000, at FROM trip WHERE id = 101";
     assert!(client.batch_execute(again).is_err(), "a duplicate got in");
@@ -349,7 +361,7 @@ fn a_damaged_definition_keeps_no_other_table_from_being_mended_and_served() {
 
 #[test]
 fn a_rebuild_that_fails_on_a_duplicate_leaves_no_copy_of_its_keys() {
-    let (cluster, mut client) = open("damaged-upgrade", "large-duplicate");
+    let (cluster, mut client) = open_in_doubt("damaged-upgrade", "large-duplicate");
     assert_eq!(answer(&mut client, "INSERT INTO card VALUES (-1, 7)"), "ERROR:  23505\n");
     client.batch_execute("DROP TABLE card").unwrap();
     let blocks_in_use = || {

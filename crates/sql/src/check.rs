@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Relation, Rows};
+use baton_catalog::{Index, IndexState, Relation, Rows};
 use baton_query::TableExpressions;
 use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlState};
@@ -42,7 +42,12 @@ async fn check_table(env: &Environment, oid: Oid) -> Result<Vec<String>> {
     match env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await? {
         Some(Relation::Table(table)) => {
             let expressions = TableExpressions::bind(env, &table).await?;
-            Rows::new(&table, &env.statement()).verify(&expressions).await
+            let mut problems = Rows::new(&table, &env.statement()).verify(&expressions).await?;
+            let set_aside = table.indexes.iter().filter(|index| index.state == IndexState::Doubted);
+            problems.extend(set_aside.map(|Index { name, .. }| {
+                format!("unique index {name} was set aside by an upgrade, and needs REINDEX")
+            }));
+            Ok(problems)
         }
         _ => Ok(Vec::new()),
     }
