@@ -1,19 +1,19 @@
-# A half-rebuilt mirror is called forked after all three restart
-
-**Open.** No fix was built.
+# A half-rebuilt mirror was called forked after all three restarted
 
 **Found by:** the simulator, at seed 3014915 of 388f378 with `--stack blocks`.
 
-**How it shows:** All three mirrors stop while one is being rebuilt, and that one holds an append which the others lack. It comes back `forked`, though no
-disk was rolled back. The other two serve. The append was never confirmed, so nothing is lost.
+**How it showed:** All three mirrors stopped while one was being rebuilt, and that one held an append which the others lacked. It came back `forked`, though no
+disk was rolled back. The other two served. The append was never confirmed, so nothing was lost.
 
-**Cause:** That mirror founds the epoch that gives its seat up (`await_voters`), and enters it only at its next survey. The others have noted their restart
-by then, and a survey leaves out a mirror that is an epoch behind. So the note lacks its run, and its append is past the note.
+**Cause:** That mirror founds the epoch that gives its seat up (`await_voters`). The others then noted their restart without it, and its append was past the note.
 
-**What was considered:** Counting an epoch's founders as having taken part in the note would weaken the guard against a later snapshot. Entering the epoch
-at once would leave a race with the others' surveys. Entering it before the others might close that, but needs a proof for a founder that then stops.
+**What was ruled out:** Such a mirror can't simply be let in, or refilled. It confirms appends from the moment that it has its seat, so it may have the only
+copy of a commit that a rolled-back disk has lost, and blocks that build on it.
 
-**The way on:** Start that mirror on an empty folder.
+**Fix:** It founds the epoch only once it is not ahead of the other two. Until then it sends them the appends that they lack (`filling.rs`), as they would have
+copied from a whole mirror. What counts as a fork is unchanged. A commit that a rolled-back disk lost, and this mirror still has, is now kept.
 
-**Test:** `a_half_rebuilt_mirror_with_an_unconfirmed_append_is_rebuilt_after_all_have_restarted`, in `crates/storage/tests/storage/false_forks.rs`, is
-expected to fail.
+**Test:** In `crates/storage/tests/storage/false_forks.rs`, `a_half_rebuilt_mirror_with_an_unconfirmed_append_is_rebuilt_after_all_have_restarted` and
+`a_commit_that_only_a_half_rebuilt_mirror_still_has_is_kept`. The simulator has the workload `filling-mirrors`.
+
+**Cost:** A new request between mirrors, `HandOver`.

@@ -1,24 +1,20 @@
 # A mirror that joined while the other two restarted was called forked
 
-**Partly open.**
-
 **Found by:** the simulator, at seed 3013367 of 388f378.
 
-**How it showed:** During a growth, the two mirrors that had seats lost power. The third joined, and voted until its next restart. Then it was
-`forked` for good, though no disk had been rolled back. Nothing was lost: that mirror needs an empty folder.
+**How it showed:** During a growth, the two mirrors that had seats lost power. The third was then `forked` for good, at once or at its next restart, though
+no disk had been rolled back. Nothing was lost: that mirror needed an empty folder. The same could happen to a mirror whose seat had been given up.
 
-**Cause:** The two [noted their restart](later-snapshot-is-merged.md) without the third, which had no seat yet. It had surveyed them before, and did
-not ask again. So it neither took part in the note nor knew of it, and it went past it, as a later snapshot would have.
+**Cause:** The two [noted their restart](later-snapshot-is-merged.md) without the third, which had no seat yet. Its connections came back by themselves, and it
+copied its way past the note before it had heard of it, as a later snapshot would have. A first fix had it survey again after its claim, which was too late
+if the two took writes meanwhile.
 
-**Fix:** The answers to a claim tell who holds each seat. If a mirror that claims a new seat finds that another has been claimed since its survey, it
-surveys again at once, and waits for the other two to vote before it serves. It then has their notes. What counts as a fork is unchanged.
-The seed passes with this applied to 388f378. It still failed when the survey was left to the next retry, by when the mirror had copied too far.
+**Fix:** A mirror that the others can go on without connects only to the runs that it has found voting, and takes no connection (`filling.rs`). A mirror that
+votes has made its note. So if one restarts, the copying stops until both vote again, the folder has been judged by their notes, and it has saved them.
+Handing the notes over with what is copied would not have done, since a mirror takes writes before it makes its note. What counts as a fork is unchanged.
 
-**Still open:** The third mirror copies before it claims. If the two take writes between their restart and its next survey, it may copy its way past the
-note, and is then `forked` during the growth. Sparing a folder that has no seat would let in one that was filled from another history. A fix has to hand
-the notes over with what is copied, which changes the protocol, and was not tried.
+**Test:** In `crates/storage/tests/storage/false_forks.rs`, `a_mirror_that_copied_on_while_the_others_restarted_and_went_on_joins_them` fails without the fix.
+`a_joining_mirror_stays_out_if_the_others_were_rolled_back_behind_it` shows that a true fork is still found. With `--stack blocks`, the simulator's workload
+`filling-mirrors` failed 6 of its first 200 seeds before this fix and [its twin](half-rebuilt-mirror-is-called-forked.md), and none of 1,000 after.
 
-**Test:** In `crates/storage/tests/storage/false_forks.rs`, `a_mirror_that_joined_while_the_others_restarted_is_let_back_in` fails without the fix.
-`a_mirror_that_copied_on_while_the_others_restarted_and_went_on_joins_them` is expected to fail.
-
-**Cost:** Two more surveys and a claim, in a growth during which a mirror restarts.
+**Cost:** A new mirror does not copy while another is restarting, and surveys four times a second while it copies.

@@ -11,6 +11,7 @@ use baton_host::{planted, random_u64};
 use baton_model::{LifeId, View};
 use serde::{Deserialize, Serialize};
 
+use crate::agreement::Extents;
 use crate::history::Witness;
 use crate::hold::{Positions, Wanted};
 use crate::holdings::Holdings;
@@ -50,9 +51,14 @@ impl Reach {
     /// Whether a folder with this decree and these logs may hold acknowledged writes that those
     /// folders lacked. No mirror knows if its last appends were acknowledged, so they count too.
     pub fn is_passed_by(&self, decree: u64, ends: &Positions) -> bool {
-        let is_longer = |(&life, &end)| self.missing.start_of(life).is_some_and(|had| end > had);
-        (decree > self.decree || ends.iter().any(is_longer))
+        (decree > self.decree || !self.lacking(ends).is_empty())
             && !planted!("mirrors-rejoin-from-a-fork")
+    }
+
+    /// The parts of logs with these `ends` that those folders lacked.
+    pub fn lacking(&self, ends: &Positions) -> Extents {
+        let part = |(&life, &end)| Some((life, self.missing.start_of(life)?..end));
+        ends.iter().filter_map(part).filter(|(_, part)| !part.is_empty()).collect()
     }
 }
 

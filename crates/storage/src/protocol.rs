@@ -230,6 +230,8 @@ pub enum Request {
     /// A request that relies on writes which the receiver may lack, with how far the folders had got
     /// by then. The receiver saves the two together, and so can later show up older folders.
     Witnessed(Box<(Witnesses, Self)>),
+    /// Appends from a mirror that is being filled. They are ignored if they would leave a gap.
+    HandOver(LifeId, Lsn, Vec<Bytes>),
 }
 
 /// A backup names its hold by a random number, and each of its pauses by another.

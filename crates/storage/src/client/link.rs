@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 
 use crate::agreement::Decree;
 use crate::epoch::Epoch;
-use crate::history::{Witness, Witnesses};
+use crate::history::{Run, Witness, Witnesses};
 use crate::origin::Origin;
 use crate::protocol::{
     Greeting, Hello, Opening, PROTOCOL, Purpose, Refusal, Report, Request, Voucher,
@@ -90,6 +90,9 @@ pub struct Known {
     /// A mirror has no connection with the others until it has found that its folder is of their history,
     /// since its witnesses would otherwise have sound folders doubted.
     pub is_muted: bool,
+    /// A mirror that the others can restart without connects only to these, and takes no connection
+    /// from any. It has found them voting, and has saved their notes ([`crate::restarts`]).
+    pub sources: Option<Vec<(Run, Incarnation)>>,
     pub block_size: usize,
     pub seats: Seats,
     pub mirrors: [KnownMirror; MAX_MIRRORS],
@@ -286,10 +289,13 @@ impl Link {
     /// from its last run has shown more since, it must be checked again. Any later one is void.
     fn greeted(&self, opening: Opening, witness: &Witness) -> Result<(), Refusal> {
         let Opening { seat, purpose, .. } = opening;
-        let seen = &mut self.known().mirrors[seat].witness;
+        let Known { mirrors, sources, .. } = &mut *self.known();
+        let seen = &mut mirrors[seat].witness;
+        let is_no_source =
+            sources.as_ref().is_some_and(|all| !all.contains(&(witness.run, witness.incarnation)));
         let is_unchecked = *seen != opening.witness && seen.is_some_and(|it| it.run != witness.run);
         let is_superseded = witness.incarnation < self.incarnation(seat);
-        if is_unchecked || is_superseded && !purpose.is_between_mirrors() {
+        if is_unchecked || is_no_source || is_superseded && !purpose.is_between_mirrors() {
             return Err(Refusal::NotSeated);
         }
         seen.get_or_insert(*witness).update(witness);

@@ -139,6 +139,14 @@ impl Connection {
             Request::Claim(seats) => {
                 self.later(replier, async move |service| service.bequeath(&seats).await);
             }
+            Request::HandOver(life, at, appends) if self.client.purpose.is_between_mirrors() => {
+                self.later(replier, async move |service| {
+                    if service.logs.accepted(life).is_some_and(|end| end >= at) {
+                        service.logs.copy_in(life, at, appends).await;
+                    }
+                    Ok(Answer::Done)
+                });
+            }
             Request::Summarize(decree) => replier.reply(Ok(service.summarize(decree))),
             Request::Changes(cursor) => self.later(replier, async move |service| {
                 Ok(Answer::Changes(Box::new(service.changes(cursor).await)))

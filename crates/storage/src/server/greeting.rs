@@ -97,8 +97,13 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
     let is_unjudged = purpose.is_between_mirrors()
         && service.link.known().is_muted
         && !baton_host::planted!("mirrors-copy-from-an-unjudged-folder");
-    let is_apart =
-        is_of_another_epoch || is_unjudged || is_forked || service.mirroring.is_displaced();
+    // A decree that it was sent could take it past a restart that it has yet to hear of.
+    let is_outside = service.link.known().sources.is_some();
+    let is_apart = is_of_another_epoch
+        || is_unjudged
+        || is_outside
+        || is_forked
+        || service.mirroring.is_displaced();
     let place = service.record.lock().place.clone();
     let is_seated = service.clients.lock().is_seated();
     // Sets that grew from one server under 0.2.0 have no origin, and share their ID.

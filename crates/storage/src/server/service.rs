@@ -112,6 +112,8 @@ impl Service {
         link.known().epochs = Epoch::digest(&record.lineage.epochs);
         link.known().identify(record.place.database, record.origin.as_ref());
         link.known().is_muted = config.is_mirrored() && record.place.needs_others();
+        let is_whole = record.place.is_whole && !record.lineage.is_doubted;
+        link.known().sources = (config.is_mirrored() && !is_whole).then(Vec::new);
         link.learn_witnesses(&record.witnesses);
         Ok(Self {
             health,

@@ -190,6 +190,9 @@ impl Service {
             }
         }
         if !is_past {
+            if !self.is_whole() {
+                self.link.known().sources = Some(Vec::new());
+            }
             self.link.known().epochs ^= epoch.id;
             let mut clock = self.clock.lock();
             let ahead = clock.next() + CLOCK_LEAD;

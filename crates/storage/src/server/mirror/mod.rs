@@ -4,6 +4,7 @@
 
 mod blocks;
 mod cut;
+mod filling;
 mod growth;
 mod lineage;
 mod logs;

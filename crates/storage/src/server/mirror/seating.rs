@@ -186,10 +186,10 @@ impl Service {
             self.begin_growth(&survey).await?;
         }
         let known_seat = self.record.lock().place.seat;
-        let seat = match known_seat {
-            Some(seat) => seat,
-            None => self.vacant_seat(&survey)?,
-        };
+        let seat = known_seat.map_or_else(|| self.vacant_seat(&survey), Ok);
+        // One that waits for its turn copies meanwhile.
+        let may_copy = self.choose_sources(seat.as_ref().ok().copied(), &survey).await;
+        let seat = seat?;
         for witness in survey.iter().filter_map(|(_, report)| report.witnesses[seat]) {
             self.check_witness(&witness);
         }
@@ -206,25 +206,31 @@ impl Service {
         } else if !self.is_whole() && self.link.mirrors() == MAX_MIRRORS {
             self.await_voters(seat, &survey).await?;
         }
-        let is_new_seat = seat == self.link.mirrors();
-        if is_new_seat {
-            while baton_host::timeout(SHORT_PASS, self.copy_from(&helpers)).await.is_err() {}
+        if !may_copy {
+            return Err(Obstacle::NeedsAll);
         }
         let was_vacated: Vec<_> = others.iter().map(|&other| self.is_vacated(other)).collect();
+        let claim = async {
+            if seat == self.link.mirrors() {
+                while baton_host::timeout(SHORT_PASS, self.copy_from(&helpers)).await.is_err() {}
+            }
+            self.claim(seat, &helpers).await
+        };
         // A helper that stops now would never answer, and this mirror serves nobody until it has.
-        let watch = async { while self.survey_again(&others, &helpers).await.is_some() {} };
-        match select(pin!(self.claim(seat, &helpers)), pin!(watch)).await {
+        let watch = async {
+            while self.survey_again(&others, &helpers).await.is_some_and(|it| self.has_sources(&it))
+            {
+            }
+        };
+        match select(pin!(claim), pin!(watch)).await {
             Either::Left((claimed, _)) => claimed?,
             Either::Right(_) => return Err(Obstacle::NotNext),
         }
         if others.iter().zip(was_vacated).any(|(&other, was)| was && !self.is_vacated(other)) {
             return Err(Obstacle::NotNext);
-        } else if is_new_seat && self.has_been_reclaimed(&survey) {
-            // The others may have noted a restart without this mirror, which is still copying. It
-            // must learn of that before it gets past the note, so this can't wait for the retry.
-            self.survey().await;
-            return Err(Obstacle::NotNext);
         }
+        // From now on, no restart is noted without this mirror.
+        self.link.known().sources = None;
         self.begin_serving().await;
         if !(others.is_empty() || has_all && planted!("mirrors-vote-before-copying")) {
             let copying = async {
@@ -266,14 +272,6 @@ impl Service {
         Ok(())
     }
 
-    /// Whether the seat of a mirror in the `survey` has been claimed again since.
-    fn has_been_reclaimed(&self, survey: &Survey) -> bool {
-        let seats = &self.record.lock().place.seats;
-        survey.iter().any(|(_, it)| {
-            it.seat.is_some_and(|seat| seats.incarnation(seat) > it.seats.incarnation(seat))
-        })
-    }
-
     /// A rebuilt mirror would prove the others' folders with nothing but their own contents. So if
     /// they are waiting for this seat, its former holder is given up first.
     async fn await_voters(&self, seat: usize, survey: &Survey) -> Result<(), Obstacle> {
@@ -289,12 +287,15 @@ impl Service {
                 return Err(Obstacle::Hole);
             }
             let mut epoch = Epoch::new(seat, &reports);
-            if !self.record.lock().place.is_whole {
-                epoch.founders.push(self.witness());
-            }
+            let is_being_filled = !self.record.lock().place.is_whole;
             // If an older folder is ahead of both others, they have lost writes too.
             if !self.is_past(&epoch) {
+                // It may copy more from them before it enters the epoch.
+                epoch.founders.extend(is_being_filled.then(|| self.witness()));
                 self.link.begin(&epoch, &addresses).await.map_err(|_| Obstacle::Silence)?;
+            } else if is_being_filled {
+                let handing = self.hand_over(&epoch.reach, &reports);
+                baton_host::timeout(CLAIM_TIME, handing).await.map_err(|_| Obstacle::Silence)??;
             }
         }
         Err(Obstacle::NeedsAll)
