@@ -20,7 +20,7 @@ struct Options {
     count: u64,
     #[arg(long, value_enum, default_value_t = Stack::Sql)]
     stack: Stack,
-    #[arg(long, value_enum, default_value_t = Workload::Usual, conflicts_with = "stack")]
+    #[arg(long, value_enum, default_value_t = Workload::Usual)]
     workload: Workload,
     /// Runs only those of the seeds that have this many storage servers: 1 or 3.
     #[arg(long, value_name = "N")]
@@ -45,6 +45,11 @@ fn main() -> ExitCode {
     let options = Options::parse();
     if let Some(bug) = options.plant.as_ref().filter(|bug| !marks::planted_bugs().contains(*bug)) {
         eprintln!("{bug} is not one of the planted bugs: {:#?}", marks::planted_bugs());
+        return ExitCode::from(2);
+    }
+    let needs_sql = !matches!(options.workload, Workload::Usual | Workload::FillingMirrors);
+    if needs_sql && options.stack == Stack::Blocks {
+        eprintln!("that workload needs --stack sql");
         return ExitCode::from(2);
     }
     let first = options.seed.unwrap_or_else(|| baton_host::random_u64() >> 24);

@@ -25,6 +25,8 @@ pub enum Weather {
     BadDisks,
     /// Writers outrun the disks, and their node dies. The logs and their readers have shipped limits.
     LongLogs,
+    /// The other mirrors, or all three, restart while one is being filled. No disk is rolled back.
+    FillingMirrors,
 }
 
 /// What a run adds to the scenario that its seed draws.
@@ -37,6 +39,8 @@ pub enum Workload {
     Impatient,
     /// The death of a node whose log is near the lowest shipped bound, and a bound on each wait.
     LongLogs,
+    /// Restarts and power cuts of two or three mirrors, in the midst of growths and rebuilds.
+    FillingMirrors,
 }
 
 #[derive(Clone, Debug)]
@@ -197,6 +201,12 @@ impl Scenario {
                 silence: Duration::from_millis(300),
                 tiny_transaction_limits: false,
                 ..single(Weather::LongLogs)
+            },
+            Workload::FillingMirrors => Self {
+                storage_servers: 3,
+                grows: self.storage_servers == 1,
+                faults: 2,
+                ..single(Weather::FillingMirrors)
             },
         }
     }

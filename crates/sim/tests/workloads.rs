@@ -2,8 +2,8 @@
 
 use baton_sim::{Stack, Sweep, Workload};
 
-fn all_pass(workload: Workload, seeds: u64) {
-    let sweep = Sweep { workload, ..Sweep::new(Stack::Sql, 0..seeds) };
+fn all_pass(stack: Stack, workload: Workload, seeds: u64) {
+    let sweep = Sweep { workload, ..Sweep::new(stack, 0..seeds) };
     let summary = sweep.run(|_, _, _| {});
     if let Some((&seed, violation)) = summary.failures.first_key_value() {
         panic!("{violation}\n{}", sweep.replay_command(seed));
@@ -12,10 +12,15 @@ fn all_pass(workload: Workload, seeds: u64) {
 
 #[test]
 fn the_cluster_keeps_its_promises_on_bad_disks() {
-    all_pass(Workload::BadDisks, 8);
+    all_pass(Stack::Sql, Workload::BadDisks, 8);
 }
 
 #[test]
 fn the_cluster_keeps_its_promises_to_clients_that_time_out_and_cancel() {
-    all_pass(Workload::Impatient, 8);
+    all_pass(Stack::Sql, Workload::Impatient, 8);
+}
+
+#[test]
+fn no_mirror_is_called_forked_when_others_restart_while_it_is_filled() {
+    all_pass(Stack::Blocks, Workload::FillingMirrors, 100);
 }

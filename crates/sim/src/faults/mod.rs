@@ -2,6 +2,7 @@
 
 mod bad_disks;
 mod disks;
+mod filling;
 mod long_logs;
 mod network;
 mod nodes;
@@ -64,6 +65,8 @@ const MIRROR_OUTAGES: &[Fault] =
     faults![mirror_outage: 3, mirror_and_node_outage: 6, majority_outage: 3];
 const BAD_DISKS: &[Fault] = faults![long_full_disk: 1, hung_disk: 1, failing_reads: 1];
 const LONG_LOGS: &[Fault] = faults![long_log_outage: 1];
+const FILLING_MIRRORS: &[Fault] = faults![restarts_in_a_rebuild: 3, restarts_after_an_abandon: 1];
+const GROWTH: &[Fault] = faults![restarts_in_a_growth: 1];
 /// These come alone. Each says why.
 const SPECIAL: &[Fault; 3] = faults![empty_folder: 1, roll_back_mirror: 1, grow: 1];
 
@@ -77,7 +80,7 @@ pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
         injector.suffer(empty_folder).await;
     }
     for turn in 0..scenario.faults {
-        if scenario.grows && turn == grows_at {
+        if scenario.grows && turn == grows_at && scenario.weather != Weather::FillingMirrors {
             injector.suffer(grow).await;
         }
         let choose = |plain: &[&[Fault]], mirrored| {
@@ -89,6 +92,9 @@ pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
             injector.suffer(draw([BAD_DISKS])).await;
         } else if scenario.weather == Weather::LongLogs {
             injector.suffer(draw([LONG_LOGS])).await;
+        } else if scenario.weather == Weather::FillingMirrors {
+            let faults = if cluster.is_mirrored() { FILLING_MIRRORS } else { GROWTH };
+            injector.suffer(draw([faults])).await;
         } else if cluster.is_mirrored() && one_in(16) {
             join_all(under_way.drain(..)).await;
             injector.suffer(roll_back_mirror).await;

@@ -12,7 +12,7 @@ use super::{Injector, crash, some_of};
 const BACKUP_TIME: Duration = Duration::from_secs(3);
 
 /// Mostly by a power cut between two operations on the disk.
-async fn crash_mirror(mirror: Machine) {
+pub(super) async fn crash_mirror(mirror: Machine) {
     if one_in(3) {
         return crash(mirror);
     }

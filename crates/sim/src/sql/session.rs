@@ -73,7 +73,9 @@ impl Session {
         impatience: Option<Impatience>,
     ) -> Option<Self> {
         let patience = match cluster.scenario.weather {
-            Weather::Storm => Duration::from_millis(pick(&[200, 1000, 8000])),
+            Weather::Storm | Weather::FillingMirrors => {
+                Duration::from_millis(pick(&[200, 1000, 8000]))
+            }
             Weather::Outages | Weather::BadDisks | Weather::LongLogs => LONGEST_STALL * 2,
         };
         use Habit::*;
