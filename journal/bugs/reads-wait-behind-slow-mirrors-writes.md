@@ -1,15 +1,22 @@
-# Open: after a death, reads wait behind the block writes of slow mirrors
+# After a death, reads waited behind the block writes of slow mirrors
 
 **Found by** the simulator's workload `long-logs`, in its first sweep. It has not been shown on real processes.
 
 **Cases:** none.
 
-**How it shows.** A node's writers outrun disks of 200 KiB a second, and it dies. A survivor's read of 100 rows then takes 6 to 10 s or more, though the log fits its reader and the scan ends within 0.1 s.
+**How it showed.** A node's writers outran disks of 200 KiB a second, and it died. A survivor's read of 100 rows then took 6 to 10 s or more, though the log fitted its reader and the scan ended within 0.1 s.
 Four seeds of 400 failed so, all with three mirrors. No answer was wrong.
 
-**Cause.** Partly shown. In the one seed that was traced, the time went to a few waits of 0.3 to 2.7 s, and the longest began with a read's write-back. A read returns a version only once a majority has it.
-If the dead node or the background replay has got it onto one mirror, the reader waits for a second, behind all the writes that are queued there. The shorter waits were not explained.
+**Cause.** A read returned a version only once a majority was known to have it. If it found a block on one mirror, it wrote the page to a second, and waited behind all the writes
+that were queued there. That also held up the other reads on its connection. With one mirror dead and another behind, it befell blocks that had long been confirmed.
 
-**Fix.** None was tried, for lack of time. Storage could put a block that somebody waits for ahead of its queue.
+**Fix.** No read that somebody waits for writes any more. It returns the newest page, and the version that a majority has. A replay builds on the page, and counts only that version
+as stored, so the log and the past images are kept until the block has been written. A plain load needs no more, since it comes only once the newest version has been confirmed.
+The background's check of stored versions still writes back, and now does so on the connection for writes.
 
-**Test.** sim `mirrors::a_read_does_not_wait_for_a_slow_mirrors_queue_of_writes`, which is expected to fail. CI does not run `long-logs` until this is fixed.
+Putting such a write at the head of the queue would not have done. It needs a slot of the staging file, and those are freed only when whole batches are in place.
+
+**Test.** sim `mirrors::a_read_does_not_wait_for_a_slow_mirrors_queue_of_writes` fails without the fix. The storage crate's random load checks the new read. Seed 169 of `long-logs` failed just before
+the fix, and all 400 seeds below 800 that have three mirrors passed after it. CI now runs eight.
+
+**Cost.** A replay may write a block again that was durable on a mirror which had not answered yet.

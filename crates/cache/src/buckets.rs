@@ -9,8 +9,8 @@ use std::task::Waker;
 
 use baton_locks::{Bucket, Effect, Roster, Ticket};
 use baton_membership::Channel;
-use baton_model::{BlockId, BucketId, Damage, HashMap, Page};
-use baton_storage::Error;
+use baton_model::{BlockId, BucketId, Damage, HashMap};
+use baton_storage::{Error, Found};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -107,7 +107,8 @@ impl Cache {
             }
             Effect::Load(block) => self.spawn(async move |cache| {
                 if let Some(result) = cache.read_stored(block).await {
-                    let result = cache.or_filler(block, result).await;
+                    // A load comes only once the block's newest version has been confirmed.
+                    let result = cache.or_filler(block, result.map(|found| found.page)).await;
                     cache.latch_block(block, |shard| shard.bucket.loaded(block, result));
                 }
             }),
@@ -146,9 +147,9 @@ impl Cache {
     }
 
     /// `None` if this life is fenced, which will wake every waiter anyway.
-    pub(crate) async fn read_stored(&self, block: BlockId) -> Option<Result<Page, Damage>> {
+    pub(crate) async fn read_stored(&self, block: BlockId) -> Option<Result<Found, Damage>> {
         self.0.counters.blocks_read.add(1);
-        match self.0.life.storage().read_block(block).await {
+        match self.0.life.storage().read_newest(block).await {
             Err(Error::Fenced) => None,
             result => Some(result.map_err(Damage::of)),
         }

@@ -24,3 +24,8 @@ fn the_cluster_keeps_its_promises_to_clients_that_time_out_and_cancel() {
 fn no_mirror_is_called_forked_when_others_restart_while_it_is_filled() {
     all_pass(Stack::Blocks, Workload::FillingMirrors, 100);
 }
+
+#[test]
+fn nobody_waits_five_seconds_after_a_node_dies_with_a_long_log() {
+    all_pass(Stack::Sql, Workload::LongLogs, 8);
+}

@@ -28,7 +28,7 @@ mod server;
 mod status;
 pub mod ticks;
 
-pub use client::{AbandonError, ConnectError, Cut, Fingerprint, Follower, Session, Storage};
+pub use client::{AbandonError, ConnectError, Cut, Fingerprint, Follower, Found, Session, Storage};
 pub use error::Error;
 pub use frontier::{Frontier, VectorClock};
 pub use hold::{End, Wanted};

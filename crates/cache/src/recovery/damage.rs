@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use baton_host::{now, planted, rare, sleep};
 use baton_model::{BlockId, Damage, Page, Version};
+use baton_storage::Found;
 
 use super::Run;
 use crate::Cache;
@@ -20,15 +21,16 @@ impl Cache {
     /// A replay from a past `image` needs only the stored block's version, if that is lower.
     pub(super) async fn or_stand_in(
         &self,
-        stored: Result<Page, Damage>,
+        stored: Result<Found, Damage>,
         image: Option<&Page>,
-    ) -> Result<Page, Damage> {
+    ) -> Result<Found, Damage> {
         let (Err(_), Some(image)) = (&stored, image) else { return stored };
         let storage = self.0.life.storage();
         match storage.stored_versions(vec![image.id]).await.as_deref() {
-            Ok(&[version]) if version < image.version => {
-                Ok(Page::lost(image.id, version, storage.block_size()))
-            }
+            Ok(&[version]) if version < image.version => Ok(Found {
+                page: Page::lost(image.id, version, storage.block_size()),
+                durable: version,
+            }),
             _ => stored,
         }
     }

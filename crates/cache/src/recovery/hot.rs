@@ -45,7 +45,7 @@ impl Cache {
         let mut reads = stream::iter(blocks).map(read).buffered(BLOCK_READS_IN_FLIGHT);
         while let Some((stored, last)) = reads.next().await {
             if let Some(Ok(stored)) = stored {
-                pages.begin(stored, last);
+                pages.begin(stored.page, last);
             }
         }
         if pages.is_empty() {

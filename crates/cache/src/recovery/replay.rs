@@ -6,6 +6,7 @@ use baton_host::rare;
 use baton_locks::Replay;
 use baton_model::{BlockId, Damage, LifeId, Version};
 use baton_recovery::{Message, Replayed, Replaying, reader};
+use baton_storage::Found;
 use tokio::sync::mpsc;
 
 use super::Run;
@@ -25,9 +26,11 @@ impl Cache {
             let stored = cache.or_stand_in(stored, image.as_ref()).await;
             let at_stake = stored.is_err().then(|| history.last_version());
             let result = match stored {
-                Ok(stored) => {
-                    let base = Replaying::new(stored, image, history);
-                    cache.replay(&run, block, base, is_awaited).await
+                Ok(Found { page, durable }) => {
+                    let base = Replaying::new(page, image, history);
+                    // A page that only one mirror has will do as a base, but frees no log or image.
+                    let replayed = cache.replay(&run, block, base, is_awaited).await;
+                    replayed.map(|replayed| Replayed { stored: durable, ..replayed })
                 }
                 Err(cause) => Err(cause),
             };

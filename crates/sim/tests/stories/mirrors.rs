@@ -185,10 +185,7 @@ fn a_mirror_whose_blocks_have_all_rotted_is_mended_with_no_reader() {
     });
 }
 
-/// Expected to fail. A block that only one mirror has stored is read once a second has it, and that
-/// one takes its writes in turn, though somebody waits for this one.
 #[test]
-#[should_panic(expected = "a read waited behind other blocks' writes")]
 fn a_read_does_not_wait_for_a_slow_mirrors_queue_of_writes() {
     let scenario = Scenario { storage_servers: 3, ..Scenario::story(Stack::Blocks, 3, 0) };
     tell_once(scenario, async |stage| {

@@ -27,6 +27,7 @@ pub use discovery::Fingerprint;
 pub use follower::{Cut, Follower};
 pub use link::ConnectError;
 pub(crate) use link::{Known, Link};
+pub use reading::Found;
 pub(crate) use round::{Fan, Round};
 pub use session::Session;
 

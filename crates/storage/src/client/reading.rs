@@ -1,7 +1,8 @@
 //! Reading a block from the mirrors.
 //!
-//! A read takes the lowest version that a majority has not passed, and returns it only once a majority
-//! has reached it. So no later read goes back, and a block that is read is durable (rule 3).
+//! A read takes at least the lowest version that a majority has not passed, so it misses no confirmed
+//! write. It calls a version durable only once a majority has reached it (rule 3). It can make it so by
+//! writing the page to a second mirror, but then waits behind all the writes that are queued there.
 
 use std::time::Duration;
 
@@ -18,13 +19,24 @@ use crate::ticks::Reading;
 const PATIENCE: Duration = Duration::from_millis(2);
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 
-/// Asks the fastest mirror for the page, and the others only for their versions.
-pub async fn block(fan: &Fan, id: BlockId, block_size: usize) -> Result<Page, Error> {
+/// A block as a read found it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Found {
+    /// At least as new as any that storage had confirmed when the read began.
+    pub page: Page,
+    /// Storage durably holds this version or a later one. It may be lower than the page's.
+    pub durable: Version,
+}
+
+/// Never waits for a write.
+pub async fn newest(fan: &Fan, id: BlockId, block_size: usize) -> Result<Found, Error> {
+    begin(fan, id).until(|round| find(round, id, block_size).map(|(found, _)| found)).await
+}
+
+/// Returns a page only once it is durable, so that no later read goes back.
+pub async fn durable(fan: &Fan, id: BlockId, block_size: usize) -> Result<Page, Error> {
     loop {
-        let mut round = fan.round();
-        round.ask(fan.by_speed()[0], Request::ReadBlock(id));
-        round.ask_the_rest(Request::StoredVersions(vec![id]));
-        match round.until(|round| settle_block(round, id, block_size)).await {
+        match begin(fan, id).until(|round| settle(round, id, block_size)).await {
             // Only one mirror has the newest version, and the others have no room for it yet.
             Err(Error::DiskFull) => rare!("storage-read-waits-for-room"),
             result => return result,
@@ -33,7 +45,18 @@ pub async fn block(fan: &Fan, id: BlockId, block_size: usize) -> Result<Page, Er
     }
 }
 
-fn settle_block(round: &mut Round, id: BlockId, block_size: usize) -> Option<Page> {
+/// Asks the fastest mirror for the page, and the others only for their versions.
+fn begin(fan: &Fan, id: BlockId) -> Round {
+    let mut round = fan.round();
+    round.ask(fan.by_speed()[0], Request::ReadBlock(id));
+    round.ask_the_rest(Request::StoredVersions(vec![id]));
+    round
+}
+
+/// The version that each mirror is known to hold.
+type Held = [Option<Version>; MAX_MIRRORS];
+
+fn find(round: &mut Round, id: BlockId, block_size: usize) -> Option<(Found, Held)> {
     let (mut found, mut held) = ([None; MAX_MIRRORS], [None; MAX_MIRRORS]);
     for (seat, request, answer) in round.exchanges() {
         let version = match (request, answer) {
@@ -61,15 +84,23 @@ fn settle_block(round: &mut Round, id: BlockId, block_size: usize) -> Option<Pag
     });
     let page = match pages.min_by_key(|page| page.version) {
         Some(page) => page.clone(),
-        None if least == Version(0) => return Some(Page::blank(id, block_size)),
+        None if least == Version(0) => Page::blank(id, block_size),
         None => {
             fetch(round, id, held.map(|version| version >= Some(least)));
             return None;
         }
     };
-    if held.iter().filter(|&&version| version >= Some(page.version)).count() >= round.quorum()
-        || planted!("mirrors-read-from-a-minority")
-    {
+    let mut ranked = held;
+    ranked.sort_unstable();
+    let majority = ranked[MAX_MIRRORS - round.quorum()].unwrap_or_default();
+    let is_durable = majority >= page.version || planted!("mirrors-read-from-a-minority");
+    let durable = if is_durable { page.version } else { majority };
+    Some((Found { page, durable }, held))
+}
+
+fn settle(round: &mut Round, id: BlockId, block_size: usize) -> Option<Page> {
+    let (Found { page, durable }, held) = find(round, id, block_size)?;
+    if durable == page.version {
         return Some(page);
     }
     for seat in (0..MAX_MIRRORS).filter(|&seat| held[seat].is_some_and(|has| has < page.version)) {

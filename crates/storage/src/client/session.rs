@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use super::clock::Clock;
 use super::lane::Lane;
 use super::link::Link;
-use super::reading;
+use super::reading::{self, Found};
 use super::round::{Fan, Round};
 use crate::agreement::furthest;
 use crate::protocol::{Answer, BEAT, MAX_APPEND, MAX_VERSIONS, MAX_WRITE, Purpose, Request};
@@ -230,8 +230,14 @@ impl Session {
     }
 
     /// The stored block, or a blank one at version 0 if it was never written.
+    pub async fn read_newest(&self, id: BlockId) -> Result<Found, Error> {
+        reading::newest(&self.0.reads[baton_host::worker()], id, self.0.block_size).await
+    }
+
+    /// Like [`Self::read_newest`], but the page is durable. That may take a write, so it keeps off the
+    /// connections for reads, which a mirror's full queue would otherwise hold up.
     pub async fn read_block(&self, id: BlockId) -> Result<Page, Error> {
-        reading::block(&self.0.reads[baton_host::worker()], id, self.0.block_size).await
+        reading::durable(&self.0.writes, id, self.0.block_size).await
     }
 
     /// The lowest version that a server has recorded of a block, if none of them has a sound copy that

@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_host::Task;
 use baton_model::{BlockId, Lsn};
 use baton_simhost::Config;
-use baton_storage::{Error, Session, Storage};
+use baton_storage::{Error, Found, Session, Storage};
 
 use crate::rig::{admit, evict, page, pattern, pause, retire};
 
@@ -150,6 +150,11 @@ async fn check_block(
     reported: &RefCell<Reported>,
 ) -> Result<(), Error> {
     let known = reported.borrow().versions.get(&id).copied().unwrap_or(0);
+    let Found { page: newest, durable } = session.read_newest(BlockId(id)).await?;
+    assert!(known <= newest.version.0 && durable <= newest.version, "block {id} went back");
+    assert_eq!(newest, page(id, newest.version.0));
+    reported.borrow_mut().version(id, durable.0);
+    let known = known.max(durable.0);
     let stored = session.stored_versions(vec![BlockId(id)]).await?[0].0;
     let found = session.read_block(BlockId(id)).await?;
     assert!(known <= stored && stored <= found.version.0, "block {id} went back");
