@@ -1,6 +1,7 @@
 //! `baton storage`.
 
 use std::path::PathBuf;
+use std::pin::pin;
 
 use anyhow::Result;
 use baton_storage::{Server, ServerConfig};
@@ -66,11 +67,16 @@ pub fn run(options: Options) -> Result<()> {
     };
     memory::prepare(bytes);
     baton_host::run(threads, async {
-        let stop = machine::stop_signal();
+        let mut stop = pin!(machine::stop_signal());
         machine::on_hangup(|| tracing::info!("got SIGHUP, and has nothing to reload"));
-        let server = Server::start(config).await?;
-        tracing::info!(address = %server.local_addr(), "serving nodes");
         // Whatever it has reported is durable, so it can stop at any moment.
+        let Some(server) = machine::unless(&mut stop, Server::start(config)).await.transpose()?
+        else {
+            // A return would wait for the thread that reads the folder, which may read every block.
+            machine::finish_log();
+            std::process::exit(0);
+        };
+        tracing::info!(address = %server.local_addr(), "serving nodes");
         machine::unless(stop, server.run()).await.map_or(Ok(()), |error| Err(error.into()))
     })
 }

@@ -1,9 +1,9 @@
 //! What a node's surroundings do to it: SIGHUP, and a log that nobody reads.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use rustix::process::Signal;
@@ -93,4 +93,23 @@ fn a_mirror_that_is_stopped_while_it_copies_blocks_ends_cleanly() {
             || cluster.status()["storage"][2]["block_bytes"].as_u64().filter(|&it| it > 0);
         crate::harness::eventually("the copying to begin", has_blocks);
     }
+}
+
+#[test]
+fn a_storage_server_stops_while_it_is_still_opening_its_folder() {
+    let dir = TempDir::new().unwrap();
+    let lock = dir.path().join("lock");
+    File::create(&lock).unwrap();
+    // A lease (F_SETLEASE) holds up whoever opens the file for 45 s, and SIGIO tells of that.
+    let lease = r#"$| = 1; $SIG{IO} = sub { print "opened\n" };
+        open F, "<", $ARGV[0] and fcntl F, 1024, 0 or die $!; print "held\n"; sleep while 1"#;
+    let mut holder =
+        Process::start(Command::new("perl").args(["-e", lease]).arg(&lock).stdout(Stdio::piped()));
+    let mut news = BufReader::new(holder.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(news.next().as_deref(), Some("held"));
+    let mut command = baton(&format!("storage --create --threads 2 --listen {}", free_address()));
+    let server = Process::start(command.arg("--dir").arg(dir.path()));
+    assert_eq!(news.next().as_deref(), Some("opened"));
+    assert!(server.stop(Signal::TERM).success());
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1, "it went on to start");
 }
