@@ -6,13 +6,13 @@
 //! Two files that are rolled back together would still agree. So a third file holds the number of the
 //! last save, and so does each group of the journal. A record that is older than either is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
 use baton_host::disk::{ALIGNMENT, AlignedBuffer};
 use baton_host::planted;
-use baton_model::{LifeId, Lsn};
+use baton_model::{BlockId, LifeId, Lsn};
 use futures::future::join;
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,7 @@ use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS};
 
 /// The format of the whole folder.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 /// Written ahead of need, so that a full disk cannot stop a change of view.
 const RESERVED: u64 = 128 << 10;
 
@@ -69,6 +69,10 @@ pub struct Record {
     pub restarts: Restarts,
     /// The new address that the folder has moved to, until it has claimed its seat from there.
     pub arriving_at: Option<String>,
+    /// Where its seat was held when it arrived there. A holder elsewhere has been started since.
+    pub moved_from: Vec<String>,
+    /// The blocks that it has as lost pages, though another mirror may yet read them.
+    pub awaited_blocks: BTreeSet<BlockId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -104,6 +108,8 @@ impl Record {
             is_unchecked: false,
             restarts: Restarts::default(),
             arriving_at: None,
+            moved_from: Vec::new(),
+            awaited_blocks: BTreeSet::new(),
         }
     }
 
@@ -197,6 +203,7 @@ fn decode(path: &Path, payload: &[u8]) -> Result<Record, ServerError> {
     let damaged = |error| ServerError::damaged(path, error);
     match postcard::take_from_bytes(payload).map_err(damaged)? {
         (FORMAT, record) => postcard::from_bytes(record).map_err(damaged),
+        (5, record) => upgrade_format_5(record).map_err(damaged),
         (4, record) => upgrade_format_4(record).map_err(damaged),
         (3, record) => upgrade_format_3(record).map_err(damaged),
         (2, record) => postcard::from_bytes(record).map(format_2::Record::upgrade).map_err(damaged),
@@ -204,9 +211,15 @@ fn decode(path: &Path, payload: &[u8]) -> Result<Record, ServerError> {
     }
 }
 
+/// Format 5 ends before `moved_from`.
+fn upgrade_format_5(record: &[u8]) -> postcard::Result<Record> {
+    let blank = <(Vec<String>, BTreeSet<BlockId>)>::default();
+    postcard::from_bytes(&postcard::to_extend(&blank, record.to_vec())?)
+}
+
 /// Format 4 ends before `arriving_at`.
 fn upgrade_format_4(record: &[u8]) -> postcard::Result<Record> {
-    postcard::from_bytes(&postcard::to_extend(&None::<String>, record.to_vec())?)
+    upgrade_format_5(&postcard::to_extend(&None::<String>, record.to_vec())?)
 }
 
 /// Format 3 is the same, but for the fields from `origin` on.
@@ -214,4 +227,19 @@ fn upgrade_format_3(record: &[u8]) -> postcard::Result<Record> {
     let blank = <(Option<Origin>, Witnesses, Incarnation, Positions, bool, Restarts)>::default();
     let record = upgrade_format_4(&postcard::to_extend(&blank, record.to_vec())?)?;
     Ok(Record { witnesses: record.cursors, rebuilt_in: record.place.restored_in, ..record })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_format_5_is_read() {
+        let arriving_at = Some("elsewhere:6433".to_owned());
+        let record = baton_simhost::run(1, async { Record::new(8192, 1 << 20) });
+        let payload = postcard::to_stdvec(&(5u32, Record { arriving_at, ..record })).unwrap();
+        // The two lists that it lacks take a byte each while they are empty.
+        let read = decode(Path::new("control.0"), &payload[..payload.len() - 2]).unwrap();
+        assert_eq!((read.block_size, read.arriving_at.as_deref()), (8192, Some("elsewhere:6433")));
+    }
 }

@@ -59,6 +59,8 @@ impl Record {
             copied,
             origin: None,
             arriving_at: None,
+            moved_from: Vec::new(),
+            awaited_blocks: Default::default(),
         }
     }
 }

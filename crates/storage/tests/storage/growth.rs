@@ -236,12 +236,46 @@ fn new_mirrors_are_not_in_sync_while_they_lack_a_block_that_may_yet_be_read() {
     });
 }
 
-/// Expected to fail. Storage can't tell a sector that is bad for good from one that will be read again.
 #[test]
-#[should_panic(expected = "the growth has stopped")]
-fn a_server_with_a_sector_that_is_bad_for_good_grows() {
+fn a_server_with_a_sector_that_is_bad_for_good_grows_and_can_then_be_replaced() {
+    for seed in 0..4 {
+        baton_simhost::run(seed, async {
+            let (Set([first, ..]), storage, _, session) = grow_with_a_bad_sector().await;
+            assert_eq!(storage.mirrors().await.len(), 3, "the growth has stopped");
+            first.machine.kill();
+            session.write_blocks(vec![page(4, 7)]).await.unwrap();
+            assert_eq!(session.read_block(BlockId(2)).await, Ok(page(2, 7)));
+            assert!(matches!(session.read_block(BlockId(1)).await, Err(Error::DamagedBlock(_))));
+            assert_eq!(session.lost_version(BlockId(1)).await, None, "its disk may yet be read");
+
+            first.machine.disk().mend_sectors();
+            first.restart_on(DiskImage::default());
+            timeout(A_WHILE, in_sync(&storage)).await.expect("nobody has the block any more");
+            assert_eq!(storage.verify().await.unwrap().problems.len(), 3);
+        });
+    }
+}
+
+#[test]
+fn new_mirrors_remember_across_a_restart_that_they_lack_a_block() {
     baton_simhost::run(8, async {
-        assert!(grow_with_a_bad_sector().await.2, "the growth has stopped");
+        let (set, storage, _, session) = grow_with_a_bad_sector().await;
+        set.0.iter().for_each(Rig::restart);
+        assert_eq!(session.read_block(BlockId(2)).await, Ok(page(2, 7)));
+        assert!(timeout(A_WHILE, in_sync(&storage)).await.is_err());
+        set.0[0].machine.disk().mend_sectors();
+        timeout(A_WHILE, in_sync(&storage)).await.expect("they copy it");
+        set.0[0].machine.kill();
+        assert_eq!(session.read_block(BlockId(1)).await, Ok(page(1, 7)));
+    });
+}
+
+#[test]
+fn a_block_that_is_written_again_ends_the_wait_for_its_bad_sector() {
+    baton_simhost::run(8, async {
+        let (_, storage, _, session) = grow_with_a_bad_sector().await;
+        session.write_blocks(vec![page(1, 8)]).await.unwrap();
+        timeout(A_WHILE, in_sync(&storage)).await.expect("all three have it");
     });
 }
 

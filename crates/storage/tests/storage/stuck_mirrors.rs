@@ -173,3 +173,27 @@ fn a_mirror_that_moves_with_an_older_snapshot_can_be_restarted_before_it_is_rebu
         assert_eq!((moved.stopped_by().is_some(), successor.stopped_by()), (true, None));
     });
 }
+
+#[test]
+fn a_move_that_was_given_up_does_not_displace_the_mirror_that_was_started_instead() {
+    baton_simhost::run(10, async {
+        let (set, storage) = Set::start().await;
+        let older = set.0[2].machine.disk().image();
+        set.0[2].restart();
+        pause(1000).await;
+        // It is older, and so can't take the seat while the second mirror is down.
+        set.0[1].machine.kill();
+        let Set([first, second, moved]) = move_mirror(&set, 2, older).await;
+        moved.machine.kill();
+        second.restart();
+        let Set([.., replacement]) = Set::of([first, second, Rig::new("replacement")]);
+        replacement.restart();
+        timeout(A_WHILE, in_sync(&storage)).await.expect("it is rebuilt");
+
+        moved.restart();
+        pause(3000).await;
+        assert_eq!(replacement.stopped_by(), None);
+        assert!(moved.stopped_by().is_some_and(|why| why.contains("has taken this one's place")));
+        timeout(A_WHILE, in_sync(&storage)).await.expect("the set is undisturbed");
+    });
+}

@@ -6,9 +6,8 @@
 
 use std::sync::Arc;
 
-use baton_host::{planted, rare};
+use baton_host::rare;
 use baton_model::{BlockId, Page, Version};
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::PERIOD;
@@ -78,58 +77,19 @@ impl Service {
             let count = unreadable.len();
             tracing::warn!(%block, count, "waiting for blocks that another mirror cannot read");
         }
+        let since = baton_host::now();
         while !unreadable.is_empty() {
             rare!("storage-copy-meets-damage");
             baton_host::sleep(PERIOD).await;
             let source = self.stand_in(fan, seat, &changes.through).await.unwrap_or(seat);
             unreadable = self.copy_blocks(fan, source, &unreadable).await?;
-            unreadable = self.copy_as_lost(fan, seat, unreadable).await?;
+            unreadable = self.copy_as_lost(fan, seat, unreadable, since).await?;
         }
         self.record.lock().cursors[seat] = Some(changes.through);
         if changes.written.is_none() {
             self.save_apart().await;
         }
         Ok(changes)
-    }
-
-    /// A block that this mirror never had, and that is damaged on all the others, can't be waited for.
-    /// It is stored as lost, at the version that `seat` has recorded. Returns the rest of `ids`.
-    async fn copy_as_lost(
-        &self,
-        fan: &Fan,
-        seat: usize,
-        ids: Vec<BlockId>,
-    ) -> Result<Vec<BlockId>, Error> {
-        let mut rest = Vec::new();
-        for id in ids {
-            let is_damaged_on = async |other| {
-                let fetch = baton_host::timeout(PERIOD * 4, self.fetch(fan, other, &[id])).await;
-                fetch.is_ok_and(|pages| {
-                    matches!(pages.as_deref(), Ok([Err(Error::DamagedBlock(_))]))
-                })
-            };
-            // The version is asked for first, so that it is not one that has replaced the damage.
-            let version = match fan.ask(seat, Request::ListBlocks(id)).await? {
-                Answer::Scanned(scan) => scan.and_then(|scan| scan.found.into_iter().next()),
-                other => other.mismatched(),
-            };
-            let version = version.filter(|(listed, _)| *listed == id).and_then(|(_, it)| it.ok());
-            let is_new = self.blocks.recorded(id) == Ok(Version(0));
-            match version.filter(|_| is_new && !planted!("mirrors-wait-for-a-lost-block")) {
-                Some(version)
-                    if !join_all(self.others().into_iter().map(is_damaged_on))
-                        .await
-                        .contains(&false) =>
-                {
-                    tracing::error!(block = %id, "a block is damaged on every other mirror, so it is damaged here too");
-                    let lost = Page::lost(id, version, self.blocks.block_size());
-                    self.blocks.store(Author::Copy, vec![lost]).await?;
-                }
-                _ if self.blocks.recorded(id).ok() >= version && version.is_some() => {}
-                _ => rest.push(id),
-            }
-        }
-        Ok(rest)
     }
 
     /// A third mirror that holds all that `seat` held at `point`.

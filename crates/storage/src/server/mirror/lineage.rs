@@ -16,6 +16,7 @@ use crate::history::Witness;
 use crate::hold::Positions;
 use crate::protocol::Report;
 use crate::seats::Seat;
+use crate::server::control::Record;
 use crate::server::service::Service;
 
 /// How often a mirror that cannot reach another asks whether the others have gone on without it.
@@ -107,6 +108,8 @@ impl Service {
             let record = &mut *self.record.lock();
             record.lineage.listed.clone_from(&self.link.seeds);
             record.arriving_at = Some(self.mirroring.address.clone());
+            let holders = survey.iter().filter_map(|(_, it)| it.seats.get(record.place.seat?));
+            record.moved_from = holders.map(|holder| holder.address.clone()).collect();
             if record.place.own_seat().is_none() {
                 // The mirror that it was joining may never have heard of it, and so not been renamed.
                 record.place.seats = Default::default();
@@ -117,10 +120,12 @@ impl Service {
         Ok(())
     }
 
-    /// Whether it has started at a new address, and has yet to claim its seat from there.
-    pub(super) fn is_arriving(&self) -> bool {
+    /// Whether it has started at a new address in place of this `holder`, and has yet to claim the seat.
+    pub(super) fn is_to_succeed(&self, holder: &Seat) -> bool {
+        let Record { arriving_at, moved_from, .. } = &*self.record.lock();
         self.mirroring.is_displaced()
-            || self.record.lock().arriving_at.as_ref() == Some(&self.mirroring.address)
+            || arriving_at.as_ref() == Some(&self.mirroring.address)
+                && (moved_from.is_empty() || moved_from.contains(&holder.address))
     }
 
     /// The set may have been stopped just as it took a new identity, and be back at its old addresses.

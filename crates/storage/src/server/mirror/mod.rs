@@ -8,6 +8,7 @@ mod filling;
 mod growth;
 mod lineage;
 mod logs;
+mod lost_pages;
 mod repair;
 mod rivals;
 mod salvage;
@@ -195,6 +196,7 @@ impl Service {
                 baton_host::spawn(service.clone().follow_logs(for_logs.clone(), seat));
                 baton_host::spawn(service.clone().follow_blocks(for_blocks.clone(), seat));
             }
+            baton_host::spawn(service.clone().review_awaited_blocks(for_blocks.clone()));
             baton_host::spawn(service.clone().repair_blocks(for_blocks));
             service.scrub(scrub_pause).await;
         });
@@ -297,9 +299,10 @@ impl Service {
         let percent = others.iter().map(percent).min().unwrap_or(0);
         let is_seated = self.clients.lock().is_seated();
         let is_forked = self.record.lock().lineage.is_forked;
+        let has_all_blocks = self.is_alone() || self.record.lock().awaited_blocks.is_empty();
         if is_forked {
             MirrorState::Forked
-        } else if self.mirroring.votes() && others.iter().all(is_fresh) {
+        } else if self.mirroring.votes() && has_all_blocks && others.iter().all(is_fresh) {
             MirrorState::InSync
         } else if self.mirroring.is_unproven.load(SeqCst) {
             MirrorState::Unproven

@@ -120,7 +120,7 @@ impl Service {
         match place.own_seat() {
             Some(holder) if holder.incarnation <= place.claimed => {}
             Some(holder) if holder.address == self.mirroring.address => self.doubt(),
-            Some(_) if self.is_arriving() => self.doubt(),
+            Some(holder) if self.is_to_succeed(holder) => self.doubt(),
             Some(holder) => {
                 self.step_down();
                 self.health.fail(ServerError::Replaced(holder.address.clone()));

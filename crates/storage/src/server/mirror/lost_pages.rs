@@ -1,0 +1,120 @@
+//! Copying a block that no other mirror can read.
+//!
+//! A mirror that never had the block stores a *lost page*, which has the block's version and reads as
+//! damaged. If the block is damaged on all the others, that is the end of it. But a disk that only fails
+//! to read may yet do so. The block is then *awaited*: the mirror takes its seat, and so protects all
+//! the rest, while the repair keeps asking for the block. It is not in sync meanwhile, so that nobody
+//! discards the only copy unawares.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::{Instant, planted, rare, timeout, until_true};
+use baton_model::{BlockId, Page, Version};
+use futures::future::join_all;
+
+use super::PERIOD;
+use crate::Error;
+use crate::client::Fan;
+use crate::protocol::{Answer, Request};
+use crate::server::blocks::Author;
+use crate::server::service::Service;
+
+/// For how long a new mirror tries to copy a block, before it goes on without it.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// They are listed in the control record. If more can't be read, the mirror waits for the disk.
+const MAX_AWAITED: usize = 1024;
+
+/// Why no other mirror can supply a block.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lack {
+    Damaged,
+    /// At least one has only failed to read it.
+    Unreadable,
+}
+
+impl Service {
+    /// Stores lost pages at the versions that `seat` has recorded, for those of `ids` that are not to be
+    /// waited for. They have been unreadable `since` then. Returns the rest.
+    pub(super) async fn copy_as_lost(
+        self: &Arc<Self>,
+        fan: &Fan,
+        seat: usize,
+        ids: Vec<BlockId>,
+        since: Instant,
+    ) -> Result<Vec<BlockId>, Error> {
+        let may_go_on = since.elapsed() >= PATIENCE && ids.len() <= MAX_AWAITED && !self.is_whole();
+        let mut rest = Vec::new();
+        for id in ids {
+            // The version is asked for first, so that it is not one that has replaced the damage.
+            let version = match fan.ask(seat, Request::ListBlocks(id)).await? {
+                Answer::Scanned(scan) => scan.and_then(|scan| scan.found.into_iter().next()),
+                other => other.mismatched(),
+            };
+            let version = version.filter(|(listed, _)| *listed == id).and_then(|(_, it)| it.ok());
+            let is_new = self.blocks.recorded(id) == Ok(Version(0));
+            let lack = match is_new && !planted!("mirrors-wait-for-a-lost-block") {
+                true => self.lack_of(fan, id).await,
+                false => None,
+            };
+            let has_room = self.record.lock().awaited_blocks.len() < MAX_AWAITED;
+            let version = match (version, lack) {
+                (Some(version), Some(Lack::Damaged)) => {
+                    tracing::error!(block = %id, "a block is damaged on every other mirror, so it is damaged here too");
+                    version
+                }
+                (Some(version), Some(Lack::Unreadable)) if may_go_on && has_room => {
+                    rare!("storage-mirror-goes-on-without-a-block");
+                    tracing::error!(block = %id, "no other mirror can read a block, so this one goes on without it, and is not in sync until one can");
+                    self.record.lock().awaited_blocks.insert(id);
+                    self.save_apart().await;
+                    version
+                }
+                _ if self.blocks.recorded(id).ok() >= version && version.is_some() => continue,
+                _ => {
+                    rest.push(id);
+                    continue;
+                }
+            };
+            let lost = Page::lost(id, version, self.blocks.block_size());
+            self.blocks.store(Author::Copy, vec![lost]).await?;
+        }
+        Ok(rest)
+    }
+
+    /// None if another mirror has the block, or does not answer.
+    async fn lack_of(&self, fan: &Fan, id: BlockId) -> Option<Lack> {
+        let lack_on = async |seat| match timeout(PERIOD * 4, self.fetch(fan, seat, &[id]))
+            .await
+            .ok()?
+            .as_deref()
+        {
+            Ok([Err(Error::DamagedBlock(_))]) => Some(Lack::Damaged),
+            Ok([Err(Error::ReadFailed(_))]) => Some(Lack::Unreadable),
+            _ => None,
+        };
+        let lacks = join_all(self.others().into_iter().map(lack_on)).await;
+        lacks.into_iter().try_fold(Lack::Damaged, |mildest, lack| Some(mildest.max(lack?)))
+    }
+
+    /// Stops awaiting a block once this mirror has it, or it is damaged on all the others too.
+    pub(super) async fn review_awaited_blocks(self: Arc<Self>, fan: Fan) {
+        let awaited = || self.record.lock().awaited_blocks.clone();
+        loop {
+            // Until it votes, it may not know who the others are.
+            until_true(&self.changed, || self.mirroring.votes() && !awaited().is_empty()).await;
+            for id in awaited() {
+                // After a restart, this read is also what tells the repair of the block.
+                let is_over = match self.blocks.read(id).await {
+                    Ok(page) => page.version > Version(0),
+                    Err(_) => self.lack_of(&fan, id).await == Some(Lack::Damaged),
+                };
+                if is_over {
+                    self.record.lock().awaited_blocks.remove(&id);
+                    self.save_soon();
+                }
+            }
+            baton_host::sleep(PERIOD * 4).await;
+        }
+    }
+}
