@@ -17,12 +17,10 @@ That one had 24 workers for 12 clients, and ended within 8 MiB of its limit. The
 
 Of 9 more set-ups that only just passed this check, 2 still aborted, since the allocator takes the limit in steps. So within 32 MiB of `ulimit -d`, a server uses less cache, and logs that.
 
-Storage took about 120 MiB more than a node during a bulk load, and has more threads. So it needs 138 MiB more of `ulimit -d`. That is not asked of a cgroup, where it would refuse
-the defaults of small servers that do light work.
+Storage took about 120 MiB more than a node during a bulk load, and has more threads. So it needs 138 MiB more, [of a cgroup too](small-container-kills-storage.md).
 
 **Test.** cli `errors::more_cache_or_threads_than_the_memory_holds`, `memory::a_cache_that_only_just_fits_is_made_smaller`, and `test_a_node_with_too_many_workers_is_refused_or_does_not_abort` in `tests/clients/test_connections.py`, which was an expected failure.
 
 **Cost.** A server whose cache is too large for its memory is refused even if its database is so small that it would never have filled it.
 
-**Still open,** with no test. Under `ulimit -d` of about 136 to 150 MiB, a node passes the check and then aborts as it starts its threads, as 0.3.0 does. By its mapped memory, the allocator has taken 128 MiB before the
-program can tell it to take less. The tester `t-small` found that with storage (`t-small/accepted-limit-aborts-the-start`), which is now refused at such limits.
+A node that passed the check could still [abort as it started](accepted-limit-aborts-the-start.md).

@@ -36,8 +36,8 @@ pub struct Options {
     threads: Option<usize>,
 }
 
-/// What buffers and the threads for the disk take of `ulimit -d` during a bulk load, as measured.
-const BUFFER_BYTES: u64 = 138 << 20;
+/// What buffers and the threads for the disk take during a bulk load, as measured.
+pub const BUFFER_BYTES: u64 = 138 << 20;
 
 pub fn default_cache() -> u64 {
     (memory::available() / 8).min(6 << 30)

@@ -4,6 +4,7 @@
 //! delays a failover by 120 ms for each gigabyte, and on huge pages by 8 ms. But the first touch of
 //! a huge page can take 10 ms in a virtual machine, and would stall every session of a worker.
 
+mod arenas;
 mod mapped;
 mod thread_cache;
 
@@ -73,14 +74,12 @@ const PERIOD: Duration = Duration::from_millis(25);
 const STACK_BYTES: u64 = 40 << 20;
 /// A worker has a stack, and its own share of the allocator's free memory.
 const BYTES_PER_WORKER: u64 = 64 << 20;
-/// What the allocator reserves at a time, unless it is told otherwise.
-const USUAL_ARENA: u64 = 1 << 30;
 
 /// What a server under load takes besides its cache, as measured: once, and for each worker.
 const BASE: Need = Need { resident: 26 << 20, stacks: 24 << 20 };
 const WORKER: Need = Need { resident: 7 << 20, stacks: 8 << 20 };
-/// The least that the allocator reserves at a time.
-const SMALL_ARENA: u64 = 32 << 20;
+/// What the allocator may have taken, and be unable to use for the next block.
+const SLACK: u64 = 32 << 20;
 
 struct Need {
     resident: u64,
@@ -101,46 +100,64 @@ impl Need {
 /// How many workers a node has by default, given so many cores and its cache.
 pub fn workers_for(cores: usize, cache_bytes: u64) -> usize {
     let most = cores.min((available() / BYTES_PER_WORKER) as usize).min(12);
-    (2..=most).rfind(|&workers| require_room(cache_bytes, workers, 0).is_ok()).unwrap_or(1)
+    (2..=most)
+        .rfind(|&workers| Limits::own().require_room(cache_bytes, workers, 0).is_ok())
+        .unwrap_or(1)
 }
 
-/// The cache that a server may fill, given the size that it was told, and what else it keeps within
-/// `ulimit -d` that a node does not.
+/// The cache that a server may fill, given the size that it was told, and what else it keeps that a
+/// node does not.
 ///
-/// Under `ulimit -d`, up to an arena of the limit may be of no use to the allocator. Most servers
-/// that near to the limit would work, so they give up a part of their cache, and are not refused.
+/// Most servers that are within the allocator's slack of `ulimit -d` would work. So they give up a
+/// part of their cache, and are not refused.
 pub fn fit_cache(cache_bytes: u64, workers: usize, extra: u64) -> Result<u64> {
-    require_room(cache_bytes, workers, extra)?;
-    let limit = getrlimit(Resource::Data).current.unwrap_or(u64::MAX);
+    let limits = Limits::own();
+    limits.require_room(cache_bytes, workers, extra)?;
+    let limit = limits.data.unwrap_or(u64::MAX);
     let Need { resident, stacks } = Need::of(workers);
-    let safe = limit.saturating_sub(resident + stacks + extra + SMALL_ARENA).max(cache_bytes / 2);
+    let safe = limit.saturating_sub(resident + stacks + extra + SLACK).max(cache_bytes / 2);
     if safe < cache_bytes {
         tracing::warn!("`ulimit -d` is tight, so the cache has only {} MiB", safe >> 20);
     }
     Ok(safe.min(cache_bytes))
 }
 
-/// Refuses a cache and workers that the process could not fill and use without running out of memory.
-fn require_room(cache_bytes: u64, workers: usize, extra: u64) -> Result<()> {
-    let cache = cache_bytes.saturating_add(SMALL_ARENA.min(cache_bytes / 8));
-    let resident = cache.saturating_add(Need::of(workers).resident);
-    let mapped = resident.saturating_add(Need::of(workers).stacks + extra);
-    let info = rustix::system::sysinfo();
-    let machine = (info.totalram + info.totalswap) * u64::from(info.mem_unit);
-    for (need, limit, limiter) in [
-        (mapped, getrlimit(Resource::Data).current, "`ulimit -d` allows"),
-        (resident, own_cgroup_limit(), "its container or cgroup allows"),
-        (resident, Some(machine), "this machine has"),
-    ] {
-        let limit = limit.unwrap_or(u64::MAX);
-        let [cache_mib, need_mib, limit_mib] = [cache_bytes, need, limit].map(|bytes| bytes >> 20);
-        ensure!(
-            need <= limit,
-            "with --cache {cache_mib}MiB and --threads {workers}, this process needs {need_mib} MiB \
-             of memory, and {limiter} {limit_mib} MiB; lower one of them, or give it more memory"
-        );
+struct Limits {
+    /// `ulimit -d`.
+    data: Option<u64>,
+    cgroup: Option<u64>,
+    /// With its swap.
+    machine: u64,
+}
+
+impl Limits {
+    fn own() -> Self {
+        let info = rustix::system::sysinfo();
+        let machine = (info.totalram + info.totalswap) * u64::from(info.mem_unit);
+        Self { data: getrlimit(Resource::Data).current, cgroup: own_cgroup_limit(), machine }
     }
-    Ok(())
+
+    /// Refuses a cache and workers that the process could not fill and use without running out of memory.
+    fn require_room(&self, cache_bytes: u64, workers: usize, extra: u64) -> Result<()> {
+        let cache = cache_bytes.saturating_add(SLACK.min(cache_bytes / 8));
+        let resident = cache.saturating_add(Need::of(workers).resident + extra);
+        let mapped = resident.saturating_add(Need::of(workers).stacks);
+        for (need, limit, limiter) in [
+            (mapped, self.data, "`ulimit -d` allows"),
+            (resident, self.cgroup, "its container or cgroup allows"),
+            (resident, Some(self.machine), "this machine has"),
+        ] {
+            let limit = limit.unwrap_or(u64::MAX);
+            let [cache_mib, need_mib, limit_mib] =
+                [cache_bytes, need, limit].map(|bytes| bytes >> 20);
+            ensure!(
+                need <= limit,
+                "with --cache {cache_mib}MiB and --threads {workers}, this process needs {need_mib} MiB \
+             of memory, and {limiter} {limit_mib} MiB; lower one of them, or give it more memory"
+            );
+        }
+        Ok(())
+    }
 }
 
 /// The memory that this process may use: the least of the machine's, its cgroups' and `ulimit -d`.
@@ -188,16 +205,15 @@ pub fn prepare(cache_bytes: usize) {
     let spare = (available() as usize).saturating_sub(cache_bytes) / 3;
     heap::set_limit(cache_bytes + spare.min(WORK_BYTES + cache_bytes / 4));
     keep_freed_memory();
-    if available() < USUAL_ARENA {
-        use_small_arenas();
+    if !arenas::grow_by_pages() {
+        fault_in_ahead(cache_bytes);
     }
-    fault_in_ahead(cache_bytes);
 }
 
 /// For a node, whose clients decide how large its blocks are. A large one has room for the holes
 /// that they leave, and is spared the first touch of each.
 pub fn expect_huge_values() {
-    if available() < 2 * USUAL_ARENA {
+    if available() < 2 << 30 {
         mapped::enable();
     }
 }
@@ -210,17 +226,6 @@ fn keep_freed_memory() {
     const NEVER: std::ffi::c_long = -1;
     // SAFETY: setting an option races only with other threads, and none has been started yet.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, NEVER) };
-}
-
-/// Once `ulimit -d` has no room for another arena, the allocator maps its pages one by one, and then
-/// takes about three times as much of the limit as it hands out. Its last resort is an arena of
-/// 128 MiB, which could leave half of a small limit to that.
-#[allow(unsafe_code)]
-fn use_small_arenas() {
-    const ARENA_RESERVE: libmimalloc_sys::mi_option_t = 23;
-    const LEAST_KIB: std::ffi::c_long = (SMALL_ARENA >> 10) as _;
-    // SAFETY: setting an option races only with other threads, and none has been started yet.
-    unsafe { libmimalloc_sys::mi_option_set(ARENA_RESERVE, LEAST_KIB) };
 }
 
 /// Starts a thread that keeps the next stretch of the heap resident.
@@ -259,6 +264,18 @@ mod tests {
             std::fs::write(path, format!("{text}\n")).unwrap();
         }
         super::cgroup_limit(mount.path(), membership)
+    }
+
+    #[test]
+    fn a_container_must_hold_the_buffers_of_storage() {
+        let check = |mebibytes: u64, extra| {
+            let limits = super::Limits { data: None, cgroup: Some(mebibytes << 20), machine: !0 };
+            limits.require_room(16 << 20, 2, extra).map_err(|error| error.to_string())
+        };
+        let buffers = crate::commands::storage::BUFFER_BYTES;
+        let refusal = check(128, buffers).unwrap_err();
+        assert!(refusal.contains("196 MiB of memory, and its container or cgroup allows 128"));
+        assert_eq!([check(196, buffers), check(128, 0)], [Ok(()), Ok(())]);
     }
 
     #[test]

@@ -4,6 +4,9 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::Duration;
 
+use postgres::error::SqlState;
+use rustix::process::Signal;
+
 use crate::harness::{Cluster, Process, baton, eventually, free_address, number, under_ulimit};
 
 const ROWS: i64 = 130_000;
@@ -11,14 +14,18 @@ const ROWS: i64 = 130_000;
 fn start_within(kib: u32, options: &str) -> Cluster {
     let mut cluster = Cluster::plan(1);
     cluster.start_storage();
-    let (storage, node) = (&cluster.storage, &mut cluster.nodes[0]);
+    start_node_within(&mut cluster, 0, kib, options);
+    cluster
+}
+
+fn start_node_within(cluster: &mut Cluster, id: usize, kib: u32, options: &str) {
+    let (storage, node) = (&cluster.storage, &mut cluster.nodes[id]);
     let command = baton(&format!(
-        "node --id 0 --storage {storage} --sql {} --peer {} --http {} --silence-ms 5000 {options}",
+        "node --id {id} --storage {storage} --sql {} --peer {} --http {} --silence-ms 5000 {options}",
         node.sql, node.peer, node.http
     ));
     node.process = Some(Process::start(&mut under_ulimit(&format!("-d {kib}"), &command)));
-    cluster.await_health(0, 200);
-    cluster
+    cluster.await_health(id, 200);
 }
 
 fn works_within_256_mib(options: &str) {
@@ -53,6 +60,53 @@ fn a_cache_may_take_over_a_third_of_a_small_limit() {
 #[test]
 fn the_default_threads_fit_a_small_limit() {
     works_within_256_mib("");
+}
+
+/// Each limit is just above a size of the allocator's arenas.
+#[test]
+fn a_node_starts_under_any_limit_that_it_accepts() {
+    let mut cluster = Cluster::plan(1);
+    cluster.start_storage();
+    for mebibytes in [138, 144, 1036, 1044] {
+        start_node_within(&mut cluster, 0, mebibytes << 10, "--cache 16MiB --threads 2");
+        assert_eq!(number(&mut cluster.connect(0), "SELECT 1::bigint"), 1);
+        cluster.stop_node(0, Signal::TERM);
+    }
+}
+
+/// Node 0 has a full cache, and all the work that it has room for, when it must read a dead log.
+#[test]
+fn a_small_node_can_use_all_of_its_budgets_at_once() {
+    let mut cluster = Cluster::plan(2);
+    cluster.start_storage();
+    let start = |cluster: &mut Cluster, id| {
+        start_node_within(cluster, id, 190 << 10, "--cache 64MiB --threads 2");
+        cluster.connect(id)
+    };
+    let update = |client: &mut postgres::Client, rows: std::ops::Range<i32>| {
+        for first in rows.step_by(500) {
+            let sql = "UPDATE t SET body = repeat(md5(random()::text), 28) WHERE id >= $1 AND id < $1 + 500";
+            assert_eq!(client.execute(sql, &[&first]).unwrap(), 500);
+        }
+    };
+    let mut client = start(&mut cluster, 0);
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY, body text)").unwrap();
+    for first in (0..80_000).step_by(500) {
+        let sql = "INSERT INTO t SELECT generate_series($1, $1 + 499), repeat('x', 900)";
+        client.execute(sql, &[&first]).unwrap();
+    }
+    let mut hoarder = cluster.connect(0);
+    let mut cursors = (0..1000).map(|nth| {
+        hoarder.batch_execute(&format!(
+            "DECLARE c{nth} CURSOR WITH HOLD FOR SELECT repeat('x', 900) || n FROM generate_series(1, 1000) n"
+        ))
+    });
+    assert_eq!(cursors.find_map(Result::err).unwrap().code(), Some(&SqlState::OUT_OF_MEMORY));
+    for _ in 0..2 {
+        update(&mut start(&mut cluster, 1), 0..10_000);
+        cluster.stop_node(1, Signal::KILL);
+        update(&mut client, 0..20_000);
+    }
 }
 
 #[test]
