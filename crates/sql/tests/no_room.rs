@@ -27,6 +27,32 @@ fn a_statement_that_found_no_room_works_once_there_is_room() {
 }
 
 #[test]
+fn a_statement_that_only_waits_for_long_needs_no_room() {
+    let _turn = LIMIT.lock();
+    let answers = baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let (mut first, mut second) = (nodes[0].connect().await, nodes[1].connect().await);
+        first.run("CREATE TABLE t (id int PRIMARY KEY, body text)").await;
+        first.run("INSERT INTO t SELECT generate_series(1, 500), repeat('x', 900)").await;
+        baton_model::heap::set_limit(0);
+        baton_model::heap::count(1);
+        let mut answers = Vec::new();
+        for sql in [
+            "UPDATE t SET body = repeat('y', 900)",
+            "SELECT count(*) FROM generate_series(1, 10000)",
+            "SELECT count(m) FROM (SELECT max(body) m FROM t GROUP BY id) g",
+        ] {
+            answers.push(second.ask(sql).await);
+        }
+        baton_model::heap::count(-1);
+        baton_model::heap::set_limit(usize::MAX);
+        answers
+    });
+    assert_eq!(answers, ["UPDATE 500", "ERROR:  53200", "ERROR:  53200"]);
+}
+
+#[test]
 fn savepoints_and_settings_need_room() {
     let _turn = LIMIT.lock();
     harness::with_session(async |session| {

@@ -43,6 +43,13 @@ impl<'a> Cx<'a> {
         accumulator: &mut dyn Accumulator,
         args: &[Value],
     ) -> Result<()> {
+        // A state such as that of `max` keeps a value, which the pool knows nothing of.
+        if baton_model::heap::is_full() {
+            self.run
+                .overdraft
+                .update(|bytes| bytes + args.iter().map(Value::memory_size).sum::<usize>());
+            baton_values::check_room(self.run.overdraft.get())?;
+        }
         metered(|| {
             meet(args);
             accumulator.update(self.run.env, args)

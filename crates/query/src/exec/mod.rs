@@ -64,8 +64,9 @@ use relay::{Relay, Stream};
 const STEPS_PER_TURN: u32 = 1024;
 /// Costly steps end a turn sooner. The clock is read once in this many steps.
 const STEPS_PER_LOOK: u32 = 32;
-const SHORT_TURNS: usize = 2;
 const TIME_PER_TURN: Duration = Duration::from_micros(500);
+/// A statement of more steps is large work. Time is no guide, since a small one may wait for a disk.
+const MOST_SMALL_STEPS: u32 = 4096;
 
 /// One run of a statement.
 pub(crate) struct Run<'a> {
@@ -91,7 +92,10 @@ pub(crate) struct Run<'a> {
     steps: Cell<u32>,
     /// When the clock was first read in this turn.
     turn_start: Cell<Option<baton_host::Instant>>,
-    turns: Cell<usize>,
+    /// The steps of the turns that have ended.
+    earlier_steps: Cell<u32>,
+    /// The bytes that its aggregates have been given, and may have kept, while the heap was full.
+    overdraft: Cell<usize>,
     /// How many times a `With` or a round of a recursive query has started.
     starts: Cell<i64>,
     measurements: Option<Measurements>,
@@ -123,7 +127,8 @@ impl<'a> Run<'a> {
             relay: Relay::default(),
             steps: Cell::new(0),
             turn_start: Cell::new(None),
-            turns: Cell::new(0),
+            earlier_steps: Cell::new(0),
+            overdraft: Cell::new(0),
             starts: Cell::new(0),
             measurements: None,
         }
@@ -274,11 +279,10 @@ impl<'a> Cx<'a> {
     }
 
     async fn end_turn(self) -> Result<()> {
-        self.run.steps.set(0);
+        self.run.earlier_steps.update(|steps| steps.saturating_add(self.run.steps.take()));
         self.run.turn_start.set(None);
-        self.run.turns.update(|turns| turns + 1);
         // Not all that a statement keeps is in the pool, so a long one counts as large work.
-        if self.run.turns.get() > SHORT_TURNS {
+        if self.run.earlier_steps.get() > MOST_SMALL_STEPS {
             baton_values::check_room(1 << 20)?;
         }
         baton_host::yield_now().await;
