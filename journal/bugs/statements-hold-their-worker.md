@@ -17,7 +17,7 @@ a busy machine, one second of processor time took over two by the clock, and the
 What had no need to be slow now works: `factorial`, the trims, `jsonb - text[]`, and `CREATE TYPE` with many labels. Arrays and `jsonb_pretty` check their
 size before they have grown. `LOCK` visits each view once. `quote_literal` nested 40 deep, which the fuzzer sends, showed that quoting had to count its steps too. A made-up name takes only the columns that fit in it, which `scale` found with an index of 70,000 keys.
 
-The binder's searches of its lists are still linear, so tens of thousands of aggregates or keys are refused, where PostgreSQL takes its time and answers.
+Tens of thousands of aggregates were then [refused](many-aggregates-are-refused.md) for the binder's time.
 
 **Test.** `crates/sql/tests/sessions/metering.rs`, and `baton-compare scale`, which CI runs on three nodes under a cap on memory.
 Each test there was seen to fail with its repair switched off. Two repairs at first only made their test slower, so `CREATE TYPE` now runs under the meter, and

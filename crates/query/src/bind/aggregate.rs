@@ -110,13 +110,19 @@ impl Binder<'_, '_> {
             ));
         }
         let ty = call.function.result;
-        let same = level.calls.aggregates.iter().find(|(_, other)| !is_volatile && *other == call);
+        let fingerprint = Expr::fingerprint(call.exprs().map(|expr| &*expr));
+        let alike = level.calls.alike_aggregates.get(&fingerprint).into_iter().flatten();
+        let same = alike.map(|&at| &level.calls.aggregates[at]).find(|(_, other)| *other == call);
         if let Some((slot, _)) = same {
             return Ok(Expr::slot(*slot, ty));
         }
         let slot = self.new_slot(Source::Aggregate);
         self.slots[slot.0].depth = depth;
-        self.levels[depth - 1].calls.aggregates.push((slot, call));
+        let calls = &mut self.levels[depth - 1].calls;
+        if !is_volatile {
+            calls.alike_aggregates.entry(fingerprint).or_default().push(calls.aggregates.len());
+        }
+        calls.aggregates.push((slot, call));
         Ok(Expr::slot(slot, ty))
     }
 

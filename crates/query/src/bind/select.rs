@@ -15,6 +15,8 @@ use crate::plan::{AggregateCall, Expr, Node, Operator, SetCall, Slot, Window};
 #[derive(Default)]
 pub(super) struct Calls {
     pub aggregates: Vec<(Slot, AggregateCall)>,
+    /// Their positions, by [`Expr::fingerprint`].
+    pub alike_aggregates: baton_model::HashMap<u64, Vec<usize>>,
     pub windows: Vec<Window>,
     pub sets: Vec<(Slot, SetCall)>,
     pub named_windows: Vec<(Text, ast::Window)>,

@@ -1,5 +1,6 @@
 //! Bound expressions: typed, with every name resolved to a slot of the statement's frame.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use baton_values::meter::{spend, spend_bytes};
@@ -250,6 +251,23 @@ impl Expr {
     pub fn same_as(&self, other: &Expr) -> bool {
         spend(1);
         self.kind == other.kind
+    }
+
+    /// A hash of their leaves, which equal lists of expressions share.
+    pub fn fingerprint<'e>(exprs: impl Iterator<Item = &'e Expr>) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        for expr in exprs {
+            expr.any(&mut |part| {
+                match &part.kind {
+                    Kind::Const(Constant(value)) => value.hash(&mut hasher),
+                    Kind::Param(at) | Kind::Slot(Slot(at)) => at.hash(&mut hasher),
+                    Kind::Subquery(subquery) => subquery.id.0.hash(&mut hasher),
+                    Kind::Apply(..) | Kind::Subject | Kind::Element => {}
+                }
+                false
+            });
+        }
+        hasher.finish()
     }
 
     /// Whether `test` holds for this expression or any part of it, outside subqueries.

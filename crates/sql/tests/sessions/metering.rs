@@ -16,7 +16,7 @@ fn a_statement_that_takes_too_long_to_plan_is_refused() {
     with_session(async |session| {
         session.run("CREATE TABLE t (id int PRIMARY KEY, a int)").await;
         let statements = |n: usize| {
-            let sums = list(4 * n, ",", |i| format!("sum(a + {i})"));
+            let sums = list(4 * n, ",", |i| format!("sum(a) OVER (ORDER BY a + {i})"));
             [
                 format!("SELECT 1 FROM t GROUP BY {}", list(4 * n, ",", |i| format!("a + {i}"))),
                 format!("SELECT ARRAY[{sums}] FROM t LIMIT 0"),
@@ -26,6 +26,27 @@ fn a_statement_that_takes_too_long_to_plan_is_refused() {
             assert_eq!(session.ask(short).await, "SELECT 0");
             assert_eq!(session.ask(&long).await, "ERROR:  54000", "{long:.40}");
         }
+    });
+}
+
+#[test]
+fn a_statement_may_have_tens_of_thousands_of_aggregates() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (a int); INSERT INTO t VALUES (1), (2)").await;
+        for (call, expected) in [
+            ("sum(a + #)", "{3,5,7} 39999"),
+            ("count(*) FILTER (WHERE a = #)", "{0,1,1} 0"),
+            ("max(CASE WHEN a::text = '#' THEN a END)", "{NULL,1,2} "),
+        ] {
+            let calls = list(20_000, ",", |i| call.replace('#', &(i % 19_999).to_string()));
+            let sql = format!(
+                "SELECT concat(x[:3], ' ', x[19999]) FROM (SELECT ARRAY[{calls}] FROM t LIMIT 1) s(x)"
+            );
+            assert_eq!(session.ask(&sql).await, format!("{expected}, SELECT 1"));
+        }
+        let keys = list(20_000, ",", |i| format!("a + {i} DESC"));
+        let sql = format!("SELECT array_agg(a ORDER BY {keys}) FROM t");
+        assert_eq!(session.ask(&sql).await, "{2,1}, SELECT 1");
     });
 }
 
