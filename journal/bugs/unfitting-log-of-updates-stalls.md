@@ -1,8 +1,8 @@
-# Hot blocks of a dead log that did not fit each cost a reading of it
+# Partly fixed: hot blocks of a dead log that did not fit each cost a reading of it
 
 **Found by** the tester of the fixes for long logs (`t-log`).
 
-**Cases:** `t-log/unfitting-log-of-updates-stalls`
+**Cases:** `t-log/unfitting-log-of-updates-stalls`, which is lost.
 
 **How it showed.** A node updates a small table beside a slow disk. Nodes with much less memory join, and it is killed 3 s later, before its log has shrunk to their bound. A read of 200 rows then took 9 to 24 s.
 An upgrade onto small nodes with a long log left did the same. The answers were right.
@@ -11,19 +11,22 @@ An upgrade onto small nodes with a long log left did the same. The answers were 
 
 **Fix.** A hot block's changes take far more memory than the block does. So straight after the scan, the reader picks the blocks whose changes are the most scattered, reads them from
 storage, and applies the log to all of them in one more reading. The pages take the place of the copy that it has shed, in up to two thirds of the same allowance.
+The case then took 1.9 s with a log of 233 MiB, against 24 s at 0.3.0, both at a load average of 100.
 
-It keeps a page only if this log has every version from the stored one to its last. Anything else is answered from the log as before, and so is a request that comes before the pages are ready.
-No message or format has changed. The case took 1.9 s with a log of 233 MiB, against 24 s at 0.3.0, both at a load average of 100.
+That left out the blocks that another node had changed since they were stored, whose versions no single log has. The reader now rebuilds those in a second reading. Whenever the dead log lacks
+a version, it reads on in the logs of all other lives, dead or living. A survivor keeps its log until the block is stored, so that has the version too.
+
+A page is kept only if every version from the stored one to the dead log's last was applied in order. Anything else is answered from the log as before, and so is a request that comes before the pages are ready.
+The reader sends the page itself, in a new message between nodes, and the master goes on from the newest page that it gets.
 
 An earlier try had the masters rebuild blocks a slice at a time. That took ten readings, and 12 s.
 
-**Test.** cache `long_logs::hot_blocks_of_a_log_that_does_not_fit_do_not_each_cost_a_reading_of_it`, which was an expected failure, and the tests in `crates/recovery/src/hot.rs`.
-Random runs reach the pages, and catch the planted bug `hot-page-passes-over-a-gap`.
+**Test.** cache `long_logs::hot_blocks_of_a_log_that_does_not_fit_do_not_each_cost_a_reading_of_it`, `hot_blocks_that_two_such_logs_share_do_not_each_cost_a_reading_of_them`, which was an expected failure,
+and `hot_blocks_that_such_a_log_shares_with_a_survivor_do_not_each_cost_a_reading_of_it`. Random runs reach the pages, and catch the planted bug `hot-page-passes-over-a-gap`.
 
-**Cost.** One more reading of such a log, and a read of each hot block.
+**Cost.** Up to two more readings of such a log, one of the other logs, and two reads of each hot block.
 
-**Still open.** Two kinds of hot block still cost a reading of their parts of the log each, so a transaction that needs hundreds can pass 5 s.
-- Those that another node has changed since they were stored. Cache `long_logs::hot_blocks_that_two_such_logs_share_do_not_each_cost_a_reading_of_them` shows it, and is expected to fail.
-- Those for which the pages have no room. A node of 300 MiB has room for about 4,000.
+**Still open.** A hot block for which the pages have no room still costs a reading of its parts of the log, so a transaction that needs hundreds of them can pass 5 s. A node of 300 MiB has room for about 4,000 pages.
+Cache `long_logs::hot_blocks_that_the_reader_has_no_room_for_do_not_each_cost_a_reading_of_the_log` shows it, and is expected to fail.
 
 Not tried: giving the transaction `40001` once such waits add up to seconds. The waiting node would have to be told which of its waits they are.

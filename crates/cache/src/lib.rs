@@ -154,7 +154,7 @@ impl Cache {
             buckets: Buckets::new(&Arc::new(Roster::new(life.id(), life.view()))),
             occupancy: Occupancy::new(&config, life.storage().block_size()),
             writes: WriteQueue::default(),
-            recovery: Recovery::default(),
+            recovery: Recovery::new(&config),
             counters: Counters::default(),
             renewals: Default::default(),
             clock: AtomicU64::new(0),

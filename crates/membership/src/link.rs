@@ -37,7 +37,7 @@ const ECHO: u8 = 253;
 /// A receiver acknowledges after this many bytes, without waiting for its timer.
 const ACKNOWLEDGE_AFTER: usize = 128 << 10;
 /// [`Link::drained`] waits until no more than this is unacknowledged.
-const WINDOW: usize = 4 << 20;
+const WINDOW: usize = 512 << 10;
 /// A life that has this much unacknowledged on one link gives itself up.
 const BACKLOG_LIMIT: usize = 1 << 30;
 

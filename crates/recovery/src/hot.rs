@@ -4,26 +4,36 @@
 //! memory than the block does. So the reader applies them to the stored blocks, all in one reading,
 //! and keeps the pages.
 //!
-//! This is only a shortcut. A page is kept if this log has every version from the stored one to its
-//! own last, and any other request is answered from the log.
+//! This is only a shortcut. A page is kept if the logs that are read have every version from the
+//! stored one to this log's last, and any other request is answered from the log.
+
+use std::collections::VecDeque;
 
 use baton_host::planted;
-use baton_log::{Append, BadRecord, Change, Edits};
+use baton_log::{Append, BadRecord, Change};
 use baton_model::heap::Budgeted;
 use baton_model::{BlockId, BlockMap, Page, Version};
+use bytes::{Buf, Bytes};
 
 #[derive(Default)]
 pub struct HotPages {
-    pages: BlockMap<Rebuilt>,
+    /// Each with its last version in the log.
+    pages: BlockMap<(Page, Version)>,
+    applied: u64,
     bytes: Budgeted,
 }
 
-struct Rebuilt {
-    /// The log has all the versions after this one, up to the page's.
-    stored: Version,
-    page: Page,
-    /// The block's last version in the log.
-    last: Version,
+/// The changes of one log that have been read, and not yet applied.
+#[derive(Default)]
+pub struct Cursor(VecDeque<Bytes>);
+
+impl Cursor {
+    pub fn extend(&mut self, appends: Vec<Bytes>) -> Result<(), BadRecord> {
+        for append in appends {
+            self.0.push_back(append.slice_ref(Append::decode(&append)?.changes));
+        }
+        Ok(())
+    }
 }
 
 impl HotPages {
@@ -31,7 +41,7 @@ impl HotPages {
     pub fn begin(&mut self, stored: Page, last: Version) {
         if stored.version < last {
             self.bytes.set(self.bytes.get() + stored.body().len());
-            self.pages.insert(stored.id, Rebuilt { stored: stored.version, page: stored, last });
+            self.pages.insert(stored.id, (stored, last));
         }
     }
 
@@ -44,95 +54,88 @@ impl HotPages {
         self.bytes.get()
     }
 
-    /// Applies the log's next appends. A page stays behind for good at a version that the log lacks.
-    pub fn add(&mut self, appends: &[impl AsRef<[u8]>]) -> Result<(), BadRecord> {
-        for append in appends {
-            let mut rest = Append::decode(append.as_ref())?.changes;
+    /// How many changes have been applied.
+    pub fn applied(&self) -> u64 {
+        self.applied
+    }
+
+    /// Applies a log's next changes. It stops at one whose page lacks the version before, and returns
+    /// that block.
+    pub fn advance(&mut self, Cursor(appends): &mut Cursor) -> Result<Option<BlockId>, BadRecord> {
+        while let Some(changes) = appends.front_mut() {
+            let mut rest = &changes[..];
             while !rest.is_empty() {
-                let change = Change::decode(&mut rest)?;
-                let Some(Rebuilt { page, .. }) = self.pages.get_mut(&change.block) else {
+                let (done, change) = (changes.len() - rest.len(), Change::decode(&mut rest)?);
+                let Some((page, last)) = self.pages.get_mut(&change.block) else { continue };
+                if change.version <= page.version || change.version > *last {
                     continue;
-                };
-                if change.version > page.version && planted!("hot-page-passes-over-a-gap") {
+                }
+                if planted!("hot-page-passes-over-a-gap") {
                     page.version = Version(change.version.0 - 1);
                 }
-                if change.version == page.version.next() {
-                    change.apply(page)?;
+                if change.version != page.version.next() {
+                    changes.advance(done);
+                    return Ok(Some(page.id));
                 }
+                change.apply(page)?;
+                self.applied += 1;
             }
+            appends.pop_front();
         }
-        Ok(())
+        Ok(None)
+    }
+
+    pub fn give_up(&mut self, block: BlockId) {
+        self.pages.remove(&block);
     }
 
     /// Drops the pages that have stayed behind. Call it at the end of the log.
     pub fn finish(&mut self) {
-        self.pages.retain(|_, it| it.page.version == it.last);
-        self.bytes.set(self.pages.values().map(|it| it.page.body().len()).sum());
+        self.pages.retain(|_, (page, last)| page.version == *last);
+        self.bytes.set(self.pages.values().map(|(page, _)| page.body().len()).sum());
     }
 
-    /// Shows `each` changes that have the same result as the log's changes to `block` past version
-    /// `after`: the last writes the whole page, and the others nothing. Returns false if it can't.
-    pub fn changes(&self, block: BlockId, after: Version, mut each: impl FnMut(Change)) -> bool {
-        let rebuilt = self.pages.get(&block);
-        let rebuilt = rebuilt.filter(|it| it.page.version == it.last && it.stored <= after);
-        let Some(Rebuilt { page, .. }) = rebuilt else { return false };
-        let whole = Edits::whole(page);
-        for version in (after.next().0..=page.version.0).map(Version) {
-            let edits = if version == page.version { whole.as_bytes() } else { &[] };
-            each(Change { block, version, edits });
-        }
-        true
+    /// The block as the log's last change left it.
+    pub fn page(&self, block: BlockId) -> Option<&Page> {
+        self.pages.get(&block).filter(|(page, last)| page.version == *last).map(|(page, _)| page)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use baton_model::{LifeId, Lsn};
+    use baton_model::Lsn;
 
     use super::*;
-    use crate::{History, Replaying};
+    use crate::replay::tests::{BLOCK, encode, page};
 
-    const BLOCK: BlockId = BlockId(9);
-
-    /// Version n of a block whose nth change set byte n to n.
-    fn page(version: u8) -> Page {
-        let body: Vec<_> = (0..8).map(|at| if at <= version { at } else { 0 }).collect();
-        Page::new(BLOCK, Version(version.into()), &body)
-    }
-
-    /// What a master that has version `base` makes of the answer, if there is one.
-    fn replay(stored: u8, logged: &[u8], base: u8) -> Option<Page> {
-        let (mut append, last) = (Vec::new(), Version(logged[logged.len() - 1].into()));
+    fn log(versions: &[u8]) -> Cursor {
+        let (mut append, mut cursor) = (Vec::new(), Cursor::default());
         Append::begin(Lsn(0), &mut append);
-        for &version in logged {
-            let mut edits = Edits::default();
-            edits.put(&mut page(version - 1), version.into(), &[version]);
-            let version = Version(version.into());
-            Change { block: BLOCK, version, edits: edits.as_bytes() }.encode(&mut append);
-        }
+        versions.iter().for_each(|&version| encode(version, &mut append));
         Append::finish(&Default::default(), &mut append);
+        cursor.extend(vec![append.into()]).unwrap();
+        cursor
+    }
+
+    fn begun(stored: u8, last: u64) -> HotPages {
         let mut hot = HotPages::default();
-        hot.begin(page(stored), last);
-        hot.add(&[append]).unwrap();
-        hot.finish();
-
-        let (mut history, mut encoded) = (History::default(), Vec::new());
-        history.note(LifeId(1), last);
-        let replaying = Replaying::new(page(base), None, history);
-        hot.changes(BLOCK, replaying.wants().1, |change| change.encode(&mut encoded))
-            .then(|| replaying.finish(&encoded).unwrap().page)
+        hot.begin(page(stored), Version(last));
+        hot
     }
 
     #[test]
-    fn a_master_gets_the_last_version_from_any_base_that_is_no_older() {
-        for base in 3..=6 {
-            assert_eq!(replay(3, &[2, 3, 4, 5, 6], base), Some(page(6)));
-        }
-        assert_eq!(replay(3, &[2, 3, 4, 5, 6], 2), None);
+    fn changes_that_storage_holds_are_passed_over() {
+        let mut hot = begun(3, 6);
+        assert_eq!(hot.advance(&mut log(&[2, 3, 4, 5, 6])), Ok(None));
+        assert_eq!((hot.page(BLOCK), hot.applied()), (Some(&page(6)), 3));
     }
 
     #[test]
-    fn a_block_that_another_node_changed_meanwhile_is_left_to_the_log() {
-        assert_eq!([replay(1, &[2, 3, 5, 6], 4), replay(1, &[3, 4], 2)], [None, None]);
+    fn a_block_that_another_node_changed_meanwhile_waits_for_that_nodes_log() {
+        let (mut hot, mut own, mut other) = (begun(1, 6), log(&[2, 3, 5, 6]), log(&[4, 7]));
+        assert_eq!(hot.advance(&mut other), Ok(Some(BLOCK)));
+        assert_eq!((hot.advance(&mut own), hot.page(BLOCK)), (Ok(Some(BLOCK)), None));
+        assert_eq!([hot.advance(&mut other), hot.advance(&mut own)], [Ok(None), Ok(None)]);
+        assert_eq!(hot.page(BLOCK), Some(&page(6)));
     }
 }

@@ -35,8 +35,15 @@ pub struct LogIndex {
     bytes: Budgeted,
     /// What it keeps in place of segments, once it has shed them.
     outlines: Option<Vec<Outline>>,
-    /// How many of those change each block.
-    scatter: BlockMap<u32>,
+    scatter: Scatter,
+}
+
+/// What has been shed.
+#[derive(Default)]
+struct Scatter {
+    /// For each block, how many outlines change it, and the memory that its changes took.
+    blocks: BlockMap<(u32, u32)>,
+    bytes: usize,
 }
 
 /// The changes of a stretch of the log.
@@ -47,14 +54,18 @@ struct Segment {
 }
 
 impl Segment {
-    fn outline(self, scatter: &mut BlockMap<u32>) -> Outline {
-        let mut rest = &self.records[..];
-        let blocks =
-            std::iter::from_fn(|| (!rest.is_empty()).then(|| take_record(&mut rest).1.block));
-        let mut blocks = Vec::from_iter(blocks);
+    fn outline(self, scatter: &mut Scatter) -> Outline {
+        let (mut rest, mut blocks) = (&self.records[..], Vec::new());
+        while !rest.is_empty() {
+            let (before, block) = (rest.len(), take_record(&mut rest).1.block);
+            let (_, bytes) = scatter.blocks.entry(block).or_default();
+            *bytes = bytes.saturating_add((before - rest.len()) as u32);
+            blocks.push(block);
+        }
         blocks.sort_unstable();
         blocks.dedup();
-        blocks.iter().for_each(|&block| *scatter.entry(block).or_default() += 1);
+        blocks.iter().for_each(|&block| scatter.blocks.entry(block).or_default().0 += 1);
+        scatter.bytes += self.records.len();
         Outline::new(self.log, blocks.into_iter())
     }
 }
@@ -89,14 +100,23 @@ impl LogIndex {
         self.bytes.set(0);
     }
 
-    /// At most `count` of the blocks whose shed changes lie in the most places, each with its last version.
-    pub fn most_scattered(&self, count: usize) -> Vec<(BlockId, Version)> {
-        let scattered = self.scatter.iter().filter(|&(_, &places)| places >= SCATTERED);
+    /// The memory that an index of a block's shed changes would take.
+    pub fn shed_bytes(&self, block: BlockId) -> usize {
+        self.scatter.blocks.get(&block).map_or(0, |&(_, bytes)| bytes as usize)
+    }
+
+    pub fn all_shed_bytes(&self) -> usize {
+        self.scatter.bytes
+    }
+
+    /// The blocks whose shed changes lie in many places, the most first, each with its last version.
+    pub fn most_scattered(&self) -> impl Iterator<Item = (BlockId, Version)> {
+        let scattered = self.scatter.blocks.iter().filter(|&(_, &(places, _))| places >= SCATTERED);
         let mut blocks =
-            Vec::from_iter(scattered.map(|(&block, &places)| (Reverse(places), block)));
+            Vec::from_iter(scattered.map(|(&block, &(places, _))| (Reverse(places), block)));
         blocks.sort_unstable();
         let with_last = |(_, block)| self.heads.get(&block).map(|&(_, last)| (block, last));
-        blocks.into_iter().filter_map(with_last).take(count).collect()
+        blocks.into_iter().filter_map(with_last)
     }
 
     /// The stretches of the log that hold all its changes to `blocks`, in order, and few others.

@@ -18,9 +18,9 @@ mod outline;
 mod readers;
 mod replay;
 
-use baton_model::{BlockId, Damage, LifeId, Version};
+use baton_model::{BlockId, Damage, LifeId, Page, Version};
 use bytes::Bytes;
-pub use hot::HotPages;
+pub use hot::{Cursor, HotPages};
 pub use index::LogIndex;
 pub use readers::reader;
 pub use replay::{History, ReplayError, Replayed, Replaying};
@@ -41,4 +41,6 @@ pub enum Message {
     Settled,
     /// The longest log that the sender has the memory to read.
     LongestLog(u64),
+    /// In place of the changes that were wanted: the block as the log's last change left it.
+    Rebuilt { ticket: u64, page: Page },
 }

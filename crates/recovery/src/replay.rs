@@ -63,12 +63,26 @@ impl Replaying {
         (if self.history.last_version > after { &self.history.logs } else { &[] }, after)
     }
 
+    /// Goes on from a version that a reader has rebuilt, if that is newer.
+    pub fn skip_to(&mut self, page: Page) {
+        assert_eq!(page.id, self.base.page.id);
+        if page.version > self.base.page.version {
+            (self.base.page, self.base.from_past_image) = (page, false);
+        }
+    }
+
+    /// Whether it needs no change.
+    pub fn is_done(&self) -> bool {
+        self.wants().0.is_empty()
+    }
+
     /// Applies the encoded changes that were wanted, which may come in any order.
     pub fn finish(self, mut encoded: &[u8]) -> Result<Replayed, ReplayError> {
         let (mut replayed, mut changes) = (self.base, Vec::new());
         while !encoded.is_empty() {
             changes.push(Change::decode(&mut encoded)?);
         }
+        changes.retain(|change| change.version > replayed.page.version);
         changes.sort_unstable_by_key(|change| change.version);
         if replayed.from_past_image && !changes.is_empty() {
             rare!("replay builds on a past image");
@@ -88,17 +102,24 @@ impl Replaying {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use baton_log::Edits;
 
     use super::*;
 
-    const BLOCK: BlockId = BlockId(9);
+    pub const BLOCK: BlockId = BlockId(9);
 
     /// Version n of a block whose nth change set byte n to n.
-    fn page(version: u8) -> Page {
+    pub fn page(version: u8) -> Page {
         let body: Vec<_> = (0..8).map(|at| if at <= version { at } else { 0 }).collect();
         Page::new(BLOCK, Version(version.into()), &body)
+    }
+
+    pub fn encode(version: u8, out: &mut Vec<u8>) {
+        let mut edits = Edits::default();
+        edits.put(&mut page(version - 1), version.into(), &[version]);
+        Change { block: BLOCK, version: Version(version.into()), edits: edits.as_bytes() }
+            .encode(out);
     }
 
     /// The log's last change made version `last`, and its reader sends those of `logged`.
@@ -112,10 +133,7 @@ mod tests {
         history.note(LifeId(1), Version(last));
         let replaying = Replaying::new(page(stored), image.map(page), history);
         for &version in logged.iter().filter(|&&v| u64::from(v) > replaying.wants().1.0) {
-            let mut edits = Edits::default();
-            edits.put(&mut page(version - 1), version.into(), &[version]);
-            let version = Version(version.into());
-            Change { block: BLOCK, version, edits: edits.as_bytes() }.encode(&mut encoded);
+            encode(version, &mut encoded);
         }
         replaying.finish(&encoded)
     }
@@ -130,6 +148,19 @@ mod tests {
     fn a_newer_stored_block_beats_the_past_image() {
         let expected = Replayed { page: page(5), stored: Version(5), from_past_image: false };
         assert_eq!(replay(5, Some(2), &[3, 4], 4), Ok(expected));
+    }
+
+    #[test]
+    fn a_rebuilt_page_stands_for_the_changes_of_all_logs_up_to_it() {
+        let (mut history, mut encoded) = (History::default(), Vec::new());
+        history.note(LifeId(1), Version(4));
+        history.note(LifeId(2), Version(5));
+        let mut replaying = Replaying::new(page(1), None, history);
+        [4, 2].into_iter().for_each(|version| replaying.skip_to(page(version)));
+        assert!(!replaying.is_done());
+        [5, 3].into_iter().for_each(|version| encode(version, &mut encoded));
+        let expected = Replayed { page: page(5), stored: Version(1), from_past_image: false };
+        assert_eq!(replaying.finish(&encoded), Ok(expected));
     }
 
     #[test]

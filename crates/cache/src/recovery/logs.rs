@@ -15,12 +15,13 @@ use std::time::Duration;
 use baton_host::{Instant, rare};
 use baton_log::BadRecord;
 use baton_model::{Damage, HashMap, LifeId, Lsn, View};
-use baton_recovery::{HotPages, LogIndex, reader};
+use baton_recovery::{LogIndex, reader};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::hot::Hot;
 use super::slices::Slices;
 use crate::Cache;
 
@@ -33,6 +34,9 @@ const READS_IN_FLIGHT: usize = 8;
 /// How long a live log is left alone once it has been too long to follow.
 const LEFT_ALONE: Duration = Duration::from_secs(5);
 
+/// Where the first append of a part begins, and the appends.
+type Read = Result<(Lsn, Vec<Bytes>), baton_storage::Error>;
+
 #[derive(Default)]
 pub(super) struct Logs(Mutex<HashMap<LifeId, Arc<Followed>>>);
 
@@ -40,7 +44,7 @@ pub(super) struct Logs(Mutex<HashMap<LifeId, Arc<Followed>>>);
 pub(super) struct Followed {
     growing: tokio::sync::Mutex<LogIndex>,
     whole: OnceCell<LogIndex>,
-    pub hot: OnceCell<HotPages>,
+    pub hot: Hot,
     /// The memory that those take.
     bytes: AtomicUsize,
     is_dead: AtomicBool,
@@ -61,7 +65,7 @@ impl Logs {
         self.0.lock().values().filter(counts).map(|any| any.bytes.load(Relaxed)).sum()
     }
 
-    fn reads_in_flight(&self) -> usize {
+    pub(super) fn reads_in_flight(&self) -> usize {
         let dead = self.0.lock().values().filter(|any| any.is_dead.load(Relaxed)).count();
         (2 * READS_IN_FLIGHT).div_ceil(dead.max(2))
     }
@@ -176,6 +180,20 @@ impl Cache {
         followed.whole.get_or_try_init(finish).await
     }
 
+    pub(super) fn read_parts(
+        &self,
+        log: LifeId,
+        stretches: impl IntoIterator<Item = Range<Lsn>>,
+        in_flight: usize,
+    ) -> impl Stream<Item = (Range<Lsn>, Read)> {
+        let parts = stretches.into_iter().flat_map(|it| parts(it, self.0.config.read_bytes));
+        let read = move |part: Range<Lsn>| async move {
+            (part.clone(), self.0.life.storage().read_log_at(log, part).await)
+        };
+        let reads = stream::iter(parts).map(read).buffered(in_flight);
+        reads.inspect(|_| rare!("a part of a dead log is read"))
+    }
+
     /// Has `add` put these stretches of a fenced life's log in an index. They are whole appends.
     pub(super) async fn read_into(
         &self,
@@ -184,14 +202,9 @@ impl Cache {
         stretches: impl IntoIterator<Item = Range<Lsn>>,
         add: impl Fn(&mut LogIndex, &[Bytes]) -> Result<(), BadRecord>,
     ) -> Result<(), Damage> {
-        let storage = self.0.life.storage();
-        let parts = stretches.into_iter().flat_map(|it| parts(it, self.0.config.read_bytes));
-        let read = async |part: Range<Lsn>| (part.clone(), storage.read_log_at(log, part).await);
-        let mut reads =
-            stream::iter(parts).map(read).buffered(self.0.recovery.logs.reads_in_flight());
+        let mut reads = self.read_parts(log, stretches, self.0.recovery.logs.reads_in_flight());
         while let Some((part, read)) = reads.next().await {
             let (first, appends) = unless_outdated(read).await?;
-            rare!("a part of a dead log is read");
             index.skip_to(part.start);
             if first > index.end() {
                 rare!("a dead log turns out to be trimmed further");

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use baton_host::{Instant, planted, rare, until_true};
 use baton_membership::Channel;
-use baton_model::{BlockId, BucketId, Damage, HashMap, LifeId, Version, View, ViewNumber};
+use baton_model::{BlockId, BucketId, Damage, HashMap, LifeId, Page, Version, View, ViewNumber};
 use baton_recovery::Message;
 use bytes::Bytes;
 use futures::future::{join, select};
@@ -29,8 +29,9 @@ use tokio::sync::{Notify, mpsc};
 
 use self::logs::{Logs, read_by};
 use self::reports::{Phase, Reports};
-use crate::Cache;
+use self::slices::Rations;
 use crate::buckets::{Counted, Shard};
+use crate::{Cache, Config};
 
 /// About 0.2 ms of work, and the rest after it.
 const TIDIED_AT_ONCE: usize = 7000;
@@ -38,10 +39,12 @@ const TIDYING_REST: Duration = Duration::from_millis(1);
 /// With more dead logs than this, the replay begins without its grace.
 const MAX_PUT_OFF: usize = 4;
 
-#[derive(Default)]
 pub(crate) struct Recovery {
     current: Mutex<Option<Arc<Run>>>,
     logs: Logs,
+    rations: Rations,
+    /// Held while hot blocks are rebuilt from several logs.
+    merging: tokio::sync::Mutex<()>,
     /// How many of this node's buckets await reports.
     rebuilding: AtomicUsize,
     /// A bucket has been rebuilt, or has settled.
@@ -62,11 +65,18 @@ struct Run {
     tickets: Mutex<(u64, HashMap<u64, Changes>)>,
     /// The blocks whose replay has failed, and when it first did.
     failing: Mutex<HashMap<BlockId, Instant>>,
+    /// For each master, the turn to send it a long answer.
+    turns: HashMap<LifeId, tokio::sync::Mutex<()>>,
     is_over: AtomicBool,
     ended: Notify,
 }
 
-type Changes = mpsc::UnboundedSender<Result<Bytes, Damage>>;
+type Changes = mpsc::UnboundedSender<Result<Answer, Damage>>;
+
+enum Answer {
+    Changes(Bytes),
+    Page(Page),
+}
 
 impl Run {
     fn expect_changes(&self, changes: Changes) -> u64 {
@@ -93,6 +103,23 @@ impl Inbox {
 }
 
 impl Recovery {
+    pub(crate) fn new(config: &Config) -> Self {
+        let (current, logs, merging, rebuilding, progress, reports, settled, written_off) =
+            Default::default();
+        let rations = Rations::new(config);
+        Self {
+            current,
+            logs,
+            rations,
+            merging,
+            rebuilding,
+            progress,
+            reports,
+            settled,
+            written_off,
+        }
+    }
+
     pub(crate) fn update(&self, was: Counted, now: Counted) {
         if now.rebuilding && !was.rebuilding {
             self.rebuilding.fetch_add(1, SeqCst);
@@ -111,7 +138,9 @@ impl Cache {
     pub(crate) fn prepare_recovery(&self, view: &Arc<View>) -> Inbox {
         let ((mailbox, messages), (tickets, failing, is_over, ended)) =
             (mpsc::unbounded_channel(), Default::default());
-        let run = Arc::new(Run { view: view.clone(), mailbox, tickets, failing, is_over, ended });
+        let turns = view.lives().map(|life| (life, Default::default())).collect();
+        let run =
+            Arc::new(Run { view: view.clone(), mailbox, tickets, failing, turns, is_over, ended });
         if let Some(last) = self.0.recovery.current.lock().replace(run.clone()) {
             last.is_over.store(true, SeqCst);
             last.ended.notify_waiters();
@@ -158,10 +187,14 @@ impl Cache {
             }
             Message::Changes { ticket, changes, is_last } => {
                 let (_, open) = &mut *run.tickets.lock();
-                let _ = open[&ticket].send(changes);
+                let _ = open[&ticket].send(changes.map(Answer::Changes));
                 if is_last {
                     open.remove(&ticket);
                 }
+            }
+            Message::Rebuilt { ticket, page } => {
+                let waiter = run.tickets.lock().1.remove(&ticket).expect("the ticket is open");
+                let _ = waiter.send(Ok(Answer::Page(page)));
             }
             Message::LongestLog(bytes) => self.0.log_limit.hear(from, bytes),
             message => drop(run.mailbox.send(message)),

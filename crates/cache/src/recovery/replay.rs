@@ -9,11 +9,15 @@ use baton_recovery::{Message, Replayed, Replaying, reader};
 use baton_storage::Found;
 use tokio::sync::mpsc;
 
-use super::Run;
+use super::slices::Source;
+use super::{Answer, Run};
 use crate::Cache;
 
 /// A block's changes are sent in parts of about this size.
 const PART: usize = 256 << 10;
+/// An answer of this size waits for its turn, and for the link to catch up. Hundreds may be wanted at
+/// once, and together they can be all of the log.
+const LONG_ANSWER: usize = 16 << 10;
 
 impl Cache {
     pub(crate) fn start_replay(&self, replay: Replay) {
@@ -46,7 +50,7 @@ impl Cache {
         &self,
         run: &Run,
         block: BlockId,
-        base: Replaying,
+        mut base: Replaying,
         is_awaited: bool,
     ) -> Result<Replayed, Damage> {
         let ((logs, after), mut changes) = (base.wants(), Vec::new());
@@ -60,8 +64,13 @@ impl Cache {
             self.tell(reader, run.view.number, wanted);
         }
         drop(sender);
-        while let Some(part) = answers.recv().await {
-            changes.extend_from_slice(&part?);
+        while !base.is_done()
+            && let Some(answer) = answers.recv().await
+        {
+            match answer? {
+                Answer::Changes(part) => changes.extend_from_slice(&part),
+                Answer::Page(page) => base.skip_to(page),
+            }
         }
         base.finish(&changes).map_err(Damage::of)
     }
@@ -75,16 +84,47 @@ impl Cache {
         (block, after): (BlockId, Version),
         is_awaited: bool,
     ) {
-        let send = |changes, is_last| {
-            self.tell(master, run.view.number, Message::Changes { ticket, changes, is_last });
+        let tell = |message| self.tell(master, run.view.number, message);
+        let send = |changes, is_last| tell(Message::Changes { ticket, changes, is_last });
+        let followed = self.0.recovery.logs.get(log);
+        let found = async {
+            let whole = self.whole_log(log, &followed).await?;
+            let source = match whole.has_shed() {
+                true => self.find_shed_changes(log, &followed, whole, block, is_awaited).await?,
+                false => Source::Whole,
+            };
+            Ok((whole, source))
         };
-        let mut part = Vec::new();
-        let found = self.find_changes(log, (block, after), is_awaited, |change| {
-            if part.len() >= PART {
+        let found = found.await;
+        let index = match &found {
+            Ok((whole, Source::Whole)) => whole,
+            Ok((_, Source::Part(part))) => &part.index,
+            Ok((_, Source::Page(page))) => {
+                return tell(Message::Rebuilt { ticket, page: page.clone() });
+            }
+            Err(cause) => return send(Err(Damage::clone(cause)), true),
+        };
+        let (mut part, mut turn) = (Vec::new(), None);
+        for change in index.changes(block, after) {
+            if turn.is_none() && part.len() >= LONG_ANSWER {
+                turn = Some(run.turns[&master].lock().await);
+                self.catch_up_with(master).await;
+            } else if part.len() >= PART {
                 send(Ok(std::mem::take(&mut part).into()), false);
+                self.catch_up_with(master).await;
             }
             change.encode(&mut part);
-        });
-        send(found.await.map(|()| part.into()), true);
+        }
+        send(Ok(part.into()), true);
+    }
+
+    /// Lets a master take in what it has been sent, though it be this node.
+    async fn catch_up_with(&self, master: LifeId) {
+        if master == self.0.life.id() {
+            baton_host::yield_now().await;
+        } else {
+            // The end of this life ends the task too.
+            let _ = self.0.life.drained(master).await;
+        }
     }
 }

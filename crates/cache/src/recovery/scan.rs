@@ -48,7 +48,7 @@ impl Cache {
             self.tell(master, view.number, Message::Scanned(Ok(())));
         }
         if index.has_shed() {
-            self.hot_pages(log, &followed, index).await;
+            self.shared_pages(log, &followed, index).await;
         }
     }
 

@@ -6,157 +6,261 @@
 //! For the rest, it keeps the changes of one *slice* of the buckets, and reads the whole log again
 //! for the next. Masters settle their buckets in order, so each slice is read about once.
 //!
-//! Each kind of reading goes on by itself, and takes in all the blocks that have queued for it.
+//! Each kind of reading goes on by itself, and takes in as many of the blocks that have queued for it
+//! as its *ration* of memory holds. The readings of all logs share that.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::pin::pin;
+use std::sync::Arc;
 
-use baton_log::Change;
-use baton_model::{BlockId, Damage, HashSet, LifeId, Version};
+use baton_host::rare;
+use baton_model::{BlockId, Damage, HashSet, LifeId, Page};
 use baton_recovery::LogIndex;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::logs::unless_outdated;
-use crate::Cache;
+use super::logs::{Followed, unless_outdated};
+use crate::{Cache, Config};
+
+/// Where a reader has one log's changes to a block.
+pub(super) enum Source {
+    /// In the index of the whole log.
+    Whole,
+    Part(Arc<Part>),
+    /// They have been applied.
+    Page(Page),
+}
+
+/// The changes to some blocks.
+pub(super) struct Part {
+    pub index: LogIndex,
+    _share: Option<OwnedSemaphorePermit>,
+}
+
+/// The memory for blocks that have queued, for each kind of reading.
+pub(super) struct Rations {
+    awaited: Arc<Semaphore>,
+    background: Arc<Semaphore>,
+}
+
+impl Rations {
+    pub(super) fn new(config: &Config) -> Self {
+        let ration = || Arc::new(Semaphore::new(config.ration()));
+        Self { awaited: ration(), background: ration() }
+    }
+}
+
+impl Config {
+    fn ration(&self) -> usize {
+        self.replay_bytes / 8
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Slices {
-    awaited: Readings<HashSet<BlockId>>,
-    background: Readings<Choice>,
+    awaited: Queue,
+    background: Queue,
+    last: Mutex<Option<(Slice, Arc<Part>)>>,
 }
 
-/// One reading after another, and the index that the last made of the blocks that `C` names.
-struct Readings<C> {
-    /// The blocks of those who queue for `current`.
-    wanted: Mutex<BTreeSet<BlockId>>,
-    current: tokio::sync::Mutex<Option<(C, LogIndex)>>,
+#[derive(Default)]
+struct Queue {
+    waiters: Mutex<Vec<Waiter>>,
+    /// One of the waiters holds it, and reads for all.
+    turn: tokio::sync::Mutex<()>,
 }
 
-impl<C> Default for Readings<C> {
-    fn default() -> Self {
-        Self { wanted: Mutex::default(), current: Default::default() }
-    }
-}
+type Waiter = (BlockId, oneshot::Sender<Result<Source, Damage>>);
 
-impl<C> Readings<C> {
-    /// Shows `look` the last reading if that `has` the block, and otherwise a new one.
-    async fn with<T>(
-        &self,
-        block: BlockId,
-        has: impl FnOnce(&C) -> bool,
-        read: impl AsyncFnOnce(Vec<BlockId>) -> Result<(C, LogIndex), Damage>,
-        look: impl FnOnce(&LogIndex) -> T,
-    ) -> Result<T, Damage> {
-        self.wanted.lock().insert(block);
-        let mut current = self.current.lock().await;
-        if !current.as_ref().is_some_and(|(chosen, _)| has(chosen)) {
-            *current = None;
-            let mut blocks = std::mem::take(&mut *self.wanted.lock());
-            blocks.insert(block);
-            *current = Some(read(Vec::from_iter(blocks)).await?);
-        }
-        self.wanted.lock().remove(&block);
-        Ok(look(&current.as_ref().expect("it has been read").1))
-    }
-}
-
-/// Which blocks an index holds.
-struct Choice {
+#[derive(Clone, Copy)]
+struct Slice {
     buckets: usize,
-    slices: usize,
-    slice: usize,
-    others: HashSet<BlockId>,
+    count: usize,
+    number: usize,
+    /// A block with more bytes of changes is left out, so that slices are of about one size.
+    heaviest: usize,
 }
 
-impl Choice {
-    /// The slice that most of `wanted` lie in, and the rest of them.
-    fn of(mut wanted: Vec<BlockId>, buckets: usize, slices: usize) -> Self {
-        let mut choice = Self { buckets, slices, slice: 0, others: HashSet::default() };
-        wanted.sort_unstable_by_key(|&block| choice.slice_of(block));
-        let groups = wanted.chunk_by(|&a, &b| choice.slice_of(a) == choice.slice_of(b));
-        let largest = groups.max_by_key(|group| group.len()).expect("a block is wanted");
-        choice.slice = choice.slice_of(largest[0]);
-        choice.others.extend(wanted);
-        choice
+impl Slice {
+    fn number_of(&self, block: BlockId) -> usize {
+        usize::from(block.bucket(self.buckets).0) * self.count / self.buckets
     }
 
-    fn slice_of(&self, block: BlockId) -> usize {
-        usize::from(block.bucket(self.buckets).0) * self.slices / self.buckets
+    fn has(&self, whole: &LogIndex, block: BlockId) -> bool {
+        self.number_of(block) == self.number && whole.shed_bytes(block) <= self.heaviest
     }
+}
 
-    fn has(&self, block: BlockId) -> bool {
-        self.slice_of(block) == self.slice || self.others.contains(&block)
+fn at_hand(followed: &Followed, whole: &LogIndex, block: BlockId) -> Option<Source> {
+    if let Some(page) = followed.hot.page(block) {
+        rare!("a hot page stands for a dead log's changes");
+        return Some(Source::Page(page.clone()));
+    }
+    let last = followed.slices.last.lock();
+    let (_, part) = last.as_ref().filter(|(slice, _)| slice.has(whole, block))?;
+    Some(Source::Part(part.clone()))
+}
+
+impl Queue {
+    fn answer_from_hand(&self, followed: &Followed, whole: &LogIndex) {
+        let mut waiters = self.waiters.lock();
+        for (block, answer) in std::mem::take(&mut *waiters) {
+            match at_hand(followed, whole, block) {
+                Some(source) => drop(answer.send(Ok(source))),
+                None if answer.is_closed() => {}
+                None => waiters.push((block, answer)),
+            }
+        }
     }
 }
 
 impl Cache {
-    /// Shows `each` of a dead log's changes to `block` past version `after`, in any order.
-    pub(super) async fn find_changes(
+    /// For a log whose index, `whole`, has shed its changes.
+    pub(super) async fn find_shed_changes(
         &self,
         log: LifeId,
-        (block, after): (BlockId, Version),
+        followed: &Followed,
+        whole: &LogIndex,
+        block: BlockId,
         is_awaited: bool,
-        mut each: impl FnMut(Change),
-    ) -> Result<(), Damage> {
-        let followed = self.0.recovery.logs.get(log);
-        let whole = self.whole_log(log, &followed).await?;
-        if !whole.has_shed() {
-            whole.changes(block, after).for_each(each);
-            return Ok(());
+    ) -> Result<Source, Damage> {
+        // A user waits for the hot pages only if no reading has room for the block's changes, since
+        // a slow disk may take long to read them all.
+        let is_huge = whole.shed_bytes(block) > self.0.config.ration();
+        if is_huge || !is_awaited {
+            self.own_pages(log, followed, whole).await;
         }
-        // A user does not wait for the hot pages, since a slow disk may take long to read them all.
-        let hot = match is_awaited {
-            true => followed.hot.get(),
-            false => Some(self.hot_pages(log, &followed, whole).await),
+        if is_huge && followed.hot.page(block).is_none() {
+            self.shared_pages(log, followed, whole).await;
+        }
+        let queue = followed.slices.queue(is_awaited);
+        loop {
+            if let Some(source) = at_hand(followed, whole, block) {
+                return Ok(source);
+            }
+            let (answer, mut answered) = oneshot::channel();
+            queue.waiters.lock().push((block, answer));
+            let answer = loop {
+                match select(&mut answered, pin!(queue.turn.lock())).await {
+                    Either::Left((answer, _)) => break answer,
+                    Either::Right((_turn, answered)) => {
+                        queue.answer_from_hand(followed, whole);
+                        // An answer may hold a share of the ration, which the next reading would wait for.
+                        if answered.is_empty() {
+                            self.read_for_queue(log, followed, whole, is_awaited).await;
+                        }
+                    }
+                }
+            };
+            // There is none if the end of an earlier view's run has cut the reading short.
+            if let Ok(source) = answer {
+                return source;
+            }
+        }
+    }
+
+    /// Answers the first waiters, and any others that the new slice has.
+    async fn read_for_queue(
+        &self,
+        log: LifeId,
+        followed: &Followed,
+        whole: &LogIndex,
+        is_awaited: bool,
+    ) {
+        let (queue, ration) = (followed.slices.queue(is_awaited), self.0.config.ration());
+        let (slice, waiters, bytes) = {
+            let mut waiters = queue.waiters.lock();
+            if waiters.is_empty() {
+                return;
+            }
+            let slice = (!is_awaited).then(|| self.busiest_slice(whole, &waiters));
+            let mut bytes = 0;
+            let is_taken = |&mut (block, _): &mut Waiter| {
+                let more = whole.shed_bytes(block);
+                let fits = bytes == 0 || bytes + more <= ration;
+                let is_outside = !slice.is_some_and(|slice| slice.has(whole, block));
+                bytes += if is_outside && fits { more } else { 0 };
+                is_outside && fits
+            };
+            (slice, Vec::from_iter(waiters.extract_if(.., is_taken)), bytes)
         };
-        if hot.is_some_and(|hot| hot.changes(block, after, &mut each)) {
-            baton_host::rare!("a hot page stands for a dead log's changes");
-            return Ok(());
+        let Rations { awaited, background } = &self.0.recovery.rations;
+        let shared = if is_awaited { awaited } else { background };
+        let share = shared.clone().acquire_many_owned(bytes.min(ration) as u32).await;
+        let blocks = Vec::from_iter(waiters.iter().map(|&(block, _)| block));
+        let read = match slice {
+            Some(slice) => self.read_slice(log, followed, whole, slice, &blocks).await,
+            None => self.read_stretches(log, whole, &blocks).await,
+        };
+        let part = read.map(|index| Arc::new(Part { index, _share: share.ok() }));
+        // An error also goes to those who wait for the slice.
+        let failed = part.is_err().then(|| std::mem::take(&mut *queue.waiters.lock()));
+        for (_, answer) in waiters.into_iter().chain(failed.into_iter().flatten()) {
+            let _ = answer.send(part.clone().map(Source::Part));
         }
-        let look = |index: &LogIndex| index.changes(block, after).for_each(each);
-        let Slices { awaited, background } = &followed.slices;
-        if is_awaited {
-            let read = async |blocks| self.read_stretches(log, whole, blocks).await;
-            awaited.with(block, |blocks| blocks.contains(&block), read, look).await
-        } else {
-            let read = async |blocks| self.read_slice(log, blocks).await;
-            background.with(block, |choice| choice.has(block), read, look).await
-        }
+        queue.answer_from_hand(followed, whole);
+    }
+
+    /// The slice that most of the waiters' blocks lie in.
+    fn busiest_slice(&self, whole: &LogIndex, waiters: &[Waiter]) -> Slice {
+        // The logs that fit may have taken all of the allowance, and slices then add a quarter to it.
+        let (logs, allowance) = (&self.0.recovery.logs, self.0.config.replay_bytes);
+        let left = allowance.saturating_sub(logs.dead_bytes());
+        let room = left.clamp(allowance / 4, allowance / 2) / logs.sliced().max(1);
+        let (buckets, count) =
+            (self.0.buckets.ids().len(), whole.all_shed_bytes() / room.max(1) + 1);
+        let slice = Slice { buckets, count, number: 0, heaviest: room / 4 };
+        let mut numbers = Vec::from_iter(waiters.iter().map(|&(block, _)| slice.number_of(block)));
+        numbers.sort_unstable();
+        let largest = numbers.chunk_by(usize::eq).max_by_key(|group| group.len());
+        Slice { number: largest.expect("a block is wanted")[0], ..slice }
     }
 
     async fn read_stretches(
         &self,
         log: LifeId,
         whole: &LogIndex,
-        wanted: Vec<BlockId>,
-    ) -> Result<(HashSet<BlockId>, LogIndex), Damage> {
-        baton_host::rare!("parts of a dead log are read again for a request");
-        let (stretches, mut index) = (whole.stretches_with(&wanted), LogIndex::default());
+        wanted: &[BlockId],
+    ) -> Result<LogIndex, Damage> {
+        rare!("parts of a dead log are read again for a request");
+        let (stretches, mut index) = (whole.stretches_with(wanted), LogIndex::default());
         let wanted = HashSet::from_iter(wanted);
         let add = |index: &mut LogIndex, appends: &[_]| {
             index.add_only(appends, |block| wanted.contains(&block))
         };
         self.read_into(&mut index, log, stretches, add).await?;
-        Ok((wanted, index))
+        Ok(index)
     }
 
+    /// Keeps the slice in place of the last, and returns the changes to the `others`.
     async fn read_slice(
         &self,
         log: LifeId,
-        wanted: Vec<BlockId>,
-    ) -> Result<(Choice, LogIndex), Damage> {
-        baton_host::rare!("a dead log is read again for a slice");
+        followed: &Followed,
+        whole: &LogIndex,
+        slice: Slice,
+        others: &[BlockId],
+    ) -> Result<LogIndex, Damage> {
+        rare!("a dead log is read again for a slice");
+        followed.slices.last.lock().take();
         let extent = unless_outdated(self.0.life.storage().log_extent(log).await).await?;
-        // The logs that fit may have taken all of the allowance, and slices then add a quarter to it.
-        let (logs, allowance) = (&self.0.recovery.logs, self.0.config.replay_bytes);
-        let left = allowance.saturating_sub(logs.dead_bytes());
-        let room = left.clamp(allowance / 4, allowance / 2) / logs.sliced().max(1);
-        let slices = (extent.end.0 - extent.start.0) as usize / room.max(1) + 1;
-        let choice = Choice::of(wanted, self.0.buckets.ids().len(), slices);
-        let mut index = LogIndex::default();
+        let (others, of_others) = (HashSet::from_iter(others), RefCell::<LogIndex>::default());
         let add = |index: &mut LogIndex, appends: &[_]| {
-            index.add_only(appends, |block| choice.has(block))
+            let of_others = &mut of_others.borrow_mut();
+            of_others.skip_to(index.end());
+            of_others.add_only(appends, |block| others.contains(&block))?;
+            index.add_only(appends, |block| slice.has(whole, block))
         };
+        let mut index = LogIndex::default();
         self.read_into(&mut index, log, [extent], add).await?;
-        Ok((choice, index))
+        *followed.slices.last.lock() = Some((slice, Arc::new(Part { index, _share: None })));
+        Ok(of_others.into_inner())
+    }
+}
+
+impl Slices {
+    fn queue(&self, is_awaited: bool) -> &Queue {
+        if is_awaited { &self.awaited } else { &self.background }
     }
 }

@@ -99,9 +99,8 @@ fn hot_blocks_of_a_log_that_does_not_fit_do_not_each_cost_a_reading_of_it() {
     });
 }
 
-/// Expected to fail: neither log has all of a block's versions, so no reader can rebuild it.
+/// Neither log has all of a block's versions.
 #[test]
-#[should_panic(expected = "the logs were read again for each hot block")]
 fn hot_blocks_that_two_such_logs_share_do_not_each_cost_a_reading_of_them() {
     run(1, async {
         let (horizon, replay_bytes) = (Duration::from_secs(3600), 256 << 10);
@@ -120,6 +119,51 @@ fn hot_blocks_that_two_such_logs_share_do_not_each_cost_a_reading_of_them() {
         }
         let readings = (times_reached("a part of a dead log is read") - before) / parts;
         assert!(readings < 10, "the logs were read again for each hot block");
+    });
+}
+
+/// The survivor's changes lie between the dead node's, and the last are not its own.
+#[test]
+fn hot_blocks_that_such_a_log_shares_with_a_survivor_do_not_each_cost_a_reading_of_it() {
+    run(1, async {
+        let (horizon, replay_bytes) = (Duration::from_secs(3600), 256 << 10);
+        let (cluster, nodes) =
+            start(Config { horizon, replay_bytes, ..Config::default() }, 4).await;
+        for _ in 0..10 {
+            churn(&nodes[2], 100, 1).await;
+            churn(&nodes[1], 100, 9).await;
+        }
+        let parts = nodes[1].cache.log_length() / Config::default().read_bytes;
+        cluster.storage.disk().set_write_rate("/data/blocks".as_ref(), Some(1));
+        nodes[1].machine.kill();
+        baton_host::sleep(Duration::from_secs(1)).await;
+        let before = times_reached("a part of a dead log is read");
+        for id in (0..100).map(BlockId) {
+            assert_eq!(read(&nodes[3], id).await, 100);
+        }
+        let readings = (times_reached("a part of a dead log is read") - before) / parts;
+        assert!(readings < 10, "the log was read again for each hot block");
+    });
+}
+
+/// Expected to fail: the reader has room for the pages of only a fifth of the blocks.
+#[test]
+#[should_panic(expected = "the log was read again for each hot block")]
+fn hot_blocks_that_the_reader_has_no_room_for_do_not_each_cost_a_reading_of_the_log() {
+    run(1, async {
+        let (horizon, replay_bytes) = (Duration::from_secs(3600), 16 << 10);
+        let (cluster, nodes) =
+            start(Config { horizon, replay_bytes, ..Config::default() }, 3).await;
+        let parts = churn(&nodes[1], 100, 100).await / Config::default().read_bytes;
+        cluster.storage.disk().set_write_rate("/data/blocks".as_ref(), Some(1));
+        nodes[1].machine.kill();
+        baton_host::sleep(Duration::from_secs(1)).await;
+        let before = times_reached("a part of a dead log is read");
+        for id in (0..100).map(BlockId) {
+            assert_eq!(read(&nodes[2], id).await, 100);
+        }
+        let readings = (times_reached("a part of a dead log is read") - before) / parts;
+        assert!(readings < 10, "the log was read again for each hot block");
     });
 }
 
