@@ -19,7 +19,7 @@ The tester `t-small` got both on nodes of 200 MiB with a cache of 64 MiB.
 
 **Fix.**
 1. Copies, slices and hot pages have their own budget, and a reader with many dead logs has no more reads in flight than with two.
-2. Under a limit of less than 1 GiB, the allocator takes its memory page by page.
+2. Under a limit of less than 1 GiB, the allocator takes its memory page by page. The budget for copies leaves it 32 MiB of slack.
 3. A reading takes only as many blocks as fit a ration, which all logs share, and its index is freed once it has been sent. A block that exceeds the ration waits for its hot page. A reader sends a master
    one long answer at a time, and waits for the link.
 4. A statement is large by its steps, past 4,096, and not by its time. What that check was made for, the values that aggregates keep, is counted by itself.
@@ -32,7 +32,7 @@ The tester `t-small` got both on nodes of 200 MiB with a cache of 64 MiB.
 
 **Cost.** With many dead logs at one reader, the scan has fewer reads in flight for each. A log that doesn't fit may be read more often. A long answer moves at 512 KiB a round trip.
 Under a `ulimit -d` of less than 1 GiB a server has [no huge pages](accepted-limit-aborts-the-start.md).
-A node with over two workers and under 3 GiB beside its cache keeps a shorter log: by 1.25 MiB for each further worker.
+A node with under 3 GiB beside its cache keeps a shorter log: by 2.7 MiB, and 1.25 MiB for each worker past the second.
 
 **What remains.** A master still holds all the changes of a block until every log has answered for it. A statement of over 4,096 steps is refused, and does not wait, while the heap is full.
 Logs pile up while nodes die faster than the disk stores what they had changed, since all are retired together.

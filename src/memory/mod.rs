@@ -168,10 +168,10 @@ pub fn available() -> u64 {
     [own_cgroup_limit(), data].into_iter().flatten().fold(machine, u64::min)
 }
 
-/// What is available beside the cache, and the workers past the first two.
+/// What is available beside the cache, the allocator's slack, and the workers past the first two.
 pub fn spare(cache_bytes: u64, workers: usize) -> u64 {
     let others = workers.saturating_sub(2) as u64 * (WORKER.resident + WORKER.stacks);
-    available().saturating_sub(cache_bytes).saturating_sub(others)
+    available().saturating_sub(cache_bytes).saturating_sub(others + SLACK)
 }
 
 fn own_cgroup_limit() -> Option<u64> {

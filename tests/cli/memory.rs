@@ -80,7 +80,7 @@ fn a_small_node_can_use_all_of_its_budgets_at_once() {
     let mut cluster = Cluster::plan(2);
     cluster.start_storage();
     let start = |cluster: &mut Cluster, id| {
-        start_node_within(cluster, id, 190 << 10, "--cache 64MiB --threads 2");
+        start_node_within(cluster, id, 200 << 10, "--cache 88MiB --threads 2");
         cluster.connect(id)
     };
     let update = |client: &mut postgres::Client, rows: std::ops::Range<i32>| {
@@ -91,7 +91,7 @@ fn a_small_node_can_use_all_of_its_budgets_at_once() {
     };
     let mut client = start(&mut cluster, 0);
     client.batch_execute("CREATE TABLE t (id int PRIMARY KEY, body text)").unwrap();
-    for first in (0..80_000).step_by(500) {
+    for first in (0..90_000).step_by(500) {
         let sql = "INSERT INTO t SELECT generate_series($1, $1 + 499), repeat('x', 900)";
         client.execute(sql, &[&first]).unwrap();
     }
