@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use baton_host::TcpStream;
 use baton_sql::{CancelKey, Client, Disconnected, Reply, Request};
-use baton_values::SqlError;
+use baton_values::{SqlError, sql_error};
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -57,6 +57,8 @@ pub struct Connection {
     pub batches: u64,
     /// What is left to write of a [`Connection::probe`]. It goes before `output`.
     probe: Vec<u8>,
+    /// Whether this exchange has begun a `COPY FROM`.
+    copies_in: bool,
     pub key: Option<CancelKey>,
     /// Why the connection must close, if the client is to be told.
     complaint: Option<SqlError>,
@@ -78,6 +80,7 @@ impl Connection {
             receiving: false,
             batches: 0,
             probe: Vec::new(),
+            copies_in: false,
             key: None,
             complaint: None,
             said_fatal: false,
@@ -165,7 +168,12 @@ impl Connection {
             return Ok(());
         }
         if self.probe.is_empty() {
-            let nothing_new = Reply::ParameterStatus { name: "server_encoding", value: "UTF8" };
+            let notice = &sql_error!(SUCCESSFUL_COMPLETION, "COPY is still running");
+            let nothing_new = match self.copies_in {
+                // Go's lib/pq takes nothing else until the copy ends.
+                true => Reply::Notice { severity: "DEBUG", notice },
+                false => Reply::ParameterStatus { name: "server_encoding", value: "UTF8" },
+            };
             encode::reply(&mut self.probe, nothing_new);
         }
         match (self.poll_probe(cx), Pin::new(&mut self.stream).poll_flush(cx)) {
@@ -269,6 +277,8 @@ impl Client for Connection {
         match reply {
             Reply::BackendKey(key) => self.key = Some(key),
             Reply::Fatal(_) => self.said_fatal = true,
+            Reply::CopyIn { .. } => self.copies_in = true,
+            Reply::ReadyForQuery(_) => self.copies_in = false,
             _ => {}
         }
         encode::reply(&mut self.output, reply);

@@ -112,7 +112,7 @@ pub enum Reply<'a> {
         value: &'a str,
     },
     BackendKey(CancelKey),
-    /// `severity` is `NOTICE` or `WARNING`.
+    /// `severity` is `DEBUG`, `NOTICE` or `WARNING`.
     Notice {
         severity: &'a str,
         notice: &'a SqlError,

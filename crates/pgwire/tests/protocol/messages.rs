@@ -7,6 +7,9 @@ use baton_pgwire::Config;
 use crate::raw::{Raw, extended, message, query, sync};
 use crate::with_server;
 
+/// A session sends its replies once it has this many bytes of them.
+const BUFFER: usize = 32 << 10;
+
 fn with_table(test: impl AsyncFnOnce(Raw, Raw) + 'static) {
     with_server(Config::default(), async move |address| {
         let mut client = Raw::session(address).await;
@@ -22,6 +25,31 @@ fn an_error_in_a_pipeline_skips_to_sync_and_undoes_it() {
         let pipeline = [insert(1), insert(1), insert(2), sync()].concat();
         assert_eq!(client.ask(&pipeline).await, "1 2 C 1 2 E(23505) Z(I)");
         assert_eq!(client.ask(&query("SELECT count(*) FROM t")).await, "T D(0) C Z(I)");
+    });
+}
+
+/// PostgreSQL sends the tag too, but fails few commits. Some drivers take it for success.
+#[test]
+fn a_commit_that_fails_at_sync_takes_back_the_last_tag() {
+    with_table(async |mut client, _| {
+        client.ask(&query("CREATE TABLE c (k int REFERENCES t INITIALLY DEFERRED)")).await;
+        let (good, bad) = ("INSERT INTO t VALUES (1)", "INSERT INTO c VALUES (2) RETURNING k");
+        let pipeline = [extended(good), extended(bad), sync()].concat();
+        assert_eq!(client.ask(&pipeline).await, "1 2 C 1 2 D(2) E(23503) Z(I)");
+
+        let flushed = [extended(bad), message(b'H', b""), sync()].concat();
+        assert_eq!(client.ask(&flushed).await, "1 2 D(2) C E(23503) Z(I)");
+        let followed = [extended(bad), message(b'C', b"P\0"), sync()].concat();
+        assert_eq!(client.ask(&followed).await, "1 2 D(2) C 3 E(23503) Z(I)");
+
+        // With one of these rows, it is the tag that fills the buffer.
+        for length in (BUFFER - 50..BUFFER).step_by(5) {
+            let long = format!("INSERT INTO c VALUES (2) RETURNING repeat('x', {length})");
+            client.send(&extended(&long)).await;
+            baton_host::sleep(Duration::from_millis(100)).await;
+            let replies = client.ask(&sync()).await;
+            assert_eq!(replies.replace('x', ""), "1 2 D() E(23503) Z(I)", "{length}");
+        }
     });
 }
 
@@ -118,6 +146,39 @@ fn a_client_that_waits_behind_its_long_pipeline_is_not_taken_for_gone() {
         client.send(&query(&" ".repeat(1000)).repeat(200)).await;
         assert!(client.replies().await.ends_with("T D(7) C Z(I)"));
         assert_eq!(client.replies().await, "I Z(I)");
+    });
+}
+
+/// Starts a `COPY` that waits for key 1, with more data behind it than a node reads ahead.
+async fn start_waiting_copy(holder: &mut Raw, client: &mut Raw) {
+    assert_eq!(holder.ask(&query("BEGIN; INSERT INTO t VALUES (1)")).await, "C C Z(T)");
+    let copy = query("INSERT INTO t VALUES (0); COPY t FROM STDIN");
+    assert_eq!(client.ask(&copy).await, "C G");
+    let rows: String = (1..40_000).map(|key| format!("{key}\n")).collect();
+    let data: Vec<_> = rows.as_bytes().chunks(1000).map(|part| message(b'd', part)).collect();
+    client.send(&[data.concat(), message(b'c', b"")].concat()).await;
+}
+
+/// Go's lib/pq fails a `COPY` at any other message.
+#[test]
+fn a_copy_that_waits_gets_only_notices() {
+    with_table(async |mut holder, mut client| {
+        start_waiting_copy(&mut holder, &mut client).await;
+        baton_host::sleep(Duration::from_secs(2)).await;
+        holder.ask(&query("ROLLBACK")).await;
+        let replies = client.replies().await;
+        assert_eq!(replies.trim_start_matches("N "), "C Z(I)");
+    });
+}
+
+#[test]
+fn a_hang_up_is_noticed_behind_a_waiting_copy() {
+    with_table(async |mut holder, mut leaving| {
+        start_waiting_copy(&mut holder, &mut leaving).await;
+        drop(leaving);
+        baton_host::sleep(Duration::from_secs(3)).await;
+        let insert = query("SET lock_timeout = 10; INSERT INTO t VALUES (0)");
+        assert_eq!(holder.ask(&insert).await, "C C Z(T)");
     });
 }
 

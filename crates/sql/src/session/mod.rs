@@ -19,6 +19,7 @@ mod unconfirmed;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
@@ -89,6 +90,8 @@ pub(crate) struct Conversation<'c> {
     unconfirmed: Option<Unconfirmed>,
     /// Replies were taken back, and the client can no longer know which advisory locks it has.
     lost_locks: bool,
+    /// Where in the buffer the tag of the last statement of an implicit transaction is.
+    uncommitted_tag: Option<Range<usize>>,
     last_commit: LastCommit,
     exchange: Exchange,
     /// The exchange has begun on something other than a reset of the session.
@@ -145,6 +148,7 @@ impl<'c> Conversation<'c> {
             block: Block::default(),
             unconfirmed: None,
             lost_locks: false,
+            uncommitted_tag: None,
             last_commit: LastCommit::Settled,
             exchange: Exchange::Fresh,
             has_worked: false,
@@ -232,19 +236,27 @@ impl<'c> Conversation<'c> {
             Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => {}
             Request::Invalid(error) | Request::InvalidQuery(error) => return Err(error.into()),
         }
-        // A statement's tag waits for a `Sync` that has arrived, and so for the commit's outcome.
-        if matches!(self.requests.front(), Some(Request::Sync)) {
-            return Ok(());
+        // A statement's tag waits for a `Sync` that may be next, and so for the commit's outcome.
+        match self.requests.front() {
+            Some(Request::Sync) => Ok(()),
+            None if self.client.buffered() < 2 * FLUSH_BYTES => Ok(()),
+            _ => self.flush_if_full().await,
         }
-        self.flush_if_full().await
     }
 
     /// Ends a simple query, or what a `Sync` ends.
     async fn end_exchange(&mut self) -> Outcome {
         if self.block.status == TransactionStatus::Idle {
-            self.commit_implicit().await?;
+            self.commit_implicit().await.inspect_err(|_| self.retract_uncommitted_tag())?;
         }
         Ok(self.confirm().await?)
+    }
+
+    /// Some drivers take a tag for success, and miss the error of the commit behind it.
+    fn retract_uncommitted_tag(&mut self) {
+        if let Some(tag) = self.uncommitted_tag.take_if(|tag| tag.end == self.client.buffered()) {
+            self.client.retract(tag.start);
+        }
     }
 
     async fn ready(&mut self) -> Outcome {
@@ -302,6 +314,7 @@ impl<'c> Conversation<'c> {
 
     /// Sends the buffered replies. What follows them in the same statement is unconfirmed again.
     pub(crate) async fn flush(&mut self) -> Outcome {
+        self.uncommitted_tag = None;
         self.confirm().await?;
         self.watch_client();
         let (client, handle, life) =
