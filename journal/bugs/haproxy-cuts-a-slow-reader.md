@@ -13,7 +13,8 @@ living peer takes no data. The proxy can't tell who holds locks.
 **Fix.** None. Without that setting, a client that vanishes with a reply on its way keeps its row locks until TCP gives up, for about 15
 minutes, which is worse than an error.
 
-The proxy's Lua action could tell the two apart, since only the vanished client leaves data unacknowledged. But HAProxy's source shows that an action which
-waits for a reply can't also wait for a timer, so it would never look.
+Watching for unacknowledged data in Lua can't replace the setting. A client that held a row lock stopped reading a 600 kB result, and then vanished. Without `tcp-ut`, its lock was
+still held after 70 s. The node had sent everything, and the proxy's socket had nothing unacknowledged, just as for a living reader. Only the unanswered probes of its window
+differ, and HAProxy can't read their count.
 
 **Test.** `tests/clients/test_riding_through.py`: `test_haproxy_waits_for_a_slow_reader` is expected to fail.

@@ -6,7 +6,7 @@
 
 **How it showed.** With lib/pq 1.10.7, 1.10.9, 1.12.1 and 1.12.3, six kills of a node made one or two of about 8,000 calls of `db.Exec` pay twice. Without the
 proxy, none did. With more clients, and versions 1.10.7 and 1.12.3, six kills gave 8 and 14, two freezes gave 5 and 1, and six kills of the proxy itself
-gave 59 and 55. One PostgreSQL server whose backends were terminated gave none, with or without the proxy. Its crash was not tried.
+gave 59 and 55. One PostgreSQL server whose backends were terminated gave none, with or without the proxy.
 
 **Cause.** HAProxy ends a client's connection in good order, however the node's ended. lib/pq then sends the statement again, and another node is
 there to take it.
@@ -24,12 +24,11 @@ With a router between client and proxy, kills and freezes then made no call pay 
 **What failed.**
 
 - `option nolinger` and `option abortonclose` alone: HAProxy sends its FIN first.
-- Having the node send the start of a reply before it commits was ruled out by reading lib/pq. From 1.12.2 it also retries after a message that is cut short, and
-  some versions before that keep such a connection in the pool for good.
+- [A repair in the node](other-proxies-hide-a-reset.md).
 
 **Test.** `tests/clients/test_riding_through.py`: `test_haproxy_resets_the_clients_of_a_failed_node`. A first attempt dropped the error of a failed log-in, which
 `test_haproxy_passes_on_the_error_that_ends_a_session` checks.
 
-**Cost.** HAProxy needs Lua and a second file. Its processor time for a `SELECT 1` was 52 to 64 µs, against 50 to 57 µs, on a busy machine. A session is reset after 24 days,
-which is HAProxy's longest delay. An orderly end is now a reset too, so lib/pq can report an error where it used to retry safely, and a stalled reader
-can miss the end of a drained node's last result. Other proxies still hide the reset.
+**Cost.** HAProxy needs Lua. Its processor time for a `SELECT 1` was 52 to 64 µs, against 50 to 57 µs, on a busy machine. A session is reset after 24 days,
+which is HAProxy's longest delay. Except in [a drain](proxy-cuts-a-drained-commits-answer.md), an orderly end is now a reset too, so lib/pq can report an error where it
+used to retry safely.

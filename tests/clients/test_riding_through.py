@@ -6,7 +6,6 @@ import pwd
 import re
 import runpy
 import select
-import shutil
 import signal
 import socket
 import socketserver
@@ -25,12 +24,24 @@ from unittest.mock import patch
 import psycopg
 import pytest
 
-from cluster import JAR, ROOT, Node, baton_up, eventually, free_ports, own_processes
+from cluster import (
+    JAR,
+    PASSWORD,
+    ROOT,
+    Node,
+    baton,
+    baton_up,
+    eventually,
+    free_ports,
+    own_processes,
+    wait_for,
+)
 
 pytestmark = own_processes
 
 EXAMPLES = ROOT / "examples"
 ATTACH_FILTER, DETACH_FILTER = 26, 27
+TLS_MODES = pytest.mark.parametrize("mode", ["disable", "require"])
 FAULTS = pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "freeze"])
 
 
@@ -154,9 +165,12 @@ def haproxy(bank: list[Node], targets: list[Node], folder: Path) -> Iterator[Nod
     shipped = (ROOT / "deploy/haproxy.cfg").read_text()
     config = folder / "haproxy.cfg"
     config.write_text(re.sub(r"\b[58]43\d\b", lambda port: str(ports[int(port[0])]), shipped))
-    shutil.copy(ROOT / "deploy/haproxy.cfg.lua", folder)
     environment = {"USER": pwd.getpwuid(os.geteuid()).pw_name}
-    with subprocess.Popen(["/usr/sbin/haproxy", "-db", "-f", config], env=environment) as process:
+    command = ["/usr/sbin/haproxy", "-db", "-f", str(config)]
+    with (
+        (folder / "log").open("w") as log,
+        subprocess.Popen(command, env=environment, stderr=log) as process,
+    ):
         (folder / "pid").write_text(str(process.pid))
         try:
             eventually(lambda: front.answers("SELECT 1", "1"))
@@ -220,6 +234,33 @@ def deafen(line: socket.socket) -> None:
     line.setsockopt(socket.SOL_SOCKET, ATTACH_FILTER, program)
 
 
+def read_to_the_end(line: socket.socket) -> None:
+    while line.recv(1 << 20):
+        pass
+
+
+@contextmanager
+def lone_node(folder: Path) -> Iterator[list[Node]]:
+    """A node that offers TLS and is not restarted. It stands for all three."""
+    with socket.create_server(("127.0.0.1", free_ports())) as held:
+        storage, first = f"127.0.0.1:{held.getsockname()[1]}", free_ports()
+    sql, peer, http = (f"127.0.0.1:{first + n}" for n in range(3))
+    options = f"--id 1 --storage {storage} --sql {sql} --peer {peer} --http {http}".split()
+    data = ["--dir", str(folder / "data"), "--listen", storage]
+    with (
+        baton(folder / "s.log", "storage", "--create", *data, "--cache", "64MiB"),
+        baton(folder / "n.log", "node", *options, "--cache", "64MiB", "--tls", "--allow-plain"),
+    ):
+        wait_for(folder / "n.log", "serving clients")
+        yield [Node("127.0.0.1", first, "baton", PASSWORD, "baton")] * 3
+
+
+def await_failed_checks(folder: Path) -> None:
+    for number in (1, 2, 3):
+        wait_for(folder / "log", f"ready/node{number} is DOWN")
+    time.sleep(1)
+
+
 def test_a_reset_reaches_a_client_whose_path_was_down(bank: list[Node]) -> None:
     with (
         psycopg.connect(bank[0].url(), autocommit=True) as other,
@@ -242,8 +283,7 @@ def test_a_reset_reaches_a_client_whose_path_was_down(bank: list[Node]) -> None:
         line.setsockopt(socket.SOL_SOCKET, DETACH_FILTER, 0)
         line.settimeout(60)
         with pytest.raises(ConnectionResetError):
-            while line.recv(1 << 20):
-                pass
+            read_to_the_end(line)
 
 
 def test_haproxy_frees_the_locks_of_a_client_that_vanishes(
@@ -279,10 +319,75 @@ def test_haproxy_resets_the_clients_of_a_failed_node(fault: str, tmp_path: Path)
         os.kill(victim, signal.SIGSTOP if fault == "freeze" else signal.SIGKILL)
         try:
             with pytest.raises(ConnectionResetError):
-                line.recv(1)
+                read_to_the_end(line)
         finally:
             if fault == "freeze":
                 os.kill(victim, signal.SIGCONT)
+
+
+@TLS_MODES
+def test_haproxy_resets_a_client_though_a_relay_hides_the_nodes_reset(
+    mode: str, tmp_path: Path
+) -> None:
+    with (
+        lone_node(tmp_path) as nodes,
+        relays(nodes, Trap(signal.SIGKILL, "unused")) as hiders,
+        haproxy(nodes, hiders, tmp_path) as front,
+        closing(psycopg.connect(front.url(), sslmode=mode)) as db,
+        socket.socket(fileno=os.dup(db.fileno())) as line,
+    ):
+        line.settimeout(30)
+        os.kill(nodes[0].pid(), signal.SIGKILL)
+        with pytest.raises(ConnectionResetError):
+            read_to_the_end(line)
+
+
+class PaidTwice(Exception):
+    pass
+
+
+def exec_as_lib_pq(statement: bytes, pool: list[Node]) -> None:
+    """From 1.12.2, it tries the next connection after any orderly end short of a ReadyForQuery."""
+    for node in pool:
+        with (
+            closing(psycopg.connect(node.url(), sslmode="disable")) as db,
+            socket.socket(fileno=os.dup(db.fileno())) as line,
+            suppress(ConnectionResetError),
+        ):
+            line.settimeout(60)
+            db.pgconn.send_query(statement)
+            answer = b""
+            while not answer.endswith(b"Z\0\0\0\5I") and (more := line.recv(65536)):
+                answer += more
+            if not more:
+                continue
+        return
+
+
+@pytest.mark.xfail(raises=PaidTwice, reason="nothing that a node has sent keeps it from a retry")
+def test_lib_pq_pays_once_behind_a_proxy_that_hides_a_reset() -> None:
+    class DiesAsItAnswers(Trap):
+        def relay(self, client: socket.socket, node: Node) -> None:
+            with socket.create_connection((node.host, node.port)) as server:
+                while True:
+                    source = select.select([client, server], [], [])[0][0]
+                    if not (data := source.recv(65536)):
+                        return
+                    if b"INSERT 0 1" in data and self.victim is None:
+                        self.victim = node.pid()
+                        os.kill(self.victim, self.fault)
+                    else:
+                        (server if source is client else client).sendall(data)
+
+    trap = DiesAsItAnswers(signal.SIGKILL, "committed")
+    with baton_up() as nodes, relays(nodes, trap) as proxies:
+        nodes[2].psql("CREATE TABLE paid (invoice int)")
+        exec_as_lib_pq(b"INSERT INTO paid VALUES (1)", proxies)
+        assert trap.victim is not None
+        count = nodes[2].psql("SELECT count(*) FROM paid")
+        if count == "2\n":
+            raise PaidTwice
+        assert count == "1\n"
 
 
 def test_haproxy_passes_on_the_error_that_ends_a_session(bank: list[Node], tmp_path: Path) -> None:
@@ -344,7 +449,6 @@ def test_haproxy_waits_for_a_slow_reader(bank: list[Node], tmp_path: Path) -> No
             raise EOFError from error
 
 
-@pytest.mark.xfail(raises=ConnectionResetError, reason="the reset discards what is not yet sent")
 def test_haproxy_passes_on_the_last_answer_of_a_drained_node(tmp_path: Path) -> None:
     with (
         baton_up() as nodes,
@@ -363,6 +467,45 @@ def test_haproxy_passes_on_the_last_answer_of_a_drained_node(tmp_path: Path) -> 
             more = line.recv(4096)
             assert more
             answer += more
+
+
+@TLS_MODES
+def test_a_drained_nodes_last_answer_outlasts_the_node(mode: str, tmp_path: Path) -> None:
+    with (
+        lone_node(tmp_path) as nodes,
+        haproxy(nodes, nodes, tmp_path) as front,
+        closing(psycopg.connect(front.url(), sslmode=mode, autocommit=True)) as db,
+    ):
+        rows = db.cursor().stream("SELECT repeat('x', 1000) FROM generate_series(1, 500)")
+        next(rows)
+        os.kill(nodes[0].pid(), signal.SIGTERM)
+        await_failed_checks(tmp_path)
+        assert sum(1 for _ in rows) == 499
+
+
+@TLS_MODES
+def test_a_client_hears_of_a_node_that_failed_its_checks_while_the_path_was_down(
+    mode: str, tmp_path: Path
+) -> None:
+    """That is how every node looks to a proxy whose own machine is cut off."""
+    with (
+        lone_node(tmp_path) as nodes,
+        haproxy(nodes, nodes, tmp_path) as front,
+        closing(psycopg.connect(front.url(), sslmode=mode)) as db,
+        socket.socket(fileno=os.dup(db.fileno())) as line,
+    ):
+        line.settimeout(30)
+        victim = nodes[0].pid()
+        time.sleep(1)
+        deafen(line)
+        os.kill(victim, signal.SIGSTOP)
+        try:
+            await_failed_checks(tmp_path)
+            line.setsockopt(socket.SOL_SOCKET, DETACH_FILTER, 0)
+            with pytest.raises(ConnectionResetError):
+                read_to_the_end(line)
+        finally:
+            os.kill(victim, signal.SIGCONT)
 
 
 @pytest.mark.xfail(raises=TimeoutError, reason="HAProxy sends its reset only once")
@@ -392,7 +535,6 @@ def test_haproxy_starts_as_an_ordinary_user_with_no_environment() -> None:
         shipped = (ROOT / "deploy/haproxy.cfg").read_text()
         config = Path(folder) / "haproxy.cfg"
         config.write_text(re.sub(r"\b[58]43\d\b", lambda _: str(free_ports()), shipped))
-        shutil.copy(ROOT / "deploy/haproxy.cfg.lua", folder)
         command = ["/usr/sbin/haproxy", "-db", "-f", str(config)]
         user = "postgres" if os.geteuid() == 0 else None
         with suppress(subprocess.TimeoutExpired):
