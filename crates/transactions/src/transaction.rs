@@ -176,7 +176,7 @@ impl Transaction {
     }
 
     /// Once it has been aborted, others may remove its intents, so its reads can't be trusted.
-    pub(crate) fn check_running(&self) -> Result<()> {
+    pub fn check_running(&self) -> Result<()> {
         if self.0.ended.get() {
             return Err(Error::Ended);
         }

@@ -28,9 +28,10 @@ use baton_catalog::OrSqlError;
 use baton_host::Keepalive;
 use baton_model::HashMap;
 use baton_model::waits::Cause;
+use baton_transactions::Transaction;
 use baton_values::{SqlError, SqlState, check_utf8, sql_error};
 use futures::FutureExt;
-use futures::future::OptionFuture;
+use futures::future::{Either, OptionFuture, select};
 
 use cursor::Cursor;
 pub(crate) use guest::receive_errands;
@@ -132,6 +133,16 @@ impl SessionState {
     /// Polls a client's or a guest's work.
     async fn run<T>(&self, work: std::pin::Pin<&mut impl Future<Output = T>>) -> T {
         self.stopwatch.time(std::pin::pin!(baton_query::taking_turns(work))).await
+    }
+}
+
+/// Runs a wait for the client, who may never come back. If a question aborts the `running`
+/// transaction meanwhile, that gives up its table locks.
+async fn await_client<T>(running: Option<Transaction>, wait: impl Future<Output = T>) -> T {
+    let unlocking = running.map(async |it| it.unlock_tables_once_aborted().await);
+    match select(pin!(wait), pin!(OptionFuture::from(unlocking))).await {
+        Either::Left((output, _)) => output,
+        Either::Right((_, wait)) => wait.await,
     }
 }
 
@@ -317,10 +328,11 @@ impl<'c> Conversation<'c> {
         self.uncommitted_tag = None;
         self.confirm().await?;
         self.watch_client();
+        let running = self.running_transaction();
         let (client, handle, life) =
             (&mut *self.client, &self.state.handle, &self.env.service.life);
         // A client that doesn't read must not keep a session that has been told to end.
-        poll_fn(|cx| match client.poll_flush(cx) {
+        let flushing = poll_fn(|cx| match client.poll_flush(cx) {
             Poll::Pending => {
                 handle.waker.register(cx.waker());
                 if handle.has(Signal::Terminate) || life.is_ended() {
@@ -330,9 +342,17 @@ impl<'c> Conversation<'c> {
                 }
             }
             ready => ready,
-        })
-        .await?;
-        Ok(())
+        });
+        Ok(await_client(running, flushing).await?)
+    }
+
+    fn running_transaction(&self) -> Option<Transaction> {
+        self.block.has_run_statement().then(|| self.env.transaction())
+    }
+
+    /// A statement must not go on without the table locks that [`await_client`] has given up.
+    fn check_not_aborted(&self) -> Outcome {
+        Ok(self.running_transaction().map_or(Ok(()), |it| it.check_running()).or_sql()?)
     }
 
     /// Keepalives find a vanished client only once it has acknowledged every reply. So while others
@@ -362,7 +382,7 @@ impl<'c> Conversation<'c> {
     pub(crate) async fn flush_midway(&mut self) -> Outcome {
         self.flush().await?;
         self.expect_data();
-        Ok(())
+        self.check_not_aborted()
     }
 
     /// Waits for the client, as long as the session may last.
@@ -395,16 +415,13 @@ impl<'c> Conversation<'c> {
         // Within an exchange PostgreSQL has no such limit. Ours stays while others may have to wait.
         let limit = limit.filter(|_| self.is_ready || self.may_block_others());
         let (mut timer, mut parting) = (limit.map(baton_host::sleep), None);
-        let open = self.block.has_run_statement().then(|| self.env.transaction());
-        let unlocking = open.map(async |it| it.unlock_tables_once_aborted().await);
-        let mut unlocking = pin!(OptionFuture::from(unlocking).fuse());
+        let running = self.running_transaction();
         let arrival = poll_fn(|cx| {
             self.state.handle.waker.register(cx.waker());
             self.check_signal()?;
             if self.client.poll_receive(cx, &mut self.requests)?.is_ready() {
                 return Poll::Ready(Ok(()));
             }
-            let _ = unlocking.poll_unpin(cx);
             let wait = || baton_host::sleep(PARTING_SILENCE);
             if self.is_dismissed() && parting.get_or_insert_with(wait).poll_unpin(cx).is_ready() {
                 return Poll::Ready(Err(Stop::Fatal(leaving())));
@@ -417,7 +434,7 @@ impl<'c> Conversation<'c> {
                 _ => Poll::Pending,
             }
         });
-        Cause::Client.during(arrival).await?;
+        Cause::Client.during(await_client(running, arrival)).await?;
         // A cancel that came while the client had all its replies was too late for its target.
         if self.client.buffered() == 0 {
             self.env.connection.forget_cancel();
@@ -434,8 +451,10 @@ impl<'c> Conversation<'c> {
     pub(crate) async fn next_request(&mut self, env: &Environment) -> Outcome<Request> {
         self.prefetched = 0;
         if self.requests.is_empty() {
+            let running = self.running_transaction();
             let receive = poll_fn(|cx| self.client.poll_receive(cx, &mut self.requests));
-            env.connection.interruptible(receive).await.or_sql()??;
+            env.connection.interruptible(await_client(running, receive)).await.or_sql()??;
+            self.check_not_aborted()?;
         }
         Ok(self.requests.pop_front().expect("a request has arrived"))
     }

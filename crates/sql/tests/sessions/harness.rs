@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use baton_cache::Cache;
@@ -17,6 +18,7 @@ use baton_sql::{
 use baton_storage::{MAX_LOG_READ, ServerConfig, Storage};
 use baton_transactions::Database;
 use bytes::Bytes;
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -138,11 +140,12 @@ impl Node {
         let engine = self.engine.clone();
         let keepalive = Arc::<Mutex<_>>::default();
         let constraint = Arc::<Mutex<_>>::default();
-        let given = (keepalive.clone(), constraint.clone());
+        let window = Arc::<Window>::default();
+        let given = (keepalive.clone(), constraint.clone(), window.clone());
         let connected = self.machine.call(async move {
             let session = engine.connect(&user, None, None, &parameters).await?;
-            let (keepalive, constraint) = given;
-            let mut client = Pipe { incoming, outgoing, buffer: Vec::new(), keepalive, constraint };
+            let ((keepalive, constraint, window), buffer) = (given, Vec::new());
+            let mut client = Pipe { incoming, outgoing, buffer, keepalive, constraint, window };
             baton_host::spawn(async move { session.serve(&mut client).await });
             Ok(())
         });
@@ -150,10 +153,17 @@ impl Node {
         let key = replies.recv().await.expect("a session starts with its key");
         let (pid, secret) = key.split_once(' ').unwrap();
         let key = CancelKey { pid: pid.parse().unwrap(), secret: secret.parse().unwrap() };
-        let mut connection = Connection { key, keepalive, constraint, requests, replies };
+        let mut connection = Connection { key, keepalive, constraint, window, requests, replies };
         connection.until_ready().await;
         Ok(connection)
     }
+}
+
+/// Whether the client has stopped reading, and the session that waits for it to go on.
+#[derive(Default)]
+struct Window {
+    is_shut: AtomicBool,
+    writer: AtomicWaker,
 }
 
 /// The session's end of a connection.
@@ -163,6 +173,7 @@ struct Pipe {
     buffer: Vec<String>,
     keepalive: Arc<Mutex<Option<Keepalive>>>,
     constraint: Arc<Mutex<Option<String>>>,
+    window: Arc<Window>,
 }
 
 impl Client for Pipe {
@@ -196,7 +207,11 @@ impl Client for Pipe {
         *self.keepalive.lock() = Some(keepalive);
     }
 
-    fn poll_flush(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+    fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+        if self.window.is_shut.load(Ordering::Relaxed) {
+            self.window.writer.register(cx.waker());
+            return Poll::Pending;
+        }
         Poll::Ready(
             self.buffer
                 .drain(..)
@@ -254,6 +269,7 @@ pub struct Connection {
     pub keepalive: Arc<Mutex<Option<Keepalive>>>,
     /// The one that the last error named.
     pub constraint: Arc<Mutex<Option<String>>>,
+    window: Arc<Window>,
     requests: UnboundedSender<Vec<Request>>,
     replies: UnboundedReceiver<String>,
 }
@@ -262,6 +278,11 @@ impl Connection {
     /// The requests arrive together.
     pub fn send(&self, requests: impl IntoIterator<Item = Request>) {
         let _ = self.requests.send(requests.into_iter().collect());
+    }
+
+    pub fn set_reading(&self, reads: bool) {
+        self.window.is_shut.store(!reads, Ordering::Relaxed);
+        self.window.writer.wake();
     }
 
     /// Every reply up to `ReadyForQuery`, or `<closed>`.

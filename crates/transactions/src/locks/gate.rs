@@ -77,7 +77,7 @@ impl Gates {
     }
 
     /// Whether a request that no holder is in the way of must queue all the same, because a waiter
-    /// ahead of it wants a lock that conflicts. It passes a waiter that it overrides, and the rest.
+    /// ahead of it wants a lock that conflicts. If it passes one, it passes the rest too.
     pub fn holds_back(
         &self,
         request: &Request<'_>,
@@ -92,7 +92,7 @@ impl Gates {
         let is_ahead = |&(at, waiter): &(usize, &Arc<Waiter>)| {
             waiter.session != session
                 && (at == 0 || waiter.since <= since)
-                && !request.overrides.has(waiter.mode)
+                && !request.passes.has(waiter.mode)
         };
         let mut ahead = queue.iter().enumerate().take_while(is_ahead);
         (!is_dashing || queue[0].turn.lock().is_urgent)

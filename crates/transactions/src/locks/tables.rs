@@ -50,6 +50,25 @@ pub struct TableUse {
     pub transaction: u64,
     /// The version as last read, once the lock has been granted.
     pub version: Option<SchemaVersion>,
+    /// It was granted although one that it conflicts with was already waiting for the table.
+    has_jumped: bool,
+}
+
+/// The modes of the strong locks that have to wait for a transaction's weak locks on a table.
+#[derive(Clone, Copy, Default)]
+struct Precedence {
+    /// It goes ahead of their holders, who are waiting for it.
+    over_holders: Modes,
+    /// It goes ahead of their waiters, unless it has come after one. Otherwise a stream of
+    /// transactions that read a table and then lock it would keep that one waiting for ever.
+    over_waiters: Modes,
+}
+
+/// What a table's cell says to one that no holder is in the way of.
+struct Admission {
+    version: SchemaVersion,
+    /// A rival is waiting for the table.
+    jumps: bool,
 }
 
 /// Names a [`TableUse`] anywhere in the cluster.
@@ -119,17 +138,20 @@ impl Transaction {
         self.check_running()?;
         let (mode, connection) = (Mode::from(lock), self.connection());
         // A strong lock that conflicts with a weak one of ours is still waiting for us.
-        let (mut overrides, mut is_held) = (Modes::default(), false);
+        let (mut precedence, mut is_held) = (Precedence::default(), false);
         for used in connection.0.session.tables.lock().iter().filter(|used| used.table == table) {
-            match used.version {
-                Some(version) if used.mode == mode => return Ok(version),
-                _ => overrides = overrides.union(used.mode.rivals()),
+            if let Some(version) = used.version.filter(|_| used.mode == mode) {
+                return Ok(version);
+            }
+            precedence.over_holders = precedence.over_holders.union(used.mode.rivals());
+            if !used.has_jumped {
+                precedence.over_waiters = precedence.over_waiters.union(used.mode.rivals());
             }
             is_held |= used.mode == mode;
         }
         let wait = if wait == Wait::Block { wait } else { Wait::NoWait };
         if lock > TableLock::RowExclusive {
-            let version = Box::pin(self.lock_strongly(table, lock, wait, overrides)).await?;
+            let version = Box::pin(self.lock_strongly(table, lock, wait, precedence)).await?;
             self.forget_schema_versions();
             return Ok(version);
         }
@@ -139,25 +161,28 @@ impl Transaction {
         loop {
             let serial = connection.next_serial();
             let tentative = Tentative(self, serial);
-            let used = TableUse { table, mode, serial, transaction: self.0.serial, version: None };
+            let (transaction, version) = (self.0.serial, None);
+            let used = TableUse { table, mode, serial, transaction, version, has_jumped: false };
             if !is_held {
                 connection.0.session.tables.lock().push(used);
             }
-            let rivals = |held| mode.conflicts_with(held) && !overrides.has(held);
+            let rivals = |held| mode.conflicts_with(held) && !precedence.over_holders.has(held);
             let read = match self.recall_table_cell(table)? {
-                Some(version) => Ok(version),
+                Some(version) => Ok(Admission { version, jumps: false }),
                 None => Box::pin(self.read_table_cell(table, rivals)).await?,
             };
             let rival = match read {
                 Err(rival) => rival,
-                Ok(version) => {
+                Ok(Admission { version, jumps }) => {
                     if !is_held {
                         self.forget_schema_versions();
                     }
                     let mut uses = connection.0.session.tables.lock();
                     let ours =
                         uses.iter_mut().rfind(|used| (used.table, used.mode) == (table, mode));
-                    ours.expect("it was noted").version = Some(version);
+                    let ours = ours.expect("it was noted");
+                    ours.version = Some(version);
+                    ours.has_jumped |= jumps && !is_held;
                     std::mem::forget(tentative);
                     return Ok(version);
                 }
@@ -167,7 +192,7 @@ impl Transaction {
                 return Err(Error::LockNotAvailable);
             }
             if *first_rival.get_or_insert(rival) != rival {
-                _turn = Some(Box::pin(self.queue_for_table(table, lock, overrides)).await?);
+                _turn = Some(Box::pin(self.queue_for_table(table, lock, precedence)).await?);
                 first_rival = None;
                 continue;
             }
@@ -179,9 +204,14 @@ impl Transaction {
 
     /// Has a weak locker that strong ones keep overtaking take its turn among them. They stay out
     /// until the result is dropped. The transaction itself gets no ID, since it may only be reading.
-    async fn queue_for_table(&self, table: u64, lock: TableLock, overrides: Modes) -> Result<Self> {
+    async fn queue_for_table(
+        &self,
+        table: u64,
+        lock: TableLock,
+        precedence: Precedence,
+    ) -> Result<Self> {
         let holder = Transaction::holder(self.connection().clone());
-        holder.lock_cell(table, lock, Wait::Block, overrides).await?;
+        holder.lock_cell(table, lock, Wait::Block, precedence).await?;
         Ok(holder)
     }
 
@@ -192,11 +222,15 @@ impl Transaction {
         table: u64,
         lock: TableLock,
         wait: Wait,
-        overrides: Modes,
+        Precedence { over_holders: overrides, over_waiters: passes }: Precedence,
     ) -> Result<()> {
         let key = table.to_be_bytes();
-        let request =
-            Request { wait, overrides, ..Request::new(TABLE_LOCKS, &key, Expects::Anything, lock) };
+        let request = Request {
+            wait,
+            overrides,
+            passes,
+            ..Request::new(TABLE_LOCKS, &key, Expects::Anything, lock)
+        };
         let lock = async || self.write(request, |_| Ok::<_, Error>(Edit::Lock)).await.map(drop);
         if wait != Wait::Block || overrides == Modes::default() {
             return lock().await;
@@ -237,7 +271,7 @@ impl Transaction {
         &self,
         table: u64,
         is_rival: impl Fn(Mode) -> bool,
-    ) -> Result<Result<SchemaVersion, Xid>> {
+    ) -> Result<Result<Admission, Xid>> {
         let key = table.to_be_bytes();
         let mut reader = Reader::new(self, Viewpoint::LATEST);
         let mut finished = Vec::new();
@@ -249,15 +283,16 @@ impl Transaction {
             }
             let remember = |cell: SettledCell| {
                 self.connection().0.table_cells.borrow_mut().insert(table, leaf.block(), cell);
-                Ok(Ok(cell.version))
+                Ok(Ok(Admission { version: cell.version, jumps: false }))
             };
             let Some(stored) = leaf.get(&key) else { return remember(SettledCell::default()) };
             if let Some(Settled { value, at, .. }) = reader.pick_settled(stored) {
                 let version = SchemaVersion::decode(&stored[value])?;
                 return remember(SettledCell { version, committed: at });
             }
-            let known = finished.len();
-            for locker in Cell::parse(stored)?.lockers {
+            let (known, lockers) = (finished.len(), Cell::parse(stored)?.lockers);
+            let jumps = lockers.iter().any(|locker| locker.waiting && is_rival(locker.mode));
+            for locker in lockers {
                 if !locker.waiting && is_rival(locker.mode) && !finished.contains(&locker.xid) {
                     match reader.standing(locker.xid).await? {
                         Standing::Own => {}
@@ -269,9 +304,8 @@ impl Transaction {
             // A holder that has finished may have changed the version since this copy was made.
             if finished.len() == known || reader.is_current(&leaf) {
                 let row = Box::pin(reader.row_in(TABLE_LOCKS, &leaf, &key)).await?;
-                return row
-                    .map_or(Ok(SchemaVersion::default()), |row| SchemaVersion::decode(&row.value))
-                    .map(Ok);
+                let version = row.map(|row| SchemaVersion::decode(&row.value)).transpose()?;
+                return Ok(Ok(Admission { version: version.unwrap_or_default(), jumps }));
             }
         }
     }
@@ -281,14 +315,14 @@ impl Transaction {
         table: u64,
         lock: TableLock,
         wait: Wait,
-        overrides: Modes,
+        precedence: Precedence,
     ) -> Result<SchemaVersion> {
         let since = baton_host::now();
-        self.lock_cell(table, lock, wait, overrides).await?;
+        self.lock_cell(table, lock, wait, precedence).await?;
         if lock > TableLock::ShareUpdateExclusive {
             self.outwait_users(table, lock.into(), wait, since).await?;
         }
-        Ok(self.read_table_cell(table, |_| false).await?.expect("it has no rivals"))
+        Ok(self.read_table_cell(table, |_| false).await?.expect("it has no rivals").version)
     }
 
     /// Waits for the transactions that now hold `table` in a weak mode that conflicts with `lock`,

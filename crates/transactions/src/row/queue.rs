@@ -226,7 +226,7 @@ impl Attempt<'_> {
         let claims = cell.lockers.iter().filter(|locker| locker.waiting);
         let ahead = claims.take_while(|claim| {
             Some(claim.xid) != self.transaction.xid_if_assigned()
-                && !self.request.overrides.has(claim.mode)
+                && !self.request.passes.has(claim.mode)
         });
         ahead
             .filter(|claim| claim.mode.conflicts_with(self.request.mode))

@@ -58,11 +58,13 @@ pub struct Request<'k> {
     pub fresh_from: Option<Step>,
     /// Others' locks in these modes don't count, because they are waiting for this transaction.
     pub overrides: Modes,
+    /// Those of them in which it passes a waiter too, having been there before that one.
+    pub passes: Modes,
 }
 
 impl<'k> Request<'k> {
     pub fn new(tree: Tree, key: &'k [u8], expects: Expects, mode: impl Into<Mode>) -> Self {
-        let (wait, snapshot, holds_to_row, fresh_from, overrides) = Default::default();
+        let (wait, snapshot, holds_to_row, fresh_from, overrides, passes) = Default::default();
         Self {
             tree,
             key,
@@ -73,6 +75,7 @@ impl<'k> Request<'k> {
             holds_to_row,
             fresh_from,
             overrides,
+            passes,
         }
     }
 }

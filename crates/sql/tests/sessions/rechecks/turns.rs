@@ -7,7 +7,7 @@ use baton_host::{now, sleep};
 use baton_sql::Request;
 
 use super::near_and_far;
-use crate::harness::{Cluster, Connection, bind, execute, parse};
+use crate::harness::{Cluster, Connection, bind, bytes, execute, parse, query};
 
 const ACCOUNTS: &str = "CREATE TABLE account (id int PRIMARY KEY, balance int);
                         CREATE TABLE entry (account int REFERENCES account);
@@ -102,6 +102,19 @@ fn sharers_of_a_table_queue_behind_a_waiter_though_both_have_read_it() {
     }
 }
 
+#[test]
+fn lockers_that_have_read_a_table_queue_behind_a_change_that_came_before_their_read() {
+    const SHARERS: &[&str] = &["TABLE account; LOCK account IN SHARE MODE"; 4];
+    const BUILDERS: &[&str] = &["TABLE account; LOCK account IN SHARE UPDATE EXCLUSIVE MODE"; 4];
+    for node in [0, 1] {
+        for busy in [SHARERS, BUILDERS] {
+            check(busy, 150, node, async |session| {
+                session.run("ALTER TABLE account ADD note text").await;
+            });
+        }
+    }
+}
+
 /// Tells a story with sessions on the nodes of each of these placements.
 fn placed<const N: usize>(
     placements: &[[usize; N]],
@@ -157,6 +170,19 @@ fn a_user_of_a_table_passes_all_who_queue_behind_a_change_that_waits_for_it() {
                 [change.answer().await, late.answer().await],
                 ["ALTER TABLE", "CREATE INDEX"]
             );
+        },
+    );
+}
+
+#[test]
+fn a_user_of_a_table_passes_a_waiting_change_that_came_after_it() {
+    placed(
+        &[[0; 3], [0, 0, 1], [0, 1, 0], [0, 1, 1]],
+        async |[mut sharer, mut change, mut user]| {
+            user.run("BEGIN; TABLE entry").await;
+            sharer.run("BEGIN; LOCK entry IN SHARE MODE").await;
+            change.start_waiting("ALTER TABLE entry ADD note text").await;
+            user.run("TABLE entry; LOCK entry IN SHARE MODE NOWAIT").await;
         },
     );
 }
@@ -326,6 +352,34 @@ fn a_transaction_that_a_question_aborts_loses_its_table_locks() {
         abort_by_question(&mut a, &mut b).await;
         assert_eq!(b.ask("SET lock_timeout = '1s'; DROP TABLE entry").await, "SET, DROP TABLE");
         assert_eq!(a.ask("COMMIT").await, "ERROR:  40001");
+    });
+}
+
+#[test]
+fn a_transaction_that_a_question_aborts_loses_its_table_locks_in_the_middle_of_a_copy() {
+    near_and_far(ACCOUNTS, async |[mut a, mut b, _]| {
+        a.run("BEGIN").await;
+        let id = a.ask("SELECT pg_current_xact_id()").await.replace(", SELECT 1", "");
+        a.send([query("COPY entry FROM STDIN"), Request::CopyData(bytes("1\n"))]);
+        sleep(Duration::from_millis(300)).await;
+        assert_eq!(b.ask(&format!("SELECT baton_outcome('{id}')")).await, "aborted, SELECT 1");
+        assert_eq!(b.ask("SET lock_timeout = '1s'; DROP TABLE entry").await, "SET, DROP TABLE");
+        a.send([Request::CopyData(bytes("2\n")), Request::CopyDone]);
+        assert_eq!(a.answer().await, "ERROR:  40001");
+    });
+}
+
+#[test]
+fn a_transaction_that_a_question_aborts_loses_its_table_locks_while_its_client_does_not_read() {
+    near_and_far(ACCOUNTS, async |[mut a, mut b, _]| {
+        a.run("INSERT INTO entry SELECT 1 FROM generate_series(1, 3000); COMMIT; BEGIN").await;
+        let id = a.ask("SELECT pg_current_xact_id()").await.replace(", SELECT 1", "");
+        a.set_reading(false);
+        a.start_waiting("TABLE entry").await;
+        assert_eq!(b.ask(&format!("SELECT baton_outcome('{id}')")).await, "aborted, SELECT 1");
+        assert_eq!(b.ask("SET lock_timeout = '1s'; DROP TABLE entry").await, "SET, DROP TABLE");
+        a.set_reading(true);
+        assert!(a.answer().await.ends_with("1, ERROR:  40001"));
     });
 }
 
