@@ -9,6 +9,7 @@
 **Cause.** Beside a row's sharers, an updater waits for another node's urgent claim. If its node's turn had been broken into, it also put its
 own claim first, and the urgent one then waited for it.
 
-**Fix.** A claim goes first only if the row has no sharers.
+**Fix.** At first a claim went first only if the row had no sharers, so the rest of such a turn waited a whole round. Now a waiter that is within its node's
+turn waits for no claim that its own would go ahead of, with or without sharers.
 
-**Test.** `crates/transactions/tests/transactions/turns.rs`: `turns_at_rows_that_have_sharers_make_no_deadlock`.
+**Test.** `crates/transactions/tests/transactions/turns.rs`: `turns_at_rows_that_have_sharers_make_no_deadlock` and `a_nodes_turn_goes_on_beside_a_key_sharer`.

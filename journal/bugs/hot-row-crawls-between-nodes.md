@@ -23,7 +23,20 @@ The case now makes all 45, with 1.3 flushes each. The longest wait was 0.44 s.
 **Cost.** Such a leaf's other rows, and a reader that is not lent a copy, wait up to 16 ms for the holder to begin its commit. Hot rows that
 share a leaf are thus less often held side by side.
 
-**Limits.** A holder that takes over 16 ms to reach its commit loses the leaf as before. So does one whose rivals already hold another row,
-since they may be keeping a leaf that it needs. Such a row still changes nodes once in about three syncs.
+**Still open.** A holder that takes over 16 ms to reach its commit loses the leaf as before. So does one whose rivals already hold another row,
+since they may be keeping a leaf that it needs. In the simulator, with eight clients on eight nodes and syncs of 14 ms, the longest wait in 30 s was:
+
+| Client | Offered a second | Longest wait, s |
+| --- | --- | --- |
+| Takes 20 ms to send `COMMIT` | 18, 22 and 25 | 0.2, 4.6 and 9.0 |
+| First updates a row of its own | 20, 30 and 45 | 0.2, 1.0 and 13.3 |
+
+So a payment costs its client's time and a little over two syncs. One sync is the least that a change of node can cost, where one node needs none.
+Two fixes were weighed, and neither was built:
+
+- A longer stay only moves the limit, and the leaf's other rows wait for a client that may be idle.
+- A stay that also holds against rivals with rows would make two holders of different rows in the same two leaves wait 16 ms for each other.
+  Such stays have no order of age, and a stream of them has starved other nodes before.
 
 **Test.** `crates/sql/tests/sessions/hot_rows.rs`: `a_load_that_one_node_serves_does_not_crawl_on_eight`, which was expected to fail.
+`a_load_of_slow_holders_does_not_crawl_on_eight_nodes` and `a_load_whose_waiters_hold_rows_does_not_crawl_on_eight_nodes` are expected to fail.

@@ -15,4 +15,8 @@
 | A full cell makes `NOWAIT` wait. | [Fixed](full-cell-makes-a-try-wait.md). |
 | A value of 400 MB evicts its node. | See [huge-row-evicts-node](huge-row-evicts-node.md). |
 | A unique key that is taken again hides a row from its index, and other readers have no snapshot. | See [the leads about rows](leads-rows.md) and [about definitions](leads-definitions.md). |
-| `DROP TABLE` of thousands of tables is quadratic, and many clients on few rows form a convoy. | Not tried. Both are slow, and neither loses data or answers wrongly. |
+| `DROP TABLE` of thousands of tables is quadratic. | True, and not fixed: each table's dependents are looked for among all relations. On a busy machine, 500 tables with serial keys took 10 s and 3,000 took 287 s. It harms nobody else: no node was evicted, and writers of another table waited at most 0.33 s, also on the same worker. |
+| Many clients on few rows form a convoy. | See [the audit's waits](audit-waits-pass-five-seconds.md). |
+| A transaction that `baton_outcome` aborts during `COPY FROM` keeps its table lock. | Reproduced and [fixed](aborted-copy-keeps-its-table.md). |
+| A waiter for a table can be passed without bound. | Reproduced and [fixed](readers-that-lock-starve-a-change.md) for readers that go on to lock it. Plain readers pass it only until the holder before it ends, and a writer that a second `SHARE` lock passes then joins the queue. |
+| Holders that keep a hot row's leaf starve the writers of its other rows. | Ruled out. A stay holds only against younger requests, and has a time limit. In `holders_that_keep_a_leaf_starve_no_writer_of_its_other_rows`, with syncs of 14 ms, such a writer waited at most 0.33 s. |

@@ -15,6 +15,7 @@ use crate::commit::pipeline::Pipeline;
 use crate::commit::writers::Writers;
 use crate::errands::Errands;
 use crate::locks::gate::Gates;
+use crate::locks::table_cells::StrongLocks;
 use crate::observe::RowHeat;
 use crate::peers::Asked;
 use crate::row::history::History;
@@ -136,6 +137,7 @@ pub struct NodeState {
     pub scratch: Scratch,
     pub sequences: Sequences,
     pub sessions: Sessions,
+    pub strong_locks: StrongLocks,
     pub sweeper: Sweeper,
     pub vacuum: Vacuum,
     pub writers: Writers,
@@ -221,6 +223,7 @@ impl Database {
             scratch: Scratch::new(life.member().slot, config.spare_blocks),
             sequences: Sequences::default(),
             sessions: Sessions::default(),
+            strong_locks: StrongLocks::default(),
             sweeper: Sweeper::new(&config),
             vacuum: Vacuum::default(),
             writers: Writers::new(life.id(), config.cached_verdicts),

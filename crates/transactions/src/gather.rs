@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use baton_cache::Seniority;
 use baton_host::rare;
 use baton_model::BlockId;
 use baton_model::waits::Cause;
@@ -249,6 +250,25 @@ impl Connection {
 }
 
 impl Statement {
+    /// Whether its transaction holds a row that a slow queue waits for.
+    pub fn leads_queue(&self) -> bool {
+        self.transaction().connection().0.leaves.borrow().leads_queue
+    }
+
+    /// For the leader of a queue, which shares each of its waits: brings the leaves that it is about
+    /// to write side by side, and keeps each while the rest come.
+    pub async fn fetch_for_queue(&self, keys: &[(Tree, Vec<u8>)]) {
+        let connection = self.transaction().connection();
+        let fetch = async |(tree, key): &(Tree, Vec<u8>)| {
+            let known = connection.0.leaves.borrow().likely_leaf(*tree, key);
+            let leaf = connection.pin_leaf(*tree, key, known, true, Seniority::FIRST).await?;
+            connection.0.leaves.borrow_mut().keep_unless_wanted(*tree, &leaf);
+            Ok::<_, crate::Error>(())
+        };
+        // Whatever goes wrong will go wrong again for the real write.
+        drop(connection.interruptible(try_join_all(keys.iter().map(fetch))).await);
+    }
+
     /// Brings the key's leaf to this node. Join several, before the first row lock is taken.
     pub async fn prefetch(&self, tree: Tree, key: &[u8], for_write: bool) {
         let connection = self.transaction().connection();

@@ -18,6 +18,10 @@ const PATIENCE: u8 = 5;
 /// One that may be waiting for its client has 16 ms, since the leaf's other rows wait too.
 const PATIENCE_FOR_CLIENT: u8 = 3;
 
+/// The leader of a queue keeps a leaf against all but other leaders.
+const FOR_QUEUE: Terms =
+    Terms { seniority: Seniority::BLOCKER, patience: PATIENCE, ..Linger::BRIEF };
+
 #[derive(Default)]
 pub struct Leaves {
     kept: Vec<(Tree, Linger)>,
@@ -33,6 +37,10 @@ pub struct Leaves {
     pub leads_queue: bool,
     /// When it joined that queue, or was sent on an errand that has come back undone.
     pub queued_since: Option<Instant>,
+    /// When it began to wait for a table.
+    pub held_up_since: Option<Instant>,
+    /// When it last found that the queue which it waits in had moved.
+    pub queue_moved: Instant,
 }
 
 impl Leaves {
@@ -64,6 +72,18 @@ impl Leaves {
         }
     }
 
+    /// For the leader of a queue. A request that has come already must not wait for it, or one leader
+    /// after another could keep the leaf for ever.
+    pub fn keep_unless_wanted(&mut self, tree: Tree, leaf: &LeafMut<'_>) {
+        let linger = leaf.block().linger_on(FOR_QUEUE);
+        if !linger.is_wanted() {
+            self.kept.retain(|(_, kept)| kept.id() != linger.id());
+            if self.kept.len() < MAX_KEPT {
+                self.kept.push((tree, linger));
+            }
+        }
+    }
+
     pub fn keep_for_a_moment(&mut self, tree: Tree, leaf: &LeafMut<'_>) {
         self.add(tree, leaf, Linger::BRIEF);
     }
@@ -88,7 +108,7 @@ impl Leaves {
 
     pub fn forget_queues(&mut self) {
         self.contested.clear();
-        (self.leads_queue, self.queued_since) = (false, None);
+        (self.leads_queue, self.queued_since, self.held_up_since) = (false, None, None);
     }
 
     /// Ends the pipeline at its commit, which waits for storage alone. Its leaves then stay for their
@@ -159,9 +179,7 @@ impl Connection {
         // Blockers don't grow older, so if they also kept the leaves that were here already, one
         // after another could keep a leaf for ever.
         if seniority == Seniority::FIRST {
-            let terms =
-                Terms { seniority: Seniority::BLOCKER, patience: PATIENCE, ..Linger::BRIEF };
-            self.0.leaves.borrow_mut().add(tree, &leaf, terms);
+            self.0.leaves.borrow_mut().add(tree, &leaf, FOR_QUEUE);
         }
         Ok(leaf)
     }

@@ -59,6 +59,9 @@ impl Rows<'_> {
         expressions: &dyn IndexExpressions,
     ) -> Result<Vec<u8>> {
         let key = self.new_key(row)?;
+        if self.statement.leads_queue() {
+            Box::pin(self.fetch_leaves(&key, row, expressions)).await;
+        }
         self.insert_row(&key, row, expressions).await?;
         for (at, _) in self.table.secondary_indexes() {
             if let Some(entry) = layout::entry(self.table, at, &key, row, expressions)? {
@@ -66,6 +69,15 @@ impl Rows<'_> {
             }
         }
         Ok(key)
+    }
+
+    /// Fetches all the leaves of a new row at once. An entry that can't be made fails in its turn.
+    async fn fetch_leaves(&self, key: &[u8], row: &[Value], expressions: &dyn IndexExpressions) {
+        let entries = self.table.secondary_indexes().filter_map(|(at, index)| {
+            Some((index.tree, layout::entry(self.table, at, key, row, expressions).ok()??.key))
+        });
+        let keys = Vec::from_iter([(self.table.tree, key.to_vec())].into_iter().chain(entries));
+        self.statement.fetch_for_queue(&keys).await;
     }
 
     /// Like [`Rows::insert`], but a duplicate in one of `arbiters`, which are positions in

@@ -14,7 +14,7 @@ struct Stage {
     origin_node: Node,
     /// A superuser's session at the row's home.
     home: Connection,
-    home_machine: baton_simhost::Machine,
+    home_node: Node,
     storage: baton_simhost::Machine,
 }
 
@@ -48,10 +48,10 @@ impl Stage {
         }
         let origin = nodes.iter().position(|node| node.errands() > 0).expect("one sends errands");
         let origin_node = nodes[origin].clone();
-        let home_machine = nodes[1 - origin].machine;
+        let home_node = nodes[1 - origin].clone();
         sessions.swap(0, origin);
         let [origin, home] = sessions;
-        Self { origin, origin_node, home, home_machine, storage: cluster.storage() }
+        Self { origin, origin_node, home, home_node, storage: cluster.storage() }
     }
 
     /// Runs unnamed statements after a payment of nothing, and checks that an errand was sent.
@@ -168,6 +168,29 @@ fn time_spent_at_the_home_counts_in_the_queue_on_its_own_node() {
 }
 
 #[test]
+fn it_keeps_its_place_at_the_home_while_the_queue_moves() {
+    story(async |mut stage| {
+        const HOLD: &str = "BEGIN; UPDATE account SET balance = balance + 1 WHERE id = 1";
+        stage.home.run(HOLD).await;
+        let mut holders = vec![stage.home];
+        for _ in 0..4 {
+            holders.push_mut(stage.home_node.connect().await).start_waiting(HOLD).await;
+        }
+        let before = errands_committed();
+        stage.origin.send(call("pay", &["1"]).into_iter().chain([Request::Sync]));
+        for (at, holder) in holders.iter_mut().enumerate() {
+            if at > 0 {
+                holder.answer().await;
+            }
+            baton_host::sleep(Duration::from_millis(700)).await;
+            holder.run("COMMIT").await;
+        }
+        assert_eq!(stage.origin.answer().await, "1|104, UPDATE 1");
+        assert_eq!(errands_committed(), before + 1, "it was sent back");
+    });
+}
+
+#[test]
 fn a_read_times_out_while_its_home_cannot_answer() {
     story(async |mut stage| {
         let read = "SELECT balance FROM account WHERE id = 1";
@@ -175,7 +198,7 @@ fn a_read_times_out_while_its_home_cannot_answer() {
         stage.origin.run("SET statement_timeout = 200").await;
         let before = stage.origin_node.errands();
         stage.storage.pause();
-        stage.home_machine.pause();
+        stage.home_node.machine.pause();
         stage.origin.send(call("read", &[]).into_iter().chain([Request::Sync]));
         let answer = baton_host::timeout(Duration::from_millis(600), stage.origin.answer()).await;
         assert_eq!(answer.as_deref(), Ok("ERROR:  57014"));

@@ -172,10 +172,10 @@ impl Connection {
     ) -> Result<T> {
         self.node().counters.lock_waits.add_one();
         let watched = Cause::Lock.during(self.unless_deadlocked(on, wait));
-        match self.lock_timeout() {
+        match self.lock_deadline(since) {
             None => self.interruptible(watched).await?,
-            Some(limit) => {
-                let limited = baton_host::timeout_at(since + limit, watched);
+            Some(deadline) => {
+                let limited = baton_host::timeout_at(deadline, watched);
                 self.interruptible(limited).await?.map_err(|_| Error::LockTimeout)?
             }
         }

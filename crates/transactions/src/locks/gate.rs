@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use baton_host::Instant;
 use baton_model::HashMap;
@@ -30,6 +31,8 @@ struct Waiter {
     mode: Mode,
     is_dashing: bool,
     turn: Watched<Turn>,
+    /// Shared by all at the gate: how often one of them has seen a rival let go.
+    moves: Arc<AtomicU64>,
 }
 
 #[derive(Default)]
@@ -114,9 +117,10 @@ impl Gates {
     ) -> Place<'_> {
         let (gate, mode, turn) =
             (name(request.tree, request.key), request.mode, Watched::default());
-        let waiter = Arc::new(Waiter { session, since, mode, is_dashing, turn });
         let mut shard = self.shard(gate);
         let queue = shard.entry(gate).or_default();
+        let moves = queue.front().map(|first| first.moves.clone()).unwrap_or_default();
+        let waiter = Arc::new(Waiter { session, since, mode, is_dashing, turn, moves });
         waiter.turn.lock().is_first = queue.is_empty();
         let later = queue.iter().skip(1).rev().take_while(|other| other.since > since).count();
         let at = queue.len() - later;
@@ -145,6 +149,14 @@ impl Place<'_> {
 
     pub fn is_followed(&self) -> bool {
         self.gates.shard(self.gate)[&self.gate].len() > 1
+    }
+
+    pub fn note_move(&self) {
+        self.waiter.moves.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn moves(&self) -> u64 {
+        self.waiter.moves.load(Ordering::Relaxed)
     }
 
     pub fn make_urgent(&self) {

@@ -157,7 +157,7 @@ impl Transaction {
         }
 
         let (mut awaited, mut since, mut first_rival) = (Awaited::default(), None, None);
-        let mut _turn = None;
+        let (mut turn, queued_since) = (None, connection.0.leaves.borrow().queued_since);
         loop {
             let serial = connection.next_serial();
             let tentative = Tentative(self, serial);
@@ -184,6 +184,12 @@ impl Transaction {
                     ours.version = Some(version);
                     ours.has_jumped |= jumps && !is_held;
                     std::mem::forget(tentative);
+                    // The end of its turn clears what the connection knows of queues.
+                    drop((uses, turn));
+                    if since.is_some() {
+                        let mut leaves = connection.0.leaves.borrow_mut();
+                        (leaves.queued_since, leaves.held_up_since) = (queued_since, since);
+                    }
                     return Ok(version);
                 }
             };
@@ -192,7 +198,7 @@ impl Transaction {
                 return Err(Error::LockNotAvailable);
             }
             if *first_rival.get_or_insert(rival) != rival {
-                _turn = Some(Box::pin(self.queue_for_table(table, lock, precedence)).await?);
+                turn = Some(Box::pin(self.queue_for_table(table, lock, precedence)).await?);
                 first_rival = None;
                 continue;
             }
@@ -319,6 +325,7 @@ impl Transaction {
     ) -> Result<SchemaVersion> {
         let since = baton_host::now();
         self.lock_cell(table, lock, wait, precedence).await?;
+        self.node().note_strong_lock(table, self.xid()?);
         if lock > TableLock::ShareUpdateExclusive {
             self.outwait_users(table, lock.into(), wait, since).await?;
         }

@@ -6,7 +6,7 @@
 //! | Item | Tag | Then |
 //! | --- | --- | --- |
 //! | Version | `0 0 form(2) stamped kind(3)` | ID or timestamp (8), step, body |
-//! | Locker | `1 0 urgent waiting mode(4)` | ID (8), step |
+//! | Locker | `1 0 role(2) mode(4)` | ID (8), step |
 //! | Spill | `1 1 0 0 0 0 0 rekeyed` | block (8), generation (8), offset, last break |
 //!
 //! Numbers with no size given are LEB128. A stamp takes the place of the ID, so it logs 9 bytes.
@@ -27,8 +27,10 @@ use crate::{Error, Result, RowLock, Xid};
 
 const LOCKER: u8 = 0x80;
 const SPILL: u8 = 0xC0;
-const URGENT: u8 = 0x20;
-const WAITING: u8 = 0x10;
+/// The roles of a locker that is a claim. A holder's is 0.
+const CLAIM: u8 = 0x10;
+const EXPRESS_CLAIM: u8 = 0x20;
+const URGENT_CLAIM: u8 = 0x30;
 const STAMPED: u8 = 0x08;
 const WHOLE: u8 = 0x00;
 const DELTA: u8 = 0x10;
@@ -132,6 +134,14 @@ pub struct Locker {
     pub waiting: bool,
     /// A claim that even dashing transactions must honour.
     pub urgent: bool,
+    /// An urgent claim that breaks into any node's turn. These come before all other claims.
+    pub express: bool,
+}
+
+impl Locker {
+    pub fn holder(xid: Xid, step: Step, mode: Mode) -> Self {
+        Self { xid, step, mode, waiting: false, urgent: false, express: false }
+    }
 }
 
 /// Where the older versions are, with enough about them that a writer seldom has to look.
@@ -214,13 +224,14 @@ impl<'a> Cell<'a> {
         }
         let step = Step(input.number()?);
         if tag & LOCKER != 0 {
-            let (mode, waiting) = (Mode::from_code(tag & 15)?, tag & WAITING != 0);
+            let (mode, role) = (Mode::from_code(tag & 15)?, tag & 0x30);
             self.lockers.push(Locker {
                 xid: Xid(first),
                 step,
                 mode,
-                waiting,
-                urgent: tag & URGENT != 0,
+                waiting: role != 0,
+                urgent: role > CLAIM,
+                express: role == EXPRESS_CLAIM,
             });
             return Some(());
         }
@@ -248,8 +259,13 @@ impl<'a> Cell<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.clear();
         for locker in &self.lockers {
-            let flags = WAITING * u8::from(locker.waiting) + URGENT * u8::from(locker.urgent);
-            out.push(LOCKER | flags | locker.mode.code());
+            let role = match locker {
+                Locker { express: true, .. } => EXPRESS_CLAIM,
+                Locker { urgent: true, .. } => URGENT_CLAIM,
+                Locker { waiting: true, .. } => CLAIM,
+                _ => 0,
+            };
+            out.push(LOCKER | role | locker.mode.code());
             out.extend_from_slice(&locker.xid.0.to_le_bytes());
             put_number(out, locker.step.0);
         }
@@ -437,6 +453,19 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn claims_keep_their_stored_tags() {
+        let tags = [(0x82, 0), (0x92, 1), (0xB2, 2), (0xA2, 3)];
+        for (tag, rank) in tags {
+            let (stored, mut encoded) = ([tag, 7, 0, 0, 0, 0, 0, 0, 0, 1], Vec::new());
+            let cell = Cell::parse(&stored).unwrap();
+            let Locker { waiting, urgent, express, .. } = cell.lockers[0];
+            assert_eq!([waiting, urgent, express], [rank > 0, rank > 1, rank > 2]);
+            cell.encode(&mut encoded);
+            assert_eq!(encoded, stored);
+        }
+    }
 
     proptest! {
         #[test]

@@ -71,8 +71,15 @@ impl Attempt<'_> {
         *self.delay.since.get_or_insert_with(baton_host::now)
     }
 
-    /// What orders it at a gate. For a row, an earlier wait of its transaction's may count.
-    pub fn queued_since(&mut self) -> Instant {
+    /// What orders it at a gate. All who waited for a table reach their rows together, and keep
+    /// their order there. That wait makes nobody urgent, or it would make the whole crowd so.
+    pub fn arrival(&mut self) -> Instant {
+        let (queued, held_up) = (self.queued_since(), self.leaves().held_up_since);
+        held_up.filter(|_| self.is_for_row()).map_or(queued, |since| since.min(queued))
+    }
+
+    /// For a row, an earlier wait of its transaction's may count.
+    fn queued_since(&mut self) -> Instant {
         let earlier = self.leaves().queued_since.filter(|_| self.is_for_row());
         earlier.unwrap_or_else(|| self.since())
     }

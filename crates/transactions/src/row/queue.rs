@@ -9,6 +9,12 @@
 //! does a holder that waits for a stronger mode, and since it is at no gate, its own node heeds it too.
 //!
 //! A dashing pipeline takes a free row ahead of all this, except when a waiter has become urgent.
+//!
+//! So does the leader of a slow queue at its later rows, since that whole queue waits with it. It
+//! stays out of the gate and leaves an *express* claim, which every node heeds even within its turn.
+//! As it takes the row it makes the next claim express, so those that it passes have every other turn.
+//!
+//! Nobody waits for a claim that comes after the place of its own, so claims alone form no cycle.
 
 use std::cell::RefMut;
 
@@ -23,6 +29,9 @@ use crate::row::cell::{Cell, Locker};
 use crate::row::tidy::Litter;
 use crate::row::write::{Attempt, Next, Request};
 use crate::{Error, Found, Result, Wait, Xid};
+
+/// Each release wakes all who are at no gate, so further leaders queue like anyone else.
+const MAX_EXPRESS: usize = 4;
 
 fn holders_of(cell: &Cell<'_>) -> impl Iterator<Item = Xid> {
     let lockers = cell.lockers.iter().filter(|locker| !locker.waiting).map(|locker| locker.xid);
@@ -43,7 +52,7 @@ impl Attempt<'_> {
         let was_there = cell.versions.iter().any(|old| old.intent() != newest.intent());
         if self.request.wait == Wait::Block && may_conflict && was_there && !self.has_a_lock(&cell)
         {
-            if !self.reach_gate() {
+            if !self.is_express && !self.reach_gate() {
                 return Ok(Next::Queue);
             } else if self.has_asked {
                 self.claim(leaf, &mut cell, litter)?;
@@ -51,6 +60,25 @@ impl Attempt<'_> {
         }
         self.leaves().keep(self.request.tree, leaf);
         Ok(Next::Learn)
+    }
+
+    /// One that has a place at the gate or in the cell keeps to that.
+    pub fn review_express(&mut self, cell: &Cell<'_>) {
+        self.is_express |= self.leaves().leads_queue
+            && self.request.wait == Wait::Block
+            && self.is_for_row()
+            && (self.place.is_none() && !self.claimed && !self.has_a_lock(cell))
+            && cell.lockers.iter().filter(|it| it.express).count() < MAX_EXPRESS;
+    }
+
+    /// Call it as the row is locked. If it has passed a queue, the first of that comes next.
+    pub fn repay_queue(&self, cell: &mut Cell<'_>) {
+        if self.is_express
+            && let Some(passed) = cell.lockers.iter_mut().find(|it| it.waiting && !it.express)
+        {
+            baton_host::rare!("leader-passes-a-queue");
+            (passed.urgent, passed.express) = (true, true);
+        }
     }
 
     pub fn leaves(&self) -> RefMut<'_, Leaves> {
@@ -92,7 +120,7 @@ impl Attempt<'_> {
     /// Joins the row's gate, and says whether it is at the head.
     fn reach_gate(&mut self) -> bool {
         let session = self.transaction.connection().0.session.id;
-        let (since, is_dashing) = (self.queued_since(), self.is_dashing());
+        let (since, is_dashing) = (self.arrival(), self.is_dashing());
         let join = || self.node.gates.join(&self.request, session, since, is_dashing);
         let place = self.place.get_or_insert_with(join);
         if self.is_urgent {
@@ -102,14 +130,15 @@ impl Attempt<'_> {
         place.is_first()
     }
 
+    /// Whether it goes ahead of all claims that are not express.
     fn has_pass(&self) -> bool {
-        self.place.as_ref().is_some_and(|place| place.has_pass())
+        self.is_express || self.place.as_ref().is_some_and(|place| place.has_pass())
     }
 
     fn is_held_back(&mut self, is_dashing: bool) -> bool {
         let (node, request) = (self.node, self.request);
         let session = self.transaction.connection().0.session.id;
-        node.gates.holds_back(&request, session, || self.queued_since(), is_dashing)
+        node.gates.holds_back(&request, session, || self.arrival(), is_dashing)
     }
 
     fn takes_turns(&self) -> bool {
@@ -145,7 +174,7 @@ impl Attempt<'_> {
         // The whole queue may be waiting for one that is using the table, behind a lock it overrides.
         let is_awaited = holders.iter().any(|&(_, held)| self.request.overrides.has(held));
         let is_newcomer = !self.has_a_lock(cell) && !is_awaited;
-        let (queues, is_dashing) = (blocks && is_newcomer, self.is_dashing());
+        let (queues, is_dashing) = (blocks && is_newcomer && !self.is_express, self.is_dashing());
         if queues && self.is_urgent {
             if !self.reach_gate() {
                 return Ok(Some(Next::Queue));
@@ -164,7 +193,7 @@ impl Attempt<'_> {
             },
             None => {
                 let overtakes = is_dashing && is_for_row;
-                if self.is_held_back(overtakes) {
+                if !self.is_express && self.is_held_back(overtakes) {
                     if !blocks {
                         return self.decline().map(Some);
                     } else if !self.reach_gate() {
@@ -188,9 +217,11 @@ impl Attempt<'_> {
             Wait::Block => {
                 let is_upgrade = !is_newcomer && !is_for_row;
                 let is_free_row = is_for_row && holders.is_empty();
-                let stands_back =
-                    is_free_row && !is_dashing && !self.claimed && self.delay.stands_back();
+                let stands_back = is_free_row
+                    && !(is_dashing || self.claimed || self.is_express)
+                    && self.delay.stands_back();
                 if is_upgrade
+                    || self.is_express
                     || queues && !stands_back && (rival.life() != self.node.id || !is_for_row)
                 {
                     self.claim(leaf, cell, litter)?;
@@ -218,28 +249,29 @@ impl Attempt<'_> {
         }
     }
 
+    /// The claims that come before this transaction's, or before the place where that would go.
+    fn claims_ahead<'c>(&self, cell: &'c Cell<'_>) -> impl Iterator<Item = &'c Locker> + use<'c> {
+        let (own, has_pass) = (self.transaction.xid_if_assigned(), self.has_pass());
+        let claims = cell.lockers.iter().filter(|locker| locker.waiting);
+        claims.take_while(move |claim| Some(claim.xid) != own && (claim.express || !has_pass))
+    }
+
     /// The last claim that comes before this transaction's turn, of those that no gate here stands for.
     fn claim_ahead(&self, cell: &Cell<'_>, is_dashing: bool) -> Option<Xid> {
-        if self.has_pass() {
-            return None;
-        }
-        let claims = cell.lockers.iter().filter(|locker| locker.waiting);
-        let ahead = claims.take_while(|claim| {
-            Some(claim.xid) != self.transaction.xid_if_assigned()
-                && !self.request.passes.has(claim.mode)
-        });
-        ahead
+        self.claims_ahead(cell)
+            .take_while(|claim| !self.request.passes.has(claim.mode))
             .filter(|claim| claim.mode.conflicts_with(self.request.mode))
             .filter(|claim| match claim.xid.life() == self.node.id {
-                true => self.is_upgrade(cell, claim.xid),
+                true => claim.express || self.is_upgrade(cell, claim.xid),
                 false => claim.urgent || !is_dashing,
             })
             .last()
             .map(|claim| claim.xid)
     }
 
-    /// An urgent claim of another node that even one who skips the queue must let go first. It has
-    /// no lock to wait for, and nor has any claim ahead of it, so it can't be waiting for this one.
+    /// An express claim, or another node's urgent one, that even one who skips the queue must let go
+    /// first. It has no lock to wait for, and nor has any claim ahead of it, so it can't be waiting
+    /// for this one.
     fn urgent_claim_ahead(&mut self, cell: &Cell<'_>) -> Option<Xid> {
         let Request { mode, overrides, .. } = self.request;
         if !self.takes_turns() || !cell.lockers.iter().any(|locker| locker.urgent) {
@@ -250,13 +282,13 @@ impl Attempt<'_> {
         let held = written.into_iter().chain(locked);
         let held: Vec<_> = held.filter(|&(xid, _)| !self.look(xid).has_let_go()).collect();
         let is_next = |claim: &&Locker| {
-            Some(claim.xid) != self.transaction.xid_if_assigned()
-                && !overrides.has(claim.mode)
+            !overrides.has(claim.mode)
                 && held.iter().all(|&(xid, it)| xid == claim.xid || !it.conflicts_with(claim.mode))
         };
-        let mut ahead = cell.lockers.iter().filter(|locker| locker.waiting).take_while(is_next);
-        ahead
-            .find(|it| it.urgent && it.xid.life() != self.node.id && it.mode.conflicts_with(mode))
+        self.claims_ahead(cell)
+            .take_while(is_next)
+            .filter(|it| it.express || it.urgent && it.xid.life() != self.node.id)
+            .find(|it| it.mode.conflicts_with(mode))
             .map(|claim| claim.xid)
     }
 
@@ -268,16 +300,16 @@ impl Attempt<'_> {
         cell: &mut Cell<'_>,
         litter: &Litter,
     ) -> Result<()> {
-        let claim = Locker { waiting: true, urgent: self.is_urgent, ..self.locker()? };
+        let locker = self.locker()?;
+        let old = cell.lockers.iter().position(|old| old.waiting && old.xid == locker.xid);
+        let express = self.is_express || old.is_some_and(|at| cell.lockers[at].express);
+        let claim = Locker { waiting: true, urgent: self.is_urgent || express, express, ..locker };
         if !cell.lockers.contains(&claim) {
-            // Beside sharers, it may be waiting for an urgent claim, which must not then wait for it.
-            let is_shared =
-                cell.lockers.iter().any(|it| !it.waiting && !it.mode.conflicts_with(it.mode));
-            let goes_first = self.is_for_row() && self.has_pass() && !is_shared;
-            match cell.lockers.iter_mut().find(|old| old.waiting && old.xid == claim.xid) {
-                Some(old) => *old = claim,
-                None if goes_first => cell.lockers.insert(0, claim),
-                None => cell.lockers.push(claim),
+            let passed = cell.lockers.iter().position(|it| it.waiting && !it.express);
+            match (old, passed.filter(|_| self.is_for_row() && self.has_pass())) {
+                (Some(old), _) => cell.lockers[old] = claim,
+                (None, Some(passed)) => cell.lockers.insert(passed, claim),
+                (None, None) => cell.lockers.push(claim),
             }
             let mut encoded = Vec::new();
             cell.encode(&mut encoded);

@@ -166,7 +166,7 @@ mod tests {
     fn a_lock_stays_in_its_row_until_its_commit_is_logged() {
         let (xid, step, mode) = (Xid(7), Default::default(), RowLock::Share.into());
         let mut cell = Cell::default();
-        cell.lockers.push(Locker { xid, step, mode, waiting: false, urgent: false });
+        cell.lockers.push(Locker::holder(xid, step, mode));
         let mut locks_after = |standing| {
             drop(cell.tidy(|_| standing, Timestamp(0)));
             cell.lockers.len()

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use baton_tree::LeafMut;
 
 use crate::commit::knowledge::{LATEST, Standing};
+use crate::database::system;
 use crate::row::cell::{Author, Body, Cell, Kind, Locker, Version};
 use crate::row::fit::HUGE_VALUE;
 use crate::row::own::Shelved;
@@ -39,6 +40,7 @@ impl Attempt<'_> {
         decide: &mut impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
     ) -> Result<Next, E> {
         if self.request.expects != Expects::NoRow
+            && self.request.tree != system::TABLE_LOCKS
             && !self.keeps_its_place()
             && self.transaction.connection().must_gather(leaf)
         {
@@ -61,6 +63,7 @@ impl Attempt<'_> {
         let horizon = self.node.horizon.get();
         let litter = cell.tidy(|xid| self.look(xid), horizon);
         self.delay.note_visit(&cell);
+        self.review_express(&cell);
         if cell.writers().fold(false, |any, xid| any | (self.look(xid) == Standing::Unknown)) {
             return Ok(self.meet_strangers(leaf, cell, &litter)?);
         }
@@ -223,7 +226,7 @@ impl Attempt<'_> {
     pub fn locker(&self) -> Result<Locker> {
         let (xid, step) =
             (self.transaction.xid()?, self.transaction.0.boundaries.borrow().current());
-        Ok(Locker { xid, step, mode: self.request.mode, waiting: false, urgent: false })
+        Ok(Locker::holder(xid, step, self.request.mode))
     }
 
     fn apply<'c, 'v: 'c>(
@@ -235,6 +238,7 @@ impl Attempt<'_> {
     ) -> Result<Next> {
         let (tree, key, locker) = (self.request.tree, self.request.key, self.locker()?);
         cell.lockers.retain(|old| !(old.waiting && old.xid == locker.xid));
+        self.repay_queue(&mut cell);
         let own = cell.writers().take_while(|&xid| xid == locker.xid).count();
         let joins = matches!(edit, Edit::Lock) && !self.has_a_lock(&cell);
         let mut shelved = None::<Shelved>;

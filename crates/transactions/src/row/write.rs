@@ -179,6 +179,8 @@ pub struct Attempt<'a> {
     awaited: Awaited,
     pub delay: Delay,
     pub is_urgent: bool,
+    /// It leads another row's queue, and so passes this one's.
+    pub is_express: bool,
 }
 
 pub struct Decided {
@@ -237,6 +239,7 @@ impl Transaction {
             awaited: Awaited::default(),
             delay: Delay::new(&node.cache),
             is_urgent: false,
+            is_express: false,
         };
         loop {
             self.pace_writes(node.cache.body_size() / ROWS_PER_BLOCK).await?;
@@ -386,11 +389,24 @@ impl<'a> Attempt<'a> {
         if let Some(xid) = rival {
             let report = connection.await_release(xid, &mut self.awaited, since).await?;
             self.knowledge.note(xid, report.into());
+            self.leaves().queue_moved = baton_host::now();
+            self.place.iter().for_each(Place::note_move);
             return Ok(());
         }
         let place = self.place.as_ref().expect("it has joined the gate");
         let party = Party::Gate(self.node.id, place.gate());
-        connection.wait_for(party, since, place.turn().map(Ok)).await?;
+        loop {
+            let moves = place.moves();
+            let waited = connection.wait_for(party, since, place.turn().map(Ok)).await;
+            let has_moved = place.moves() != moves;
+            if has_moved {
+                self.leaves().queue_moved = baton_host::now();
+            }
+            // That puts off an errand's deadline.
+            if !(has_moved && matches!(waited, Err(Error::LockTimeout))) {
+                break waited?;
+            }
+        }
         self.let_through = !place.is_first();
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! Table locks and schema versions.
 
+use std::pin::pin;
+
 use baton_transactions::Isolation::ReadCommitted;
 use baton_transactions::TableLock::*;
 use baton_transactions::*;
@@ -103,6 +105,31 @@ fn a_weak_lock_needs_no_other_node() {
             futures::FutureExt::now_or_never(locking).expect("it does not wait")
         });
         assert_eq!(at_once.await, version);
+    });
+}
+
+#[test]
+fn a_table_that_is_locked_again_and_again_holds_up_no_user_of_another() {
+    catches(&[], async |cluster| {
+        let [locker, user] = cluster.clients(ReadCommitted).await;
+        change_schema(&locker).await.unwrap();
+        let mut at_once = Vec::new();
+        for _ in 0..10 {
+            locker.lock_table(TABLE, Exclusive, Wait::Block).await.unwrap();
+            locker.commit().await.unwrap();
+            for table in [TABLE - 1, TABLE + 1] {
+                let using = user.run(async move |statement, _| {
+                    let transaction = statement.transaction();
+                    let mut locking = pin!(transaction.lock_table(table, RowShare, Wait::Block));
+                    let is_ready = futures::poll!(&mut locking).is_ready();
+                    if is_ready { Ok(true) } else { locking.await.and(Ok(false)) }
+                });
+                at_once.push(using.await.unwrap());
+            }
+            user.rollback();
+            baton_host::sleep(millis(10)).await;
+        }
+        assert!(at_once.ends_with(&[true; 6]), "{at_once:?}");
     });
 }
 

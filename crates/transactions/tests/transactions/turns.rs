@@ -44,27 +44,94 @@ fn a_pipeline_keeps_its_turn_though_its_other_leaf_has_left() {
 }
 
 #[test]
-fn the_leader_of_a_queue_is_as_old_at_its_next_row_as_at_the_first() {
-    baton_simhost::run(1, async {
-        let cluster = Cluster::start(1).await;
-        let [holder, leader, follower, first, second, last] = cluster.clients(ReadCommitted).await;
-        for at in [1, 2] {
-            assert_eq!(holder.add(at, 1).await, WRITTEN);
-        }
+fn the_leader_of_a_queue_goes_first_at_its_next_row() {
+    near_and_far(async |cluster| {
+        let [holder, leader, follower, other, head, last] = cluster.clients(ReadCommitted).await;
+        assert_eq!((holder.add(1, 1).await, other.add(2, 1).await), (WRITTEN, WRITTEN));
+        let heading = head.add(2, 1).blocks().await;
+        let _last = last.add(2, 1).blocks().await;
         let leading = leader.add(1, 1).blocks().await;
         let _following = follower.add(1, 1).blocks().await;
-        let ahead = first.add(2, 1).blocks().await;
-        let next = second.add(2, 1).blocks().await;
-        let _last = last.add(2, 1).blocks().await;
         holder.commit().await.unwrap();
-        assert_eq!((leading.await, ahead.await), (WRITTEN, WRITTEN));
+        assert_eq!(leading.await, WRITTEN);
 
-        // The head of a gate is never passed.
         let leading = leader.add(2, 1).blocks().await;
-        first.commit().await.unwrap();
-        assert_eq!(next.await, WRITTEN);
-        second.commit().await.unwrap();
-        assert_eq!(timeout(millis(100), leading).await.ok(), Some(WRITTEN));
+        other.commit().await.unwrap();
+        assert_eq!(timeout(millis(100), leading).await.ok(), Some(WRITTEN), "it had to queue");
+        leader.commit().await.unwrap();
+        assert_eq!(timeout(millis(100), heading).await.ok(), Some(WRITTEN));
+    });
+}
+
+#[test]
+fn a_stream_of_leaders_leaves_turns_to_the_queue_that_they_pass() {
+    near_and_far(async |cluster| {
+        let clients: [_; 16] = cluster.clients(ReadCommitted).await;
+        for at in 3..=6 {
+            assert_eq!(clients[0].insert(at, 0).await, Ok(Inserted::Done));
+        }
+        clients[0].commit().await.unwrap();
+        let (tree, end) = (cluster.tree, now() + Duration::from_secs(10));
+        // Three clients queue for each of four rows, and then for the one that the last four want.
+        let work = clients.iter().zip(0..).map(|(client, number)| {
+            let rows = if number < 12 { vec![3 + number / 3, 2] } else { vec![2] };
+            client.call(async move |connection| {
+                while now() < end {
+                    let (began, transaction) = (now(), connection.begin(ReadCommitted));
+                    for &at in &rows {
+                        let added = add(&transaction.statement(), tree, at, Sight::ByKey, 1).await;
+                        assert_eq!((added, connection.confirm().await), (WRITTEN, Ok(())));
+                    }
+                    sleep(millis(30)).await;
+                    transaction.commit().await.unwrap();
+                    assert!(began.elapsed() < millis(2000), "{rows:?} took {:?}", began.elapsed());
+                }
+            })
+        });
+        join_all(work).await;
+    });
+}
+
+#[test]
+fn time_spent_waiting_for_a_table_counts_in_the_queue_for_a_row() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start(1).await;
+        let [ddl, early, holder, head, late] = cluster.clients(ReadCommitted).await;
+        ddl.lock_table(7, TableLock::AccessExclusive, Wait::Block).await.unwrap();
+        let using = early.lock_table(7, TableLock::RowExclusive, Wait::Block).blocks().await;
+        assert_eq!(holder.add(1, 1).await, WRITTEN);
+        let heading = head.add(1, 1).blocks().await;
+        let _late = late.add(1, 1).blocks().await;
+        ddl.commit().await.unwrap();
+        using.await.unwrap();
+        let adding = early.add(1, 1).blocks().await;
+        holder.commit().await.unwrap();
+        assert_eq!(heading.await, WRITTEN);
+        head.commit().await.unwrap();
+        assert_eq!(timeout(millis(100), adding).await.ok(), Some(WRITTEN), "it began at the back");
+    });
+}
+
+#[test]
+fn a_nodes_turn_goes_on_beside_a_key_sharer() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start(2).await;
+        let [first, holder, second, sharer, third, rival] = cluster.clients(ReadCommitted).await;
+        assert_eq!(holder.add(1, 1).await, WRITTEN);
+        let mut turn = Vec::new();
+        for client in [&first, &second, &third] {
+            turn.push((client, client.add(1, 1).blocks().await));
+        }
+        holder.commit().await.unwrap();
+        sharer.lock(1, RowLock::KeyShare, Wait::Block).await.unwrap();
+        let rivalling = rival.add(1, 1).blocks().await;
+        for (client, adding) in turn {
+            // Meanwhile the rival's claim becomes urgent.
+            assert_eq!(timeout(millis(600), adding).await.ok(), Some(WRITTEN), "it lost its turn");
+            sleep(millis(600)).await;
+            client.commit().await.unwrap();
+        }
+        assert_eq!(rivalling.await, WRITTEN);
     });
 }
 
