@@ -15,7 +15,7 @@ Handing the notes over with what is copied would not have done, since a mirror t
 
 **Test:** In `crates/storage/tests/storage/false_forks.rs`, `a_mirror_that_copied_on_while_the_others_restarted_and_went_on_joins_them` fails without the fix.
 `a_joining_mirror_stays_out_if_the_others_were_rolled_back_behind_it` shows that a true fork is still found. With `--stack blocks`, the simulator's workload
-`filling-mirrors` failed 6 of its first 200 seeds before this fix and [its twin](half-rebuilt-mirror-is-called-forked.md), and none of 1,000 after.
+`filling-mirrors` failed 6 of its first 200 seeds before this fix and [its twin](half-rebuilt-mirror-is-called-forked.md), and none of 3,000 after.
 On real processes, a growth whose third mirror was paused meanwhile forked it in three runs of three on 0.4.0, and in none of three after.
 
 **Cost:** A new mirror does not copy while another is restarting, and surveys four times a second while it copies.

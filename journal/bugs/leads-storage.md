@@ -19,3 +19,5 @@ to fail without it.
 | Joiners with a closed UDP port stop a cluster of one. | [Fixed](unheard-joiners-stop-the-cluster.md). |
 | A wrong MTU at storage puts out some of the nodes that share it. | [Fixed](shared-mtu-fault-puts-nodes-out.md). |
 | A table's growth may hang behind a lost log read. | [Fixed](blocked-blocks-go-unnoticed.md) with that bug, which watches the same connection. |
+| A mirror that moved and never claimed its seat may displace its replacement. | Reproduced and [fixed](abandoned-move-displaces-a-mirror.md). |
+| A server with 104 MiB once ignored SIGTERM. | Reproduced on 0.3.0, and 0.4.0 refuses that limit. It led to [another bug](storage-ignores-sigterm-while-it-starts.md), which is fixed. |

@@ -19,4 +19,7 @@ Putting such a write at the head of the queue would not have done. It needs a sl
 **Test.** sim `mirrors::a_read_does_not_wait_for_a_slow_mirrors_queue_of_writes` fails without the fix. The storage crate's random load checks the new read. Seed 169 of `long-logs` failed just before
 the fix, and all 400 seeds below 800 that have three mirrors passed after it. CI now runs eight.
 
+The workload was also tried with the shipped bound of 256 MiB, and 200 s to fill the log. Six seeds passed, and took 1 to 3 minutes of a core each. Only two filled the log
+to where writers are paced, so CI keeps the small bound.
+
 **Cost.** A replay may write a block again that was durable on a mirror which had not answered yet.
