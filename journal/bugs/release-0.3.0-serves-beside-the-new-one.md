@@ -10,6 +10,6 @@
 
 **Fix.** The storage and peer protocols are at version 5, a folder at format 5, and a backup at format 2. Release 0.3.0 refuses each. Folders of formats 2 to 4 and backups of format 1 are still read.
 
-**Test.** cli `errors::nothing_has_a_version_that_release_0_3_0_accepts`. The tests in `formats` and `upgrade` open what the earlier releases stored.
+**Test.** cli `errors::nothing_has_a_version_that_release_0_4_0_accepts`, which each release moves on. The tests in `formats` and `upgrade` open what the earlier releases stored.
 
 **Cost.** All servers must be upgraded together, and there is no way back but a backup from before.

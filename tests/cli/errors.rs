@@ -126,13 +126,13 @@ fn newer_stored_formats() {
 
 /// It would misread today's definitions, and it refuses any version but these.
 #[test]
-fn nothing_has_a_version_that_release_0_3_0_accepts() {
+fn nothing_has_a_version_that_release_0_4_0_accepts() {
     let (cluster, scratch) = (Cluster::start(1), tempfile::tempdir().unwrap());
     let backup = scratch.path().join("backup");
     cluster.operate(&format!("backup --to {}", backup.display()));
     let manifest = std::fs::read(backup.join("manifest.json")).unwrap();
     let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
-    assert!(manifest["format"].as_u64().unwrap() > 1);
+    assert!(manifest["format"].as_u64().unwrap() > 2);
     for name in ["control.0", "control.1"] {
         assert!(std::fs::read(cluster.folder().join(name)).unwrap()[24] > 4);
     }
@@ -141,7 +141,7 @@ fn nothing_has_a_version_that_release_0_3_0_accepts() {
     let mut status = baton(&format!("status --storage {}", listener.local_addr().unwrap()));
     let (_status, mut hello) = (Process::start(&mut status), [0; 53]);
     listener.accept().unwrap().0.read_exact(&mut hello).unwrap();
-    assert!(hello[16] > 4, "a node of 0.3.0 could reach storage, and so join");
+    assert!(hello[16] > 5, "a node of 0.4.0 could reach storage, and so join");
 }
 
 #[test]

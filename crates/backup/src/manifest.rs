@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Result};
 
 pub const NAME: &str = "manifest.json";
-/// The format of the whole backup. Format 1 is laid out the same, and is read too. The releases that
-/// wrote it would misread today's definitions of tables, so they must refuse this one.
-const FORMAT: u32 = 2;
+/// The format of the whole backup. Earlier ones are laid out the same, and read too. The releases that
+/// wrote them would misread today's definitions of tables, so they must refuse this one.
+const FORMAT: u32 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {

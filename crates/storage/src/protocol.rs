@@ -22,7 +22,7 @@ use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
 use crate::{Contact, DiskUse, Error, Frontier, Joiner, MirrorState};
 
-pub const PROTOCOL: Protocol = Protocol { name: "storage", version: 5 };
+pub const PROTOCOL: Protocol = Protocol { name: "storage", version: 6 };
 
 /// The most bytes that one append may hold.
 pub const MAX_APPEND: usize = 16 << 20;
