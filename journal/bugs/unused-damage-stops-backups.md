@@ -12,13 +12,13 @@ committed rows that had not been stamped. A block that a node still had in its c
 
 **Fix:** `baton check` hands storage's list of damaged blocks to a node (`transactions/src/mend.rs`).
 
-- One that a cache has gets a new version, and is stored.
+- One that a cache has is stored again.
 - A scratch block is made blank, which to a snapshot is a horizon that was too high (rule 21). Whoever reads one does that too.
-- The rest are freed if a walk over every level of every tree does not meet them (`tree/src/reclaim.rs`). A superuser's `VACUUM FULL` does that too.
+- The rest are [retired](kill-during-a-mend-loses-rows.md) if a walk over every level of every tree does not meet them (`tree/src/reclaim.rs`). A superuser's `VACUUM FULL` does that too.
 
 **Tests:** `crates/sim/tests/stories/mending.rs`, `damage::a_dropped_table_is_freed_past_damaged_neighbours`, which was expected to fail, and cli
 `backup::a_check_mends_a_damaged_free_block_that_stopped_a_backup`.
 
-**Cost:** A check that finds such a block reads the database twice more. A node that had passed over a free block still avoids it until it restarts.
+**Cost:** A check that finds such a block reads the database twice more.
 
 **Limits:** The pool, the reserves and the outcome blocks are in use, so damage to them stays, as does damage to a table.

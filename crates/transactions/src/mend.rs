@@ -20,9 +20,9 @@ impl Database {
             if is_scratch(id) {
                 self.0.read_scratch(id).await?;
             }
-            match cache.write(id).await {
-                Ok(mut block) if !Cache::is_filler(&block) => {
-                    block.renew();
+            match cache.read(id).await {
+                Ok(block) if !Cache::is_filler(&block) => {
+                    cache.store_again(block, version).await?;
                     mended.push(id);
                 }
                 Ok(_) | Err(CacheError::Damaged(_)) => drop(lost.insert(id, version)),

@@ -119,6 +119,9 @@ impl Forest {
             report.free_blocks += 1;
             return Ok(node.0);
         }
+        if Kind::Retired.is(&node.0) {
+            return Ok(node.0);
+        }
         if !Kind::Stump.is(&node.0) {
             require(Kind::Node.is(&node.0), || format!("its kind is {}", node.0[0]))?;
             check_layout(&node)?;

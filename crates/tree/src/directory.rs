@@ -12,7 +12,7 @@ use baton_cache::{BlockMut, Cache, Mode};
 use baton_model::BlockId;
 
 use crate::forest::plant;
-use crate::layout::{Kind, get_link, get_u64, link_bytes};
+use crate::layout::{Kind, get_link, get_u64, link_bytes, retire};
 use crate::node::{Node, PRUNED, RIGHT};
 use crate::{Direction, Forest, Result, Tree, TreeError, TreeId};
 
@@ -197,7 +197,11 @@ impl Forest {
                 BlockMut::finish_together([stump, node.0, reserve.0]);
             } else if let Some(mut leaf) = self.as_leaf(Tree::DIRECTORY, other, &key) {
                 leaf.remove(leaf.search(&key).expect("a stump is in the directory"));
-                reserve.free(&mut stump);
+                // Only the stump that stands in for a lost root has no level.
+                match Node(&*stump).level() {
+                    0 => retire(&mut stump),
+                    _ => reserve.free(&mut stump),
+                }
                 BlockMut::finish_together([stump, leaf.into_block(), reserve.0]);
             }
         }

@@ -59,6 +59,9 @@ pub enum Kind {
     /// A free block that lists other free blocks.
     Trunk = 3,
     Pool = 4,
+    /// Once lost, and so in no tree and on no list for good. Until it is stored again, a replay would
+    /// have no base for rows that were put in it.
+    Retired = 5,
 }
 
 impl Kind {
@@ -69,6 +72,11 @@ impl Kind {
     pub fn mark(self, block: &mut BlockMut) {
         block.put(0, &[self as u8]);
     }
+}
+
+pub fn retire(block: &mut BlockMut) {
+    block.zero(0..block.len());
+    Kind::Retired.mark(block);
 }
 
 #[inline]

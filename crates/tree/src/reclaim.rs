@@ -2,15 +2,15 @@
 //!
 //! No split or merge can touch a block that can't be read. So if a tree has one, it keeps its range
 //! of keys, and a walk over all keys of its level meets it. A lost block that no walk meets is free, or
-//! was a dropped tree's. It is taken off the free lists, so that nobody allocates its filler, and
-//! is then freed like any block that is in no tree and on no list. A crash leaves it to be found again.
+//! was a dropped tree's. It is taken off the free lists, and then retired. A crash leaves it to be found
+//! again.
 
 use std::collections::BTreeMap;
 
 use baton_cache::{BlockMut, Cache, CacheError};
 use baton_model::{BlockId, Version};
 
-use crate::layout::{FIRST_ALLOCATED, Kind};
+use crate::layout::{FIRST_ALLOCATED, Kind, retire};
 use crate::node::{Node, Target};
 use crate::{Forest, Result, Tree, TreeError};
 
@@ -18,11 +18,11 @@ use crate::{Forest, Result, Tree, TreeError};
 pub type Lost = BTreeMap<BlockId, Version>;
 
 impl Forest {
-    /// Frees those of the `lost` blocks that no tree uses, and returns them. While any tree that is
-    /// in use has damage, it fails and frees none.
+    /// Overwrites those of the `lost` blocks that no tree uses, and returns them. While any tree that
+    /// is in use has damage, it fails.
     pub async fn reclaim(&self, mut lost: Lost) -> Result<Vec<BlockId>> {
         let all = lost.clone();
-        // A drop frees the lost blocks that it meets, and no longer needs those that it has missed.
+        // A drop retires the lost blocks that it meets, and no longer needs those that it has missed.
         self.finish_drops().await?;
         let listed = self.entries().await?.into_iter().map(|entry| entry.tree);
         for tree in Tree::all_fixed().chain(listed) {
@@ -37,14 +37,13 @@ impl Forest {
             self.free_unlisted(id, version, lost.get(&id) == Some(&version)).await?;
         }
         self.cache().checkpoint().await?;
-        let mut freed = Vec::new();
+        let mut overwritten = Vec::new();
         for (id, version) in all {
             if self.cache().read(id).await.is_ok_and(|block| block.version() > version) {
-                self.0.space.trust_again(id);
-                freed.push(id);
+                overwritten.push(id);
             }
         }
-        Ok(freed)
+        Ok(overwritten)
     }
 
     /// Reads every block of a tree. A disk may give back one that was lost, so none counts as unused.
@@ -101,8 +100,12 @@ impl Forest {
         let is_unused = Cache::is_filler(&block) || Kind::Free.is(&block) || Kind::Trunk.is(&block);
         if is_unused && block.version() == version {
             baton_host::rare!("tree-frees-an-unlisted-block");
-            block.renew();
-            reserve.free(&mut block);
+            if is_lost {
+                retire(&mut block);
+            } else {
+                block.renew();
+                reserve.free(&mut block);
+            }
             BlockMut::finish_together([block, reserve.0]);
         }
         Ok(())

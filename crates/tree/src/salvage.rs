@@ -9,7 +9,8 @@ use baton_cache::{BlockMut, Cache, CacheError, Mode};
 use baton_model::BlockId;
 
 use crate::directory::{position, set_position};
-use crate::layout::{FIRST_ALLOCATED, Kind, POOL};
+use crate::forest::pin_all;
+use crate::layout::{FIRST_ALLOCATED, Kind, POOL, retire};
 use crate::node::{Node, TREE};
 use crate::space::Pool;
 use crate::{Forest, Result, Tree};
@@ -46,16 +47,15 @@ impl Forest {
                 set_position(&mut stump, next, below);
             }
         } else {
-            let ([mut stump, mut lost], mut reserve) =
-                self.0.space.pin_to_free([tree.root, id]).await?;
+            let [mut stump, mut lost] = pin_all(cache, [tree.root, id]).await?;
             if position(tree, &stump) == Some(Some(id)) && Cache::is_filler(&lost) {
                 set_position(&mut stump, next, below);
-                reserve.free(&mut lost);
-                BlockMut::finish_together([stump, lost, reserve.0]);
+                retire(&mut lost);
+                BlockMut::finish_together([stump, lost]);
             }
         }
         tracing::warn!(block = %id, "a damaged block of a dropped table or index is overwritten");
-        // Until it is stored, a backup fails on it, and a recovery would have no base for it.
+        // Until it is stored, a backup fails on it.
         Ok(cache.checkpoint().await?)
     }
 

@@ -326,11 +326,6 @@ impl Space {
         Ok(next)
     }
 
-    /// For a block that could not be read, and has been written again.
-    pub fn trust_again(&self, id: BlockId) {
-        self.stock.lock().unreadable.remove(&id);
-    }
-
     /// Waits until the stock is down to half.
     pub async fn running_low(&self) {
         self.running_low.notified().await;

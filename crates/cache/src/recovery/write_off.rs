@@ -6,7 +6,7 @@
 
 use baton_model::{BlockId, Damage, Page, Version};
 
-use crate::Cache;
+use crate::{Block, Cache, CacheError};
 
 const FILLER: u8 = 0xFF;
 
@@ -16,6 +16,18 @@ impl Cache {
         let storage = self.0.life.storage();
         storage.lost_version(block).await?;
         storage.stored_versions(vec![block]).await.ok()?.pop()
+    }
+
+    /// Has storage replace its `lost` version of a block by the next checkpoint. The copy of that
+    /// version is sent as it is, so that other caches keep theirs until it is stored.
+    pub async fn store_again(&self, copy: Block, lost: Version) -> Result<(), CacheError> {
+        let page = Page::new(copy.id(), copy.version(), &copy);
+        drop(copy);
+        let (id, storage) = (page.id, self.0.life.storage());
+        if page.version != lost || storage.write_blocks(vec![page]).await.is_err() {
+            self.write(id).await?.renew();
+        }
+        Ok(())
     }
 
     /// From now on, this life reads that version as filler while it is the newest, and lost.

@@ -11,6 +11,7 @@ use crate::damage::flush_staging;
 use crate::stage::*;
 
 const FREE: u8 = 0;
+const NODE: u8 = 1;
 const TRUNK: u8 = 3;
 /// Those below are at fixed addresses.
 const FIRST_ALLOCATED: u64 = 256;
@@ -134,6 +135,36 @@ fn a_mending_that_a_crash_cuts_short_is_finished_by_the_next() {
         cut_short += u32::from(was_cut.get());
     }
     assert!(cut_short > 2, "only {cut_short} were cut short");
+}
+
+/// Until such a block is stored, a replay has no base for it. Harming it again stands for a node
+/// that dies before then.
+#[test]
+fn no_rows_are_put_in_a_block_that_was_lost() {
+    for victim in ["free blocks", "a leaf", "a root"] {
+        tell_once(Scenario::story(Stack::Sql, 2, 0), async move |stage| {
+            let stored = prepare(stage).await;
+            let leaf = stored.iter().find(|block| block.has("keptkept")).unwrap();
+            // A node's second byte is its level, and it names its tree from byte 8.
+            let tree = stored.iter().filter(|it| it.is_allocated(NODE));
+            let tree = tree.filter(|it| it.body[8..16] == leaf.body[8..16]);
+            let victims = match victim {
+                "free blocks" => unused(&stored, 0),
+                "a leaf" => vec![leaf],
+                _ => Vec::from_iter(tree.max_by_key(|it| it.body[1])),
+            };
+            lose(stage, &victims).await;
+            run(stage, 0, "DROP TABLE kept").await;
+            stage.mend(0).await.unwrap();
+            fill(stage, 0, "again", 5000).await;
+            let before = count(stage, 0, "again").await;
+            run(stage, 0, "CHECKPOINT").await;
+            flush_staging(stage).await;
+            lose(stage, &victims).await;
+            assert_eq!(count(stage, 1, "again").await, before, "{victim}");
+            stage.mend(1).await.unwrap();
+        });
+    }
 }
 
 #[test]
