@@ -134,7 +134,7 @@ fn nothing_has_a_version_that_release_0_4_0_accepts() {
     let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
     assert!(manifest["format"].as_u64().unwrap() > 2);
     for name in ["control.0", "control.1"] {
-        assert!(std::fs::read(cluster.folder().join(name)).unwrap()[24] > 4);
+        assert!(std::fs::read(cluster.folder().join(name)).unwrap()[24] > 5);
     }
 
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -8,25 +8,23 @@ use baton_tree::{Lost, TreeError};
 
 use crate::database::NodeState;
 use crate::scratch::is_scratch;
-use crate::{Database, Result};
+use crate::{Database, Error, Result};
 
 impl Database {
-    /// Stores again those of the `damaged` blocks that some node has in its cache, and overwrites those
+    /// Stores again those of the `damaged` blocks that can still be read, as from a cache, and overwrites those
     /// that nothing needs. Returns both.
     pub async fn mend(&self, damaged: BTreeSet<BlockId>) -> Result<Vec<BlockId>> {
         let (cache, mut mended, mut lost) = (&self.0.cache, Vec::new(), Lost::new());
         for id in damaged {
-            let Some(version) = cache.lost_version(id).await else { continue };
-            if is_scratch(id) {
-                self.0.read_scratch(id).await?;
-            }
-            match cache.read(id).await {
+            match self.0.read_scratch(id).await {
                 Ok(block) if !Cache::is_filler(&block) => {
-                    cache.store_again(block, version).await?;
+                    cache.store_again(block).await?;
                     mended.push(id);
                 }
-                Ok(_) | Err(CacheError::Damaged(_)) => drop(lost.insert(id, version)),
-                Err(error) => return Err(error.into()),
+                Ok(_) | Err(Error::Damaged(_)) => {
+                    lost.extend(cache.lost_version(id).await.map(|version| (id, version)));
+                }
+                Err(error) => return Err(error),
             }
         }
         cache.checkpoint().await?;

@@ -18,13 +18,15 @@ impl Cache {
         storage.stored_versions(vec![block]).await.ok()?.pop()
     }
 
-    /// Has storage replace its `lost` version of a block by the next checkpoint. The copy of that
-    /// version is sent as it is, so that other caches keep theirs until it is stored.
-    pub async fn store_again(&self, copy: Block, lost: Version) -> Result<(), CacheError> {
+    /// Has storage replace its damaged copy of a block by the next checkpoint. A copy of the stored
+    /// version is sent as it is, so that other caches keep theirs until it is safe.
+    pub async fn store_again(&self, copy: Block) -> Result<(), CacheError> {
         let page = Page::new(copy.id(), copy.version(), &copy);
         drop(copy);
         let (id, storage) = (page.id, self.0.life.storage());
-        if page.version != lost || storage.write_blocks(vec![page]).await.is_err() {
+        let is_stored =
+            storage.stored_versions(vec![id]).await.is_ok_and(|it| it == [page.version]);
+        if !is_stored || storage.write_blocks(vec![page]).await.is_err() {
             self.write(id).await?.renew();
         }
         Ok(())

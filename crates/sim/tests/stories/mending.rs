@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use baton_model::{BLOCK_HEADER, BlockId};
-use baton_sim::sql::{self, Query};
+use baton_sim::sql::Query;
 use baton_sim::{Scenario, Stack};
 use baton_simhost::Machine;
 
-use crate::damage::flush_staging;
+use crate::damage::{connect, flush_staging};
 use crate::stage::*;
 
 const FREE: u8 = 0;
@@ -38,7 +38,7 @@ impl Stored {
 }
 
 async fn run(stage: &Stage, node: usize, text: &str) {
-    sql::connect(stage, Some(node)).await.query(&Query::new(text), &[]).await.unwrap();
+    connect(stage, node).await.query(&Query::new(text), &[]).await.unwrap();
 }
 
 async fn fill(stage: &Stage, node: usize, table: &str, rows: u32) {
@@ -84,7 +84,7 @@ fn unused(stored: &[Stored], seed: u64) -> Vec<&Stored> {
 
 async fn count(stage: &Stage, node: usize, table: &str) -> String {
     let query = Query::new(format!("SELECT count(*) FROM {table}"));
-    format!("{:?}", sql::connect(stage, Some(node)).await.query(&query, &[]).await.unwrap())
+    format!("{:?}", connect(stage, node).await.query(&query, &[]).await.unwrap())
 }
 
 #[test]
@@ -180,6 +180,28 @@ fn a_block_that_a_cache_still_has_is_stored_again() {
             assert_eq!(count(stage, 1, "kept").await, before);
         });
     }
+}
+
+#[test]
+fn a_block_that_storage_still_remembers_is_stored_again_and_no_cache_loses_it() {
+    tell_once(Scenario::story(Stack::Sql, 2, 0), async move |stage| {
+        let stored = prepare(stage).await;
+        cold_start(stage).await;
+        let before = count(stage, 1, "kept").await;
+        let leaf = stored.iter().rfind(|block| block.has("keptkept")).unwrap();
+        let id = leaf.id;
+        leaf.harm(stage);
+        let is_lost = async move |_: &_, cache: &baton_cache::Cache, _: &_| {
+            Ok(cache.lost_version(id).await.is_some())
+        };
+        assert_eq!(baton_sim::blocks::on_node(stage, 0, is_lost).await, Some(false));
+        assert_eq!(stage.mend(0).await.unwrap(), [id]);
+        let has_it =
+            async move |_: &_, cache: &baton_cache::Cache, _: &_| Ok(cache.try_read(id).is_some());
+        assert_eq!(baton_sim::blocks::on_node(stage, 1, has_it).await, Some(true));
+        cold_start(stage).await;
+        assert_eq!(count(stage, 1, "kept").await, before);
+    });
 }
 
 #[test]
