@@ -71,3 +71,33 @@ Read, and not run, by another model that wrote none of them. None is weaker, and
 | Expected failures of fixed bugs | Each must now pass, in place or as a test elsewhere. | Stricter |
 
 A third model read the tests that lost lines from there to cda5fef, and found each as strict as before.
+
+## From d6201bc to 8aae139, and three older commits
+
+Read, and not run, by a second reader that wrote none of them. `.ci` is unchanged, and no test was switched off.
+
+| Weaker test | Commit | What changed | Reason, and what restores it |
+|-|-|-|-|
+| `a_half_rebuilt_mirror_with_an_unconfirmed_append_…` | 5920bad | It must now pass, on 8 seeds. But the mirrors stop after 20 ms, not 100. | The timing changed with the fix, so the story that failed is no longer run. **Restore:** 100 ms where the append reaches neither of the others. |
+| Four stories in `damage.rs` | 5e6f03e | Every statement has 1 s, where it drew 200 ms, 1 s or 8 s. | A drawn limit was wrong for `VACUUM FULL`, but the other statements met it. **Restore:** the draw for those. |
+| `a_backup_that_waits_for_an_epoch_…` | 405f454 | It needs 3 backups in 40 seeds of each kind, not 4 in 6. | The old seeds still run, and more backups are compared. But only the odd seeds were luck. **Restore:** `0..6` for the even kind. |
+| `test_haproxy_resets_the_clients_of_a_failed_node` | f6545d5 | Any bytes may come before the reset. | The proxy now sends one on purpose, and an orderly end still fails. **Restore:** allow only nothing, or `N`. |
+| `the_leader_of_a_queue_is_as_old_…` | f1ce398 | `the_leader_of_a_queue_goes_first_…` replaces it. | Rightly, since a leader now passes the queue. But one that finds four express claims still queues by its age, and that has no test. **Restore:** the old story behind four such claims. |
+| `new_mirrors_are_not_in_sync_while_…` | 3d32957 | Three checks came back, but the read of the bad block may hang. | Before 38dea13 it had to fail. **Restore:** require `Ok(Err(_))`. |
+
+| Other test | Commit | What changed | Verdict |
+|-|-|-|-|
+| `a_server_with_a_sector_that_is_bad_for_good_…` | d8e924c | It asks for three mirrors that outlast the first, in place of `in sync`. | The test was wrong: another forbids `in sync` in the same state and seed |
+| `a_statement_that_takes_too_long_to_plan_is_refused` | 8128f49 | Windows replace aggregates, which must now give their values in a new test. | As strict |
+| `a_small_node_can_use_all_of_its_budgets_at_once` | 490f031 | The limit is 10 MiB higher, but the cache is 24 MiB larger, with more rows. | Stricter |
+| `upgrade.rs`, `leftovers.rs` | 5f07b0d, 4ce274c | Where an index was set aside, the check must name it and nothing else, in place of `sound`. | Rightly changed |
+| `own_changes.rs` | 0f96816 | `CREATE TYPE` no longer stores earlier changes, so a new test does that with `CREATE ROLE`. | As strict |
+| cli `errors.rs`, `backup.rs`, `formats.rs` | 1830674, 8aae139, 03ae09e | Higher versions, and the folders of 0.4.0. | Stricter |
+| `a_load_that_one_node_serves_…` | f1ce398 | A shared helper and a larger table, with the same seed, rate, rows and limit. | As strict |
+| recovery's tests in `hot.rs` | 1cb6596 | A block with a gap waits for the other log, and must end as the exact page. | Rightly changed |
+| `check_block` in storage's `load.rs` | 34a479d | It checks the new kind of read too. | Stricter |
+| The trees' checker | 22c5d36 | It accepts a retired block, unless a tree or a free list names it. | Rightly changed |
+| The simulator's faults, harnesses, `mending.rs` | Several | New workloads, options and helpers. The old workloads draw as before. | As strict |
+| Other expected failures of fixed bugs | Several | Each must now pass, with the same story. | Stricter |
+| `ports.rs`, `stuck_mirrors.rs` | 3d32957 | The older cases have their old limits again. | As asked |
+| Two tests of unique indexes in `upgrade.rs` | 657f7b2, d6201bc | Added as expected failures, and then only that mark was removed. | Stricter. They take any error, but `leftovers.rs` requires `55000` |
