@@ -2,7 +2,7 @@
 
 **Found by** the tester of the fixes for long logs (`t-log`).
 
-**Cases:** `t-log/unfitting-log-of-updates-stalls`, which is lost.
+**Cases:** `t-log/unfitting-log-of-updates-stalls`, which is lost, and `memory/shared-hot`.
 
 **How it showed.** A node updates a small table beside a slow disk. Nodes with much less memory join, and it is killed 3 s later, before its log has shrunk to their bound. A read of 200 rows then took 9 to 24 s.
 An upgrade onto small nodes with a long log left did the same. The answers were right.
@@ -19,6 +19,8 @@ a version, it reads on in the logs of all other lives, dead or living. A survivo
 A page is kept only if every version from the stored one to the dead log's last was applied in order. Anything else is answered from the log as before, and so is a request that comes before the pages are ready.
 The reader sends the page itself, in a new message between nodes, and the master goes on from the newest page that it gets.
 
+In `memory/shared-hot`, two nodes with 75 MB of log each die together, and a reader of 200 MiB gets both. The read of 200 rows took 43 s at 0.4.0, at a load average of 90. It now took 4.6 to 9.1 s in four runs, at 30 to 40.
+
 An earlier try had the masters rebuild blocks a slice at a time. That took ten readings, and 12 s.
 
 **Test.** cache `long_logs::hot_blocks_of_a_log_that_does_not_fit_do_not_each_cost_a_reading_of_it`, `hot_blocks_that_two_such_logs_share_do_not_each_cost_a_reading_of_them`, which was an expected failure,
@@ -28,5 +30,7 @@ and `hot_blocks_that_such_a_log_shares_with_a_survivor_do_not_each_cost_a_readin
 
 **Still open.** A hot block for which the pages have no room still costs a reading of its parts of the log, so a transaction that needs hundreds of them can pass 5 s. A node of 300 MiB has room for about 4,000 pages.
 Cache `long_logs::hot_blocks_that_the_reader_has_no_room_for_do_not_each_cost_a_reading_of_the_log` shows it, and is expected to fail.
+
+The pages also take a few readings to make, and requests that come meanwhile compete with those. So `memory/shared-hot` still takes over 5 s on a busy machine. It was not run on an idle one.
 
 Not tried: giving the transaction `40001` once such waits add up to seconds. The waiting node would have to be told which of its waits they are.

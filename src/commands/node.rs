@@ -60,7 +60,7 @@ pub fn run(options: Options) -> Result<()> {
     let certificate_files = options.tls_cert.clone().zip(options.tls_key.clone());
     let mut config = configure(options)?;
     machine::become_server()?;
-    let cache = memory::fit_cache(cache, threads, 0)?;
+    let cache = memory::fit_cache(cache, threads, memory::Need::default())?;
     config.cache.capacity_bytes = cache as usize;
     config.cache.fit_logs_to(memory::spare(cache, threads) as usize);
     config.clients.fit_to_files(machine::most_files());

@@ -36,8 +36,8 @@ pub struct Options {
     threads: Option<usize>,
 }
 
-/// What buffers and the threads for the disk take during a bulk load, as measured.
-pub const BUFFER_BYTES: u64 = 138 << 20;
+/// What buffers and the threads for the disk take during bulk loads on three nodes, as measured.
+pub const BUFFERS: memory::Need = memory::Need { resident: 138 << 20, stacks: 96 << 20 };
 
 pub fn default_cache() -> u64 {
     (memory::available() / 8).min(6 << 30)
@@ -53,7 +53,7 @@ pub fn run(options: Options) -> Result<()> {
     machine::become_server()?;
     let threads = options.threads.unwrap_or_else(default_threads);
     let cache = options.cache.unwrap_or_else(default_cache);
-    let bytes = memory::fit_cache(cache, threads, BUFFER_BYTES)? as usize;
+    let bytes = memory::fit_cache(cache, threads, BUFFERS)? as usize;
     let config = ServerConfig {
         mirrors: options.mirrors,
         create: options.create || options::is_on(options::CREATE),
@@ -65,7 +65,7 @@ pub fn run(options: Options) -> Result<()> {
         queued_append_bytes: usual.queued_append_bytes.min(bytes / 4),
         ..usual
     };
-    memory::prepare(bytes);
+    memory::prepare_storage(bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
         machine::on_hangup(|| tracing::info!("got SIGHUP, and has nothing to reload"));

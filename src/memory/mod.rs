@@ -10,6 +10,7 @@ mod thread_cache;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ffi::c_long;
 use std::path::Path;
 use std::time::Duration;
 
@@ -81,18 +82,19 @@ const WORKER: Need = Need { resident: 7 << 20, stacks: 8 << 20 };
 /// What the allocator may have taken, and be unable to use for the next block.
 const SLACK: u64 = 32 << 20;
 
-struct Need {
-    resident: u64,
+#[derive(Clone, Copy, Default)]
+pub struct Need {
+    pub resident: u64,
     /// It counts only against `ulimit -d`.
-    stacks: u64,
+    pub stacks: u64,
 }
 
 impl Need {
-    fn of(workers: usize) -> Self {
+    fn of(workers: usize, extra: Self) -> Self {
         let total = |base, each| base + workers as u64 * each;
         Self {
-            resident: total(BASE.resident, WORKER.resident),
-            stacks: total(BASE.stacks, WORKER.stacks),
+            resident: total(BASE.resident, WORKER.resident) + extra.resident,
+            stacks: total(BASE.stacks, WORKER.stacks) + extra.stacks,
         }
     }
 }
@@ -101,7 +103,7 @@ impl Need {
 pub fn workers_for(cores: usize, cache_bytes: u64) -> usize {
     let most = cores.min((available() / BYTES_PER_WORKER) as usize).min(12);
     (2..=most)
-        .rfind(|&workers| Limits::own().require_room(cache_bytes, workers, 0).is_ok())
+        .rfind(|&workers| Limits::own().require_room(cache_bytes, workers, Need::default()).is_ok())
         .unwrap_or(1)
 }
 
@@ -110,12 +112,12 @@ pub fn workers_for(cores: usize, cache_bytes: u64) -> usize {
 ///
 /// Most servers that are within the allocator's slack of `ulimit -d` would work. So they give up a
 /// part of their cache, and are not refused.
-pub fn fit_cache(cache_bytes: u64, workers: usize, extra: u64) -> Result<u64> {
+pub fn fit_cache(cache_bytes: u64, workers: usize, extra: Need) -> Result<u64> {
     let limits = Limits::own();
     limits.require_room(cache_bytes, workers, extra)?;
     let limit = limits.data.unwrap_or(u64::MAX);
-    let Need { resident, stacks } = Need::of(workers);
-    let safe = limit.saturating_sub(resident + stacks + extra + SLACK).max(cache_bytes / 2);
+    let Need { resident, stacks } = Need::of(workers, extra);
+    let safe = limit.saturating_sub(resident + stacks + SLACK).max(cache_bytes / 2);
     if safe < cache_bytes {
         tracing::warn!("`ulimit -d` is tight, so the cache has only {} MiB", safe >> 20);
     }
@@ -138,10 +140,10 @@ impl Limits {
     }
 
     /// Refuses a cache and workers that the process could not fill and use without running out of memory.
-    fn require_room(&self, cache_bytes: u64, workers: usize, extra: u64) -> Result<()> {
+    fn require_room(&self, cache_bytes: u64, workers: usize, extra: Need) -> Result<()> {
         let cache = cache_bytes.saturating_add(SLACK.min(cache_bytes / 8));
-        let resident = cache.saturating_add(Need::of(workers).resident + extra);
-        let mapped = resident.saturating_add(Need::of(workers).stacks);
+        let resident = cache.saturating_add(Need::of(workers, extra).resident);
+        let mapped = resident.saturating_add(Need::of(workers, extra).stacks);
         for (need, limit, limiter) in [
             (mapped, self.data, "`ulimit -d` allows"),
             (resident, self.cgroup, "its container or cgroup allows"),
@@ -204,9 +206,18 @@ pub fn prepare(cache_bytes: usize) {
     // The rest of what is left allows for copies of logs, fragmentation, and work that is under way.
     let spare = (available() as usize).saturating_sub(cache_bytes) / 3;
     heap::set_limit(cache_bytes + spare.min(WORK_BYTES + cache_bytes / 4));
-    keep_freed_memory();
+    set_purge_delay(NEVER);
     if !arenas::grow_by_pages() {
         fault_in_ahead(cache_bytes);
+    }
+}
+
+/// The same for storage, whose many threads use buffers of all sizes. If a small server kept the
+/// holes that they leave, a bulk load would take it to twice the memory that it needs.
+pub fn prepare_storage(cache_bytes: usize) {
+    match available() < 1 << 30 {
+        true => set_purge_delay(BRIEFLY),
+        false => prepare(cache_bytes),
     }
 }
 
@@ -220,12 +231,15 @@ pub fn expect_huge_values() {
 
 /// Each stretch that the allocator hands back to the kernel splits a huge page for good, and costs
 /// a slow first touch again. So the heap stays as large as it has ever been.
+const NEVER: c_long = -1;
+const BRIEFLY: c_long = 10;
+
+/// Says how long the allocator keeps freed memory.
 #[allow(unsafe_code)]
-fn keep_freed_memory() {
+fn set_purge_delay(milliseconds: c_long) {
     const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-    const NEVER: std::ffi::c_long = -1;
     // SAFETY: setting an option races only with other threads, and none has been started yet.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, NEVER) };
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, milliseconds) };
 }
 
 /// Starts a thread that keeps the next stretch of the heap resident.
@@ -272,10 +286,10 @@ mod tests {
             let limits = super::Limits { data: None, cgroup: Some(mebibytes << 20), machine: !0 };
             limits.require_room(16 << 20, 2, extra).map_err(|error| error.to_string())
         };
-        let buffers = crate::commands::storage::BUFFER_BYTES;
+        let buffers = crate::commands::storage::BUFFERS;
         let refusal = check(128, buffers).unwrap_err();
         assert!(refusal.contains("196 MiB of memory, and its container or cgroup allows 128"));
-        assert_eq!([check(196, buffers), check(128, 0)], [Ok(()), Ok(())]);
+        assert_eq!([check(196, buffers), check(128, super::Need::default())], [Ok(()), Ok(())]);
     }
 
     #[test]

@@ -194,6 +194,14 @@ impl Cluster {
         self.servers[index] = Some(Process::start(command.arg("--dir").arg(dir)));
     }
 
+    /// Starts the lone server under these options of `ulimit`, and returns its process ID.
+    pub fn start_storage_under(&mut self, ulimit: &str, options: &str) -> u32 {
+        let mut command = baton(&format!("storage --create --listen {} {options}", self.storage));
+        let process =
+            Process::start(&mut under_ulimit(ulimit, command.arg("--dir").arg(self.folder())));
+        self.servers[0].insert(process).0.id()
+    }
+
     /// Also empties its folder.
     pub fn discard_mirror(&mut self, index: usize, signal: Signal) -> ExitStatus {
         let status = self.servers[index].take().unwrap().stop(signal);

@@ -147,3 +147,53 @@ fn a_cache_that_only_just_fits_is_made_smaller() {
     node.wait().unwrap();
     assert!(line.as_ref().is_some_and(|it| it.contains("the cache has only 58 MiB")), "{line:?}");
 }
+
+/// The most MiB that this line of a storage server's status shows, while each node loads a table.
+fn peak_of_storage(line: &str, nodes: usize, rows: u32) -> u64 {
+    let mut cluster = Cluster::plan(nodes);
+    let id = cluster.start_storage_under("-d 1000000", "--cache 24MiB --threads 2");
+    (0..nodes)
+        .for_each(|id| start_node_within(&mut cluster, id, 1_000_000, "--cache 64MiB --threads 2"));
+    let clients = Vec::from_iter((0..nodes).map(|id| cluster.connect(id)));
+    let loads = Vec::from_iter(clients.into_iter().enumerate().map(|(id, mut client)| {
+        client
+            .batch_execute(&format!("CREATE TABLE t{id} (id int PRIMARY KEY, body text)"))
+            .unwrap();
+        std::thread::spawn(move || {
+            let fill =
+                format!("INSERT INTO t{id} SELECT generate_series(1, {rows}), repeat('x', 900)");
+            client.batch_execute(&fill).unwrap();
+            client.batch_execute("CHECKPOINT").unwrap();
+            assert_eq!(
+                number(&mut client, &format!("SELECT count(*) FROM t{id}")),
+                i64::from(rows)
+            );
+        })
+    }));
+    let mut peak = 0;
+    while !loads.iter().all(|load| load.is_finished()) {
+        let status = std::fs::read_to_string(format!("/proc/{id}/status")).unwrap();
+        let kib = status.split_once(line).unwrap().1.split_whitespace().next().unwrap();
+        peak = peak.max(kib.parse::<u64>().unwrap() >> 10);
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    loads.into_iter().for_each(|load| load.join().unwrap());
+    peak
+}
+
+#[test]
+fn a_small_storage_server_stays_within_the_container_that_it_asks_for() {
+    let peak = peak_of_storage("RssAnon:", 5, 80_000);
+    assert!(peak < 205, "{peak} MiB");
+}
+
+/// Expected to fail: each node's connections have buffers, and no budget covers those of all.
+#[test]
+#[should_panic(expected = "storage took more than it asks for")]
+fn many_loading_nodes_leave_storage_within_the_ulimit_that_it_asks_for() {
+    // How far the loads overlap is a matter of luck.
+    for _ in 0..5 {
+        let peak = peak_of_storage("VmData:", 12, 40_000);
+        assert!(peak < 341, "storage took more than it asks for: {peak} MiB");
+    }
+}
