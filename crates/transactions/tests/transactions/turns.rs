@@ -174,10 +174,9 @@ async fn pay(connection: &Connection, [tree, ledger]: [Tree; 2], is_hot: bool, s
     transaction.commit().await.unwrap();
 }
 
-#[test]
-fn nobody_waits_five_seconds_for_rows_that_are_held_during_inserts() {
+fn nobody_waits_five_seconds(network_delay: Delay) {
     for seed in seeds(1) {
-        let (network_delay, disk_delay) = (Delay::micros(100, 800), Delay::micros(2000, 4000));
+        let disk_delay = Delay::micros(2000, 4000);
         let config =
             baton_simhost::Config { network_delay, disk_delay, ..baton_simhost::Config::new(seed) };
         baton_simhost::run_with(config, async {
@@ -214,6 +213,18 @@ fn nobody_waits_five_seconds_for_rows_that_are_held_during_inserts() {
     }
 }
 
+#[test]
+fn nobody_waits_five_seconds_for_rows_that_are_held_during_inserts() {
+    nobody_waits_five_seconds(Delay::micros(100, 800));
+}
+
+/// Expected to fail: a wait is as long as its queue takes, and each holder needs several messages.
+#[test]
+#[should_panic(expected = "a payment took")]
+fn nobody_waits_five_seconds_for_such_rows_while_messages_are_slow() {
+    nobody_waits_five_seconds(Delay::micros(3000, 9000));
+}
+
 /// Updates some of three rows in the order of their keys, or locks them as a foreign key's check does.
 async fn update_or_refer(connection: &Connection, tree: Tree) -> Result<()> {
     let transaction = connection.begin(ReadCommitted);
@@ -246,6 +257,60 @@ fn turns_at_rows_that_have_sharers_make_no_deadlock() {
                 }
             };
             join_all(clients.iter().map(|client| client.call(work))).await;
+        });
+    }
+}
+
+/// Locks some of five rows in the order of their keys, in any mode, and may take a lock back.
+async fn lock_in_order(connection: &Connection, tree: Tree) -> Result<()> {
+    const MODES: [RowLock; 3] = [RowLock::KeyShare, RowLock::Share, RowLock::Update];
+    let rows = Vec::from_iter((1..=5).filter(|_| one_in(2)).map(|at| (tree, at)));
+    let walks = one_in(2);
+    let transaction =
+        if walks { connection.begin(ReadCommitted) } else { gather(connection, &rows).await };
+    for (_, at) in rows {
+        let lock = one_in(8).then(|| millis(within(20..=300)));
+        connection.set_timeouts(Timeouts { lock, ..Timeouts::default() });
+        let (savepoint, statement) = (transaction.savepoint(), transaction.statement());
+        let locked = match MODES.get(within(0..=5) as usize) {
+            Some(&mode) => statement.lock(tree, &key(at), by_key(mode)).await.map(drop),
+            None => add(&statement, tree, at, Sight::ByKey, 1).await.map(drop),
+        };
+        match locked {
+            Ok(()) if !one_in(10) => {}
+            Ok(()) | Err(Error::LockTimeout) => transaction.rollback_to(&savepoint).await?,
+            Err(error) => return Err(error),
+        }
+        if walks {
+            connection.confirm().await?;
+        }
+        sleep(millis(if one_in(7) { within(2..=60) } else { 1 })).await;
+    }
+    transaction.commit().await.unwrap();
+    Ok(())
+}
+
+#[test]
+fn leaders_that_pass_queues_make_no_deadlock() {
+    for seed in seeds(3) {
+        baton_simhost::run(seed, async move {
+            let bed = baton_testbed::Cluster::new(8192, baton_cache::Config::default());
+            let cluster = Cluster::start_on(bed, 1 + seed as u16 % 4, Config::default()).await;
+            let clients: [_; 30] = cluster.clients(ReadCommitted).await;
+            for at in 3..=5 {
+                assert_eq!(clients[0].insert(at, 0).await, Ok(Inserted::Done));
+            }
+            clients[0].commit().await.unwrap();
+            let (tree, end) = (cluster.tree, now() + Duration::from_secs(15));
+            let work = async move |connection: Connection| {
+                while now() < end {
+                    assert_eq!(lock_in_order(&connection, tree).await, Ok(()));
+                }
+            };
+            join_all(clients.iter().map(|client| client.call(work))).await;
+            // On one node a waiter seldom has a claim to be passed.
+            let passes = baton_simhost::times_reached("leader-passes-a-queue");
+            assert!(passes > 0 || cluster.nodes.len() == 1);
         });
     }
 }
