@@ -60,6 +60,14 @@ fn a_generated_value_stays_if_its_new_one_would_break_a_key() {
     });
 }
 
+/// Expected to fail: only its owner can say what is to become of the rows that refer to it.
+#[test]
+#[should_panic(expected = "it is out of date")]
+fn a_generated_value_that_a_foreign_key_refers_to_is_computed_anew() {
+    let (_cluster, mut client) = open_in_doubt("leftovers", "duplicate-4");
+    assert_eq!(answer(&mut client, "SELECT code FROM code"), "1\n", "it is out of date");
+}
+
 /// A dump then adds it after the rows.
 #[test]
 fn a_check_that_old_rows_now_fail_is_not_valid() {
