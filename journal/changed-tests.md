@@ -85,6 +85,8 @@ Read, and not run, by a second reader that wrote none of them. `.ci` is unchange
 | `the_leader_of_a_queue_is_as_old_…` | f1ce398 | `the_leader_of_a_queue_goes_first_…` replaces it. | Rightly, since a leader now passes the queue. But one that finds four express claims still queues by its age, and that has no test. **Restore:** the old story behind four such claims. |
 | `new_mirrors_are_not_in_sync_while_…` | 3d32957 | Three checks came back, but the read of the bad block may hang. | Before 38dea13 it had to fail. **Restore:** require `Ok(Err(_))`. |
 
+Each has since been restored as its row says.
+
 | Other test | Commit | What changed | Verdict |
 |-|-|-|-|
 | `a_server_with_a_sector_that_is_bad_for_good_…` | d8e924c | It asks for three mirrors that outlast the first, in place of `in sync`. | The test was wrong: another forbids `in sync` in the same state and seed |

@@ -319,7 +319,9 @@ def test_haproxy_resets_the_clients_of_a_failed_node(fault: str, tmp_path: Path)
         os.kill(victim, signal.SIGSTOP if fault == "freeze" else signal.SIGKILL)
         try:
             with pytest.raises(ConnectionResetError):
-                read_to_the_end(line)
+                # The proxy may first probe the client with one byte.
+                assert line.recv(1) == b"N"
+                line.recv(1)
         finally:
             if fault == "freeze":
                 os.kill(victim, signal.SIGCONT)

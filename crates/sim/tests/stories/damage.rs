@@ -14,13 +14,6 @@ use crate::stage::*;
 
 const KEY: u64 = 7;
 
-/// A session's patience is otherwise drawn at random, and may be too short for a large statement.
-pub async fn connect(stage: &Stage, node: usize) -> sql::Session {
-    let mut session = sql::connect(stage, Some(node)).await;
-    session.patience = std::time::Duration::from_secs(1);
-    session
-}
-
 /// Stores a spare block until the staging file has no other, so that a restart repairs none.
 pub async fn flush_staging(stage: &Stage) {
     let change = async |_: &_, cache: &baton_cache::Cache, _: &_| {
@@ -147,7 +140,9 @@ fn a_block_that_is_damaged_on_all_mirrors_is_given_up_only_once_all_have_said_so
 #[test]
 fn free_blocks_that_are_damaged_stop_no_insert() {
     let story = async |stage: &Stage| {
-        let run = async |text: &str| connect(stage, 0).await.query(&Query::new(text), &[]).await;
+        let run = async |text: &str| {
+            sql::connect(stage, Some(0)).await.query(&Query::new(text), &[]).await
+        };
         let fill = "INSERT INTO t SELECT g, repeat('x', 150) FROM generate_series(1, 600) g";
         let create = "CREATE TABLE t (k int PRIMARY KEY, s text)";
         for text in [create, fill, "CHECKPOINT"] {
@@ -184,7 +179,7 @@ fn free_blocks_that_are_damaged_stop_no_insert() {
 fn damaged_scratch_blocks_end_no_life() {
     tell(Stack::Sql, 1, async |stage| {
         stage.write_through(0, 0..8).await;
-        connect(stage, 0).await.query(&Query::new("CHECKPOINT"), &[]).await.unwrap();
+        sql::connect(stage, Some(0)).await.query(&Query::new("CHECKPOINT"), &[]).await.unwrap();
         flush_staging(stage).await;
         stage.servers().into_iter().for_each(Machine::cut_power);
         // Scratch blocks have the highest addresses.
@@ -208,7 +203,7 @@ fn damaged_scratch_blocks_end_no_life() {
 fn a_dropped_table_that_could_not_be_read_at_first_gives_its_room_back() {
     tell(Stack::Sql, 1, async |stage| {
         let run = async |text: &str| {
-            connect(stage, 0).await.query(&Query::new(text), &[]).await.unwrap();
+            sql::connect(stage, Some(0)).await.query(&Query::new(text), &[]).await.unwrap();
         };
         let fill = "CREATE TABLE t (k int PRIMARY KEY, s text);
             INSERT INTO t SELECT g, repeat('x', 150) FROM generate_series(1, 6000) g";
@@ -246,7 +241,12 @@ fn drop_damaged_table(victims: &'static [(u8, usize)]) {
     const MARK: &[u8] = b"to be erased";
     tell_once(Scenario::story(Stack::Sql, 2, 0), async move |stage| {
         let run = async |node, text: &str| {
-            connect(stage, node).await.query(&Query::new(text), &[]).await.unwrap();
+            let mut session = sql::connect(stage, Some(node)).await;
+            // It takes longer than the least patience that a session may draw.
+            if text.starts_with("VACUUM FULL") {
+                session.patience = std::time::Duration::from_secs(1);
+            }
+            session.query(&Query::new(text), &[]).await.unwrap();
         };
         let (disk, size) = (stage.storage.disk(), stage.scenario.block_size as u64);
         let stored = async || {

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use baton_model::{BLOCK_HEADER, BlockId};
-use baton_sim::sql::Query;
+use baton_sim::sql::{self, Query};
 use baton_sim::{Scenario, Stack};
 use baton_simhost::Machine;
 
-use crate::damage::{connect, flush_staging};
+use crate::damage::flush_staging;
 use crate::stage::*;
 
 const FREE: u8 = 0;
@@ -35,6 +35,13 @@ impl Stored {
     fn harm(&self, stage: &Stage) {
         stage.storage.disk().flip_bit(&self.file, self.at + 100, 0);
     }
+}
+
+/// A session's patience is otherwise drawn at random, and may be too short for a large statement.
+async fn connect(stage: &Stage, node: usize) -> sql::Session {
+    let mut session = sql::connect(stage, Some(node)).await;
+    session.patience = std::time::Duration::from_secs(1);
+    session
 }
 
 async fn run(stage: &Stage, node: usize, text: &str) {

@@ -113,7 +113,9 @@ async fn stop_in_a_rebuild(set: &Set, storage: Storage, reached: &[&Rig]) -> (Di
     let missed =
         [a, b].into_iter().filter(|rig| reached.iter().all(|it| it.machine != rig.machine));
     missed.for_each(|rig| Machine::current().link_to(rig.machine).cut());
-    let append = timeout(Duration::from_millis(20), short.append(Lsn(0), "the last".into())).await;
+    // The mirrors must stop before they have copied an append that has been confirmed.
+    let patience = Duration::from_millis(if reached.is_empty() { 100 } else { 20 });
+    let append = timeout(patience, short.append(Lsn(0), "the last".into())).await;
     assert_eq!(append.is_ok(), !reached.is_empty());
     set.0.iter().for_each(|rig| rig.machine.kill());
     (older, short.life())

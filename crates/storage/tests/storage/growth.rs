@@ -227,7 +227,7 @@ fn new_mirrors_are_not_in_sync_while_they_lack_a_block_that_may_yet_be_read() {
     baton_simhost::run(8, async {
         let (Set([first, ..]), storage, is_in_sync, session) = grow_with_a_bad_sector().await;
         assert!(!is_in_sync, "the only copy of a block could now be given up");
-        assert!(!matches!(timeout(A_WHILE, session.read_block(BlockId(1))).await, Ok(Ok(_))));
+        assert!(matches!(timeout(A_WHILE, session.read_block(BlockId(1))).await, Ok(Err(_))));
         first.machine.disk().mend_sectors();
         timeout(A_WHILE, in_sync(&storage)).await.expect("it grows");
         assert_eq!(storage.verify().await.unwrap().problems, [""; 0]);
