@@ -17,3 +17,4 @@ Sort and grouping keys need no fix. PostgreSQL 15 refuses 20,000 different ones 
 **Cost.** A hash of each aggregate's arguments.
 
 **Still open.** Calls of window functions are still compared one by one, so tens of thousands of them get `54000`. PostgreSQL was still at work on 20,000 when a timeout of 15 s ended it.
+Sql `metering::a_statement_may_have_tens_of_thousands_of_window_calls` shows it, and is expected to fail.
