@@ -31,11 +31,3 @@ fn a_generated_column_may_have_a_cast_that_depends_on_the_zone() {
     let sql = "CREATE TABLE t (day date, midnight timestamptz GENERATED ALWAYS AS (day) STORED)";
     check("SELECT", sql, "CREATE TABLE");
 }
-
-#[test]
-#[should_panic(expected = "it still differs")]
-fn a_statement_may_have_tens_of_thousands_of_window_calls() {
-    let calls = Vec::from_iter((0..20_000).map(|i| format!("sum(a + {i}) OVER ()"))).join(",");
-    let sql = format!("SELECT ARRAY[{calls}] FROM t");
-    check("CREATE TABLE t (a int)", sql.leak(), "SELECT 0");
-}
