@@ -103,3 +103,4 @@ Each has since been restored as its row says.
 | Other expected failures of fixed bugs | Several | Each must now pass, with the same story. | Stricter |
 | `ports.rs`, `stuck_mirrors.rs` | 3d32957 | The older cases have their old limits again. | As asked |
 | Two tests of unique indexes in `upgrade.rs` | 657f7b2, d6201bc | Added as expected failures, and then only that mark was removed. | Stricter. They take any error, but `leftovers.rs` requires `55000` |
+| `the_leader_of_a_queue_is_as_old_at_its_next_row_as_at_the_first` | f1ce398 | A leader now passes the gate, which a new test demands. One behind four others still keeps its age there, and the old story is told of that one. | Weaker, and then restored as asked |

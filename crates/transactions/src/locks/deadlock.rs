@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit::status::{Inquiry, Report};
 use crate::commit::writers::{Phase, Progress};
 use crate::database::NodeState;
-use crate::locks::tables::User;
+use crate::locks::tables::{LOOK_FOR_HOLDER, User};
 use crate::peers::{Answer, Question};
 use crate::session::{Session, SessionId};
 use crate::{Connection, Error, Result, Xid};
@@ -138,6 +138,13 @@ impl NodeState {
 
     async fn look_for_cycle(&self, start: Edge) -> Result<Finding> {
         let Some(first) = self.follow_chain(start).await? else { return Ok(Finding::NoCycle) };
+        // A table's user that is queueing for a stronger lock passes that queue once it finds out
+        // that it is being waited for, so such a cycle counts only if it outlasts that.
+        let is_for_user = |edge: &Edge| matches!(edge.on, Party::TableUser(_));
+        let edges = || first.iter().chain([&start]);
+        if edges().any(is_for_user) && !edges().all(is_for_user) {
+            baton_host::sleep(3 * LOOK_FOR_HOLDER).await;
+        }
         let Some(second) = self.follow_chain(start).await? else { return Ok(Finding::NoCycle) };
         let identity = |edge: &Edge| (edge.session, edge.serial);
         // A gate's head is no use as a victim, since the next in line would take over its wait.

@@ -34,7 +34,7 @@ use crate::spans::Span;
 use crate::{Error, Result, Sight, TableLock, Transaction, Wait, Xid};
 
 /// How often a table's user that waits in its queue looks for a holder that is waiting for it.
-const LOOK_FOR_HOLDER: Duration = Duration::from_millis(100);
+pub const LOOK_FOR_HOLDER: Duration = Duration::from_millis(100);
 
 /// Differs after each [`Transaction::change_schema`] of a table. Compare it for equality only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

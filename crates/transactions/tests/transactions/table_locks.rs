@@ -91,6 +91,24 @@ fn of_two_upgrades_the_second_is_the_victim() {
 }
 
 #[test]
+fn a_user_that_is_about_to_pass_a_change_is_in_no_deadlock_with_it() {
+    near_and_far(async |cluster| {
+        let [sharer, ddl, user] = cluster.clients(ReadCommitted).await;
+        sharer.lock_table(TABLE, Share, Wait::Block).await.unwrap();
+        let changing = ddl.lock_table(TABLE, AccessExclusive, Wait::Block).blocks().await;
+        user.lock_table(TABLE, AccessShare, Wait::Block).await.unwrap();
+        // It looks for a deadlock after the change has the table, and before it looks for a holder.
+        user.connection.set_timeouts(Timeouts { lock: None, deadlock: millis(170) });
+        let sharing = user.lock_table(TABLE, Share, Wait::Block).blocks().await;
+        baton_host::sleep(millis(30)).await;
+        sharer.commit().await.unwrap();
+        sharing.await.unwrap();
+        user.commit().await.unwrap();
+        changing.await.unwrap();
+    });
+}
+
+#[test]
 fn a_weak_lock_needs_no_other_node() {
     catches(&[], async |cluster| {
         let [ddl, user] = cluster.clients(ReadCommitted).await;

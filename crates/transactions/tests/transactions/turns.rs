@@ -64,6 +64,47 @@ fn the_leader_of_a_queue_goes_first_at_its_next_row() {
 }
 
 #[test]
+fn a_leader_behind_four_others_is_as_old_at_its_next_row_as_at_the_first() {
+    baton_simhost::run(1, async {
+        let bed = baton_testbed::Cluster::new(8192, baton_cache::Config::default());
+        let cluster = Cluster::start_on(bed, 1, Config::default()).await;
+        let [holder, first, second, last] = cluster.clients(ReadCommitted).await;
+        let leaders: [_; 5] = cluster.clients(ReadCommitted).await;
+        let followers: [_; 5] = cluster.clients(ReadCommitted).await;
+        for at in 3..8 {
+            assert_eq!(holder.insert(at, 0).await, Ok(Inserted::Done));
+        }
+        holder.commit().await.unwrap();
+        let (mut leading, mut following) = (Vec::new(), Vec::new());
+        for ((leader, follower), at) in leaders.iter().zip(&followers).zip(3..) {
+            assert_eq!(holder.add(at, 1).await, WRITTEN);
+            leading.push(leader.add(at, 1).blocks().await);
+            following.push(follower.add(at, 1).blocks().await);
+        }
+        assert_eq!(first.add(2, 1).await, WRITTEN);
+        let next = second.add(2, 1).blocks().await;
+        let _last = last.add(2, 1).blocks().await;
+        holder.commit().await.unwrap();
+        assert_eq!(join_all(leading).await, [WRITTEN; 5]);
+
+        let mut leading = Vec::new();
+        for leader in &leaders {
+            leading.push(leader.add(2, 1).blocks().await);
+        }
+        let fifth = leading.pop().unwrap();
+        first.commit().await.unwrap();
+        for (leader, adding) in leaders.iter().zip(leading) {
+            assert_eq!(adding.await, WRITTEN);
+            leader.commit().await.unwrap();
+        }
+        // It does not pass the head of the gate.
+        assert_eq!(next.await, WRITTEN);
+        second.commit().await.unwrap();
+        assert_eq!(timeout(millis(100), fifth).await.ok(), Some(WRITTEN));
+    });
+}
+
+#[test]
 fn a_stream_of_leaders_leaves_turns_to_the_queue_that_they_pass() {
     near_and_far(async |cluster| {
         let clients: [_; 16] = cluster.clients(ReadCommitted).await;
