@@ -21,14 +21,29 @@ their node already, which starved other nodes. Two of the old tests caught that.
 
 **Cost.** Not measured here. In the simulated test below, fairness takes about 6% off the payments.
 
-**What is left.** Ten runs of ten passed before the needless deadlock was fixed, with longest waits of 2.7 to 4.4 s. One of four failed after that.
-Eight of its nine stalls began around two rewrites of the table, which took 2.2 s, and ended during a mirror's rebuild. That run was not traced.
-The deadlock's fix brings cause 4 back for a row that has sharers, which may have had a part. A wait is also as long as its queue takes, so
-a slower machine fails more often.
+**A second attempt.** One run in four still failed, so the waits were traced again. The machine was slower by then: its host took 20 to 30% of the
+eight cores' time, a round trip between nodes took 5 ms, and a run made a quarter of the transactions. The hottest row changed hands four times a second.
+
+7. Its holder spent a third of its time in the queues of later rows, behind whole turns of other nodes. It now passes them with an express claim, which halved that.
+8. It fetched five leaves one after another, at about 15 ms each. It now fetches those of a new row side by side, which saved at most a seventh of that time.
+9. It spent a tenth of its time on the one leaf of all tables' cells, which `LOCK TABLE` of another table kept taking away. A busy cell now gets its own leaf, which saved two thirds of that.
+10. An errand was sent back after 1.5 s even from a queue that moved. It thus lost its table lock, and then waited for a whole rewrite. It now stays.
+11. Those who had waited for a rewrite reached their rows in no order. That wait now counts at the gate.
+12. Cause 4 had come back for rows with sharers, and is [fixed again](false-deadlock-beside-a-key-sharer.md).
+
+Homes for cooler leaves, fewer tries at gathering, and making every followed holder a leader did nothing that stood out from the noise, and were not kept.
+The express claim is a new tag in a cell. It costs a logged write, and may move a row between nodes twice more. No cost was measured.
+
+**What is left.** The audit still fails. Two traced runs had 14 and 8 stalls where the old code had 48 and 70, but the four runs of f1ce398 with three mirrors had 23 to 64,
+so a gain for the whole audit is not shown. That difference was not traced. The machine's load varied, and f1ce398 also has other changes, and no longer makes those of cause 11 urgent.
+The new code was never run on a quiet machine. A holder still needs about 100 ms on the busy one for its messages, 25 clients may queue for one row, and a rewrite adds
+1 to 3 s to their waits. A wait is as long as its queue takes.
 
 **Test.** `crates/transactions/tests/transactions/turns.rs` has causes 1 and 6, and a crowd like the audit's, which waited 6.8 s before.
 Causes 2 to 4 have only that crowd. `time_spent_at_the_home_counts_in_the_queue_on_its_own_node` in `crates/sql/tests/sessions/errands.rs` has cause 5.
 `streams_of_blockers_of_both_ranks_leave_turns_to_each_other_and_to_the_rest` in `crates/cache/tests/cache/transfers.rs` has the master's side of 6.
+`turns.rs` also has causes 7, 11 and 12, and `table_locks.rs` beside it has 9. `hot_rows.rs` and `errands.rs` in `crates/sql/tests/sessions` have 8 and 10.
+`nobody_waits_five_seconds_for_such_rows_while_messages_are_slow` in `turns.rs` is expected to fail.
 
 ## Every run
 
@@ -63,3 +78,31 @@ other promise. None was made on fewer cores. The traced builds are 388f378 with 
 | | 3 | 3 | 120 | 132,994 | **9** | 6.6 |
 | | 1 | 2 | 120 | 159,164 | 0 | 3.4 |
 | | 3 | 4 | 120 | 163,090 | 0 | 3.6 |
+
+These are the second attempt's, on the slower machine. Here too no run broke another promise. One more never started, for a bug in the tracing.
+The four others that were planned for f1ce398 were not made, since all had failed and the cores were needed for a fix.
+
+| Code | Storage servers | Seed | Seconds | Transactions | Over 5 s | Longest, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| d6201bc | 3 | 3 | 120 | 38,560 | **48** | 8, the limit |
+| Traced, no fix | 3 | 3 | 120 | 32,887 | **70** | 8.0 |
+| The same | 3 | 3 | 30 | 7,660 | **16** | 7.9 |
+| Traced: 8 | 3 | 3 | 30 | 7,673 | **2** | 5.8 |
+| The same, to watch the processors | 3 | 3 | 15 | 3,940 | **2** | 5.9 |
+| 8, and more homes | 3 | 3 | 30 | 7,399 | **25** | 8, the limit |
+| 8 and 9 | 3 | 3 | 30 | 8,576 | 0 | 4.5 |
+| The same, with more homes and leaders, and less gathering | 3 | 3 | 30 | 8,856 | **19** | 7.7 |
+| The same, with wider fetches in place of the homes | 3 | 3 | 30 | 9,715 | **20** | 7.6 |
+| 8, 11 and 12 | 3 | 3 | 30 | 7,567 | **6** | 6.3 |
+| The same, with 7 | 3 | 3 | 30 | 8,069 | **2** | 5.8 |
+| All but 10 | 3 | 3 | 30 | 8,739 | **6** | 6.6 |
+| The same, with more homes | 3 | 3 | 30 | 9,080 | 0 | 4.5 |
+| The same, with more leaders instead | 3 | 3 | 30 | 8,831 | 0 | 4.4 |
+| All but 10 | 3 | 3 | 120 | 35,822 | **14** | 5.9 |
+| Traced: 7 to 12 | 3 | 3 | 120 | 32,777 | **8** | 8, the limit |
+| f1ce398 | 1 | 1 | 120 | 48,805 | **1** | 5.3 |
+| | 1 | 2 | 120 | 33,205 | **13** | 6.6 |
+| | 3 | 1 | 120 | 30,769 | **64** | 8, the limit |
+| | 3 | 2 | 120 | 34,181 | **37** | 8, the limit |
+| | 3 | 3 | 120 | 34,760 | **23** | 6.4 |
+| | 3 | 4 | 120 | 28,338 | **34** | 8, the limit |
