@@ -41,3 +41,21 @@ those of `e06a44b`, which explains the worst run of each. The books were correct
 
 Every median of `e06a44b` lies within the old range, except that of the median wait, which is below it. Those ranges are too wide to show a cost of a tenth. In the one undisturbed run of
 `18f433c`, pipelines were faster than in either of `e06a44b`'s: the skewed load then lost 4 to 9%, and the even one 10 to 14%. Transactions that are sent statement by statement lay on both sides of it.
+
+## With the repairs of 0.5.0
+
+`18f433c` against `8aae139`, as in the last section. The host was busy during the first run of each: the cores waited for it for 657, 1 and 1 s in the runs of `18f433c`, and for
+310, 1 and 6 s in those of `8aae139`. The books were correct in every run.
+
+| | `18f433c` | `8aae139` |
+| --- | --- | --- |
+| Loading, in s | 10.0, 9.5, 9.0 | 15.1, 9.9, 10.0 |
+| `-c 512`, 12 s, a second | 64,485, 66,518, 67,943 | 15,368, 63,115, 60,865 |
+| `-c 512 --skew 0`, 8 s, a second | 30,371, 71,226, 71,266 | 33,942, 69,281, 65,000 |
+| `-c 64 --skew 0 --stepwise`, 6 s, a second | 2,888, 23,561, 24,564 | 5,639, 23,612, 21,133 |
+| `-c 64 --stepwise`, 6 s, a second | 3,505, 17,457, 18,231 | 6,427, 18,138, 16,777 |
+| A survivor's wait after a kill, median, in ms | 183, 39, 33 | 53, 50, 39 |
+| The same, worst of three | 285, 98, 90 | 86, 78, 91 |
+
+In the two quiet pairs, skewed pipelines lost 5 and 10%, and even ones 3 and 9%. Transactions that are sent statement by statement were level in one pair, and lost 8 to 14% in
+the other. Which repairs cost that was not measured.

@@ -21,3 +21,5 @@ to fail without it.
 | A table's growth may hang behind a lost log read. | [Fixed](blocked-blocks-go-unnoticed.md) with that bug, which watches the same connection. |
 | A mirror that moved and never claimed its seat may displace its replacement. | Reproduced and [fixed](abandoned-move-displaces-a-mirror.md). |
 | A server with 104 MiB once ignored SIGTERM. | Reproduced on 0.3.0, and 0.4.0 refuses that limit. It led to [another bug](storage-ignores-sigterm-while-it-starts.md), which is fixed. |
+| A growth still waits for a block that can't be read, if the new mirror holds an older version of it. | Read, and not tried. |
+| Clients are told that an awaited block's contents "are lost", though it may yet be read. | Seen, and not changed. |

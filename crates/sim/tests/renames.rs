@@ -58,10 +58,13 @@ fn archive() -> String {
     )
 }
 
+/// Errors that a statement could get only by acting on a stale name.
+const FALSE_ERRORS: &[&str] = &["42P06", "42704", "42710", "42P01"];
+
 /// Says whether all of the statements succeeded.
-async fn transact(session: &mut Session, statements: &str) -> bool {
+async fn transact(session: &mut Session, statements: &str, excused: &[&str]) -> bool {
     for sql in format!("BEGIN; {statements}; COMMIT").split(';') {
-        if session.query(&Query::new(sql), &[]).await.is_err() {
+        if session.query(&Query::new(sql), excused).await.is_err() {
             let _ = session.query(&Query::new("ROLLBACK"), &[]).await;
             return false;
         }
@@ -76,27 +79,28 @@ async fn patient_session(cluster: &Rc<Cluster>) -> Session {
     session
 }
 
-async fn client(cluster: &Rc<Cluster>, client: usize) {
+async fn client(cluster: &Rc<Cluster>, client: usize, excused: &[&str]) {
     for turn in 0..TRANSACTIONS_EACH {
         let statements = if one_in(4) { archive() } else { pick(CHANGES).to_owned() };
         let number = (client * TRANSACTIONS_EACH + turn).to_string();
-        transact(&mut patient_session(cluster).await, &statements.replace('#', &number)).await;
+        let statements = statements.replace('#', &number);
+        transact(&mut patient_session(cluster).await, &statements, excused).await;
     }
 }
 
-async fn archive_under_waiters(cluster: &Rc<Cluster>) -> Verdict {
+async fn archive_under_waiters(cluster: &Rc<Cluster>, excused: &[&str]) -> Verdict {
     let set_up = format!(
         "{NEW_SCHEMA}; CREATE TYPE state AS ENUM ('new'); CREATE ROLE ops; CREATE TABLE vault ();
          CREATE TABLE seals (number int, contents text)"
     );
-    assert!(transact(&mut patient_session(cluster).await, &set_up).await);
+    assert!(transact(&mut patient_session(cluster).await, &set_up, &[]).await);
     let crash = async {
         sleep(millis(0..1000)).await;
         cluster.machine(below(NODES)).kill();
         sleep(millis(0..1000)).await;
         cluster.heal();
     };
-    join(join_all((0..CLIENTS).map(|number| client(cluster, number))), crash).await;
+    join(join_all((0..CLIENTS).map(|number| client(cluster, number, excused))), crash).await;
     cluster.whole().await;
     let mut session = patient_session(cluster).await;
     let seals = session.query(&Query::new("TABLE seals"), &[]).await.expect("the cluster is whole");
@@ -112,8 +116,9 @@ async fn archive_under_waiters(cluster: &Rc<Cluster>) -> Verdict {
     Ok(())
 }
 
-fn run(seed: u64, bug: Option<&str>) -> Verdict {
-    simulate(Scenario::story(Stack::Sql, NODES, seed).with_bug(bug), archive_under_waiters).verdict
+fn run(seed: u64, bug: Option<&str>, excused: &'static [&str]) -> Verdict {
+    let story = async move |cluster: &Rc<Cluster>| archive_under_waiters(cluster, excused).await;
+    simulate(Scenario::story(Stack::Sql, NODES, seed).with_bug(bug), story).verdict
 }
 
 #[test]
@@ -121,14 +126,15 @@ fn what_was_renamed_is_out_of_its_waiters_reach() {
     let seeds =
         std::env::var("SEEDS").map_or(40, |seeds| seeds.parse().expect("SEEDS is a number"));
     for seed in 0..seeds {
-        run(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        run(seed, None, &[]).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
 
 #[test]
 fn a_name_that_is_not_resolved_again_is_noticed() {
-    // In many seeds a false error gives it away before any loss does.
-    let run = |seed| run(seed, Some("names-resolved-before-a-wait")).err();
-    assert!((0..8).all(|seed| run(seed).is_some()));
-    assert!((0..40).filter_map(run).any(|violation| violation.checker == Checker::Durability));
+    let run = |seed, excused| run(seed, Some("names-resolved-before-a-wait"), excused).err();
+    assert!((0..8).all(|seed| run(seed, &[]).is_some()));
+    // A false error gives it away before any loss does, so the search for a loss goes past those.
+    let mut violations = (0..40).filter_map(|seed| run(seed, FALSE_ERRORS));
+    assert!(violations.any(|violation| violation.checker == Checker::Durability));
 }

@@ -1,5 +1,7 @@
 //! The names of the one collation, which compares bytes.
 
+use baton_values::Type;
+
 /// A name that a column or an index was given. It is kept only for dumps, since PostgreSQL's default
 /// may be another order, and for the tools that compare schemas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +22,12 @@ impl Collation {
             Self::Posix => "POSIX",
             Self::UcsBasic => "ucs_basic",
         }
+    }
+
+    /// The one that a value has if it is declared so.
+    pub fn implied(declared: Option<Self>, ty: Type) -> Self {
+        let is_name = ty.element().unwrap_or(ty) == Type::Name;
+        declared.unwrap_or(if is_name { Self::C } else { Self::Default })
     }
 
     /// How it is stored.

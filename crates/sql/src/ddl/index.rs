@@ -86,12 +86,12 @@ impl Draft<'_> {
                 _ => (label(&sql)?, Key::Expression { sql, ty: bound.ty() }),
             };
             require_collatable(bound.ty(), item.collation)?;
-            let implied = match key {
+            let declared = match key {
                 Key::Column(column) => self.table.columns[column].collation,
                 Key::Expression { .. } => None,
             };
             let collation =
-                item.collation.filter(|it| *it != implied.unwrap_or(Collation::Default));
+                item.collation.filter(|it| *it != Collation::implied(declared, bound.ty()));
             parts.push(IndexPart { key, order: item.order, class: item.class, collation });
             labels.push(label);
             read.extend(bound.columns());

@@ -18,8 +18,8 @@ pub(super) struct Retype<'c> {
     before: Column,
     written: &'c TypeName,
     to: (Type, Typmod),
-    /// Over the row as it was before the statement.
     collation: Option<Collation>,
+    /// Over the row as it was before the statement.
     transform: Expression,
     keeps_values: bool,
 }
@@ -92,6 +92,12 @@ impl Draft<'_> {
 
     async fn retype_column(&mut self, retype: &Retype<'_>) -> Result<()> {
         let &Retype { at, to: (ty, typmod), ref before, .. } = retype;
+        // An index that has come to have the column's collation follows the column.
+        let implied = Collation::implied(before.collation, before.ty);
+        let parts = self.table.indexes.iter_mut().flat_map(|index| &mut index.parts);
+        for part in parts.filter(|part| matches!(part.key, Key::Column(it) if it == at)) {
+            part.collation.take_if(|it| *it == implied);
+        }
         let column = &mut self.table.columns[at];
         (column.ty, column.typmod, column.collation) = (ty, typmod, retype.collation);
         if !retype.keeps_values {

@@ -81,3 +81,11 @@ ALTER TABLE sorted ADD UNIQUE USING INDEX five;
 -- => ERROR:  42809
 ALTER TABLE sorted ALTER d TYPE int USING 1;
 -- => ERROR:  42804
+
+-- An index's collation that its column has too is the column's, and so holds up no change.
+CREATE TABLE retyped (d text, n name);
+CREATE INDEX ON retyped (d COLLATE "C");
+ALTER TABLE retyped ALTER d TYPE text COLLATE "C";
+ALTER TABLE retyped ALTER d TYPE int USING d::int;
+CREATE UNIQUE INDEX by_name ON retyped (n COLLATE "C");
+ALTER TABLE retyped ADD UNIQUE USING INDEX by_name;

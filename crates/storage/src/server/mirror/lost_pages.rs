@@ -22,6 +22,8 @@ use crate::server::service::Service;
 
 /// For how long a new mirror tries to copy a block, before it goes on without it.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A disk may retry a bad sector for this long, before it reports the error.
+const SLOWEST_READ: Duration = Duration::from_secs(60);
 /// They are listed in the control record. If more can't be read, the mirror waits for the disk.
 const MAX_AWAITED: usize = 1024;
 
@@ -84,7 +86,11 @@ impl Service {
 
     /// None if another mirror has the block, or does not answer.
     async fn lack_of(&self, fan: &Fan, id: BlockId) -> Option<Lack> {
-        let lack_on = async |seat| match timeout(PERIOD * 4, self.fetch(fan, seat, &[id]))
+        let patience = |seat: usize| match fan.lanes()[seat].is_connected() {
+            true => SLOWEST_READ,
+            false => PERIOD * 4,
+        };
+        let lack_on = async |seat| match timeout(patience(seat), self.fetch(fan, seat, &[id]))
             .await
             .ok()?
             .as_deref()
