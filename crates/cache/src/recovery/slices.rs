@@ -3,7 +3,7 @@
 //! The reader rebuilds the hottest blocks in one reading: see `hot.rs`. For any other block that
 //! somebody waits for, it reads just the stretches of the log that change it.
 //!
-//! For the rest, it keeps the changes of one *slice* of the buckets, and reads the whole log again
+//! For the rest, it keeps the changes of one *slice* of the buckets, and reads the log again
 //! for the next. Masters settle their buckets in order, so each slice is read about once.
 //!
 //! Each kind of reading goes on by itself, and takes in as many of the blocks that have queued for it
@@ -22,6 +22,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::logs::{Followed, unless_outdated};
 use crate::{Cache, Config};
+
+/// A reading for more blocks takes the whole log, since each is looked up in every outline.
+const MOST_LOOKED_UP: usize = 512;
 
 /// Where a reader has one log's changes to a block.
 pub(super) enum Source {
@@ -175,6 +178,8 @@ impl Cache {
                 return;
             }
             let slice = (!is_awaited).then(|| self.busiest_slice(whole, &waiters));
+            // The waiters' blocks may all be too heavy for it.
+            let slice = slice.filter(|it| waiters.iter().any(|&(block, _)| it.has(whole, block)));
             let mut bytes = 0;
             let is_taken = |&mut (block, _): &mut Waiter| {
                 let more = whole.shed_bytes(block);
@@ -244,7 +249,12 @@ impl Cache {
     ) -> Result<LogIndex, Damage> {
         rare!("a dead log is read again for a slice");
         followed.slices.last.lock().take();
-        let extent = unless_outdated(self.0.life.storage().log_extent(log).await).await?;
+        let own = whole.blocks().map(|(block, _)| block).filter(|&block| slice.has(whole, block));
+        let blocks = Vec::from_iter(own.chain(others.iter().copied()).take(MOST_LOOKED_UP + 1));
+        let stretches = match blocks.len() <= MOST_LOOKED_UP {
+            true => whole.stretches_with(&blocks),
+            false => vec![unless_outdated(self.0.life.storage().log_extent(log).await).await?],
+        };
         let (others, of_others) = (HashSet::from_iter(others), RefCell::<LogIndex>::default());
         let add = |index: &mut LogIndex, appends: &[_]| {
             let of_others = &mut of_others.borrow_mut();
@@ -253,7 +263,7 @@ impl Cache {
             index.add_only(appends, |block| slice.has(whole, block))
         };
         let mut index = LogIndex::default();
-        self.read_into(&mut index, log, [extent], add).await?;
+        self.read_into(&mut index, log, stretches, add).await?;
         *followed.slices.last.lock() = Some((slice, Arc::new(Part { index, _share: None })));
         Ok(of_others.into_inner())
     }

@@ -231,3 +231,48 @@ fn dead_logs_are_retired_while_a_node_keeps_crashing() {
         }
     });
 }
+
+/// Recovers a log that changes each of `blocks` blocks `laps` times, an append a change, with a
+/// reader that has room for a hundredth of it. Returns how many times over the log was read.
+async fn readings_of_a_far_too_long_log(blocks: u64, laps: u8) -> u64 {
+    let (horizon, replay_bytes, read_bytes) = (Duration::from_secs(3600), 8 << 10, 1 << 10);
+    let config = Config { horizon, replay_bytes, read_bytes, ..Config::default() };
+    let (_cluster, nodes) = start(config, 3).await;
+    on(&nodes[1], async move |cache| {
+        for (lap, id) in (1..=laps).flat_map(|lap| (0..blocks).map(move |id| (lap, id))) {
+            let end = {
+                let mut block = cache.write(BlockId(id)).await.unwrap();
+                increment(&mut block);
+                block.put(8, &[lap; BLOCK_SIZE / 2]);
+                block.finish()
+            };
+            cache.durable(end).await.unwrap();
+        }
+    })
+    .await;
+    let parts = nodes[1].cache.log_length() / read_bytes;
+    nodes[1].machine.kill();
+    recovered(&nodes[0], &nodes[1]).await;
+    let readings = times_reached("a part of a dead log is read") / parts;
+    for id in (0..blocks).map(BlockId) {
+        assert_eq!(read(&nodes[0], id).await, u64::from(laps));
+    }
+    readings
+}
+
+#[test]
+fn a_slice_of_few_blocks_does_not_cost_a_reading_of_the_whole_log() {
+    run(1, async {
+        let readings = readings_of_a_far_too_long_log(2500, 1).await;
+        assert!(readings < 16, "the log was read {readings} times");
+    });
+}
+
+/// Each block has too many changes for a slice, and too few for a hot page.
+#[test]
+fn no_slice_is_read_for_blocks_that_it_would_leave_out() {
+    run(1, async {
+        readings_of_a_far_too_long_log(500, 5).await;
+        assert_eq!(times_reached("a dead log is read again for a slice"), 0);
+    });
+}
