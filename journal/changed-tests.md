@@ -106,4 +106,4 @@ Each has since been restored as its row says.
 | `the_leader_of_a_queue_is_as_old_at_its_next_row_as_at_the_first` | f1ce398 | A leader now passes the gate, which a new test demands. One behind four others still keeps its age there, and the old story is told of that one. | Weaker, and then restored as asked |
 
 After that reading, `a_name_that_is_not_resolved_again_is_noticed` failed: false errors gave its planted bug away in all of 150 seeds, before any loss could. Its search for a
-loss now goes past four such errors, on the same 40 seeds. Its other check, and the test without the planted bug, still excuse none.
+loss now goes past four such errors, on the same 40 seeds. Its other check, and the test without the planted bug, still excuse none. A second reader found it as strict.

@@ -38,3 +38,11 @@ Open. Each has a test that is expected to fail, in `crates/sql/tests/sessions/op
   that of `RANGE $1 PRECEDING` over a `smallint` is `bigint`. Drivers that check types send those today, and would stop working.
   What a `regclass` would gain them is an OID in place of the name, and the text now takes that too: `parameters::a_sequence_may_be_given_by_its_oid`.
   The tester's own script for `parameters-are-typed-otherwise` was lost.
+
+Seen once or only read, in the repairs of 0.5.0, and not followed up:
+
+- `CREATE TABLE AS` and views don't keep a column's `COLLATE`, and an index on an expression is shown without `COLLATE "default"`.
+- The upgrade makes a check `NOT VALID`, or leaves a generated value as it is, on an error that may pass, such as `53200`. It logs both.
+- `EXISTS` keeps all of a volatile `FROM` in one array, which may meet a limit.
+- One damaged block of the catalog kept a node from starting, in 0.4.0 too.
+- `23505` lacks its schema field, ActiveRecord reads a float default of `1.0e-07` as nil, and sqlx's `describe` gets `0A000` for `EXPLAIN (FORMAT JSON)`.
