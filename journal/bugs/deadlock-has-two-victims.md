@@ -10,7 +10,7 @@
 higher did not care whether a lower one was looking.
 
 **Fix:** A session is the victim only if it has said that it is looking, and then seen no other in the cycle say so. The lower one takes its word back until the
-higher has done, and the higher keeps its own and looks again (`locks/deadlock.rs`).
+higher has done, and the higher keeps its own and looks again (`locks/deadlock.rs`). That [could leave a deadlock with no victim](row-queues-stand-still.md), so only one that offers to be the victim now says so.
 
 **Test:** transactions `row_locks::a_deadlock_has_one_victim_though_one_look_overtakes_another`.
 

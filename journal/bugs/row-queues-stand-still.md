@@ -1,19 +1,20 @@
-# Open: the queues for contended rows stand still
+# A deadlock through a table lock went without a victim
 
 **Found by:** fresh seeds of the simulator, at 1bb3afd.
 
-**Cases:** Seeds 6000498, 6000546 and 6000910, the three that failed of 1,000 from 6000000. None of 3,000 failed with `--stack blocks`. None of 3,500, over both stacks, had
-failed shortly before d6201bc, so it is probably new.
+**Cases:** Seeds 6000498, 6000546 and 6000910, the three that failed of 1,000 from 6000000.
 
-**How it showed:** No check of data failed.
+**How it showed:** All the waiters for one row stood still for 7 to 10 s or more. No check of data failed.
 
-- 6000498: a node with a wrong MTU is evicted, and then the waiters for one row get nothing for 10 s, until their clients give up. Many are pipelines.
-- 6000546: in an outage, waiters stand for 7.5 s, until one gets `40P01`. A `CREATE INDEX` is among them.
-- 6000910: after all has healed, commits stop for 5 s, and waits reach 7.8 s.
+**Cause:** Two repairs of 0.5.0 met. Traces of the three seeds showed the same thing: a real deadlock through a strong table lock, which its members found again and again.
+Under [the rule of one victim](deadlock-has-two-victims.md), the victim had to see nobody else in the cycle looking. But those that would leave the role to it
+also said that they were looking. And [a look at such a cycle had come to take 300 ms](readers-that-lock-starve-a-change.md), of every 800. With a few members, one
+nearly always was.
 
-**Cause:** Not found. It looks like a deadlock that is seen late or never. The suspects are express claims and errands that stay in a queue (f1ce398), the table locks of
-c7e050f and f87ef2f, and the rule that gives a deadlock one victim (f2072b9).
+**Fix:** A look is silent. Only one that may be the victim then bids, for its second round, and lower bids are taken back until the highest has done
+(`locks/deadlock.rs`).
 
-**Fix:** None yet. f1ce398 has shown no gain for the audit as a whole, so it should be undone if it is the cause and can't be mended.
+**Test:** transactions `table_locks::a_long_deadlock_through_a_table_gets_its_victim_at_once`, which gets no victim in time without the fix. The three seeds pass,
+which proves little, since the fix changes their runs. [The sweeps](../final-audit.md) prove more.
 
-**Test:** `seeds::a_rows_queue_goes_on_after_an_eviction` is expected to fail. Any change of code gives that seed another run, so its passing proves no fix.
+**Cost:** None. A session that waits for no deadlock does no more than before.

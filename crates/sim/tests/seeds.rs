@@ -16,9 +16,7 @@ fn the_whole_cluster_keeps_its_promises() {
     all_pass(&Sweep::new(Stack::Sql, 0..16));
 }
 
-/// Expected to fail: the waiters for one row all stand still after a node's eviction.
 #[test]
-#[should_panic(expected = "Availability")]
 fn a_rows_queue_goes_on_after_an_eviction() {
     all_pass(&Sweep::new(Stack::Sql, 6_000_498..6_000_499));
 }

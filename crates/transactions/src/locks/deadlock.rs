@@ -6,6 +6,7 @@
 //! the session gives up with `40P01`. As in PostgreSQL, the victim is whoever looks first after the
 //! cycle has closed.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -55,8 +56,8 @@ pub struct Edge {
     session: SessionId,
     serial: u64,
     pub on: Party,
-    /// It is looking for a deadlock right now.
-    looking: bool,
+    /// It has found a cycle, and offers to be its victim.
+    bids: bool,
     has_looked: bool,
 }
 
@@ -65,15 +66,6 @@ pub struct Edge {
 /// be 0, and at worst looks at the row once too often.
 #[derive(Default)]
 pub struct Awaited(Option<(Xid, u64)>);
-
-enum Finding {
-    NoCycle,
-    Cycle,
-    /// A higher session of the cycle is looking too, and goes first.
-    HigherIsLooking,
-    /// A lower one is, and may have passed this one before it began to look.
-    LowerIsLooking,
-}
 
 struct Waiting<'s>(&'s Session);
 
@@ -136,35 +128,25 @@ impl NodeState {
         }
     }
 
-    async fn look_for_cycle(&self, start: Edge) -> Result<Finding> {
-        let Some(first) = self.follow_chain(start).await? else { return Ok(Finding::NoCycle) };
+    /// The other waits of the cycle that `start` is in, if it may be that cycle's victim.
+    async fn look_for_cycle(&self, start: Edge) -> Result<Option<Vec<Edge>>> {
+        let Some(chain) = self.follow_chain(start).await? else { return Ok(None) };
+        let edges = || std::iter::once(&start).chain(&chain);
+        // A gate's head is no use as a victim, since the next in line would take over its wait.
+        let is_gate = |edge: &Edge| matches!(edge.on, Party::Gate(..));
+        let mut others = edges().zip(&chain).filter(|(before, _)| !is_gate(before));
+        if chain.last().is_some_and(is_gate)
+            || start.has_looked && others.any(|(_, edge)| !edge.has_looked)
+        {
+            return Ok(None);
+        }
         // A table's user that is queueing for a stronger lock passes that queue once it finds out
         // that it is being waited for, so such a cycle counts only if it outlasts that.
         let is_for_user = |edge: &Edge| matches!(edge.on, Party::TableUser(_));
-        let edges = || first.iter().chain([&start]);
         if edges().any(is_for_user) && !edges().all(is_for_user) {
             baton_host::sleep(3 * LOOK_FOR_HOLDER).await;
         }
-        let Some(second) = self.follow_chain(start).await? else { return Ok(Finding::NoCycle) };
-        let identity = |edge: &Edge| (edge.session, edge.serial);
-        // A gate's head is no use as a victim, since the next in line would take over its wait.
-        let is_gate = |edge: &Edge| matches!(edge.on, Party::Gate(..));
-        let mut others = std::iter::once(&start)
-            .chain(&second)
-            .zip(&second)
-            .filter(|(before, _)| !is_gate(before))
-            .map(|(_, edge)| edge);
-        let is_for_another = second.last().is_some_and(is_gate)
-            || start.has_looked && others.clone().any(|edge| !edge.has_looked);
-        Ok(if is_for_another || !first.iter().map(identity).eq(second.iter().map(identity)) {
-            Finding::NoCycle
-        } else if others.clone().any(|edge| edge.looking && edge.session > start.session) {
-            Finding::HigherIsLooking
-        } else if others.any(|edge| edge.looking) {
-            Finding::LowerIsLooking
-        } else {
-            Finding::Cycle
-        })
+        Ok(Some(chain))
     }
 }
 
@@ -195,23 +177,17 @@ impl Connection {
         wait: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let session = &*self.0.session;
-        let edge = Edge {
-            session: session.id,
-            serial: self.next_serial(),
-            on,
-            looking: false,
-            has_looked: false,
-        };
+        let serial = self.next_serial();
+        let edge = Edge { session: session.id, serial, on, bids: false, has_looked: false };
         *session.waiting.lock() = Some(edge);
         let _waiting = Waiting(session);
         match select(pin!(wait), pin!(self.watch_for_deadlock(edge))).await {
             Either::Left((result, _)) => result,
-            Either::Right((error, _)) => Err(error),
+            Either::Right((Err(error), _)) => Err(error),
         }
     }
 
-    async fn watch_for_deadlock(&self, mut edge: Edge) -> Error {
-        let publish = |edge| *self.0.session.waiting.lock() = Some(edge);
+    async fn watch_for_deadlock(&self, mut edge: Edge) -> Result<Infallible> {
         // Two that both want to upgrade a table lock need not wait to be told.
         if matches!(edge.on, Party::TableUser(_))
             && let Ok(Some(chain)) = self.node().follow_chain(edge).await
@@ -221,25 +197,37 @@ impl Connection {
         } else {
             baton_host::sleep(self.0.timeouts.get().deadlock).await;
         }
-        // The victim is one that has said that it is looking, and then seen no other say so.
-        let mut looking = true;
         loop {
-            publish(Edge { looking, ..edge });
-            let pause;
-            (pause, looking) = match self.node().look_for_cycle(edge).await {
-                Err(error) => return error,
-                Ok(Finding::Cycle) if looking => {
-                    self.node().counters.deadlocks.add_one();
-                    return Error::Deadlock;
-                }
-                Ok(Finding::Cycle | Finding::LowerIsLooking) => (DEFERENCE, true),
-                Ok(Finding::HigherIsLooking) => (DEFERENCE, false),
-                Ok(Finding::NoCycle) => (LATER_LOOKS, true),
-            };
-            edge.has_looked |= pause == LATER_LOOKS;
-            publish(Edge { looking: looking && pause == DEFERENCE, ..edge });
-            baton_host::sleep(pause).await;
+            if let Some(cycle) = self.node().look_for_cycle(edge).await?
+                && self.is_victim(edge, &cycle).await?
+            {
+                self.node().counters.deadlocks.add_one();
+                return Err(Error::Deadlock);
+            }
+            edge.has_looked = true;
+            *self.0.session.waiting.lock() = Some(edge);
+            baton_host::sleep(LATER_LOOKS).await;
         }
+    }
+
+    /// The victim is one that has bid, and then seen the same cycle with no other bid. Lower sessions
+    /// take theirs back, so the highest soon does. Says `false` once the cycle is gone.
+    async fn is_victim(&self, edge: Edge, cycle: &[Edge]) -> Result<bool> {
+        let identity = |edge: &Edge| (edge.session, edge.serial);
+        let is_same = |again: &Vec<Edge>| again.iter().map(identity).eq(cycle.iter().map(identity));
+        let publish = |bids| *self.0.session.waiting.lock() = Some(Edge { bids, ..edge });
+        let mut bids = true;
+        publish(bids);
+        while let Some(again) = self.node().follow_chain(edge).await?.filter(is_same) {
+            let highest = again.iter().filter(|it| it.bids).map(|it| it.session).max();
+            if bids && highest.is_none() {
+                return Ok(true);
+            }
+            bids = highest < Some(edge.session);
+            publish(bids);
+            baton_host::sleep(DEFERENCE).await;
+        }
+        Ok(false)
     }
 
     /// Waits until a transaction has let go of some or all of its locks. A local one that is

@@ -108,6 +108,28 @@ fn a_user_that_is_about_to_pass_a_change_is_in_no_deadlock_with_it() {
     });
 }
 
+/// The others have waited long, and so one of them is always in the middle of another look.
+#[test]
+fn a_long_deadlock_through_a_table_gets_its_victim_at_once() {
+    near_and_far(async |cluster| {
+        let [user, ddl] = cluster.clients(ReadCommitted).await;
+        let ring: [_; 6] = cluster.clients(ReadCommitted).await;
+        for (at, client) in (10..).zip(&ring) {
+            assert_eq!(client.insert(at, 0).await, Ok(Inserted::Done));
+        }
+        user.lock_table(TABLE, RowExclusive, Wait::Block).await.unwrap();
+        let _changing = ddl.lock_table(TABLE, AccessExclusive, Wait::Block).blocks().await;
+        let _reading = ring[0].lock_table(TABLE, AccessShare, Wait::Block).blocks().await;
+        let mut following = Vec::new();
+        for (before, client) in (10..).zip(&ring[1..]) {
+            following.push(client.insert(before, 0).blocks().await);
+        }
+        baton_host::sleep(millis(3000)).await;
+        let closing = baton_host::timeout(millis(1500), user.insert(15, 0)).await;
+        assert_eq!(closing.ok(), Some(Err(Error::Deadlock)));
+    });
+}
+
 #[test]
 fn a_weak_lock_needs_no_other_node() {
     catches(&[], async |cluster| {
