@@ -1,14 +1,16 @@
 //! What the releases since 0.1.0 stored opens whole. `release-0.1.0/make` made the archives: killed
 //! clusters, whose logs must be replayed, and their backups. The program of commit 18f433c (0.2.0)
-//! wrote `format-3/`, that of 388f378 (0.3.0) `format-4/`, and that of d6201bc (0.4.0) `format-5/`.
+//! wrote `format-3/`, that of 388f378 (0.3.0) `format-4/`, that of d6201bc (0.4.0) `format-5/`, and
+//! that of a20f037 (0.5.0) `format-6/`.
 
 use crate::harness::{Cluster, eventually};
 use crate::upgrade::{GUARD_PORT, Release, hold_ports};
 
-const RELEASES: [Release; 3] = [
+const RELEASES: [Release; 4] = [
     Release { folder: "format-3", answers: include_str!("format-3/answers.txt") },
     Release { folder: "format-4", answers: include_str!("format-4/answers.txt") },
     Release { folder: "format-5", answers: include_str!("format-5/answers.txt") },
+    Release { folder: "format-6", answers: include_str!("format-6/answers.txt") },
 ];
 
 #[test]
