@@ -1,8 +1,8 @@
 # A deadlock through a table lock went without a victim
 
-**Found by:** fresh seeds of the simulator, at 1bb3afd.
+**Found by:** fresh seeds of the simulator, at 1bb3afd. The testers of the clients and of the core then showed it on real processes, with no fault.
 
-**Cases:** Seeds 6000498, 6000546 and 6000910, the three that failed of 1,000 from 6000000.
+**Cases:** Seeds 6000498, 6000546 and 6000910, the three that failed of 1,000 from 6000000. `t-drivers/deadlock-with-a-migration-is-never-found`.
 
 **How it showed:** All the waiters for one row stood still for 7 to 10 s or more. No check of data failed.
 

@@ -13,7 +13,7 @@ use crate::membership::Shared;
 use crate::{Config, Life};
 
 /// Covers heartbeats, and every message of every channel.
-pub(crate) const PROTOCOL: Protocol = Protocol { name: "peer", version: 6 };
+pub(crate) const PROTOCOL: Protocol = Protocol { name: "peer", version: 7 };
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {

@@ -45,6 +45,13 @@ pub struct Wanted {
     lock: Option<(TreeId, Mode, Instant)>,
 }
 
+impl Wanted {
+    pub fn table(&self) -> Option<u64> {
+        self.lock.filter(|&(tree, ..)| tree == TABLE_LOCKS.id)?;
+        self.key[..].try_into().ok().map(u64::from_be_bytes)
+    }
+}
+
 /// What a connection was waiting for when an operator looked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockWait {

@@ -4,7 +4,8 @@
 //! deadlock timeout, its session follows the chain from node to node. If that leads back to itself
 //! twice through the very same waits, all of them held at one instant between the two rounds, and
 //! the session gives up with `40P01`. As in PostgreSQL, the victim is whoever looks first after the
-//! cycle has closed.
+//! cycle has closed. But if a change of a table is awaited only for a lock that it has yet to get,
+//! that change is the victim, since any number of others may be lined up to close the same cycle.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -56,6 +57,10 @@ pub struct Edge {
     session: SessionId,
     serial: u64,
     pub on: Party,
+    /// If it is for a table's lock.
+    table: Option<u64>,
+    /// Its session's deadlock timeout.
+    patience: Duration,
     /// It has found a cycle, and offers to be its victim.
     bids: bool,
     has_looked: bool,
@@ -66,6 +71,26 @@ pub struct Edge {
 /// be 0, and at worst looks at the row once too often.
 #[derive(Default)]
 pub struct Awaited(Option<(Xid, u64)>);
+
+/// `chain` has the other waits of the cycle that `start` is in.
+fn may_be_victim(start: &Edge, chain: &[Edge]) -> bool {
+    let before = || std::iter::once(start).chain(chain);
+    let links = || before().zip(chain.iter().chain([start]));
+    // A change can be spared, as in PostgreSQL, by giving it a longer timeout than the others have.
+    let is_change = |&(waiter, change): &(&Edge, &Edge)| {
+        matches!((waiter.on, change.on), (Party::Transaction(..), Party::TableUser(_)))
+            && waiter.table == change.table
+            && before().all(|other| other.patience >= change.patience)
+    };
+    if links().any(|link| is_change(&link)) {
+        return links().filter(is_change).any(|(_, change)| change.session == start.session);
+    }
+    // A gate's head is no use as a victim, since the next in line would take over its wait.
+    let is_gate = |edge: &Edge| matches!(edge.on, Party::Gate(..));
+    let mut others = before().zip(chain).filter(|(waiter, _)| !is_gate(waiter));
+    !chain.last().is_some_and(is_gate)
+        && (!start.has_looked || others.all(|(_, edge)| edge.has_looked))
+}
 
 struct Waiting<'s>(&'s Session);
 
@@ -131,15 +156,10 @@ impl NodeState {
     /// The other waits of the cycle that `start` is in, if it may be that cycle's victim.
     async fn look_for_cycle(&self, start: Edge) -> Result<Option<Vec<Edge>>> {
         let Some(chain) = self.follow_chain(start).await? else { return Ok(None) };
-        let edges = || std::iter::once(&start).chain(&chain);
-        // A gate's head is no use as a victim, since the next in line would take over its wait.
-        let is_gate = |edge: &Edge| matches!(edge.on, Party::Gate(..));
-        let mut others = edges().zip(&chain).filter(|(before, _)| !is_gate(before));
-        if chain.last().is_some_and(is_gate)
-            || start.has_looked && others.any(|(_, edge)| !edge.has_looked)
-        {
+        if !may_be_victim(&start, &chain) {
             return Ok(None);
         }
+        let edges = || chain.iter().chain([&start]);
         // A table's user that is queueing for a stronger lock passes that queue once it finds out
         // that it is being waited for, so such a cycle counts only if it outlasts that.
         let is_for_user = |edge: &Edge| matches!(edge.on, Party::TableUser(_));
@@ -178,7 +198,9 @@ impl Connection {
     ) -> Result<T> {
         let session = &*self.0.session;
         let serial = self.next_serial();
-        let edge = Edge { session: session.id, serial, on, bids: false, has_looked: false };
+        let table = session.wanted.lock().table().filter(|_| !matches!(on, Party::End(_)));
+        let (patience, bids, has_looked) = (self.0.timeouts.get().deadlock, false, false);
+        let edge = Edge { session: session.id, serial, on, table, patience, bids, has_looked };
         *session.waiting.lock() = Some(edge);
         let _waiting = Waiting(session);
         match select(pin!(wait), pin!(self.watch_for_deadlock(edge))).await {
@@ -195,7 +217,7 @@ impl Connection {
         {
             baton_host::rare!("deadlock-of-two-upgrades");
         } else {
-            baton_host::sleep(self.0.timeouts.get().deadlock).await;
+            baton_host::sleep(edge.patience).await;
         }
         loop {
             if let Some(cycle) = self.node().look_for_cycle(edge).await?

@@ -118,8 +118,9 @@ fn a_long_deadlock_through_a_table_gets_its_victim_at_once() {
             assert_eq!(client.insert(at, 0).await, Ok(Inserted::Done));
         }
         user.lock_table(TABLE, RowExclusive, Wait::Block).await.unwrap();
+        ddl.lock_table(TABLE + 1, AccessExclusive, Wait::Block).await.unwrap();
         let _changing = ddl.lock_table(TABLE, AccessExclusive, Wait::Block).blocks().await;
-        let _reading = ring[0].lock_table(TABLE, AccessShare, Wait::Block).blocks().await;
+        let _reading = ring[0].lock_table(TABLE + 1, AccessShare, Wait::Block).blocks().await;
         let mut following = Vec::new();
         for (before, client) in (10..).zip(&ring[1..]) {
             following.push(client.insert(before, 0).blocks().await);
@@ -128,6 +129,35 @@ fn a_long_deadlock_through_a_table_gets_its_victim_at_once() {
         let closing = baton_host::timeout(millis(1500), user.insert(15, 0)).await;
         assert_eq!(closing.ok(), Some(Err(Error::Deadlock)));
     });
+}
+
+/// Each payer would take the place of the last in the cycle, so it is the change that must go.
+#[test]
+fn a_change_that_holds_up_a_queue_which_it_waits_for_is_the_only_victim() {
+    for is_spared in [false, true] {
+        near_and_far(async move |cluster| {
+            let [ddl, user, first, second] = cluster.clients(ReadCommitted).await;
+            let deadlock = millis(if is_spared { 60_000 } else { 1000 });
+            ddl.connection.set_timeouts(Timeouts { lock: None, deadlock });
+            user.lock_table(TABLE, RowExclusive, Wait::Block).await.unwrap();
+            let changing = ddl.lock_table(TABLE, Share, Wait::Block).blocks().await;
+            assert_eq!(first.insert(10, 0).await, Ok(Inserted::Done));
+            let next = second.insert(10, 0).blocks().await;
+            let last = user.insert(10, 0).blocks().await;
+            baton_host::sleep(millis(2000)).await;
+            let paying = first.lock_table(TABLE, RowExclusive, Wait::Block);
+            if is_spared {
+                let paid = baton_host::timeout(millis(1500), paying).await;
+                return assert_eq!(paid.ok(), Some(Err(Error::Deadlock)));
+            }
+            let changed = baton_host::timeout(millis(1500), changing).await;
+            assert_eq!(changed.ok(), Some(Err(Error::Deadlock)));
+            ddl.rollback();
+            paying.await.unwrap();
+            first.commit().await.unwrap();
+            assert!(next.await.is_ok() && last.await.is_ok());
+        });
+    }
 }
 
 #[test]
