@@ -12,6 +12,6 @@ PostgreSQL 15 does that too, but fails far fewer commits.
 **Fix.** If that commit fails, the last statement's tag is taken back, as a simple query's always was. A full buffer no longer sends that tag while the next request has yet to arrive.
 A client that puts a `Flush` or any other request before the `Sync` still gets it.
 
-**Test.** pgwire `messages::a_commit_that_fails_at_sync_takes_back_the_last_tag`.
+**Test.** pgwire `messages::a_commit_that_fails_at_sync_takes_back_the_last_rows_and_tag`.
 
 **Cost.** Not measured. A deferred constraint's error now stands in place of the tag, where PostgreSQL sends both.

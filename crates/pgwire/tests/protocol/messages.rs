@@ -28,14 +28,16 @@ fn an_error_in_a_pipeline_skips_to_sync_and_undoes_it() {
     });
 }
 
-/// PostgreSQL sends the tag too, but fails few commits. Some drivers take it for success.
+/// PostgreSQL sends them too, but fails few commits. Some drivers take a tag or a row for success.
 #[test]
-fn a_commit_that_fails_at_sync_takes_back_the_last_tag() {
+fn a_commit_that_fails_at_sync_takes_back_the_last_rows_and_tag() {
     with_table(async |mut client, _| {
         client.ask(&query("CREATE TABLE c (k int REFERENCES t INITIALLY DEFERRED)")).await;
         let (good, bad) = ("INSERT INTO t VALUES (1)", "INSERT INTO c VALUES (2) RETURNING k");
         let pipeline = [extended(good), extended(bad), sync()].concat();
-        assert_eq!(client.ask(&pipeline).await, "1 2 C 1 2 D(2) E(23503) Z(I)");
+        assert_eq!(client.ask(&pipeline).await, "1 2 C 1 2 E(23503) Z(I)");
+        let one_row = [&extended(bad)[..extended(bad).len() - 1], &[1], &sync()].concat();
+        assert_eq!(client.ask(&one_row).await, "1 2 E(23503) Z(I)");
 
         let flushed = [extended(bad), message(b'H', b""), sync()].concat();
         assert_eq!(client.ask(&flushed).await, "1 2 D(2) C E(23503) Z(I)");
@@ -48,7 +50,9 @@ fn a_commit_that_fails_at_sync_takes_back_the_last_tag() {
             client.send(&extended(&long)).await;
             baton_host::sleep(Duration::from_millis(100)).await;
             let replies = client.ask(&sync()).await;
-            assert_eq!(replies.replace('x', ""), "1 2 D() E(23503) Z(I)", "{length}");
+            // A row that has filled it is on its way already.
+            let rest = replies.replace('x', "").replace("D() ", "");
+            assert_eq!(rest, "1 2 E(23503) Z(I)", "{length}");
         }
     });
 }

@@ -261,11 +261,7 @@ impl Conversation<'_> {
         self.note_completion();
         let left = match ran {
             Ran::Completed(tag) if sink.overflow.is_empty() => {
-                let start = self.client.buffered();
                 self.client.reply(Reply::CommandComplete(&tag));
-                let awaits_commit =
-                    self.block.status == TransactionStatus::Idle && self.block.has_run_statement();
-                self.uncommitted_tag = awaits_commit.then(|| start..self.client.buffered());
                 return Progress::Finished;
             }
             Ran::Completed(tag) => Progress::Overflowed(sink.overflow, tag.into()),

@@ -91,8 +91,8 @@ pub(crate) struct Conversation<'c> {
     unconfirmed: Option<Unconfirmed>,
     /// Replies were taken back, and the client can no longer know which advisory locks it has.
     lost_locks: bool,
-    /// Where in the buffer the tag of the last statement of an implicit transaction is.
-    uncommitted_tag: Option<Range<usize>>,
+    /// Where in the buffer the rows and the tag of an implicit transaction's last `Execute` are.
+    uncommitted: Option<Range<usize>>,
     last_commit: LastCommit,
     exchange: Exchange,
     /// The exchange has begun on something other than a reset of the session.
@@ -159,7 +159,7 @@ impl<'c> Conversation<'c> {
             block: Block::default(),
             unconfirmed: None,
             lost_locks: false,
-            uncommitted_tag: None,
+            uncommitted: None,
             last_commit: LastCommit::Settled,
             exchange: Exchange::Fresh,
             has_worked: false,
@@ -258,15 +258,15 @@ impl<'c> Conversation<'c> {
     /// Ends a simple query, or what a `Sync` ends.
     async fn end_exchange(&mut self) -> Outcome {
         if self.block.status == TransactionStatus::Idle {
-            self.commit_implicit().await.inspect_err(|_| self.retract_uncommitted_tag())?;
+            self.commit_implicit().await.inspect_err(|_| self.retract_uncommitted())?;
         }
         Ok(self.confirm().await?)
     }
 
-    /// Some drivers take a tag for success, and miss the error of the commit behind it.
-    fn retract_uncommitted_tag(&mut self) {
-        if let Some(tag) = self.uncommitted_tag.take_if(|tag| tag.end == self.client.buffered()) {
-            self.client.retract(tag.start);
+    /// Some drivers take a row or a tag for success, and miss the error of the commit behind it.
+    fn retract_uncommitted(&mut self) {
+        if let Some(replies) = self.uncommitted.take_if(|it| it.end == self.client.buffered()) {
+            self.client.retract(replies.start);
         }
     }
 
@@ -325,7 +325,7 @@ impl<'c> Conversation<'c> {
 
     /// Sends the buffered replies. What follows them in the same statement is unconfirmed again.
     pub(crate) async fn flush(&mut self) -> Outcome {
-        self.uncommitted_tag = None;
+        self.uncommitted = None;
         self.confirm().await?;
         self.watch_client();
         let running = self.running_transaction();

@@ -1,0 +1,15 @@
+# sqlx reported payments whose commit had failed
+
+**Found by:** the tester of the clients.
+
+**Cases:** `t-drivers/sqlx-takes-a-row-for-a-commit`
+
+**How it showed:** At serializable and outside a block, `fetch_one` of sqlx 0.7.3 reported 69 of 1,000 `INSERT ... RETURNING` as done that were not stored. PostgreSQL 15 lost none.
+
+**Cause:** That driver returns at the first row. [The repair for postgres.js](tag-before-a-failed-commit.md) took back only the tag when the commit at the `Sync` failed.
+
+**Fix:** All that the last `Execute` has left in the buffer is taken back, also if it was suspended. Rows that filled the buffer of 32 KiB have gone already.
+
+**Test:** pgwire `messages::a_commit_that_fails_at_sync_takes_back_the_last_rows_and_tag`.
+
+**Cost:** That statement's notices are taken back too.
