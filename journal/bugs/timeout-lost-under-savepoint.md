@@ -11,7 +11,7 @@ written.
 
 **Fix.** Only the undo itself is shielded from them. If it is slow, the client gets its error, and the undo goes on as a task that
 `ROLLBACK TO` awaits. Drivers swallow the failure of a clean-up, so after a `ROLLBACK TO`, `RELEASE` or `CLOSE` that timed out,
-`COMMIT` fails too.
+`COMMIT` fails too. So does [a wider rollback](stopped-rollback-to-loses-a-payment.md).
 
 **Test.** sql `interruptions::every_wait_for_silent_storage_ends_at_a_timeout_or_a_cancel`,
 `a_rollback_to_a_savepoint_goes_on_after_its_timeout` and `a_block_whose_clean_up_has_timed_out_does_not_end_silently`.

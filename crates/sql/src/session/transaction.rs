@@ -28,6 +28,11 @@ pub(super) struct Block {
     /// Why a clean-up has failed that would not in PostgreSQL. Drivers swallow such a failure, so
     /// the block's `COMMIT` fails too.
     lost: Option<SqlError>,
+    /// The client has been told so. It may go on to take back a wider part, as if it had been asked
+    /// to, so that fails as well.
+    has_failed_clean_up: bool,
+    /// The savepoint whose rollback was stopped, and may be asked for again.
+    stopped_at: Option<usize>,
     /// The last statement to start was a `CLOSE`, a `RELEASE` or the like.
     pub is_cleaning_up: bool,
     /// Those of the transaction that has failed, for `AND CHAIN`.
@@ -61,6 +66,8 @@ impl Default for Block {
             status: Idle,
             open: None,
             lost: None,
+            has_failed_clean_up: false,
+            stopped_at: None,
             is_cleaning_up: false,
             failed_modes: None,
             epoch: 0,
@@ -85,7 +92,12 @@ impl Block {
             && error.state.is_trouble_of_cluster()
         {
             self.lost.get_or_insert_with(|| error.clone());
+            self.has_failed_clean_up = true;
         }
+    }
+
+    fn forget_loss(&mut self) {
+        (self.lost, self.has_failed_clean_up, self.stopped_at) = (None, false, None);
     }
 
     pub fn note_statement(&mut self) {
@@ -185,7 +197,11 @@ impl Conversation<'_> {
             Control::Commit { chain } if self.block.status != Failed => {
                 self.end_block(true, chain).await.map(|()| "COMMIT")
             }
-            Control::Commit { .. } if let Some(error) = self.block.lost.clone() => {
+            Control::Commit { .. } | Control::Rollback { .. }
+                if let Some(error) = self.block.lost.clone()
+                    && (self.block.has_failed_clean_up
+                        || matches!(control, Control::Commit { .. })) =>
+            {
                 Box::pin(self.end_block(false, false)).await.and(Err(error.into()))
             }
             Control::Commit { chain } | Control::Rollback { chain } => {
@@ -212,9 +228,17 @@ impl Conversation<'_> {
                     return Err(lost.clone().into());
                 }
                 let at = self.find_savepoint(name)?;
+                if let Some(lost) = &self.block.lost
+                    && self.block.stopped_at != Some(at)
+                {
+                    return Err(lost.clone().into());
+                }
                 self.env.start_clock();
-                self.block.lost = Box::pin(self.roll_back_to(at)).await.err();
-                self.block.lost.clone().map_or(Ok(()), Err)?;
+                if let Err(error) = Box::pin(self.roll_back_to(at)).await {
+                    (self.block.lost, self.block.stopped_at) = (Some(error.clone()), Some(at));
+                    return Err(error.into());
+                }
+                self.block.forget_loss();
                 self.block.status = InTransaction;
                 Ok("ROLLBACK")
             }
@@ -244,7 +268,8 @@ impl Conversation<'_> {
         } else {
             self.roll_back();
             self.confirm().await?;
-            (self.block.status, self.block.lost, self.block.failed_modes) = (Idle, None, None);
+            (self.block.status, self.block.failed_modes) = (Idle, None);
+            self.block.forget_loss();
         }
         if chain {
             self.state.settings.borrow_mut().modes = modes;

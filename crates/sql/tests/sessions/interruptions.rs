@@ -112,6 +112,31 @@ fn a_block_whose_clean_up_has_timed_out_does_not_end_silently() {
     });
 }
 
+/// psycopg swallows the failure, and then takes back the blocks around that one in its place.
+#[test]
+fn no_wider_rollback_succeeds_after_a_clean_up_has_timed_out() {
+    for clean_up in ["ROLLBACK TO fee", "DEALLOCATE ALL"] {
+        with_table(async move |cluster, _, session| {
+            let other = cluster.start_node(2).await;
+            let mut neighbour = other.connect().await;
+            session
+                .run("SET statement_timeout = 200; BEGIN; UPDATE t SET v = 'a' WHERE k = 1")
+                .await;
+            session.run("SAVEPOINT credit; SAVEPOINT fee; INSERT INTO t VALUES (3, 'b')").await;
+            neighbour.run("BEGIN; UPDATE t SET v = '' WHERE k = 2").await;
+            cluster.storage().pause();
+            neighbour.send([query("UPDATE t SET v = 'c' WHERE k = 2; COMMIT")]);
+            sleep(Duration::from_millis(50)).await;
+            assert_eq!(session.ask(clean_up).await, "ERROR:  57014");
+            cluster.storage().resume();
+            neighbour.answer().await;
+            assert_eq!(session.ask("ROLLBACK TO credit").await, "ERROR:  57014", "{clean_up}");
+            assert_eq!(session.exchange([query("ROLLBACK")]).await, ["<closed>"], "{clean_up}");
+            assert_eq!(neighbour.ask("SELECT v FROM t WHERE k <> 2").await, ", SELECT 1");
+        });
+    }
+}
+
 #[test]
 fn a_block_whose_clean_up_met_its_abort_does_not_commit_silently() {
     with_table(async |_, node, session| {

@@ -1,0 +1,18 @@
+# psycopg lost a payment, or half of one, when a clean-up timed out
+
+**Found by:** the tester of the clients.
+
+**Cases:** `t-drivers/stopped-rollback-to-loses-a-payment`, `stopped-rollback-to-commits-half` and `long-rollback-to-loses-a-payment`.
+
+**How it showed:** A nested `with conn.transaction()` was taken back by `raise Rollback`, and `statement_timeout` stopped its `ROLLBACK TO` or the `DEALLOCATE ALL` behind
+that. That took a pause of storage, or a long undo. The outer block then ended with no exception, and was not stored. With three blocks, a debit was stored without its credit.
+
+**Cause:** In PostgreSQL those statements fail only with their connection. psycopg logs their failure, and lets the `Rollback` travel on to the next block, which takes
+itself back and swallows it. [An earlier repair](timeout-lost-under-savepoint.md) failed only the `COMMIT`, and any `ROLLBACK TO` cleared that.
+
+**Fix:** After such a failure, only the same `ROLLBACK TO` can save the block. Any other fails, and so does the `ROLLBACK`, which like every failed reset closes the
+connection. The exception thus reaches the application (`session/transaction.rs`).
+
+**Test:** sql `interruptions::no_wider_rollback_succeeds_after_a_clean_up_has_timed_out`.
+
+**Cost:** Such a client has to connect again.
