@@ -447,6 +447,11 @@ impl Access {
         self.directory.borrow().1.allows_on(role, Privileges::SELECT, relation)
     }
 
+    /// Puts a table and its schema in an error's fields.
+    pub fn naming(&self, table: &Table, error: SqlError) -> SqlError {
+        error.with_schema(self.directory().schema_name(table.schema)).with_table(&table.name)
+    }
+
     /// Like [`Access::require`], but one of `wanted` is enough.
     pub fn require_any(&self, role: Oid, wanted: Privileges, relation: &Relation) -> Result<()> {
         let directory = &self.directory.borrow().1;

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use baton_catalog::{Column, IndexExpressions, StoredSql, Table};
 use baton_syntax::ast;
-use baton_values::{Cast, Context, Oid, Result, Type, Typmod, Value, Volatility, always_fits};
+use baton_values::{
+    Cast, Context, Oid, Result, SqlError, Type, Typmod, Value, Volatility, always_fits,
+};
 
 use crate::Environment;
 use crate::bind::{self, Binder, Lookups};
@@ -219,6 +221,10 @@ impl IndexExpressions for TableExpressions<'_> {
 
     fn may_show(&self, table: &Table) -> bool {
         self.env.access().may_read(table)
+    }
+
+    fn naming(&self, table: &Table, error: SqlError) -> SqlError {
+        self.env.access().naming(table, error)
     }
 
     fn part(&self, index: usize, part: usize, row: &[Value]) -> Result<Value> {

@@ -16,7 +16,7 @@ mod write;
 use std::ops::Bound;
 
 use baton_transactions::{Approach, Direction, Found, Sight, Statement};
-use baton_values::{Context, Result, Value, sql_error};
+use baton_values::{Context, Result, SqlError, Value, sql_error};
 use smallvec::SmallVec;
 
 pub use build::TreeBuilder;
@@ -36,6 +36,8 @@ pub trait IndexExpressions {
     fn context(&self) -> &dyn Context;
     /// Whether error messages may show values from this table.
     fn may_show(&self, table: &Table) -> bool;
+    /// Puts the table and its schema in an error's fields.
+    fn naming(&self, table: &Table, error: SqlError) -> SqlError;
     /// Asked only about parts that are expressions.
     fn part(&self, index: usize, part: usize, row: &[Value]) -> Result<Value>;
     /// Whether the row belongs in a partial index.

@@ -473,7 +473,7 @@ impl Rows<'_> {
         fault: &str,
     ) -> SqlError {
         let error =
-            error.with_table(&self.table.name).with_constraint(&self.table.indexes[at].name);
+            expressions.naming(self.table, error).with_constraint(&self.table.indexes[at].name);
         if !expressions.may_show(self.table) {
             return error;
         }

@@ -68,6 +68,25 @@ fn an_error_carries_its_fields() {
 }
 
 #[test]
+fn a_broken_constraint_names_the_schema_of_its_table() {
+    with_table(async |client, _| {
+        let prepare = "CREATE SCHEMA s; CREATE TABLE s.u (a int UNIQUE, b int, c int);
+            INSERT INTO s.u VALUES (1, 1), (2, 1)";
+        client.batch_execute(prepare).await.unwrap();
+        for sql in [
+            "INSERT INTO s.u VALUES (1)",
+            "CREATE UNIQUE INDEX ON s.u (b)",
+            "ALTER TABLE s.u ADD CHECK (a = b)",
+            "ALTER TABLE s.u ALTER c SET NOT NULL",
+        ] {
+            let error = client.batch_execute(sql).await.unwrap_err();
+            let error = error.as_db_error().unwrap();
+            assert_eq!((error.schema(), error.table()), (Some("s"), Some("u")), "{sql}");
+        }
+    });
+}
+
+#[test]
 fn a_portal_gives_its_rows_in_portions() {
     with_table(async |mut client, _| {
         let transaction = client.transaction().await.unwrap();

@@ -8,7 +8,7 @@ use baton_transactions::{
 };
 use baton_values::{Cast, CastContext, Result, SqlError, Type, Value, quote_ident, sql_error};
 
-use super::writer::{naming, show};
+use super::writer::show;
 use crate::Environment;
 
 /// The table that a key's values were taken from.
@@ -249,6 +249,6 @@ impl<'a> Link<'a> {
             )
             .with_detail(format!("{key} is still referenced from table \"{child}\".")),
         };
-        naming(self.env, self.child, error).with_constraint(name)
+        self.env.access().naming(self.child, error).with_constraint(name)
     }
 }

@@ -43,10 +43,6 @@ pub(super) fn show<'v>(
     env.access().may_read(table).then(|| values.map(show).collect::<Vec<_>>().join(", "))
 }
 
-pub(super) fn naming(env: &dyn Environment, table: &Table, error: SqlError) -> SqlError {
-    error.with_schema(env.access().directory().schema_name(table.schema)).with_table(&table.name)
-}
-
 impl<'a> Writer<'a> {
     pub fn new(cx: Cx<'a>, rules: &'a Rules) -> Self {
         let table = &*rules.row.table;
@@ -93,7 +89,7 @@ impl<'a> Writer<'a> {
         let values = self.table.live_columns().map(|(at, column)| (column, &row[at]));
         error.detail = show(self.cx.run.env, self.table, values)
             .map(|row| format!("Failing row contains ({row})."));
-        naming(self.cx.run.env, self.table, error)
+        self.cx.run.env.access().naming(self.table, error)
     }
 
     /// What is left to do once a row is written. An error takes the write back with the statement.

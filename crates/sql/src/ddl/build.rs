@@ -122,14 +122,15 @@ impl Draft<'_> {
             .zip(row)
             .find(|(column, value)| column.not_null && value.is_null())
         {
-            Some((column, _)) => Err(sql_error!(
-                NOT_NULL_VIOLATION,
-                "column \"{}\" of relation \"{}\" contains null values",
-                column.name,
-                table.name
-            )
-            .with_table(&table.name)
-            .with_column(&column.name)),
+            Some((column, _)) => {
+                let error = sql_error!(
+                    NOT_NULL_VIOLATION,
+                    "column \"{}\" of relation \"{}\" contains null values",
+                    column.name,
+                    table.name
+                );
+                Err(self.env.access.naming(table, error).with_column(&column.name))
+            }
             None => Ok(()),
         }
     }
@@ -170,9 +171,8 @@ impl Draft<'_> {
                     let message = format!(
                         "check constraint \"{name}\" of relation \"{table}\" is violated by some row"
                     );
-                    return Err(sql_error!(CHECK_VIOLATION, "{message}")
-                        .with_table(table)
-                        .with_constraint(name));
+                    let error = sql_error!(CHECK_VIOLATION, "{message}").with_constraint(name);
+                    return Err(self.env.access.naming(&self.table, error));
                 }
             }
         }
