@@ -52,6 +52,13 @@ SELECT column_default FROM information_schema.columns WHERE table_name = 'd' AND
 -- => '2030-01-02'::date
 SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'd'::regclass;
 -- => CHECK (isfinite("Now"))
+CREATE TABLE tiny (a float8 DEFAULT 1.0e-07, b float8 DEFAULT -1E3, c numeric DEFAULT .50, d text DEFAULT 5., e int DEFAULT 7);
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'tiny'::regclass ORDER BY adnum;
+-- => 0.00000010
+-- => '-1000'::numeric
+-- => 0.50
+-- => '5'::numeric
+-- => 7
 
 -- Columns and indexes keep their collations.
 CREATE TABLE sorted (gone int, a text COLLATE "C", b varchar(5) COLLATE pg_catalog."POSIX", c text COLLATE "default", d text COLLATE "C", e text);
