@@ -15,7 +15,7 @@
 | A full cell makes `NOWAIT` wait. | [Fixed](full-cell-makes-a-try-wait.md). |
 | A value of 400 MB evicts its node. | See [huge-row-evicts-node](huge-row-evicts-node.md). |
 | A unique key that is taken again hides a row from its index, and other readers have no snapshot. | See [the leads about rows](leads-rows.md) and [about definitions](leads-definitions.md). |
-| `DROP TABLE` of thousands of tables is quadratic. | True, and not fixed: each table's dependents are looked for among all relations. On a busy machine, 500 tables with serial keys took 10 s and 3,000 took 287 s. It harms nobody else: no node was evicted, and writers of another table waited at most 0.33 s, also on the same worker. |
+| `DROP TABLE` of thousands of tables is quadratic. | Reproduced and [fixed](drop-of-many-tables-is-quadratic.md). |
 | Many clients on few rows form a convoy. | See [the audit's waits](audit-waits-pass-five-seconds.md). |
 | A transaction that `baton_outcome` aborts during `COPY FROM` keeps its table lock. | Reproduced and [fixed](aborted-copy-keeps-its-table.md). |
 | A waiter for a table can be passed without bound. | Reproduced and [fixed](readers-that-lock-starve-a-change.md) for readers that go on to lock it. Plain readers pass it only until the holder before it ends, and a writer that a second `SHARE` lock passes then joins the queue. |

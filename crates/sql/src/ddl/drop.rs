@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_catalog::{
@@ -54,9 +55,13 @@ pub(super) async fn run(
         Named::Relation(relation) => Some(relation.oid),
         Named::Index(..) => None,
     });
-    let listed: Vec<_> = listed.collect();
+    let (listed, survey) = (Rc::new(HashSet::from_iter(listed)), Rc::new(OnceCell::new()));
+    if listed.len() > 1 {
+        let goes_too = |it: &Relation| matches!(it, Relation::Sequence(it) if it.owned_by.is_some_and(|(table, _)| listed.contains(&table)));
+        let _ = survey.set(take_survey(env, |it| listed.contains(&it.oid) || goes_too(it)).await?);
+    }
     for (named, dropping) in found {
-        let dropping = Dropping { listed: listed.clone(), ..dropping };
+        let dropping = Dropping { listed: listed.clone(), survey: survey.clone(), ..dropping };
         match named {
             Named::Relation(relation) => dropping.remove(env, relation.oid).await?,
             Named::Index(table, at) => dropping.index(env, &table, at).await?,
@@ -122,21 +127,32 @@ fn missing(env: &Env, kind: Kind, name: &Name) -> SqlError {
     SqlError::new(state, format!("{} \"{}\" does not exist", kind.noun(), name.name))
 }
 
+/// Relations that are locked, so that they get no new dependents, and all the relations that there
+/// were then. It spares reading the list again for each of them.
+type Survey = (HashSet<Oid>, Arc<[Relation]>);
+
+async fn take_survey(env: &Env, is_to_go: impl Fn(&Relation) -> bool) -> Result<Survey> {
+    let mut locked = HashSet::default();
+    for oid in relations_where(env, is_to_go).await? {
+        env.access.by_oid(oid, LOCK, Wait::Block).await?;
+        locked.insert(oid);
+    }
+    Ok((locked, env.access.all_relations(Sight::Latest).await?))
+}
+
 /// The removal of one object, and with `CASCADE` of all that depends on it.
 pub(super) struct Dropping {
     subject: String,
     cascade: bool,
     /// The relations that the statement drops anyway.
-    listed: Vec<Oid>,
-    /// Relations that are locked, so that they get no new dependents, and all the relations that
-    /// there were then. It spares reading the list again for each relation of a schema.
-    survey: OnceCell<(HashSet<Oid>, Arc<[Relation]>)>,
+    listed: Rc<HashSet<Oid>>,
+    survey: Rc<OnceCell<Survey>>,
     depth: Cell<usize>,
 }
 
 impl Dropping {
     pub fn new(subject: String, cascade: bool) -> Self {
-        Self { subject, cascade, listed: Vec::new(), survey: OnceCell::new(), depth: Cell::new(0) }
+        Self { subject, cascade, listed: Rc::default(), survey: Rc::default(), depth: Cell::new(0) }
     }
 
     /// Locks the relations that depend on a locked one in the way that `test` looks for.
@@ -387,12 +403,7 @@ impl Dropping {
         let Some(schema) = resolve::seized(env, find).await? else {
             return Ok(Err(no_schema(name)));
         };
-        let mut locked = HashSet::default();
-        for oid in relations_where(env, |relation| relation.schema == schema).await? {
-            env.access.by_oid(oid, LOCK, Wait::Block).await?;
-            locked.insert(oid);
-        }
-        let _ = self.survey.set((locked, env.access.all_relations(Sight::Latest).await?));
+        let _ = self.survey.set(take_survey(env, |relation| relation.schema == schema).await?);
         // Tables go first, and take their identity sequences with them.
         for tables in [true, false] {
             let test = |it: &Relation| {

@@ -96,6 +96,11 @@ impl Node {
         self.life.lock().as_ref().expect("the node has a life").1.statistics().errands
     }
 
+    /// How many timestamps its present life has asked for.
+    pub fn ticks(&self) -> u64 {
+        self.life.lock().as_ref().expect("the node has a life").1.statistics().ticks
+    }
+
     /// Whether the text is in any of the stored blocks and logs, which are what a backup copies.
     pub async fn storage_holds(&self, text: &'static str) -> bool {
         let (address, secret) = (self.storage.clone(), baton_testbed::secret());

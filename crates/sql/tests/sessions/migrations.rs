@@ -219,3 +219,28 @@ fn a_chain_of_dependents_of_any_length_is_dropped_or_refused() {
         session.run("DROP VIEW v10 CASCADE; DROP VIEW v0 CASCADE").await;
     });
 }
+
+/// Each reading of the catalog takes a snapshot, and so a tick.
+#[test]
+fn a_drop_of_many_tables_does_not_read_the_catalog_for_each() {
+    baton_simhost::run(1, async {
+        let node = Cluster::new().start_node(1).await;
+        let mut session = node.connect().await;
+        let names: Vec<_> = (0..200).map(|n| format!("t{n}")).collect();
+        for name in &names {
+            session.run(&format!("CREATE TABLE {name} (id serial PRIMARY KEY)")).await;
+        }
+        session
+            .run("CREATE VIEW v AS TABLE t199; CREATE TABLE u (n int DEFAULT nextval('t9_id_seq'))")
+            .await;
+        let drop = format!("DROP TABLE {}", names.join(", "));
+        assert_eq!(session.ask(&drop).await, "ERROR:  2BP01");
+        let before = node.ticks();
+        session.run(&format!("{drop} CASCADE")).await;
+        let ticks = node.ticks() - before;
+        assert!(ticks < 200, "{ticks} ticks");
+        let left = "SELECT relname, (SELECT count(*) FROM pg_attrdef) FROM pg_class
+            WHERE relnamespace = 'public'::regnamespace";
+        assert_eq!(session.ask(left).await, "u|0, SELECT 1");
+    });
+}
