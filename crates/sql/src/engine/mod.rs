@@ -16,7 +16,7 @@ use baton_catalog::{Access, Catalog, Directory, SUPERUSER, ScramVerifier, to_sql
 use baton_membership::Life;
 use baton_model::NodeId;
 use baton_query::MemoryPool;
-use baton_transactions::{CommitError, Database, Isolation};
+use baton_transactions::{CommitError, Database, Isolation, Timeouts};
 use baton_values::{Result, SqlError, SqlState, sql_error};
 use parking_lot::Mutex;
 
@@ -32,6 +32,8 @@ use crate::session::{PlanCache, receive_errands};
 use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
 
 const LATE_CHECK_PERIOD: Duration = Duration::from_millis(200);
+/// How long a reset of the password waits for a transaction whose client may never end it.
+const RESET_WAIT: Duration = Duration::from_secs(10);
 /// How long a login waits for storage before it sends the client to another node.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(3);
 /// How long open transactions get to finish when the node leaves.
@@ -149,6 +151,8 @@ impl Engine {
     pub async fn reset_password(&self, password: &str) -> Result<String> {
         let (verifier, access) =
             (password::verifier(password).await, self.admit().await?.0.begin());
+        let timeouts = Timeouts { lock: Some(RESET_WAIT), ..Timeouts::default() };
+        access.transaction().connection().set_timeouts(timeouts);
         access.refresh().await?;
         let mut name = String::new();
         let reset = |directory: &mut Directory| {
@@ -158,7 +162,13 @@ impl Engine {
             name.clone_from(&superuser.name);
             Ok(())
         };
-        access.change_directory(reset).await?;
+        access.change_directory(reset).await.map_err(|error| match error.state {
+            SqlState::LOCK_NOT_AVAILABLE => sql_error!(
+                LOCK_NOT_AVAILABLE,
+                "an open transaction has changed a role or a schema: end it, or restart its node"
+            ),
+            _ => error,
+        })?;
         commit(&access).await.map(|()| name)
     }
 

@@ -1,5 +1,7 @@
 //! What one role can't see of another, or do to it, from any node.
 
+use std::time::Duration;
+
 use futures::future::join;
 
 use crate::across_nodes::with_two;
@@ -208,5 +210,21 @@ fn a_role_cannot_grow_a_record_past_its_limit_and_a_superuser_can_still_lock_it_
         admin.run(&format!("COMMENT ON TYPE app.b IS '{text}'")).await;
         app.run("ALTER TYPE a RENAME TO z").await;
         admin.run("ALTER ROLE app NOLOGIN PASSWORD 'another'").await;
+    });
+}
+
+#[test]
+fn a_reset_of_the_password_names_the_open_transaction_that_it_cannot_pass() {
+    with_two(1, async |nodes, a, b| {
+        let reset = async || {
+            let engine = nodes[2].engine.clone();
+            let reset = nodes[2].machine.call(async move { engine.reset_password("new").await });
+            baton_host::timeout(Duration::from_secs(60), reset).await.expect("it ends").unwrap()
+        };
+        a.run("BEGIN; CREATE ROLE clerk").await;
+        assert!(reset().await.unwrap_err().message.starts_with("an open transaction"));
+        a.run("COMMIT").await;
+        b.run("DROP ROLE clerk").await;
+        assert_eq!(reset().await.unwrap(), "baton");
     });
 }
