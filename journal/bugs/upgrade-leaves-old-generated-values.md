@@ -12,10 +12,15 @@ called valid though old rows failed it, and so its dump did not load.
 **Fix.** The upgrade reads each table with such an expression. It updates the rows whose generated values differ, under the table's constraints, and makes a check
 `NOT VALID` if rows fail it, so that a dump adds it after them. It logs both.
 
-If the new values would break a constraint, or a foreign key may refer to the column, the table's rows stay as they are, and the log names the table and the cause.
-Only their owner can choose between two rows, or accept what `ON UPDATE SET NULL` would do.
+If the new values would break a constraint, or a row refers to an old one, the table's rows stay as they are, and the log names the table and the cause. 0.5.0 also left them
+if a foreign key merely could refer to the column. The update now runs as if every such key said `RESTRICT`.
 
-**Test.** `tests/cli/leftovers.rs`: the two about generated values, and `a_check_that_old_rows_now_fail_is_not_valid`.
+**Still open.** No fix is left for the rest that takes nothing from the owner. Where two rows come to share a key, or one fails a check, a row or the constraint would have to go.
+Where a child refers to the old value, `NO ACTION` forbids the update, and `SET NULL` or `SET DEFAULT` would erase which parent it had. `CASCADE` would rewrite values that the
+application stored, in a table whose own indexes may not have been mended yet. A parent whose triggers are disabled is left too, since nothing looks for its children.
+
+**Test.** `tests/cli/leftovers.rs`: those about generated values and keys, and `a_check_that_old_rows_now_fail_is_not_valid`.
+`a_generated_value_that_a_foreign_key_refers_to_is_computed_anew` is expected to fail.
 
 **Cost.** The first start reads each such table once for its generated columns and once for each suspect check, before any node serves. A `CASE` counts only if its
 operand has a parenthesis, and a zone only if it is `MSK` or `SGT` or may come from a column.

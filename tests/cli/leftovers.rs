@@ -60,6 +60,17 @@ fn a_generated_value_stays_if_its_new_one_would_break_a_key() {
     });
 }
 
+#[test]
+fn a_generated_key_is_computed_anew_unless_a_row_refers_to_its_old_value() {
+    let (_cluster, mut client) = open("leftovers", "keys-3");
+    assert_eq!(answer(&mut client, "SELECT code FROM free ORDER BY n"), "1\n5\n");
+    assert_eq!(answer(&mut client, "TABLE of_free"), "3|5\n");
+    for parent in ["cascading", "unwatched"] {
+        let family = format!("SELECT code FROM {parent} JOIN of_{parent} USING (code)");
+        assert_eq!(answer(&mut client, &family), "3\n", "{parent}");
+    }
+}
+
 /// Expected to fail: only its owner can say what is to become of the rows that refer to it.
 #[test]
 #[should_panic(expected = "it is out of date")]

@@ -9,6 +9,7 @@ mod harness;
 use std::time::Duration;
 
 use baton_simhost::Delay;
+use futures::FutureExt;
 use harness::{Cluster, Connection, Node};
 
 static LIMIT: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
@@ -138,4 +139,47 @@ fn the_wait_for_such_a_turn_can_be_canceled() {
     });
     assert_eq!(endings.iter().filter(|it| *it == "SELECT 1").count(), 5);
     assert_eq!(endings[3], "ERROR:  57014");
+}
+
+/// Counts the checks and indexes that an upgrade gives up on, if its node has no room for this long.
+/// The planted bug leaves the database as an earlier release would, so the second node upgrades it.
+fn given_up_in_a_shortage(shortage: Duration, definition: &'static str) -> String {
+    let _turn = LIMIT.lock();
+    let planted = Some("stale-indexes".to_owned());
+    let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
+    baton_simhost::run_with(config, async move {
+        let cluster = Cluster::new();
+        let mut session = cluster.start_node(1).await.connect().await;
+        session.run("CREATE TABLE t (n int); INSERT INTO t VALUES (300000)").await;
+        session.run(definition).await;
+        baton_model::heap::set_limit(0);
+        let relief = async {
+            baton_host::sleep(shortage).await;
+            baton_model::heap::set_limit(usize::MAX);
+        };
+        let (start, upgrade) = (baton_host::now(), cluster.start_node(2));
+        let (served_after, ()) = futures::join!(upgrade.map(|_| start.elapsed()), relief);
+        assert!(served_after < Duration::from_secs(20), "{served_after:?}");
+        let given_up = "SELECT (SELECT count(*) FROM pg_constraint WHERE NOT convalidated)
+            + (SELECT count(*) FROM pg_index WHERE NOT indisvalid)";
+        session.ask(given_up).await
+    })
+    .output
+}
+
+const NEED_ROOM: [&str; 2] = [
+    "ALTER TABLE t ADD CHECK (length(repeat('msk', n)) > 0)",
+    "CREATE UNIQUE INDEX ON t (length(repeat('msk', n)))",
+];
+
+#[test]
+fn an_upgrade_outlasts_a_short_lack_of_room() {
+    let given_up = NEED_ROOM.map(|it| given_up_in_a_shortage(Duration::from_secs(5), it));
+    assert_eq!(given_up, ["0, SELECT 1"; 2]);
+}
+
+#[test]
+fn a_lasting_lack_of_room_keeps_no_upgraded_node_from_serving() {
+    let given_up = NEED_ROOM.map(|it| given_up_in_a_shortage(Duration::from_secs(60), it));
+    assert_eq!(given_up, ["1, SELECT 1"; 2]);
 }

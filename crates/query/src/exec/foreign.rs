@@ -140,7 +140,17 @@ impl Cx<'_> {
     /// Runs the statement's checks and actions, and those that the actions cause in turn.
     pub(super) async fn settle_references(self) -> Result<()> {
         let references = self.run.references.take();
-        let mut settler = Settler { references, ..Settler::new(self.run.env) };
+        self.settle_with(Settler { references, ..Settler::new(self.run.env) }).await
+    }
+
+    /// The same as if every foreign key said `RESTRICT`, so that no child is changed.
+    pub(super) async fn settle_without_actions(self) -> Result<()> {
+        let references = self.run.references.take();
+        self.settle_with(Settler { references, restricts: true, ..Settler::new(self.run.env) })
+            .await
+    }
+
+    async fn settle_with(self, mut settler: Settler<'_>) -> Result<()> {
         while let Some(event) = settler.references.pop() {
             match settler.covered.checked_sub(1) {
                 Some(rest) => settler.covered = rest,
@@ -161,6 +171,8 @@ pub(super) struct Settler<'a> {
     search: Option<Statement>,
     /// How many of the queued events that goes for.
     covered: usize,
+    /// Whether a parent that has children may not lose its key, whatever their constraint says.
+    restricts: bool,
 }
 
 struct Planned {
@@ -172,7 +184,14 @@ struct Planned {
 
 impl<'a> Settler<'a> {
     pub fn new(env: &'a dyn Environment) -> Self {
-        Self { env, references: References::default(), plans: Vec::new(), search: None, covered: 0 }
+        Self {
+            env,
+            references: References::default(),
+            plans: Vec::new(),
+            search: None,
+            covered: 0,
+            restricts: false,
+        }
     }
 
     /// The child table and the constraint's position in it, unless either has been dropped.
@@ -196,6 +215,7 @@ impl<'a> Settler<'a> {
         let is_update = values.len() > width;
         let action = match event.side {
             Side::Child => NoAction,
+            Side::Parent if self.restricts => Restrict,
             Side::Parent if is_update => key.on_update,
             Side::Parent => key.on_delete,
         };

@@ -13,6 +13,9 @@ use crate::bind::{self, Binder, Lookups};
 
 /// Updates the rows that store another generated value than they would get now, under the table's
 /// constraints, and says how many there were. The caller's lock keeps other writers out.
+///
+/// It fails if a row refers to an old value. The key's action could take that row's value away, which
+/// only its owner may decide.
 pub async fn regenerate(
     env: &dyn Environment,
     table: &Arc<Table>,
@@ -43,5 +46,5 @@ pub async fn regenerate(
             count += 1;
         }
     }
-    cx.settle_references().await.map(|()| count)
+    cx.settle_without_actions().await.map(|()| count)
 }

@@ -9,6 +9,7 @@ mod rows;
 mod suspects;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_catalog::{ColumnDefault, Key, Relation, Revision, StoredSql, Table, View, Viewpoint};
 use baton_query::{Purpose, TableExpressions};
@@ -18,6 +19,10 @@ use baton_values::{NO_TYPMOD, Result, SqlError, SqlState, Type, Typmod, sql_erro
 
 use super::{Draft, Env, stored, view};
 use suspects::Suspects;
+
+/// What is left of the pauses before a step is repeated. One upgrade's steps share them, since an
+/// error that lasts must not keep the rest of the database from being served.
+type Pauses = std::array::IntoIter<Duration, 3>;
 
 /// Leaves its transaction for the caller to commit. Unless the disk `has_room`, it only sets wrong
 /// indexes aside, and updates no row.
@@ -54,6 +59,7 @@ async fn mend_tables(
         matches!(relation, Relation::Table(it) if Suspects::of(it, revisions) != Suspects::default())
             && checked.as_ref().is_none_or(|checked| !checked.has(relation.oid))
     };
+    let pauses = &mut [1, 2, 4].map(Duration::from_secs).into_iter();
     for listed in relations.iter().filter(is_due) {
         let Some(Relation::Table(table)) = lock(env, listed).await? else { continue };
         // A table with a text that no longer binds can't be written, and has been warned of.
@@ -73,13 +79,13 @@ async fn mend_tables(
         // An update needs right indexes, and a check may read a generated column.
         let Suspects { indexes, checks, has_generated } = Suspects::of(&table, revisions);
         for at in indexes {
-            draft.check_index(at, has_room).await?;
+            draft.check_index(at, has_room, pauses).await?;
         }
         if has_generated {
-            draft.mend_generated(has_room).await?;
+            draft.mend_generated(has_room, pauses).await?;
         }
         for at in checks {
-            draft.test_check(at).await?;
+            draft.test_check(at, pauses).await?;
         }
     }
     Ok(())
@@ -189,7 +195,38 @@ async fn bind_view(env: &Env, view: &View, search_path: Vec<String>) -> Result<V
     Ok(view)
 }
 
+/// Whether an error says nothing about the rows. A full disk stays full until a node serves.
+fn may_pass(error: &SqlError) -> bool {
+    error.state == SqlState::DATA_CORRUPTED
+        || error.state.is_trouble_of_cluster() && error.state != SqlState::DISK_FULL
+}
+
 impl Draft<'_> {
+    /// Like [`Draft::attempt`], but repeats `work` after an error that may pass.
+    async fn persist<T>(
+        &mut self,
+        pauses: &mut Pauses,
+        work: impl AsyncFn(&mut Self) -> Result<T>,
+    ) -> Result<Result<T>> {
+        loop {
+            let outcome = self.attempt(&work).await?;
+            if let Err(error) = &outcome
+                && may_pass(error)
+                && let Some(pause) = pauses.next()
+            {
+                let (table, cause) = (&self.table.name, &error.message);
+                tracing::warn!(
+                    table,
+                    cause,
+                    "the upgrade could not check a table, and tries again"
+                );
+                baton_host::sleep(pause).await;
+            } else {
+                return Ok(outcome);
+            }
+        }
+    }
+
     /// Undoes `work` if it fails, and returns its error inside. The outer one ends the upgrade.
     async fn attempt<T>(
         &mut self,

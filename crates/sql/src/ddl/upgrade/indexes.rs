@@ -6,6 +6,7 @@ use baton_query::TableExpressions;
 use baton_transactions::{Direction, Sight};
 use baton_values::{Result, SqlError, SqlState};
 
+use super::Pauses;
 use crate::ddl::Draft;
 
 /// Whether it is a row's values that keep it out of an index, which must not keep the rest of the
@@ -15,7 +16,12 @@ fn is_fault_of_row(error: &SqlError) -> bool {
 }
 
 impl Draft<'_> {
-    pub(super) async fn check_index(&mut self, at: usize, has_room: bool) -> Result<()> {
+    pub(super) async fn check_index(
+        &mut self,
+        at: usize,
+        has_room: bool,
+        pauses: &mut Pauses,
+    ) -> Result<()> {
         tracing::info!(index = self.table.indexes[at].name, "checking an earlier release's index");
         let mend = async |draft: &mut Self| {
             let state = std::mem::replace(&mut draft.table.indexes[at].state, IndexState::Ready);
@@ -25,7 +31,7 @@ impl Draft<'_> {
                 false => draft.mend_index(at, has_room).await,
             }
         };
-        match self.attempt(mend).await? {
+        match self.persist(pauses, mend).await? {
             Ok(()) => Ok(()),
             Err(error) if error.state == SqlState::DISK_FULL && has_room => Err(error),
             Err(error) => self.set_aside(at, &error.message).await,

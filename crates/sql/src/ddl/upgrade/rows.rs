@@ -4,26 +4,36 @@
 use baton_query::Purpose;
 use baton_values::{Result, SqlState, Volatility, sql_error};
 
+use super::Pauses;
 use crate::ddl::Draft;
 
 impl Draft<'_> {
-    /// The rows stay as they are if a constraint refuses the new values.
-    pub(super) async fn mend_generated(&mut self, has_room: bool) -> Result<()> {
+    /// The rows stay as they are if a constraint refuses the new values, or a row refers to an old one.
+    pub(super) async fn mend_generated(
+        &mut self,
+        has_room: bool,
+        pauses: &mut Pauses,
+    ) -> Result<()> {
         let regenerate = async |draft: &mut Self| {
             let (env, table) = (draft.env, draft.snapshot());
-            // The key's action could take children's values away, which only their owner may decide.
+            // Nothing looks for the children of a parent whose triggers are disabled.
             let may_update = |column| match has_room {
-                true if table.is_key_column(column) && !table.referenced_by.is_empty() => {
+                true if table.is_key_column(column) && !table.disabled_as_parent.is_empty() => {
                     Err(sql_error!(DEPENDENT_OBJECTS_STILL_EXIST, "a foreign key may refer to it"))
                 }
                 true => Ok(()),
                 false => Err(sql_error!(DISK_FULL, "the disk has no room to update it")),
             };
-            let rows = baton_query::regenerate(&**env, &table, env.statement(), may_update).await?;
-            env.deferred.run(&**env).await.map(|()| rows)
+            let update = async {
+                let rows =
+                    baton_query::regenerate(&**env, &table, env.statement(), may_update).await?;
+                env.deferred.run(&**env).await.map(|()| rows)
+            };
+            let outcome = update.await;
+            env.deferred.clear();
+            outcome
         };
-        let outcome = self.attempt(regenerate).await?;
-        self.env.deferred.clear();
+        let outcome = self.persist(pauses, regenerate).await?;
         let table = &self.table.name;
         match outcome {
             Ok(0) => {}
@@ -46,7 +56,7 @@ impl Draft<'_> {
     }
 
     /// The rows that fail it stay, since only their owner can mend them.
-    pub(super) async fn test_check(&mut self, at: usize) -> Result<()> {
+    pub(super) async fn test_check(&mut self, at: usize, pauses: &mut Pauses) -> Result<()> {
         let test = async |draft: &mut Self| {
             let check = &draft.table.checks[at..=at];
             // It may have effects, and has never said anything about old rows.
@@ -55,7 +65,7 @@ impl Draft<'_> {
                 _ => draft.verify_rows(check).await,
             }
         };
-        let Err(error) = self.attempt(test).await? else { return Ok(()) };
+        let Err(error) = self.persist(pauses, test).await? else { return Ok(()) };
         self.table.checks[at].validated = false;
         tracing::warn!(
             table = self.table.name,
