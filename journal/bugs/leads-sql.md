@@ -12,6 +12,9 @@ Fixed:
 - [A row as the operand of a `CASE`](case-compares-rows-by-field.md), [the order of `"char"`](char-sorts-by-its-escape.md), and [`regnamespace` constants](constant-outlives-its-schema.md).
 - [A check with an overload that Baton lacks](missing-overload-is-stored.md), [an isolation level after `LOCK TABLE`](isolation-after-lock-table.md), and
   [the name of `(SELECT * FROM t)`](subquery-of-a-star-is-misnamed.md).
+- [A volatile `WITH` in a correlated subquery](with-in-a-subquery-runs-again.md), which had been ruled out wrongly.
+- [The upgrade's verdict on a passing error](upgrade-gives-up-at-a-passing-error.md), [the schema of `23505`](errors-lack-their-schema.md), and
+  [a default of `1.0e-07`](default-is-shown-with-its-exponent.md).
 
 Ruled out, since Baton's answer is what the statement means:
 
@@ -26,14 +29,16 @@ Ruled out, since Baton's answer is what the statement means:
 - **`RANGE '1 month' PRECEDING` at the ends of months.** Baton's frame holds just the rows within the month. PostgreSQL's never moves back,
   and so leaves some out.
 - **`to_number` under `FM9,999.9S`.** PostgreSQL drops the decimals and the sign of `1,234.5-`.
-- **A volatile `WITH` in a correlated subquery** runs once for each run of that subquery, which is what PostgreSQL's manual promises.
-  PostgreSQL itself keeps the rows from one run to the next, so a `nextval` there gives other numbers.
+- **`CREATE TABLE AS` and views don't keep a column's `COLLATE`**, and an index on an expression is shown without `COLLATE "default"`. No answer can differ: the four collations
+  that are accepted all compare bytes, any other gets `0A000`, and the binder discards the name. Only the catalogs show it, as `docs/catalog.md` says.
 
 Open. Each has a test that is expected to fail, in `crates/sql/tests/sessions/open_differences.rs`:
 
 - A generated column gets `42P17` if the cast into its type depends on the session, as that of a `date` into `timestamptz` does. PostgreSQL 15 accepts it.
   Baton computes the column at every update, so an update of another column from another time zone would change it. A `date` or a `timestamp` into text
   is the same in every session, and is now accepted: `crates/sql/tests/scripts/create_table.sql`.
+- A correlated `EXISTS` keeps a `FROM` that locks rows or is volatile in one array, and so gets `54000` past 64 MiB: 1.5 million integers passed, and 3 million did not.
+  Each outer row copies that array, so merely to lift the limit would endanger the node. A `WITH` for that `FROM` has no such limit.
 - Of about 1,500 statements with parameters, two are described otherwise. The parameter of `nextval($1)` is `text` and not `regclass`, and
   that of `RANGE $1 PRECEDING` over a `smallint` is `bigint`. Drivers that check types send those today, and would stop working.
   What a `regclass` would gain them is an OID in place of the name, and the text now takes that too: `parameters::a_sequence_may_be_given_by_its_oid`.
@@ -41,8 +46,5 @@ Open. Each has a test that is expected to fail, in `crates/sql/tests/sessions/op
 
 Seen once or only read, in the repairs of 0.5.0, and not followed up:
 
-- `CREATE TABLE AS` and views don't keep a column's `COLLATE`, and an index on an expression is shown without `COLLATE "default"`.
-- The upgrade makes a check `NOT VALID`, or leaves a generated value as it is, on an error that may pass, such as `53200`. It logs both.
-- `EXISTS` keeps all of a volatile `FROM` in one array, which may meet a limit.
 - One damaged block of the catalog kept a node from starting, in 0.4.0 too.
-- `23505` lacks its schema field, ActiveRecord reads a float default of `1.0e-07` as nil, and sqlx's `describe` gets `0A000` for `EXPLAIN (FORMAT JSON)`.
+- sqlx's `describe` gets `0A000` for `EXPLAIN (FORMAT JSON)`.

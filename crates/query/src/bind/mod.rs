@@ -66,6 +66,8 @@ pub(crate) struct Binder<'a, 'e> {
     /// The views that have been bound, each after those within it.
     views: Vec<lock::ViewUse>,
     ctes: usize,
+    /// The CTEs of subqueries that are to join the statement's own.
+    moved_ctes: Vec<with::Definition>,
     depth: usize,
     /// The lock that a table in FROM gets.
     table_lock: TableLock,
@@ -114,6 +116,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             relations: Vec::new(),
             views: Vec::new(),
             ctes: 0,
+            moved_ctes: Vec::new(),
             depth: 0,
             table_lock: TableLock::AccessShare,
             stored: None,

@@ -1,4 +1,8 @@
 //! WITH: named queries, which may be recursive or change tables.
+//!
+//! One that reads no outer row runs at most once for the statement, as in PostgreSQL, however often
+//! the subquery around it does. That shows only if something there is volatile: a second run of
+//! `LIMIT 3 FOR UPDATE` would take three more rows. Such queries are moved to the statement's WITH.
 
 use baton_syntax::ast;
 use baton_transactions::TableLock;
@@ -17,21 +21,40 @@ pub(super) struct VisibleCte {
     readers: usize,
     /// Its columns, or why it can't be read now.
     columns: Result<Vec<Output>>,
+    /// It is complete, and reads no outer row, not even through another.
+    stands_alone: bool,
+}
+
+/// A CTE with its query.
+pub(super) struct Definition {
+    /// Greater than that of every CTE that it reads.
+    rank: usize,
+    cte: Cte,
+    query: Node,
 }
 
 impl Binder<'_, '_> {
-    /// Binds `body` with the queries of `with` in sight.
+    /// Binds `body` with the queries of `with` in sight. `is_top` if it is the whole statement.
     pub(super) fn with(
         &mut self,
         with: Option<&ast::With>,
-        may_write: bool,
+        is_top: bool,
         body: impl FnOnce(&mut Self) -> Result<Bound>,
     ) -> Result<Bound> {
         let Some(ast::With { recursive, ctes: written }) = with else {
-            return body(self);
+            let bound = body(self)?;
+            if !is_top || self.moved_ctes.is_empty() {
+                return Ok(bound);
+            }
+            return self.in_level(|binder| {
+                let generation = binder.new_slot(Source::Other);
+                let definitions = binder.with_moved(Vec::new())?;
+                Ok(binder.enclose(generation, definitions, bound))
+            });
         };
         self.in_level(|binder| {
             let generation = binder.new_slot(Source::Other);
+            let (subqueries, moved) = (binder.subqueries.len(), binder.moved_ctes.len());
             let lock = std::mem::replace(&mut binder.table_lock, TableLock::AccessShare);
             // Each may be put in place of its reader, which may be the next.
             binder.deepen(2 * written.len())?;
@@ -46,20 +69,28 @@ impl Binder<'_, '_> {
                 }
                 let columns = Err(SqlError::unsupported("reading a later WITH query"));
                 let id = binder.new_cte_id();
-                binder.level().ctes.push(VisibleCte { name, id, generation, readers: 0, columns });
+                binder.level().ctes.push(VisibleCte {
+                    name,
+                    id,
+                    generation,
+                    readers: 0,
+                    columns,
+                    stands_alone: false,
+                });
                 Ok(())
             };
             if *recursive {
                 written.iter().try_for_each(|cte| declare(binder, cte))?;
             }
-            let (mut ctes, mut inputs) = (Vec::new(), Vec::new());
+            let mut definitions = Vec::new();
             for (at, cte) in written.iter().enumerate() {
                 let ast::Cte { alias, query, materialized } = cte;
                 let writes = query.body.changes_rows();
                 refuse([(
-                    writes && !may_write,
+                    writes && !is_top,
                     "changing a table in a WITH that is not at the top level",
                 )])?;
+                let tied_reads = binder.reads_of_tied_ctes();
                 let mut bound = binder.cte_query(cte, recursive.then_some(at))?;
                 binder.resolve_unknowns(&mut bound)?;
                 rename(&mut bound.columns, Some(alias))?;
@@ -68,46 +99,91 @@ impl Binder<'_, '_> {
                 }
                 let mut outputs: Vec<_> =
                     bound.columns.iter().map(|column| column.expr.clone()).collect();
-                let mut is_correlated = false;
-                let mut note =
-                    |expr: &mut Expr| is_correlated |= expr.reads(|slot| !binder.is_local(slot));
+                let (mut is_correlated, mut reads_outer_row) = (false, false);
+                let mut note = |expr: &mut Expr| {
+                    is_correlated |= expr.reads(|slot| !binder.is_local(slot));
+                    reads_outer_row |= expr.reads(|slot| binder.is_of_outer_row(slot, generation));
+                };
                 bound.node.each_expr(&mut note);
                 outputs.iter_mut().for_each(note);
                 let inline = !is_correlated
                     && *materialized != Some(true)
-                    && !bound.node.is_volatile()
-                    && !outputs.iter().any(Expr::is_volatile);
+                    && !is_volatile(&mut bound.node, &outputs);
+                binder.level().ctes[at].readers = 0;
+                let stands_alone = !reads_outer_row && binder.reads_of_tied_ctes() == tied_reads;
+                let rank = binder.new_cte_id().0;
                 let visible = &mut binder.level().ctes[at];
-                visible.readers = 0;
+                visible.stands_alone = stands_alone;
                 visible.columns = match writes && outputs.is_empty() {
                     true => {
                         Err(SqlError::unsupported("reading a WITH query that has no RETURNING"))
                     }
                     false => Ok(bound.columns),
                 };
-                ctes.push(Cte {
-                    id: visible.id,
-                    name: visible.name.to_string(),
-                    outputs,
-                    inline,
-                    writes,
-                });
-                inputs.push(bound.node);
+                let cte =
+                    Cte { id: visible.id, name: visible.name.to_string(), outputs, inline, writes };
+                definitions.push(Definition { rank, cte, query: bound.node });
             }
             binder.table_lock = lock;
-            let Bound { node, columns } = body(binder)?;
+            let mut bound = body(binder)?;
             binder.depth -= 2 * written.len();
-            for (cte, visible) in ctes.iter_mut().zip(&binder.level().ctes) {
+            for (Definition { cte, .. }, visible) in
+                definitions.iter_mut().zip(&binder.level().ctes)
+            {
                 cte.inline &= visible.readers == 1;
             }
-            // The columns may have subqueries that read the CTEs, so they are computed within.
-            let (mut columns, mut values) = (columns, Vec::new());
-            for column in columns.iter_mut().filter(|column| column.expr.may_wait()) {
-                binder.compute(&mut column.expr, Source::Other, &mut values);
+            if is_top {
+                definitions = binder.with_moved(definitions)?;
+            } else if binder.moved_ctes.len() > moved
+                || is_volatile(&mut bound.node, bound.columns.iter().map(|it| &it.expr))
+                || definitions.iter_mut().any(|it| is_volatile(&mut it.query, &it.cte.outputs))
+                || binder.subqueries[subqueries..]
+                    .iter_mut()
+                    .any(|it| is_volatile(&mut it.node, [&it.output]))
+            {
+                let mut alone = binder.levels.last().into_iter().flat_map(|level| &level.ctes);
+                let stands_alone =
+                    |_: &mut Definition| alone.next().is_some_and(|it| it.stands_alone);
+                binder.moved_ctes.extend(definitions.extract_if(.., stands_alone));
             }
-            inputs.push(node.extend(values));
-            Ok(Bound { node: Node::new(Operator::With { generation, ctes }, inputs), columns })
+            Ok(binder.enclose(generation, definitions, bound))
         })
+    }
+
+    /// The statement's own CTEs and those that were moved there, each after those that it reads.
+    fn with_moved(&mut self, mut definitions: Vec<Definition>) -> Result<Vec<Definition>> {
+        definitions.append(&mut self.moved_ctes);
+        definitions.sort_by_key(|definition| definition.rank);
+        self.deepen(2 * definitions.len())?;
+        self.depth -= 2 * definitions.len();
+        Ok(definitions)
+    }
+
+    fn enclose(&mut self, generation: Slot, definitions: Vec<Definition>, body: Bound) -> Bound {
+        let (ctes, mut inputs): (_, Vec<_>) =
+            definitions.into_iter().map(|it| (it.cte, it.query)).unzip();
+        // The columns may have subqueries that read the CTEs, so they are computed within.
+        let (Bound { node, mut columns }, mut values) = (body, Vec::new());
+        for column in columns.iter_mut().filter(|column| column.expr.may_wait()) {
+            self.compute(&mut column.expr, Source::Other, &mut values);
+        }
+        inputs.push(node.extend(values));
+        Bound { node: Node::new(Operator::With { generation, ctes }, inputs), columns }
+    }
+
+    fn visible_ctes(&self) -> impl Iterator<Item = &VisibleCte> {
+        self.levels.iter().flat_map(|level| &level.ctes).inspect(|_| spend(1))
+    }
+
+    /// How many scans there are of the CTEs in sight that may give other rows at another time.
+    fn reads_of_tied_ctes(&self) -> usize {
+        self.visible_ctes().filter(|cte| !cte.stands_alone).map(|cte| cte.readers).sum()
+    }
+
+    /// Whether a slot holds a value from outside the WITH that has this `generation`.
+    fn is_of_outer_row(&self, slot: Slot, generation: Slot) -> bool {
+        (slot < generation || !self.is_local(slot))
+            && self.visible_ctes().all(|cte| cte.generation != slot)
     }
 
     fn new_cte_id(&mut self) -> CteId {
@@ -137,7 +213,8 @@ impl Binder<'_, '_> {
         };
         let (level, has_tail) = (self.levels.len() - 1, !query.tail.is_empty());
         let (own_id, work_id) = (self.level().ctes[at].id, self.new_cte_id());
-        let (mut is_recursive, subqueries) = (true, self.subqueries.len());
+        let (mut is_recursive, subqueries, moved) =
+            (true, self.subqueries.len(), self.moved_ctes.len());
         let bound = self.with(query.with.as_ref(), false, |binder| {
             let mut first = binder.in_level(|binder| binder.set_operations(leftmost, rest))?;
             binder.resolve_unknowns(&mut first)?;
@@ -175,6 +252,7 @@ impl Binder<'_, '_> {
             return Ok(bound);
         }
         self.subqueries.truncate(subqueries);
+        self.moved_ctes.truncate(moved);
         self.query(query)
     }
 
@@ -197,6 +275,10 @@ impl Binder<'_, '_> {
         let scan = CteScan { id, name: name.to_string(), slots, generation };
         Ok(Some(Bound { node: Node::new(Operator::CteScan(scan), []), columns }))
     }
+}
+
+fn is_volatile<'e>(node: &mut Node, outputs: impl IntoIterator<Item = &'e Expr>) -> bool {
+    node.is_volatile() || outputs.into_iter().any(Expr::is_volatile)
 }
 
 /// Whether the recursive term reads the last round's rows in a way that allows them to come a

@@ -174,3 +174,57 @@ WITH wanted AS MATERIALIZED (SELECT id FROM queued) DELETE FROM queued WHERE EXI
     (SELECT FROM (SELECT id FROM queued WHERE id IN (TABLE wanted) ORDER BY id LIMIT 3 FOR UPDATE) b JOIN wanted USING (id)
      WHERE (SELECT b.id + 0) = queued.id);
 -- => DELETE 3
+
+-- A WITH that reads no outer row runs once, however often the subquery around it does.
+CREATE TABLE claimed (id int PRIMARY KEY, state int DEFAULT 0);
+INSERT INTO claimed SELECT generate_series(1, 300);
+-- => INSERT 0 300
+DELETE FROM claimed WHERE EXISTS
+    (WITH b AS (SELECT id FROM claimed ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED) SELECT FROM b WHERE b.id = claimed.id);
+-- => DELETE 3
+DELETE FROM claimed WHERE id IN (WITH b AS (SELECT id FROM claimed ORDER BY id LIMIT 3 FOR UPDATE) SELECT id FROM b WHERE b.id <= claimed.id);
+-- => DELETE 3
+DELETE FROM claimed WHERE 0 < (WITH a AS (SELECT id FROM claimed), own AS (SELECT claimed.id),
+    b AS (SELECT id FROM claimed WHERE id IN (TABLE a) ORDER BY id LIMIT 3 FOR UPDATE) SELECT count(*) FROM b JOIN own USING (id));
+-- => DELETE 3
+WITH top AS (SELECT id FROM claimed), gone AS (DELETE FROM claimed WHERE EXISTS (WITH a AS (TABLE top) SELECT FROM
+    (WITH b AS (SELECT id FROM claimed WHERE id IN (TABLE a) ORDER BY id LIMIT 3 FOR UPDATE) TABLE b) b WHERE b.id = claimed.id) RETURNING id)
+    SELECT sum(id) FROM gone;
+-- => 33
+DELETE FROM claimed WHERE EXISTS (WITH a AS MATERIALIZED (SELECT id FROM claimed) SELECT WHERE claimed.id IN
+    (SELECT id FROM claimed WHERE id IN (TABLE a) ORDER BY id LIMIT 3 FOR UPDATE));
+-- => DELETE 3
+SELECT count(*) FROM claimed, LATERAL (WITH b AS (SELECT id FROM claimed ORDER BY random() LIMIT 100) SELECT FROM b WHERE b.id = claimed.id) b;
+-- => 100
+CREATE SEQUENCE drawn;
+SELECT (WITH b AS (SELECT nextval('drawn') n FROM generate_series(1, 99)) SELECT n FROM b OFFSET g LIMIT 1) FROM generate_series(1, 3) g;
+-- => 2
+-- => 3
+-- => 4
+SELECT nextval('drawn');
+-- => 5
+WITH RECURSIVE r (n, d) AS (SELECT 1, 0::bigint UNION ALL (WITH b AS (SELECT nextval('drawn') d) SELECT n + 1, b.d FROM r, b WHERE n < 3)) TABLE r;
+-- => 1|0
+-- => 2|6
+-- => 3|6
+WITH RECURSIVE r (d) AS (SELECT 0::bigint UNION ALL (WITH b AS (SELECT (SELECT nextval('drawn')) d) TABLE b)) TABLE r;
+-- => 0
+-- => 7
+CREATE VIEW draw AS WITH b AS (SELECT nextval('drawn') d) TABLE b;
+SELECT (SELECT d + g - g FROM draw), (SELECT d + g - g FROM draw) FROM generate_series(1, 2) g;
+-- => 8|9
+-- => 8|9
+
+-- One that does read an outer row runs again, and so does one that reads it in turn.
+SELECT (WITH a AS (SELECT g), b AS (SELECT g + nextval('drawn') d FROM a) TABLE b) FROM generate_series(1, 2) g;
+-- => 11
+-- => 13
+SELECT d FROM (SELECT g + 0 AS n FROM generate_series(1, 2) g) s, LATERAL (WITH b AS (SELECT n + nextval('drawn') d) TABLE b) b;
+-- => 13
+-- => 15
+SELECT (WITH a AS (SELECT g) SELECT (WITH b AS (SELECT (TABLE a) + nextval('drawn')) TABLE b)) FROM generate_series(1, 2) g;
+-- => 15
+-- => 17
+SELECT (WITH b AS (SELECT sum(g), random()) SELECT sum FROM b) FROM generate_series(1, 4) g GROUP BY g % 2 ORDER BY 1;
+-- => 4
+-- => 6
