@@ -197,3 +197,24 @@ fn many_loading_nodes_leave_storage_within_the_ulimit_that_it_asks_for() {
         assert!(peak < 341, "storage took more than it asks for: {peak} MiB");
     }
 }
+
+#[test]
+fn many_indexes_are_built_at_once_in_little_memory() {
+    let cluster = start_within(256 << 10, "--threads 1");
+    let mut client = cluster.connect(0);
+    let fill = "CREATE TABLE t (id int PRIMARY KEY, v text);
+        INSERT INTO t SELECT n, repeat(md5(n::text), 16) FROM generate_series(1, 36000) n";
+    client.batch_execute(fill).unwrap();
+    std::thread::scope(|scope| {
+        for number in 0..8 {
+            let copy = format!("CREATE TABLE t{number} AS TABLE t");
+            client.batch_execute(&copy).unwrap();
+        }
+        for number in 0..8 {
+            let mut client = cluster.connect(0);
+            let build = format!("CREATE UNIQUE INDEX ON t{number} (v)");
+            scope.spawn(move || client.batch_execute(&build).unwrap());
+        }
+    });
+    assert!(cluster.operate("check").ends_with("sound\n"));
+}

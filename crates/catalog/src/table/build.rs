@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use baton_model::Timestamp;
+use baton_model::{Timestamp, heap};
 use baton_transactions::{Loader, Sight, Tree};
 use baton_values::{Result, SqlError, Value, sql_error};
 
@@ -16,8 +16,10 @@ use crate::{OrSqlError, Pace};
 
 /// How much is sorted in memory at a time.
 const RUN_BYTES: usize = 16 << 20;
-/// A run is stored in pieces of about this size, and the merge holds one piece of each.
-const PIECE_BYTES: usize = 32 << 10;
+/// From this size on, a run ends early unless the node has room for it to grow.
+const LEAST_RUN_BYTES: usize = 256 << 10;
+/// A run is stored in about this many pieces, and the merge holds one piece of each.
+const PIECES: usize = 512;
 
 /// Fills one empty tree that the transaction has created and nobody else can see.
 pub struct TreeBuilder<'a> {
@@ -109,13 +111,24 @@ impl<'a> TreeBuilder<'a> {
             }
             Some(_) => return Ok(()),
         }
-        let at = self.buffer.len();
+        let must_grow = self.records.len() == self.records.capacity()
+            || self.buffer.len() + 8 + entry.key.len() + entry.value.len() > self.buffer.capacity();
+        // To grow is to double, and other work should still find room afterwards.
+        if must_grow && self.run_bytes() >= LEAST_RUN_BYTES && !heap::has_room(4 * self.run_bytes())
+        {
+            self.end_run(false).await?;
+        }
+        let (entry, at) = (&self.entry, self.buffer.len());
         write_record(&mut self.buffer, &entry.key, &entry.value);
         self.records.push(Record { head: head(&entry.key), at, end: self.buffer.len() });
-        if self.buffer.len() + self.records.len() * size_of::<Record>() >= RUN_BYTES {
+        if self.run_bytes() >= RUN_BYTES {
             self.end_run(false).await?;
         }
         Ok(())
+    }
+
+    fn run_bytes(&self) -> usize {
+        self.buffer.len() + self.records.len() * size_of::<Record>()
     }
 
     /// Fails with `23505` if a unique key repeats. Returns the oldest snapshot that can read the tree.
@@ -202,9 +215,10 @@ impl<'a> TreeBuilder<'a> {
         };
         let first = self.runs.last().map_or(0, |run| run.end);
         let (mut run, mut piece) = (first..first, Vec::new());
+        let piece_bytes = (buffer.len() + size_of_val(records)) / PIECES;
         for (number, record) in records.iter().enumerate() {
             piece.extend_from_slice(&buffer[record.at..record.end]);
-            if piece.len() >= PIECE_BYTES || number + 1 == records.len() {
+            if piece.len() >= piece_bytes || number + 1 == records.len() {
                 scratch.push(&run.end.to_be_bytes(), &piece).await.or_sql()?;
                 run.end += 1;
                 piece.clear();
