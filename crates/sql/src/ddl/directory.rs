@@ -201,11 +201,12 @@ pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Resu
     };
     match how {
         Alteration::AddLabel { label, if_not_exists, beside } => {
+            let exists = definition.position(label).is_some();
             let at = match beside {
-                Some((other, after)) => place(definition, other)? + usize::from(*after),
-                None => definition.labels.len(),
+                Some((other, after)) if !exists => place(definition, other)? + usize::from(*after),
+                _ => definition.labels.len(),
             };
-            let skip = *if_not_exists && definition.position(label).is_some();
+            let skip = *if_not_exists && exists;
             if let Err(error) = definition.insert(at, label) {
                 return skip_or_fail(env, skip, error);
             }
@@ -220,6 +221,7 @@ pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Resu
             require_free_type_name(env, new.schema, to).await?;
             definition.name.clone_from(to);
         }
+        Alteration::SetSchema(_) if other == Some(old.schema) => return Ok(()),
         Alteration::SetSchema(_) => {
             new.schema = other.expect("it was found with the enum");
             require_free_type_name(env, new.schema, &name.name).await?;

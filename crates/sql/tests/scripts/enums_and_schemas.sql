@@ -111,3 +111,12 @@ SELECT to_regclass('names_it');
 INSERT INTO holds_it DEFAULT VALUES RETURNING *;
 -- => NULL|pg_catalog
 -- => INSERT 0 1
+
+-- A step that has been done already is no error.
+CREATE TYPE public.stage AS ENUM ('held', 'settled');
+ALTER TYPE public.stage ADD VALUE IF NOT EXISTS 'held' BEFORE 'paid';
+ALTER TYPE public.stage ADD VALUE 'held' BEFORE 'paid';
+-- => ERROR:  42710
+ALTER TYPE public.stage SET SCHEMA public;
+SELECT enum_range(NULL::public.stage);
+-- => {held,settled}
