@@ -101,6 +101,13 @@ impl Node {
         self.life.lock().as_ref().expect("the node has a life").1.statistics().ticks
     }
 
+    /// How many leaves all trees have.
+    pub async fn leaves(&self) -> u64 {
+        let (_, database) = self.life.lock().clone().expect("the node has a life");
+        let check = async move { database.forest().check().await.unwrap().leaves };
+        self.machine.call(check).await.unwrap()
+    }
+
     /// Whether the text is in any of the stored blocks and logs, which are what a backup copies.
     pub async fn storage_holds(&self, text: &'static str) -> bool {
         let (address, secret) = (self.storage.clone(), baton_testbed::secret());

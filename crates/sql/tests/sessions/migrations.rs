@@ -244,3 +244,28 @@ fn a_drop_of_many_tables_does_not_read_the_catalog_for_each() {
         assert_eq!(session.ask(left).await, "u|0, SELECT 1");
     });
 }
+
+/// Expected to fail: a table's lock cell is never deleted, so a leaf that it had to itself stays.
+#[test]
+#[should_panic(expected = "leaves are left")]
+fn a_dropped_table_that_was_often_locked_leaves_no_block_behind() {
+    baton_simhost::run(1, async {
+        let node = Cluster::new().start_node(1).await;
+        let mut session = node.connect().await;
+        let mut growth = async |locks| {
+            let before = node.leaves().await;
+            for _ in 0..60 {
+                session.run("CREATE TABLE t ()").await;
+                for _ in 0..locks {
+                    session.run("BEGIN; LOCK t; COMMIT").await;
+                }
+                session.run("DROP TABLE t").await;
+            }
+            baton_host::sleep(std::time::Duration::from_secs(120)).await;
+            node.leaves().await.saturating_sub(before)
+        };
+        assert!(growth(0).await < 20, "plain tables take room too");
+        let left = growth(4).await;
+        assert!(left < 20, "{left} leaves are left");
+    });
+}
