@@ -22,5 +22,5 @@ application stored, in a table whose own indexes may not have been mended yet. A
 **Test.** `tests/cli/leftovers.rs`: those about generated values and keys, and `a_check_that_old_rows_now_fail_is_not_valid`.
 `a_generated_value_that_a_foreign_key_refers_to_is_computed_anew` is expected to fail.
 
-**Cost.** The first start reads each such table once for its generated columns and once for each suspect check, before any node serves. A `CASE` counts only if its
+**Cost.** The first start reads each such table once for its generated columns and once for each suspect check, before any node serves. In a check, a `CASE` counts only if its
 operand has a parenthesis, and a zone only if it is `MSK` or `SGT` or may come from a column.

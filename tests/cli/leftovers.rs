@@ -1,4 +1,4 @@
-//! What the upgrades to 0.3.0 and 0.4.0 left wrong is mended. `leftovers/make` made the backups.
+//! What the upgrades to 0.3.0, 0.4.0 and 0.5.0 left wrong is mended. `leftovers/make` made the backups.
 
 use std::time::Duration;
 
@@ -68,6 +68,18 @@ fn a_generated_key_is_computed_anew_unless_a_row_refers_to_its_old_value() {
     for parent in ["cascading", "unwatched"] {
         let family = format!("SELECT code FROM {parent} JOIN of_{parent} USING (code)");
         assert_eq!(answer(&mut client, &family), "3\n", "{parent}");
+    }
+}
+
+#[test]
+fn every_index_and_generated_column_is_checked_whatever_its_expression() {
+    for backup in ["unlisted-1", "unlisted-5", "passed-5"] {
+        let (_cluster, mut client) = open("leftovers", backup);
+        let copy = "INSERT INTO tail SELECT 2, at, s, n FROM tail";
+        assert_eq!(answer(&mut client, copy), "ERROR:  23505\n", "{backup}");
+        let later = answer(&mut client, "SELECT later FROM tail");
+        assert_eq!(later, answer(&mut client, "SELECT at + interval 'P00000030' FROM tail"));
+        assert_eq!(number(&mut client, INVALID), 0);
     }
 }
 

@@ -94,7 +94,12 @@ impl Access {
 
     /// `None` unless this release's upgrade has had to pass over some relations.
     pub async fn checked(&self) -> Result<Option<Checked>> {
-        self.store().get(store::CHECKED_KEY).await
+        // An earlier release's list vouches only for that release's checks.
+        let [.., latest] = Revision::ALL;
+        match self.store().get::<()>(&[latest as u8]).await? {
+            Some(()) => self.store().get(store::CHECKED_KEY).await,
+            None => Ok(None),
+        }
     }
 
     /// Those since the release that made the database, for which some table is yet to be checked.

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `c`, transaction ID | that ID, as a *stamp*: see [`Store::stamp`] |
 //! | `d` | the [`Directory`] |
-//! | `i`, `j`, `k` | nothing: each is there once the tables have been checked for one [`Revision`] |
+//! | `i` to `l` | nothing: each is there once the tables have been checked for one [`Revision`] |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
 //! | `u` | nothing: it is there if those checks had to pass over definitions that couldn't be read |
@@ -52,11 +52,14 @@ pub enum Revision {
     /// No new meaning, but what the upgrades for those two passed over: generated columns, checks,
     /// and the unique indexes that were not ready.
     Leftovers = b'k',
+    /// Of anything else. Single functions and forms of input changed too, and no list of them is
+    /// known to be whole.
+    Unlisted = b'l',
 }
 
 impl Revision {
-    pub(crate) const ALL: [Self; 3] =
-        [Self::ZonesAndWholeRows, Self::CharsAndCases, Self::Leftovers];
+    pub(crate) const ALL: [Self; 4] =
+        [Self::ZonesAndWholeRows, Self::CharsAndCases, Self::Leftovers, Self::Unlisted];
 }
 
 pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {

@@ -1,8 +1,8 @@
 //! Which of a table's expressions may give other values than under an earlier release: see
-//! [`Revision`]. Checking one reads its table before any node serves, so those that can't differ are
-//! spared.
+//! [`Revision`]. Any index's or generated column's may. Checking one reads its table before any node
+//! serves, so checks, on which no answer rests, are spared unless their text is known to have changed.
 
-use baton_catalog::{Column, Index, IndexState, Meaning, Revision, StoredSql, Table};
+use baton_catalog::{Index, IndexState, Meaning, Revision, StoredSql, Table};
 use baton_values::Type;
 
 use crate::ddl::refill::may_read_whole_row;
@@ -21,10 +21,7 @@ impl Suspects {
         let is_suspect = |index: &Index, sql| {
             let text = Text::new(table, sql);
             match index.state {
-                IndexState::Ready => {
-                    has(Revision::ZonesAndWholeRows) && text.may_have_other_entries()
-                        || has(Revision::CharsAndCases) && text.compares_chars_or_rows()
-                }
+                IndexState::Ready => true,
                 // Release 0.3 set indexes aside in this state, in which writers trust their entries.
                 IndexState::Building if index.is_unique() && has(Revision::Leftovers) => {
                     text.may_have_other_entries() || text.compares_chars_or_rows()
@@ -39,11 +36,10 @@ impl Suspects {
             |sql| has(Revision::Leftovers) && Text::new(table, sql).may_mean_otherwise();
         let checks = table.checks.iter().enumerate();
         let checks = checks.filter(|(_, it)| it.validated && has_changed(&it.expression));
-        let generated = table.columns.iter().filter(|column| column.is_generated());
         Self {
             indexes: indexes.map(|(at, _)| at).collect(),
             checks: checks.map(|(at, _)| at).collect(),
-            has_generated: generated.filter_map(Column::expression).any(has_changed),
+            has_generated: table.live_columns().any(|(_, column)| column.is_generated()),
         }
     }
 }
