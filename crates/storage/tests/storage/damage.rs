@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::time::Duration;
 
-use baton_model::{BlockId, Lsn};
+use baton_model::{BlockId, Lsn, Page, Version};
 use baton_storage::Error;
 
-use crate::rig::{Rig, admit, flush_staging, page, pattern, pause};
+use crate::rig::{BLOCK_SIZE, Rig, admit, flush_staging, page, pattern, pause};
 
 #[test]
 fn a_flipped_bit_in_a_block_is_reported_and_never_served() {
@@ -27,6 +27,28 @@ fn a_flipped_bit_in_a_block_is_reported_and_never_served() {
         assert_eq!(storage.verify().await.unwrap().problems, [""; 0]);
         assert_eq!(session.read_block(BlockId(3)).await, Ok(page(3, 9)));
         assert_eq!(session.read_block(BlockId(4)).await, Ok(page(4, 9)));
+    });
+}
+
+/// What a server has found damaged it forgets at a restart, and it lists only so many.
+#[test]
+fn a_page_that_is_written_again_replaces_damage_that_the_server_does_not_know_of() {
+    baton_simhost::run(1, async {
+        let (rig, storage, session) = Rig::with_session().await;
+        session.write_blocks(vec![page(3, 9)]).await.unwrap();
+        flush_staging(&session, 4).await;
+        rig.flip_bit_in("blocks", page(3, 9).body());
+        assert_eq!(storage.verify().await.unwrap().problems.len(), 1);
+        rig.restart();
+        session.write_blocks(vec![page(3, 9)]).await.unwrap();
+        flush_staging(&session, 5).await;
+        rig.restart();
+        assert_eq!(session.read_block(BlockId(3)).await, Ok(page(3, 9)));
+
+        // A lost page still takes the place of no sound one.
+        let lost = Page::lost(BlockId(3), Version(9), BLOCK_SIZE);
+        session.write_blocks(vec![lost]).await.unwrap();
+        assert_eq!(session.read_block(BlockId(3)).await, Ok(page(3, 9)));
     });
 }
 

@@ -187,8 +187,14 @@ impl Blocks {
             return Ok(true);
         }
         let stored = self.recorded(page.id)?;
-        let is_damaged = || self.damage.has(page.id) && !planted!("blocks-damage-refuses-its-copy");
-        Ok(page.version > stored || page.version == stored && is_damaged())
+        // A life sends a stored version again to mend it, and the list of damage may lack the block:
+        // that is bounded, and a restart empties it.
+        let may_mend = || {
+            let is_from_a_cache = matches!(author, Author::Life(_)) && !page.is_lost();
+            (is_from_a_cache || self.damage.has(page.id))
+                && !planted!("blocks-damage-refuses-its-copy")
+        };
+        Ok(page.version > stored || page.version == stored && may_mend())
     }
 
     async fn place_batches(&self) {
