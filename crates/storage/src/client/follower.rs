@@ -15,7 +15,7 @@ use super::link::Link;
 use super::round::{Fan, Round};
 use crate::Error;
 use crate::hold::{Accounts, End, Positions, Wanted};
-use crate::protocol::{Answer, ForBackup, LEASE, MAX_PAUSE, MAX_RANGE, Purpose, Request};
+use crate::protocol::{Answer, ForBackup, LEASE, MAX_PAUSE, MAX_RANGE, Purpose, Request, Scan};
 use crate::ticks::Reading;
 
 /// How long one mirror may take over a read before another is asked.
@@ -221,13 +221,42 @@ impl Follower {
         futures::future::try_join_all(read).await
     }
 
-    /// For a block that is old or damaged on some mirror.
+    /// For a block that is old or damaged on some mirror. One that can't read it still knows its version.
     async fn newest(&self, id: BlockId) -> Result<Page, Error> {
-        let round = self.blocks.on_majority(Request::Backup(ForBackup::ReadBlock(id))).await?;
-        let pages = round.answers().map(|(_, answer)| match answer {
-            Answer::Block(page) => page,
-            other => other.mismatched(),
-        });
-        Ok(pages.max_by_key(|page| page.version).expect("a majority has answered").clone())
+        let mut round = self.blocks.ask_all(Request::Backup(ForBackup::ReadBlock(id)));
+        let mut has_asked_versions = false;
+        let find = |round: &mut Round| {
+            if round.has_failure() && !std::mem::replace(&mut has_asked_versions, true) {
+                for seat in self.blocks.by_speed() {
+                    round.ask(seat, Request::ListBlocks(id));
+                }
+            }
+            let (mut versions, mut pages) = (BTreeMap::new(), Vec::new());
+            for (seat, answer) in round.answers() {
+                let version = match answer {
+                    Answer::Block(page) => {
+                        pages.push(page);
+                        Some(page.version)
+                    }
+                    Answer::Scanned(scan) => recorded_in(scan.as_ref(), id),
+                    other => other.mismatched(),
+                };
+                if let Some(version) = version {
+                    versions.entry(seat).or_insert(Reading { value: version.0, seat });
+                }
+            }
+            let least = Reading::choose(versions.into_values(), round.quorum())?;
+            pages.retain(|page| page.version.0 >= least.value);
+            pages.into_iter().max_by_key(|page| page.version).cloned()
+        };
+        round.until_read(find).await
+    }
+}
+
+/// The version of a block, from a list that begins with it if it has been written.
+fn recorded_in(list: Option<&Scan>, id: BlockId) -> Option<Version> {
+    match list.and_then(|list| list.found.first()) {
+        Some((first, version)) if *first == id => version.clone().ok(),
+        _ => Some(Version(0)),
     }
 }

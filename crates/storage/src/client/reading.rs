@@ -30,13 +30,13 @@ pub struct Found {
 
 /// Never waits for a write.
 pub async fn newest(fan: &Fan, id: BlockId, block_size: usize) -> Result<Found, Error> {
-    begin(fan, id).until(|round| find(round, id, block_size).map(|(found, _)| found)).await
+    begin(fan, id).until_read(|round| find(round, id, block_size).map(|(found, _)| found)).await
 }
 
 /// Returns a page only once it is durable, so that no later read goes back.
 pub async fn durable(fan: &Fan, id: BlockId, block_size: usize) -> Result<Page, Error> {
     loop {
-        match begin(fan, id).until(|round| settle(round, id, block_size)).await {
+        match begin(fan, id).until_read(|round| settle(round, id, block_size)).await {
             // Only one mirror has the newest version, and the others have no room for it yet.
             Err(Error::DiskFull) => rare!("storage-read-waits-for-room"),
             result => return result,

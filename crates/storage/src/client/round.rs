@@ -130,6 +130,7 @@ struct Question {
     state: State,
     /// Why the mirror failed when it was last asked.
     error: Option<Box<Error>>,
+    has_replied: bool,
 }
 
 enum State {
@@ -187,7 +188,29 @@ impl Round {
     /// Calls `decide` whenever there may be new answers, until it has a result. It may ask more.
     pub async fn until<T>(
         &mut self,
+        decide: impl FnMut(&mut Self) -> Option<T>,
+    ) -> Result<T, Error> {
+        self.until_hopeless(decide, |_| false).await
+    }
+
+    /// Like [`Self::until`], where one mirror's page may be enough. So however many have failed, it
+    /// first hears out those that are connected.
+    pub async fn until_read<T>(
+        &mut self,
+        decide: impl FnMut(&mut Self) -> Option<T>,
+    ) -> Result<T, Error> {
+        let has_hope = |round: &Self| {
+            let unheard = round.questions.iter().filter(|question| !question.has_replied);
+            unheard.map(|question| &round.fan.lanes()[question.seat]).any(Lane::is_connected)
+        };
+        self.until_hopeless(decide, has_hope).await
+    }
+
+    /// A mirror that has failed is asked again and again, so `has_hope` is too.
+    async fn until_hopeless<T>(
+        &mut self,
         mut decide: impl FnMut(&mut Self) -> Option<T>,
+        has_hope: impl Fn(&Self) -> bool,
     ) -> Result<T, Error> {
         poll_fn(|cx| {
             loop {
@@ -195,7 +218,9 @@ impl Round {
                 let (asked, mirrors) = (self.questions.len(), self.fan.link().mirrors());
                 if let Some(result) = decide(self) {
                     return Poll::Ready(Ok(result));
-                } else if let Some(error) = self.failure(mirrors - quorum(mirrors) + 1) {
+                } else if let Some(error) = self.failure(mirrors - quorum(mirrors) + 1)
+                    && !has_hope(self)
+                {
                     return Poll::Ready(Err(error));
                 }
                 self.include_all_seats();
@@ -213,7 +238,7 @@ impl Round {
             _ => State::Resting(baton_host::sleep(delay)),
         };
         self.seats_asked |= 1 << seat;
-        self.questions.push(Question { seat, request, state, error: None });
+        self.questions.push(Question { seat, request, state, error: None, has_replied: false });
     }
 
     fn include_all_seats(&mut self) {
@@ -271,7 +296,7 @@ impl Question {
                 },
                 State::Asked(call) => match call.poll_unpin(cx) {
                     Poll::Ready((by, Ok(answer))) => {
-                        self.error = None;
+                        (self.error, self.has_replied) = (None, true);
                         State::Answered(by, answer)
                     }
                     Poll::Ready((_, Err(error @ (Error::Fenced | Error::LogRetired(_))))) => {
@@ -279,6 +304,7 @@ impl Question {
                     }
                     Poll::Ready((_, Err(error))) => {
                         self.error = (error != Error::Behind).then(|| Box::new(error));
+                        self.has_replied = true;
                         State::Resting(baton_host::sleep(RETRY))
                     }
                     Poll::Pending => return Ok(()),

@@ -285,6 +285,63 @@ fn a_block_that_is_damaged_on_two_mirrors_is_served_only_if_the_third_has_its_la
     }
 }
 
+/// The repair can't come first, since the sound mirror is cut off from the others.
+#[test]
+fn readers_and_backups_wait_for_the_only_sound_copy_of_a_block() {
+    for (sound, is_backup) in (0..3).flat_map(|seat| [(seat, false), (seat, true)]) {
+        baton_simhost::run(6, async move {
+            let (set, storage) = Set::start().await;
+            let session = admit(&storage).await;
+            session.write_blocks(vec![page(1, 9)]).await.unwrap();
+            flush_staging(&session, 2).await;
+            pause(1000).await;
+            set.0.iter().for_each(Rig::restart);
+            in_sync(&storage).await;
+            let (sound, follower) = (set.0[sound].machine, storage.follow());
+            pause(1000).await;
+            for rig in set.0.iter().filter(|rig| rig.machine != sound) {
+                rig.flip_bit_in("blocks", page(1, 9).body());
+                rig.machine.link_to(sound).cut_both_ways();
+            }
+            sound.disk().set_delay(Some(Delay::micros(20_000, 30_000)));
+            let read = async || match is_backup {
+                true => follower.read_blocks(BlockId(1)..BlockId(2)).await,
+                false => session.read_block(BlockId(1)).await.map(|page| vec![page]),
+            };
+            assert_eq!(read().await, Ok(vec![page(1, 9)]));
+            sound.kill();
+            assert!(matches!(read().await, Err(Error::DamagedBlock(_))));
+        });
+    }
+}
+
+#[test]
+fn a_backup_never_takes_the_only_sound_copy_of_a_block_if_it_is_an_older_one() {
+    baton_simhost::run(6, async {
+        let (Set([a, b, c]), storage) = Set::start().await;
+        let session = admit(&storage).await;
+        session.write_blocks(vec![page(1, 8)]).await.unwrap();
+        pause(1000).await;
+        let (writer, server, life) = (Machine::new("writer"), a.clone(), session.life());
+        for machine in [writer, a.machine, b.machine] {
+            machine.link_to(c.machine).cut_both_ways();
+        }
+        writer.start(1, async move {
+            let session = server.connect().await.session(life);
+            session.write_blocks(vec![page(1, 9)]).await.unwrap();
+            flush_staging(&session, 2).await;
+        });
+        pause(3000).await;
+        for rig in [&a, &b] {
+            rig.flip_bit_in("blocks", page(1, 9).body());
+            rig.restart();
+        }
+        pause(3000).await;
+        let read = storage.follow().read_blocks(BlockId(1)..BlockId(2)).await;
+        assert!(matches!(read, Err(Error::DamagedBlock(_))), "{read:?}");
+    });
+}
+
 #[test]
 fn a_lost_version_that_only_one_mirror_had_gives_way_to_the_others() {
     baton_simhost::run(8, async {
