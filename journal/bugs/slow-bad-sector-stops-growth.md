@@ -10,6 +10,7 @@
 
 **Fix:** One that is connected gets a minute (`lost_pages.rs`).
 
-**Test:** Only the case. The simulator's disks can't make one read slow and leave the rest, and a story with a wholly slow disk ended the same with the fix as without.
+**Test:** storage `growth::a_server_whose_disk_is_slow_to_fail_a_read_grows`, seen to fail with the patience of one second. Its disk takes 2 s over that read alone.
+If each such read stops all the disk's work for 2 s instead, the third mirror had not caught up after 100 s, which nobody has followed up.
 
 **Cost:** Beside such a block, a mirror whose disk hangs holds up the copying for a minute at a time.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use crate::config::Config;
 use crate::machine::Machine;
 use crate::scheduler::{self, Body, TaskId};
+use crate::timeline::Event;
 use crate::world::{self, BEGINNING, World};
 use crate::{marks, platform};
 
@@ -68,6 +69,9 @@ fn poll(id: TaskId, mut body: Body) {
                 world.scheduler.finish(id);
                 world.scheduler.graveyard.push((world.thread(), body.future));
             }
+        }
+        if let Some(delay) = world.wakes_are_late_by.take() {
+            world.after(delay, Event::Wakes(scheduler::take_wakes()));
         }
         world.maybe_stall();
         !world.scheduler.graveyard.is_empty()
@@ -137,7 +141,7 @@ impl World {
     /// Keeps the current thread from running again for a while.
     pub fn stall_thread(&mut self, delay: Duration) {
         self.scheduler.stall(self.thread());
-        self.after(delay, crate::timeline::Event::StallEnds(self.thread()));
+        self.after(delay, Event::StallEnds(self.thread()));
     }
 }
 
@@ -150,7 +154,7 @@ impl Drop for Teardown {
         marks::end();
         while bury().is_some() {}
         world::end();
-        scheduler::forget_wakes();
+        scheduler::take_wakes();
         baton_host::platform::replace(None);
     }
 }

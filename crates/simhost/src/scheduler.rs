@@ -74,8 +74,13 @@ impl Wake for TaskId {
     }
 }
 
-pub fn forget_wakes() {
-    WOKEN.take();
+/// The tasks that have been woken since the last was chosen, which then are not.
+pub fn take_wakes() -> Vec<TaskId> {
+    WOKEN.take()
+}
+
+pub fn wake_all(tasks: Vec<TaskId>) {
+    WOKEN.with_borrow_mut(|woken| woken.extend(tasks));
 }
 
 #[derive(Default)]

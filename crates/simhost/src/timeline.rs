@@ -9,12 +9,13 @@ use baton_host::Instant;
 use slab::Slab;
 
 use crate::net::{Datagram, EndId};
-use crate::scheduler::ThreadId;
+use crate::scheduler::{TaskId, ThreadId};
 use crate::world;
 
 pub enum Event {
     Timer(TimerId),
     StallEnds(ThreadId),
+    Wakes(Vec<TaskId>),
     Segments(EndId),
     Datagram(Datagram),
 }

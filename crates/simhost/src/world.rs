@@ -27,6 +27,8 @@ pub struct World {
     pub scheduler: Scheduler,
     pub machines: Vec<MachineState>,
     pub network: Network,
+    /// Set by a poll that stands for slow work, so that those who wait for it hear of it late.
+    pub wakes_are_late_by: Option<Duration>,
 }
 
 thread_local! {
@@ -44,6 +46,7 @@ pub fn begin(config: Config) {
         scheduler: Scheduler::default(),
         machines: Vec::new(),
         network: Network::default(),
+        wakes_are_late_by: None,
     };
     assert!(WORLD.replace(Some(Box::new(world))).is_none(), "simulations do not nest");
 }
@@ -104,6 +107,7 @@ impl World {
             match event {
                 Event::Timer(timer) => self.timeline.ring(timer),
                 Event::StallEnds(thread) => self.scheduler.end_stall(thread),
+                Event::Wakes(tasks) => crate::scheduler::wake_all(tasks),
                 Event::Segments(end) => self.deliver_segments(end),
                 Event::Datagram(datagram) => self.deliver_datagram(datagram),
             }

@@ -154,7 +154,11 @@ impl FileOps for OpenFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         self.require_alignment(buffer, offset)?;
         let (contents, range) = (self.inode.lock(), offset..offset + buffer.len() as u64);
-        require(!contents.unreadable.iter().any(|at| range.contains(at)), ErrorKind::Other)?;
+        if contents.unreadable.iter().any(|at| range.contains(at)) {
+            let time = look(|disk| disk.retry_time);
+            world::with(|world| world.wakes_are_late_by = time);
+            return Err(ErrorKind::Other.into());
+        }
         Ok(contents.read(buffer, offset))
     }
 

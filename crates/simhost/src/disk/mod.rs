@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
@@ -69,6 +70,7 @@ pub struct DiskState {
     room: Option<u64>,
     syncs_fail: bool,
     delay: Option<Delay>,
+    retry_time: Option<Duration>,
     slow_folder: Option<SlowFolder>,
     /// The changes and syncs left before the power goes.
     fuse: Option<u32>,
@@ -116,7 +118,7 @@ impl DiskState {
 
 impl world::World {
     /// How long the current machine's disk takes this time.
-    pub fn disk_delay(&mut self) -> std::time::Duration {
+    pub fn disk_delay(&mut self) -> Duration {
         let delay = self.machines[self.machine().0].disk.delay;
         delay.unwrap_or(self.config.disk_delay).draw(&mut self.rng)
     }
@@ -167,6 +169,11 @@ impl DiskControl {
     /// Fails every read of this byte, until it is written.
     pub fn spoil_sector(self, path: &Path, offset: u64) {
         self.with(|disk| disk.names[path].lock().unreadable.push(offset));
+    }
+
+    /// How long a read of a spoiled sector takes to fail, as on a disk that retries. Other work goes on.
+    pub fn set_retry_time(self, time: Duration) {
+        self.with(|disk| disk.retry_time = Some(time));
     }
 
     /// The most files that have been open at once.

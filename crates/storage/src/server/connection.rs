@@ -121,7 +121,11 @@ impl Connection {
                 Ok(Answer::LogDamage(service.logs.verify().await.err()))
             }),
             Request::ScanBlocks(from) => self.later(replier, async move |service| {
-                service.blocks.scan(from, SCAN_STEP).await.map(Answer::Scanned)
+                let mut scan = service.blocks.scan(from, SCAN_STEP).await?;
+                for (_, found) in scan.iter_mut().flat_map(|scan| &mut scan.found) {
+                    *found = found.clone().map_err(|error| service.explain(error));
+                }
+                Ok(Answer::Scanned(scan))
             }),
             Request::ListBlocks(from) => {
                 replier.reply(Ok(Answer::Scanned(service.blocks.list(from, MAX_VERSIONS))));
@@ -257,7 +261,10 @@ impl Connection {
         work: impl AsyncFnOnce(&Arc<Service>) -> Result<Answer, Error> + 'static,
     ) {
         let (service, life) = (self.service.clone(), self.client.purpose.life());
-        baton_host::spawn(async move { answer(&service, life, replier, work(&service).await) });
+        baton_host::spawn(async move {
+            let result = work(&service).await.map_err(|error| service.explain(error));
+            answer(&service, life, replier, result);
+        });
     }
 }
 

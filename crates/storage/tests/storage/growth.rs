@@ -209,12 +209,18 @@ fn a_client_of_a_grown_copy_that_also_has_the_originals_address_does_not_stop_it
     });
 }
 
-/// Begins to grow a server whose disk can't read block 1. Says whether all are in sync after 30 s.
-async fn grow_with_a_bad_sector() -> (Set, Storage, bool, baton_storage::Session) {
+/// A lone server whose disk can't read block 1.
+async fn with_a_bad_sector() -> (Rig, Storage, baton_storage::Session) {
     let (first, storage, session) = Rig::with_session().await;
     session.write_blocks(vec![page(1, 7), page(2, 7)]).await.unwrap();
     flush_staging(&session, 3).await;
     first.machine.disk().spoil_sector(&first.files_in("blocks")[0], BLOCK_SIZE as u64);
+    (first, storage, session)
+}
+
+/// Begins to grow such a server. Says whether all are in sync after 30 s.
+async fn grow_with_a_bad_sector() -> (Set, Storage, bool, baton_storage::Session) {
+    let (first, storage, session) = with_a_bad_sector().await;
     let set = Set::of([first, Rig::new("b"), Rig::new("c")]);
     set.0.iter().for_each(Rig::restart);
     pause(30_000).await;
@@ -254,6 +260,76 @@ fn a_server_with_a_sector_that_is_bad_for_good_grows_and_can_then_be_replaced() 
             assert_eq!(storage.verify().await.unwrap().problems.len(), 3);
         });
     }
+}
+
+#[test]
+fn a_server_whose_disk_is_slow_to_fail_a_read_grows() {
+    for seed in 0..4 {
+        baton_simhost::run(seed, async {
+            let (first, storage, session) = with_a_bad_sector().await;
+            first.machine.disk().set_retry_time(Duration::from_secs(2));
+            let set = Set::of([first, Rig::new("b"), Rig::new("c")]);
+            set.0.iter().for_each(Rig::restart);
+            pause(100_000).await;
+            assert_eq!(storage.mirrors().await.len(), 3, "the growth has stopped");
+            set.0[0].machine.kill();
+            let written = timeout(A_WHILE, session.write_blocks(vec![page(4, 7)])).await;
+            assert!(matches!(written, Ok(Ok(_))), "the new mirrors don't serve");
+            assert_eq!(session.read_block(BlockId(2)).await, Ok(page(2, 7)));
+        });
+    }
+}
+
+#[test]
+fn a_growth_goes_on_without_a_block_that_it_had_copied_in_an_older_version() {
+    for is_unreadable in [true, false] {
+        baton_simhost::run(1, async move {
+            let (first, storage, session) = with_a_bad_sector().await;
+            let set = Set::of([first, Rig::new("b"), Rig::new("c")]);
+            set.0.iter().for_each(Rig::restart);
+            // The newcomers copy block 2, and then wait for block 1.
+            pause(3000).await;
+            let [first, second, _] = &set.0;
+            let copied = second.machine.disk().read(&second.files_in("blocks")[0]);
+            assert!(copied.windows(page(2, 7).body().len()).any(|it| it == page(2, 7).body()));
+            session.write_blocks(vec![page(2, 8)]).await.unwrap();
+            flush_staging(&session, 5).await;
+            if is_unreadable {
+                let file = &first.files_in("blocks")[0];
+                first.machine.disk().spoil_sector(file, 2 * BLOCK_SIZE as u64);
+            } else {
+                first.flip_bit_in("blocks", page(2, 8).body());
+            }
+            first.restart();
+            pause(60_000).await;
+            assert_eq!(storage.mirrors().await.len(), 3, "the growth has stopped");
+            first.machine.kill();
+            assert_eq!(session.read_block(BlockId(5)).await, Ok(page(5, 9)));
+            assert!(matches!(session.read_block(BlockId(2)).await, Err(Error::DamagedBlock(_))));
+            if is_unreadable {
+                first.machine.disk().mend_sectors();
+                first.restart();
+                timeout(A_WHILE * 2, in_sync(&storage)).await.expect("they copy it");
+                first.machine.kill();
+                assert_eq!(session.read_block(BlockId(2)).await, Ok(page(2, 8)));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_block_that_may_yet_be_read_is_not_called_lost() {
+    baton_simhost::run(8, async {
+        let (Set([first, ..]), storage, _, session) = grow_with_a_bad_sector().await;
+        first.machine.kill();
+        let read = async || session.read_block(BlockId(1)).await.unwrap_err().to_string();
+        let mut said = storage.verify().await.unwrap().problems;
+        said.push(read().await);
+        assert!(said.len() == 3 && said.iter().all(|it| it.contains("may yet")), "{said:?}");
+        first.restart_on(DiskImage::default());
+        in_sync(&storage).await;
+        assert!(read().await.ends_with("are lost"));
+    });
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Copying a block that no other mirror can read.
 //!
-//! A mirror that never had the block stores a *lost page*, which has the block's version and reads as
+//! A new mirror, or one that never had the block, stores a *lost page*, which has the block's version and reads as
 //! damaged. If the block is damaged on all the others, that is the end of it. But a disk that only fails
 //! to read may yet do so. The block is then *awaited*: the mirror takes its seat, and so protects all
 //! the rest, while the repair keeps asking for the block. It is not in sync meanwhile, so that nobody
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{Instant, planted, rare, timeout, until_true};
-use baton_model::{BlockId, Page, Version};
+use baton_model::{BlockId, DamagedBlock, Page, Version};
 use futures::future::join_all;
 
 use super::PERIOD;
@@ -54,7 +54,12 @@ impl Service {
                 other => other.mismatched(),
             };
             let version = version.filter(|(listed, _)| *listed == id).and_then(|(_, it)| it.ok());
-            let is_new = self.blocks.recorded(id) == Ok(Version(0));
+            // A folder that has never had a seat has confirmed nothing, so its older copy may go.
+            let has_had_a_seat = self.record.lock().place.seat.is_some();
+            let is_new = self
+                .blocks
+                .recorded(id)
+                .is_ok_and(|ours| ours == Version(0) || !has_had_a_seat && Some(ours) < version);
             let lack = match is_new && !planted!("mirrors-wait-for-a-lost-block") {
                 true => self.lack_of(fan, id).await,
                 false => None,
@@ -101,6 +106,21 @@ impl Service {
         };
         let lacks = join_all(self.others().into_iter().map(lack_on)).await;
         lacks.into_iter().try_fold(Lack::Damaged, |mildest, lack| Some(mildest.max(lack?)))
+    }
+
+    /// What a client is told of a failed read. An operator who took an awaited block for lost might
+    /// discard the disk that has it.
+    pub fn explain(&self, error: Error) -> Error {
+        match error {
+            Error::DamagedBlock(DamagedBlock { block, .. })
+                if self.record.lock().awaited_blocks.contains(&block) =>
+            {
+                let cause =
+                    "its only copy is on a disk that failed to read it, and may yet succeed";
+                DamagedBlock { block, cause: cause.to_owned() }.into()
+            }
+            other => other,
+        }
     }
 
     /// Stops awaiting a block once this mirror has it, or it is damaged on all the others too.
