@@ -61,6 +61,10 @@ async fn prepare(stage: &Stage) -> Vec<Stored> {
     run(stage, 0, "DROP TABLE gone").await;
     run(stage, 0, "VACUUM kept").await;
     millis(5000).await;
+    flushed(stage).await
+}
+
+async fn flushed(stage: &Stage) -> Vec<Stored> {
     run(stage, 0, "CHECKPOINT").await;
     flush_staging(stage).await;
     let (disk, size) = (stage.storage.disk(), stage.scenario.block_size as u64);
@@ -243,6 +247,50 @@ fn lost_scratch_blocks_are_made_blank() {
                 run(stage, 0, "VACUUM FULL kept").await;
             }
             assert_eq!(stage.problems().await, [""; 0]);
+        });
+    }
+}
+
+/// The block that a node is filling with old versions leaves its cache, and is lost.
+#[test]
+fn versions_that_follow_the_loss_of_their_block_can_be_read_and_are_erased() {
+    for is_by_check in [true, false] {
+        let scenario = Scenario { cache_blocks: 256, ..Scenario::story(Stack::Sql, 1, 0) };
+        tell_once(scenario, async move |stage| {
+            fill(stage, 0, "t", 1).await;
+            let update = async |text: &str, times| {
+                for _ in 0..times {
+                    run(stage, 0, &format!("UPDATE t SET s = '{text}'")).await;
+                }
+            };
+            let (mut old, select) = (connect(stage, 0).await, Query::new("SELECT s FROM t"));
+            let begin = Query::new("BEGIN ISOLATION LEVEL REPEATABLE READ");
+            old.query(&begin, &[]).await.unwrap();
+            old.query(&select, &[]).await.unwrap();
+            update("former", 8).await;
+            fill(stage, 0, "evictor", 3000).await;
+            let stored = flushed(stage).await;
+            let is_victim = |block: &&Stored| block.id.0 >= 1 << 56 && block.has("former");
+            stored.iter().rfind(is_victim).expect("a version block").harm(stage);
+            stage.storage.cut_power();
+            stage.heal();
+            within(5000, stage.whole()).await;
+            if is_by_check {
+                assert_eq!(stage.mend(0).await.unwrap().len(), 1);
+            }
+
+            update("erased", 1).await;
+            let mut new = connect(stage, 0).await;
+            new.query(&begin, &[]).await.unwrap();
+            let seen = new.query(&select, &[]).await.unwrap();
+            update("erased", 8).await;
+            update("", 1).await;
+            let again = new.query(&select, &[]).await.ok();
+            new.query(&Query::new("COMMIT"), &[]).await.unwrap();
+            old.query(&Query::new("COMMIT"), &[]).await.unwrap();
+            run(stage, 0, "VACUUM FULL t").await;
+            let is_left = flushed(stage).await.iter().any(|block| block.has("erased"));
+            assert_eq!((again, is_left), (Some(seen), false));
         });
     }
 }

@@ -82,6 +82,10 @@ impl NodeState {
         }
         let filling = current.as_mut()?;
         let mut block = self.cache.try_write(filling.block)?;
+        if filling.used > 0 && !Purpose::Versions.holds(&block, filling.generation) {
+            // It was lost and made blank. Neither a reader nor a wipe would find a further chunk.
+            *filling = self.filling(filling.block);
+        }
         if filling.used == 0 {
             Purpose::Versions.start(&mut block, filling.generation);
             filling.used = scratch::HEADER;
@@ -103,6 +107,8 @@ impl NodeState {
         baton_host::rare!("version-block-not-at-hand");
         let current = *self.history.0.lock();
         if let Some(filling) = current {
+            // It may have left the cache, and been lost since.
+            self.read_scratch(filling.block).await?;
             return Ok(self.cache.write(filling.block).await.map(drop::<BlockMut>)?);
         }
         let block = self.scratch.take_unless_starved().await?;
