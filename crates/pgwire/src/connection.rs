@@ -12,7 +12,7 @@ use std::time::Duration;
 use baton_host::TcpStream;
 use baton_sql::{CancelKey, Client, Disconnected, Reply, Request};
 use baton_values::{SqlError, sql_error};
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::{decode, encode};
@@ -22,6 +22,8 @@ const SMALLEST_READ: usize = 4 << 10;
 const LARGEST_READ: usize = 64 << 10;
 /// The most reply buffer that a connection keeps while it waits for its client.
 const IDLE_OUTPUT: usize = 16 << 10;
+/// The most that is written in one turn, to a client that reads as fast as it is sent to.
+const WRITTEN_PER_TURN: usize = 4 << 20;
 /// The most messages that the session gets at once.
 const MAX_BATCH: usize = 1024;
 /// How long a client has to take its last message.
@@ -46,8 +48,10 @@ pub struct Connection {
     read_size: usize,
     /// Whether `input` may lie in a large allocation.
     input_grew: bool,
+    /// What goes before `output`: huge bodies, and the replies that lead up to each.
+    earlier: Vec<Bytes>,
     pub output: Vec<u8>,
-    /// How much of `output` has been written.
+    /// How much of `earlier` and `output` has been written.
     sent: usize,
     /// Whether no more requests will be decoded.
     ended: bool,
@@ -55,7 +59,7 @@ pub struct Connection {
     receiving: bool,
     /// How many times the session has been given requests.
     pub batches: u64,
-    /// What is left to write of a [`Connection::probe`]. It goes before `output`.
+    /// What is left to write of a [`Connection::probe`]. It goes before all replies.
     probe: Vec<u8>,
     /// Whether this exchange has begun a `COPY FROM`.
     copies_in: bool,
@@ -74,6 +78,7 @@ impl Connection {
             input: BytesMut::new(),
             read_size: SMALLEST_READ,
             input_grew: false,
+            earlier: Vec::new(),
             output: Vec::new(),
             sent: 0,
             ended: false,
@@ -119,7 +124,7 @@ impl Connection {
         let parting = async {
             // After part of a flush, the stream is in the middle of some message.
             if let Some(error) = self.complaint.take().filter(|_| self.sent == 0) {
-                self.output.clear();
+                self.retract(0);
                 self.reply(Reply::Fatal(&error));
                 self.flush().await.ok()?;
             }
@@ -213,6 +218,10 @@ impl Connection {
         Poll::Ready(Ok(()))
     }
 
+    fn earlier_len(&self) -> usize {
+        self.earlier.iter().map(Bytes::len).sum()
+    }
+
     /// Gives back large buffers, since the client may now be silent for hours.
     fn shrink(&mut self) {
         if self.input_grew && self.input.is_empty() {
@@ -284,23 +293,115 @@ impl Client for Connection {
         encode::reply(&mut self.output, reply);
     }
 
+    fn reply_from(&mut self, owner: &Bytes, reply: Reply<'_>) {
+        let body = owner.slice_ref(encode::head(&mut self.output, reply));
+        self.earlier.extend([std::mem::take(&mut self.output).into(), body]);
+    }
+
     fn buffered(&self) -> usize {
-        self.output.len()
+        self.earlier_len() + self.output.len()
     }
 
     fn retract(&mut self, size: usize) {
         assert!(size >= self.sent, "a reply was taken back after it was sent");
-        self.output.truncate(size);
+        while self.earlier_len() > size {
+            let part = self.earlier.pop().expect("they have a length");
+            self.output = part[..size.saturating_sub(self.earlier_len())].to_vec();
+        }
+        self.output.truncate(size - self.earlier_len());
     }
 
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
         ready!(self.poll_probe(cx))?;
-        while self.sent < self.output.len() {
-            self.sent += ready!(poll_write(&mut self.stream, cx, &self.output[self.sent..]))?;
+        let (mut start, last) = (0, self.sent + WRITTEN_PER_TURN);
+        for part in self.earlier.iter().map(|part| &part[..]).chain([&self.output[..]]) {
+            let end = start + part.len();
+            while self.sent < end {
+                if self.sent == last {
+                    let _pending = pin!(baton_host::yield_now()).poll(cx);
+                    return Poll::Pending;
+                }
+                let rest = &part[self.sent - start..end.min(last) - start];
+                self.sent += ready!(poll_write(&mut self.stream, cx, rest))?;
+            }
+            start = end;
         }
         ready!(Pin::new(&mut self.stream).poll_flush(cx)).map_err(|_| Disconnected)?;
+        self.earlier.clear();
         self.output.clear();
         self.sent = 0;
         Poll::Ready(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::io::{DuplexStream, duplex};
+
+    use super::*;
+
+    /// With a client that has room for all that it is sent.
+    fn connection() -> (Connection, DuplexStream) {
+        let (near, far) = duplex(usize::MAX);
+        (Connection::new(near), far)
+    }
+
+    async fn sent(mut connection: Connection, mut client: DuplexStream) -> Vec<u8> {
+        connection.flush().await.unwrap();
+        assert_eq!(connection.buffered(), 0);
+        drop(connection);
+        let mut bytes = Vec::new();
+        client.read_to_end(&mut bytes).await.unwrap();
+        bytes
+    }
+
+    #[test]
+    fn a_client_that_reads_at_once_does_not_keep_the_worker_for_a_whole_huge_row() {
+        baton_simhost::run(1, async {
+            let (mut connection, client) = connection();
+            let body = Bytes::from_iter((0..=250).cycle().take(3 * WRITTEN_PER_TURN));
+            connection.reply_from(&body, Reply::DataRow(&body));
+            for turn in 1..=3 {
+                assert!(connection.flush().now_or_never().is_none());
+                assert_eq!(connection.sent, turn * WRITTEN_PER_TURN);
+            }
+            assert!(sent(connection, client).await[5..] == body);
+        });
+    }
+
+    #[test]
+    fn shared_bodies_are_sent_and_taken_back_like_copied_ones() {
+        let owner = Bytes::from_static(b"first second");
+        for kept in 0..=6 {
+            let owner = owner.clone();
+            baton_simhost::run(1, async move {
+                let (mut connection, client) = connection();
+                let (mut expected, mut ends) = (Vec::new(), vec![0]);
+                for reply in [
+                    Reply::BindComplete,
+                    Reply::NoData,
+                    Reply::DataRow(&owner[..5]),
+                    Reply::CopyData(&owner[6..]),
+                    Reply::CopyDone,
+                    Reply::CommandComplete("COPY 1"),
+                ] {
+                    match reply {
+                        Reply::DataRow(_) | Reply::CopyData(_) => {
+                            connection.reply_from(&owner, reply);
+                        }
+                        _ => connection.reply(reply),
+                    }
+                    encode::reply(&mut expected, reply);
+                    assert_eq!(connection.buffered(), expected.len());
+                    ends.push(expected.len());
+                }
+                connection.retract(ends[kept]);
+                expected.truncate(ends[kept]);
+                connection.reply(Reply::EmptyQuery);
+                encode::reply(&mut expected, Reply::EmptyQuery);
+                assert_eq!(sent(connection, client).await, expected);
+            });
+        }
     }
 }

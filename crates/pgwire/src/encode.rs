@@ -73,6 +73,18 @@ pub fn reply(out: &mut Vec<u8>, reply: Reply<'_>) {
     }
 }
 
+/// Encodes all of a `DataRow` or a `CopyData` but its body, which it returns.
+pub fn head<'r>(out: &mut Vec<u8>, reply: Reply<'r>) -> &'r [u8] {
+    let (kind, body) = match reply {
+        Reply::DataRow(body) => (b'D', body),
+        Reply::CopyData(body) => (b'd', body),
+        other => unreachable!("{other:?} has no encoded body"),
+    };
+    out.push(kind);
+    out.put_i32(i32::try_from(4 + body.len()).expect("a message under 2 GiB"));
+    body
+}
+
 fn message(out: &mut Vec<u8>, kind: u8, body: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len() + 1;
     out.extend_from_slice(&[kind, 0, 0, 0, 0]);

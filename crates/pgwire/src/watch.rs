@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use baton_host::{Keepalive, TcpStream};
 use baton_sql::{Client, Disconnected, Engine, Reply, Request, Session};
+use bytes::Bytes;
 
 use crate::connection::{Ahead, Connection};
 
@@ -63,6 +64,10 @@ impl Client for Shared<'_> {
 
     fn reply(&mut self, reply: Reply<'_>) {
         self.0.borrow_mut().reply(reply);
+    }
+
+    fn reply_from(&mut self, owner: &Bytes, reply: Reply<'_>) {
+        self.0.borrow_mut().reply_from(owner, reply);
     }
 
     fn buffered(&self) -> usize {

@@ -147,6 +147,12 @@ pub trait Client {
     /// Buffers a reply. Nothing may be sent before [`Client::poll_flush`].
     fn reply(&mut self, reply: Reply<'_>);
 
+    /// Buffers a `DataRow` or a `CopyData` whose body lies within `owner`. A connection keeps a share
+    /// of that, since copying a huge body into fresh memory would hold its worker for seconds.
+    fn reply_from(&mut self, _owner: &Bytes, reply: Reply<'_>) {
+        self.reply(reply);
+    }
+
     /// The size of the buffered replies in bytes.
     fn buffered(&self) -> usize;
 

@@ -9,7 +9,7 @@ use baton_values::meter::{self, metered};
 use baton_values::{
     Context, IntervalStyle, Result, TimeZone, Type, Value, write_binary, write_text,
 };
-
+use bytes::Bytes;
 use tokio::sync::Semaphore;
 
 use crate::Format;
@@ -96,7 +96,7 @@ pub(crate) async fn apart<T: Send + 'static>(
     baton_values::check_room(if is_alone { room / 2 } else { room })?;
     let (zone, style, now) = (env.time_zone(), env.interval_style(), env.transaction_time());
     // The thread keeps the turn if the session ends meanwhile. Otherwise the session gives it up,
-    // and so copies the result before the next conversion asks for room.
+    // and so makes use of the result before the next conversion asks for room.
     let work = move || (meter::apart(|| convert(&Detached { zone, style, now })), turn);
     baton_host::blocking(work).await.0
 }
@@ -107,7 +107,7 @@ pub(crate) async fn encode_apart(
     env: &Environment,
     row: impl Iterator<Item = (Type, &Value, Format)>,
     encode: impl FnOnce(&dyn Context, &[Type], &[Value]) -> Vec<u8> + Send + 'static,
-) -> Result<Vec<u8>> {
+) -> Result<Bytes> {
     let (mut types, mut values) = (Vec::new(), Vec::new());
     for (ty, value, format) in row {
         baton_query::end_long_turn().await;
@@ -129,5 +129,9 @@ pub(crate) async fn encode_apart(
         values.push(value);
     }
     let room = 4 * values.iter().map(Value::memory_size).sum::<usize>();
-    apart(env, room, move |cx| Ok(encode(cx, &types, &values))).await
+    let encode = move |cx: &dyn Context| {
+        // It is kept until the client has read it, so its spare room is given back.
+        Ok(encode(cx, &types, &values).into_boxed_slice().into())
+    };
+    apart(env, room, encode).await
 }

@@ -4,6 +4,7 @@ mod decode;
 mod encode;
 mod options;
 
+use std::borrow::Cow;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use baton_values::{
     CastContext, Context, Result, SqlError, Type, Value, apply_typmod, check_utf8, parse_binary,
     parse_literal, quote_ident, sql_error,
 };
+use bytes::Bytes;
 
 use decode::{BINARY_SIGNATURE, Decoder};
 use encode::Encoder;
@@ -128,41 +130,47 @@ async fn copy_out(
     } else if options.header == Header::Present {
         session.reply(Reply::CopyData(encoder.header(&**env, &names)));
     }
-    let mut send = |session: &mut Conversation<'_>, data: &[u8]| match opening.is_empty() {
-        true => session.reply(Reply::CopyData(data)),
-        false => session.reply(Reply::CopyData(&[&std::mem::take(&mut opening), data].concat())),
-    };
     while let Some(row) = rows.next().await? {
-        let apart;
-        let record = if huge::is_huge(row)? {
-            apart = Box::pin(encode_huge(env, &options, &types, row)).await?;
-            &apart
+        let opening = std::mem::take(&mut opening);
+        if huge::is_huge(row)? {
+            let record = Box::pin(encode_huge(env, &options, &types, opening, row)).await?;
+            for piece in record.chunks(MAX_REPLY_BYTES / 2) {
+                session.reply_from(&record, Reply::CopyData(piece));
+            }
         } else {
-            metered(|| Result::<_>::Ok(encoder.row(&**env, &types, row)))?
-        };
-        record.chunks(MAX_REPLY_BYTES / 2).for_each(|piece| send(session, piece));
+            let record = metered(|| Result::<_>::Ok(encoder.row(&**env, &types, row)))?;
+            for piece in after(opening, record).chunks(MAX_REPLY_BYTES / 2) {
+                session.reply(Reply::CopyData(piece));
+            }
+        }
         count += 1;
         session.flush_if_full().await?;
     }
     if options.layout == Layout::Binary {
-        send(session, &(-1i16).to_be_bytes());
+        session.reply(Reply::CopyData(&after(opening, &(-1i16).to_be_bytes())));
     }
     session.reply(Reply::CopyDone);
     Ok(count)
+}
+
+fn after<'r>(opening: Vec<u8>, record: impl Into<Cow<'r, [u8]>>) -> Cow<'r, [u8]> {
+    let record = record.into();
+    if opening.is_empty() { record } else { [&opening[..], &record].concat().into() }
 }
 
 async fn encode_huge(
     env: &Environment,
     options: &Options,
     types: &[Type],
+    opening: Vec<u8>,
     row: &[Value],
-) -> Result<Vec<u8>> {
+) -> Result<Bytes> {
     let fields = types.iter().zip(row).map(|(ty, value)| (*ty, value, format(options)));
     let options = options.clone();
     let encoding = huge::encode_apart(env, fields, move |cx, types, row| {
         let mut encoder = Encoder::new(&options);
         encoder.row(cx, types, row);
-        encoder.into_record()
+        after(opening, encoder.into_record()).into_owned()
     });
     encoding.await
 }

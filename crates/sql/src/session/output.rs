@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use baton_query::Column;
 use baton_values::meter::metered;
-use baton_values::{Context, Result, Type, Value, sql_error, write_binary, write_text};
+use baton_values::{Context, Result, SqlError, Type, Value, sql_error, write_binary, write_text};
+use bytes::Bytes;
 
 use super::Conversation;
 use crate::client::MAX_REPLY_BYTES;
@@ -22,12 +23,19 @@ pub(super) fn format_of(formats: &[Format], at: usize) -> Format {
     formats.get(at).or(formats.first()).copied().unwrap_or(Format::Text)
 }
 
-pub(super) fn too_much_kept() -> baton_values::SqlError {
+pub(super) fn too_much_kept() -> SqlError {
     let megabytes = MAX_KEPT_BYTES >> 20;
     sql_error!(
         PROGRAM_LIMIT_EXCEEDED,
         "a cursor or portal may keep at most {megabytes} MiB of rows"
     )
+}
+
+fn require_fit(row: &[u8]) -> Result<()> {
+    match row.len() {
+        ..=MAX_REPLY_BYTES => Ok(()),
+        _ => Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "a row's text may have at most 2 GiB")),
+    }
 }
 
 /// Appends a value after its length, as in a `DataRow` or a binary `COPY`.
@@ -100,14 +108,30 @@ impl Sink {
             return Ok(());
         }
         self.overflow_bytes += row.len() + size_of::<Vec<u8>>();
+        if self.overflow_bytes > MAX_KEPT_BYTES {
+            return Err(too_much_kept());
+        }
         self.overflow.push_back(row.to_vec());
-        if self.overflow_bytes > MAX_KEPT_BYTES { Err(too_much_kept()) } else { Ok(()) }
+        Ok(())
+    }
+
+    fn put_huge(&mut self, client: &mut dyn Client, row: &Bytes) -> Result<()> {
+        if self.room == 0 {
+            return self.put(client, row);
+        }
+        self.room -= 1;
+        client.reply_from(row, Reply::DataRow(row));
+        Ok(())
     }
 }
 
 impl Conversation<'_> {
     pub(crate) fn reply(&mut self, reply: Reply<'_>) {
         self.client.reply(reply);
+    }
+
+    pub(crate) fn reply_from(&mut self, owner: &Bytes, reply: Reply<'_>) {
+        self.client.reply_from(owner, reply);
     }
 
     pub(super) fn begin_rows(&mut self, columns: &[Column], sink: &Sink) {
@@ -125,32 +149,47 @@ impl Conversation<'_> {
     ) -> Result<()> {
         let (is_huge, types) = (huge::is_huge(row)?, columns.iter().map(|column| column.ty));
         self.send_notices();
+        if is_huge {
+            return Box::pin(self.send_huge_row(env, columns, row, sink)).await;
+        }
         self.scratch.clear();
-        let written = if is_huge {
-            let formats = sink.formats.clone();
-            let fields = types.zip(row).enumerate();
-            let fields = fields.map(|(at, (ty, value))| (ty, value, format_of(&sink.formats, at)));
-            let encoding = huge::encode_apart(env, fields, move |cx, types, row| {
-                let mut out = Vec::new();
-                write_row(cx, types.iter().copied(), row, &formats, &mut out);
-                out
-            });
-            Box::pin(encoding).await.map(|encoded| self.scratch = encoded)
-        } else {
-            metered(|| {
-                write_row(env, types, row, &sink.formats, &mut self.scratch);
-                Ok(())
-            })
-        };
-        let sent = env.require_labels().and(written).and_then(|()| match self.scratch.len() {
-            ..=MAX_REPLY_BYTES => sink.put(self.client, &self.scratch),
-            _ => Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "a row's text may have at most 2 GiB")),
+        let written = metered(|| {
+            write_row(env, types, row, &sink.formats, &mut self.scratch);
+            Ok(())
         });
+        let sent = (env.require_labels().and(written))
+            .and_then(|()| require_fit(&self.scratch))
+            .and_then(|()| sink.put(self.client, &self.scratch));
         // An idle session must not keep the room of its largest row.
         if self.scratch.capacity() > 4096 {
             self.scratch = Vec::new();
         }
         sent
+    }
+
+    async fn send_huge_row(
+        &mut self,
+        env: &Environment,
+        columns: &[Column],
+        row: &[Value],
+        sink: &mut Sink,
+    ) -> Result<()> {
+        // A guest would copy it, only to find its answer too long.
+        if !self.state.handle.is_listed() {
+            return Err(SqlError::unsupported("a huge row in an errand"));
+        }
+        let formats = sink.formats.clone();
+        let fields = columns.iter().zip(row).enumerate();
+        let fields = fields.map(|(at, (it, value))| (it.ty, value, format_of(&sink.formats, at)));
+        let encoding = huge::encode_apart(env, fields, move |cx, types, row| {
+            let mut out = Vec::new();
+            write_row(cx, types.iter().copied(), row, &formats, &mut out);
+            out
+        });
+        let encoded = encoding.await;
+        let encoded = env.require_labels().and(encoded)?;
+        require_fit(&encoded)?;
+        sink.put_huge(self.client, &encoded)
     }
 
     pub(super) fn describe_columns(&mut self, columns: Option<&[Column]>, formats: &[Format]) {
