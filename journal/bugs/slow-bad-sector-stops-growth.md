@@ -10,7 +10,7 @@
 
 **Fix:** One that is connected gets a minute (`lost_pages.rs`).
 
-**Test:** storage `growth::a_server_whose_disk_is_slow_to_fail_a_read_grows`, seen to fail with the patience of one second. Its disk takes 2 s over that read alone.
-If each such read stops all the disk's work for 2 s instead, the third mirror had not caught up after 100 s, which nobody has followed up.
+**Test:** storage `growth::a_server_whose_disk_is_slow_to_fail_a_read_grows`, seen to fail with the patience of one second. A
+[later fix](slow-bad-sectors-stall-the-grown-set.md) answers a repeated request at once, and so covers most of this too.
 
 **Cost:** Beside such a block, a mirror whose disk hangs holds up the copying for a minute at a time.

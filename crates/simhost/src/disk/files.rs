@@ -155,7 +155,10 @@ impl FileOps for OpenFile {
         self.require_alignment(buffer, offset)?;
         let (contents, range) = (self.inode.lock(), offset..offset + buffer.len() as u64);
         if contents.unreadable.iter().any(|at| range.contains(at)) {
-            let time = look(|disk| disk.retry_time);
+            let time = look(|disk| {
+                disk.failed_reads += 1;
+                disk.retry_time
+            });
             world::with(|world| world.wakes_are_late_by = time);
             return Err(ErrorKind::Other.into());
         }

@@ -71,6 +71,7 @@ pub struct DiskState {
     syncs_fail: bool,
     delay: Option<Delay>,
     retry_time: Option<Duration>,
+    failed_reads: u32,
     slow_folder: Option<SlowFolder>,
     /// The changes and syncs left before the power goes.
     fuse: Option<u32>,
@@ -174,6 +175,11 @@ impl DiskControl {
     /// How long a read of a spoiled sector takes to fail, as on a disk that retries. Other work goes on.
     pub fn set_retry_time(self, time: Duration) {
         self.with(|disk| disk.retry_time = Some(time));
+    }
+
+    /// How many reads have met a spoiled sector.
+    pub fn failed_reads(self) -> u32 {
+        self.with(|disk| disk.failed_reads)
     }
 
     /// The most files that have been open at once.

@@ -159,7 +159,7 @@ impl Connection {
                 self.later(replier, async |service| service.serve_backup(request).await);
             }
             Request::FetchBlocks(ids) => self.later(replier, async move |service| {
-                let pages = join_all(ids.iter().map(|&id| service.blocks.read(id))).await;
+                let pages = join_all(ids.iter().map(|&id| service.read_for_a_mirror(id))).await;
                 Ok(Answer::Fetched(pages, service.frontier()))
             }),
             request => self.read_logs(request, replier),

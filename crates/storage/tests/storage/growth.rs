@@ -281,6 +281,39 @@ fn a_server_whose_disk_is_slow_to_fail_a_read_grows() {
 }
 
 #[test]
+fn new_mirrors_do_not_fill_a_disks_queue_with_reads_that_are_slow_to_fail() {
+    const RETRY_TIME: Duration = Duration::from_secs(2);
+    const WATCHED: Duration = Duration::from_secs(60);
+    baton_simhost::run(1, async {
+        let (first, storage, session) = Rig::with_session().await;
+        let (bad, disk) = (10..26, first.machine.disk());
+        session.write_blocks(bad.clone().map(|id| page(id, 7)).collect()).await.unwrap();
+        flush_staging(&session, 3).await;
+        let file = &first.files_in("blocks")[0];
+        bad.clone().for_each(|id| disk.spoil_sector(file, id * BLOCK_SIZE as u64));
+        disk.set_retry_time(RETRY_TIME);
+        let set = Set::of([first, Rig::new("b"), Rig::new("c")]);
+        set.0.iter().for_each(Rig::restart);
+        while storage.mirrors().await.len() < 3 {
+            pause(1000).await;
+        }
+        pause(10_000).await;
+        let before = disk.failed_reads();
+        baton_host::sleep(WATCHED).await;
+        let spent = RETRY_TIME * (disk.failed_reads() - before);
+        // The scrub has one read under way at most, and so should the mirrors.
+        assert!(spent > Duration::ZERO && spent < WATCHED * 2, "{spent:?} in {WATCHED:?}");
+
+        disk.mend_sectors();
+        timeout(A_WHILE * 3, in_sync(&storage)).await.expect("they copy the blocks");
+        set.0[0].machine.kill();
+        for id in bad {
+            assert_eq!(session.read_block(BlockId(id)).await, Ok(page(id, 7)));
+        }
+    });
+}
+
+#[test]
 fn a_growth_goes_on_without_a_block_that_it_had_copied_in_an_older_version() {
     for is_unreadable in [true, false] {
         baton_simhost::run(1, async move {

@@ -14,6 +14,7 @@ mod rivals;
 mod salvage;
 mod seating;
 mod skew;
+mod slow_sectors;
 mod survey;
 mod survivor;
 mod vouching;
@@ -103,6 +104,7 @@ pub struct Mirroring {
     pub saved_view: AtomicU32,
     /// When the pass began that [`Copied`] has its other fields from.
     blocks_copied_at: Mutex<Instant>,
+    slow_sectors: slow_sectors::SlowSectors,
 }
 
 impl Mirroring {
@@ -198,6 +200,7 @@ impl Service {
             }
             baton_host::spawn(service.clone().review_awaited_blocks(for_blocks.clone()));
             baton_host::spawn(service.clone().repair_blocks(for_blocks));
+            baton_host::spawn(service.clone().retry_slow_sectors());
             service.scrub(scrub_pause).await;
         });
     }
