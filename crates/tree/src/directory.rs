@@ -156,6 +156,7 @@ impl Forest {
         let key = tree.id.key();
         // The children of the blocks freed so far, which are the next to go, and in that order.
         let (mut coming, mut fetched) = (VecDeque::new(), 0usize);
+        let mut searched_below = None;
         loop {
             baton_host::yield_now().await;
             fetched = fetched.saturating_sub(1);
@@ -184,7 +185,21 @@ impl Forest {
                 baton_host::rare!("tree-felled-by-two");
             } else if next.is_some() {
                 let mut node = Node(other);
-                assert!(node.is_in(tree.id), "block {} left a dropped tree", node.0.id());
+                // Where a level's leftmost block was lost, no other's child need be the leftmost of
+                // the next. Releases up to 0.5.0 took it to be, and may have left a link astray.
+                let level = node.is_in(tree.id).then(|| node.level());
+                if level.is_none_or(|level| {
+                    level > 0
+                        && !node.low().is_empty()
+                        && get_link(&stump, BELOW).is_none()
+                        && searched_below != Some(level)
+                }) {
+                    let id = node.0.id();
+                    drop((stump, node, reserve));
+                    self.find_position(tree, id).await?;
+                    searched_below = level;
+                    continue;
+                }
                 let below = get_link(&stump, BELOW).or((node.level() > 0).then(|| node.child(0)));
                 if node.level() > 0 && coming.len() < MAX_COMING {
                     coming.extend((0..node.len()).map(|index| node.child(index)));

@@ -59,6 +59,16 @@ impl Forest {
         Ok(cache.checkpoint().await?)
     }
 
+    /// Moves the felling to what a search finds, unless another has moved it on from `next`.
+    pub(crate) async fn find_position(&self, tree: Tree, next: BlockId) -> Result<()> {
+        let [found, below] = self.leftmost_remains(tree).await?;
+        let mut stump = self.cache().write(tree.root).await?;
+        if position(tree, &stump) == Some(Some(next)) {
+            set_position(&mut stump, found, below);
+        }
+        Ok(())
+    }
+
     /// The leftmost readable nodes of the two highest levels that the tree still has.
     async fn leftmost_remains(&self, tree: Tree) -> Result<[Option<BlockId>; 2]> {
         let cache = self.cache();

@@ -236,8 +236,22 @@ fn a_dropped_table_that_could_not_be_read_at_first_gives_its_room_back() {
     });
 }
 
-/// Each victim is a level of a table's tree, and which of that level's blocks. The root is on top.
+/// In place of the number of a block among its level's.
+const LEFTMOST: usize = usize::MAX - 1;
+const RIGHTMOST: usize = usize::MAX;
+
 fn drop_damaged_table(victims: &'static [(u8, usize)]) {
+    drop_damaged_rows("int", "g", 6000, 2, victims);
+}
+
+/// Each victim is a level of a table's tree, and which of that level's blocks. The root is on top.
+fn drop_damaged_rows(
+    key_type: &'static str,
+    key: &'static str,
+    rows: u32,
+    least_top: u8,
+    victims: &'static [(u8, usize)],
+) {
     const MARK: &[u8] = b"to be erased";
     tell_once(Scenario::story(Stack::Sql, 2, 0), async move |stage| {
         let run = async |node, text: &str| {
@@ -259,8 +273,9 @@ fn drop_damaged_table(victims: &'static [(u8, usize)]) {
         };
         let has_rows = |body: &[u8]| body.windows(MARK.len()).any(|it| it == MARK);
         run(0, "CREATE TABLE other (n int)").await;
-        run(0, "CREATE TABLE t (k int PRIMARY KEY, s text)").await;
-        run(0, "INSERT INTO t SELECT g, 'to be erased' FROM generate_series(1, 6000) g").await;
+        run(0, &format!("CREATE TABLE t (k {key_type} PRIMARY KEY, s text)")).await;
+        let select = format!("SELECT {key}, 'to be erased' FROM generate_series(1, {rows}) g");
+        run(0, &format!("INSERT INTO t {select}")).await;
         // The rows are stamped in the background, and a restart would repair what was stored last.
         run(0, "VACUUM t").await;
         millis(3000).await;
@@ -269,12 +284,20 @@ fn drop_damaged_table(victims: &'static [(u8, usize)]) {
         let leaf = nodes.iter().find(|(body, ..)| has_rows(body)).unwrap().0.clone();
         nodes.retain(|(body, ..)| body[0] == 1 && body[8..16] == leaf[8..16]);
         let top = nodes.iter().map(|(body, ..)| body[1]).max().unwrap();
-        assert!(top > 1, "the tree is too low");
+        assert!(top >= least_top, "the tree is too low");
         stage.servers().into_iter().for_each(Machine::cut_power);
         let mut harmed = Vec::new();
         for &(level, nth) in victims {
             let mut row = nodes.iter().filter(|(body, ..)| body[1] == level.min(top));
-            let (_, file, at) = row.nth(nth).unwrap();
+            // It names its right neighbour from byte 16.
+            let right = |body: &[u8]| u64::from_le_bytes(body[16..24].try_into().unwrap());
+            let is_linked = |at: u64| nodes.iter().any(|(body, ..)| right(body) == at / size);
+            let victim = match nth {
+                LEFTMOST => row.find(|(.., at)| !is_linked(*at)),
+                RIGHTMOST => row.find(|(body, ..)| right(body) == 0),
+                _ => row.nth(nth),
+            };
+            let (_, file, at) = victim.unwrap();
             disk.flip_bit(file, at + 100, 0);
             harmed.push(BlockId(at / size));
         }
@@ -309,6 +332,15 @@ fn a_dropped_table_is_freed_past_its_damaged_inner_blocks() {
 #[test]
 fn a_dropped_table_is_freed_past_its_damaged_root() {
     drop_damaged_table(&[(u8::MAX, 0)]);
+}
+
+/// The first child of the leftmost block that is left is not the leftmost of its own level.
+#[test]
+fn a_dropped_table_is_freed_past_the_leftmost_blocks_of_two_levels() {
+    let victims = &[(2, LEFTMOST), (1, LEFTMOST), (0, RIGHTMOST)];
+    for count in [3, 2] {
+        drop_damaged_rows("text", "repeat('k', 100) || 10000 + g", 1500, 3, &victims[..count]);
+    }
 }
 
 /// Only the first of them named the second.
