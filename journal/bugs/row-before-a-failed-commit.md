@@ -8,7 +8,7 @@
 
 **Cause:** That driver returns at the first row. [The repair for postgres.js](tag-before-a-failed-commit.md) took back only the tag when the commit at the `Sync` failed.
 
-**Fix:** All that the last `Execute` has left in the buffer is taken back, also if it was suspended. Rows that filled the buffer of 32 KiB have gone already.
+**Fix:** All that the last `Execute` has left in the buffer is taken back, also if it was suspended or its portal was closed, as sqlx does. Rows that filled the buffer of 32 KiB have gone already.
 
 **Test:** pgwire `messages::a_commit_that_fails_at_sync_takes_back_the_last_rows_and_tag`.
 

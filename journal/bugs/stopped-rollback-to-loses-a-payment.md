@@ -15,4 +15,6 @@ connection. The exception thus reaches the application (`session/transaction.rs`
 
 **Test:** sql `interruptions::no_wider_rollback_succeeds_after_a_clean_up_has_timed_out`.
 
-**Cost:** Such a client has to connect again.
+The third case took the `Rollback` that now reaches it for a failure of its set-up. A copy that counts it as the client being told passes.
+
+**Cost:** Such a client has to connect again. A long undo can still meet `statement_timeout`, as it can't in PostgreSQL.

@@ -42,7 +42,9 @@ fn a_commit_that_fails_at_sync_takes_back_the_last_rows_and_tag() {
         let flushed = [extended(bad), message(b'H', b""), sync()].concat();
         assert_eq!(client.ask(&flushed).await, "1 2 D(2) C E(23503) Z(I)");
         let followed = [extended(bad), message(b'C', b"P\0"), sync()].concat();
-        assert_eq!(client.ask(&followed).await, "1 2 D(2) C 3 E(23503) Z(I)");
+        assert_eq!(client.ask(&followed).await, "1 2 E(23503) Z(I)");
+        let forgotten = [extended(bad), message(b'C', b"S\0"), sync()].concat();
+        assert_eq!(client.ask(&forgotten).await, "1 2 D(2) C 3 E(23503) Z(I)");
 
         // With one of these rows, it is the tag that fills the buffer.
         for length in (BUFFER - 50..BUFFER).step_by(5) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
 use baton_query::{Command, Execution};
-use baton_syntax::{Control, Query, Statement};
+use baton_syntax::{Query, Statement};
 use baton_transactions as transactions;
 use baton_values::meter::metered;
 use baton_values::{Result, Text, Type, Value, sql_error};
@@ -96,7 +96,6 @@ impl Conversation<'_> {
             self.exchange = Exchange::Working;
         }
         self.note_purpose(Some(statement));
-        self.block.is_cleaning_up = cleans_up(statement);
         let isolation = self.state.modes().isolation;
         let ran = match statement {
             Statement::Control(control) => {
@@ -269,17 +268,6 @@ impl Conversation<'_> {
         };
         self.client.reply(Reply::PortalSuspended);
         left
-    }
-}
-
-fn cleans_up(statement: &Statement) -> bool {
-    use baton_syntax::Command::{Close, Deallocate};
-    match statement {
-        Statement::Control(control) => {
-            matches!(control, Control::Release(_) | Control::RollbackTo(_))
-        }
-        Statement::Command(command) => matches!(**command, Close(_) | Deallocate(_)),
-        _ => false,
     }
 }
 

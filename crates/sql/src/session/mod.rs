@@ -238,9 +238,16 @@ impl<'c> Conversation<'c> {
                 self.client.reply(Reply::CloseComplete);
             }
             Request::ClosePortal(name) => {
-                self.portals.remove(&name[..]);
+                // A failed commit closes any portal too, so this reply may be taken back with the rest.
+                let (was_portal, end) =
+                    (self.portals.remove(&name[..]).is_some(), self.client.buffered());
                 self.close_cursor(&name);
                 self.client.reply(Reply::CloseComplete);
+                if let Some(replies) =
+                    self.uncommitted.as_mut().filter(|it| was_portal && it.end == end)
+                {
+                    replies.end = self.client.buffered();
+                }
             }
             Request::Flush => self.flush().await?,
             // What is left of a COPY that has failed.

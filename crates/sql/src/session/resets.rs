@@ -24,12 +24,24 @@ impl Conversation<'_> {
     /// Call this before anything is done for a statement.
     pub(super) fn note_purpose(&mut self, statement: Option<&Statement>) {
         self.has_worked = self.has_worked || !statement.is_none_or(only_resets);
+        self.block.is_cleaning_up = statement.is_some_and(cleans_up);
     }
 
     /// Ends the session if a timeout or a fault has stopped an exchange that only resets it.
     pub(super) fn check_reset(&self, error: &SqlError) -> Outcome {
         let is_reset = !self.has_worked && self.block.status == TransactionStatus::Idle;
         if is_reset && error.state.is_trouble_of_cluster() { Err(Stop::Close) } else { Ok(()) }
+    }
+}
+
+fn cleans_up(statement: &Statement) -> bool {
+    use Command::{Close, Deallocate};
+    match statement {
+        Statement::Control(control) => {
+            matches!(control, Control::Release(_) | Control::RollbackTo(_))
+        }
+        Statement::Command(command) => matches!(**command, Close(_) | Deallocate(_)),
+        _ => false,
     }
 }
 

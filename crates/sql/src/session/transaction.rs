@@ -10,7 +10,7 @@ use baton_catalog::{OrSqlError, to_sql_error};
 use baton_host::{Instant, Task};
 use baton_syntax::Control;
 use baton_transactions::{CommitError, Error, Isolation, Transaction};
-use baton_values::{Result, SqlError, sql_error};
+use baton_values::{Result, SqlError, SqlState, sql_error};
 use futures::FutureExt;
 
 use super::unconfirmed::with_grace;
@@ -25,8 +25,8 @@ const MAX_SAVEPOINTS: usize = 100_000;
 pub(super) struct Block {
     pub status: TransactionStatus,
     open: Option<Open>,
-    /// Why a clean-up has failed that would not in PostgreSQL. Drivers swallow such a failure, so
-    /// the block's `COMMIT` fails too.
+    /// Why a clean-up or a savepoint has failed that would not in PostgreSQL. Drivers swallow such
+    /// a failure, so the block's `COMMIT` fails too.
     lost: Option<SqlError>,
     /// The client has been told so. It may go on to take back a wider part, as if it had been asked
     /// to, so that fails as well.
@@ -89,7 +89,8 @@ impl Block {
     pub fn note_error(&mut self, error: &SqlError) {
         if std::mem::take(&mut self.is_cleaning_up)
             && self.status == Failed
-            && error.state.is_trouble_of_cluster()
+            && (error.state.is_trouble_of_cluster()
+                || error.state == SqlState::PROGRAM_LIMIT_EXCEEDED)
         {
             self.lost.get_or_insert_with(|| error.clone());
             self.has_failed_clean_up = true;
@@ -112,6 +113,15 @@ pub(super) fn in_failed_block() -> SqlError {
         IN_FAILED_SQL_TRANSACTION,
         "current transaction is aborted, commands ignored until end of transaction block"
     )
+}
+
+fn check_room_for_savepoint(count: usize) -> Result<()> {
+    if count >= MAX_SAVEPOINTS {
+        let message = format!("a transaction may have at most {MAX_SAVEPOINTS} savepoints");
+        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+    }
+    // Each may come to keep a copy of the settings.
+    baton_values::check_room(count.min(128) << 13)
 }
 
 impl Conversation<'_> {
@@ -292,12 +302,9 @@ impl Conversation<'_> {
         let env = self.enter()?;
         // Replies from before a savepoint can't be taken back by rolling back to it.
         self.confirm().await?;
-        if self.savepoints().len() >= MAX_SAVEPOINTS {
-            let message = format!("a transaction may have at most {MAX_SAVEPOINTS} savepoints");
-            return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}").into());
-        }
-        // Each may come to keep a copy of the settings.
-        baton_values::check_room(self.savepoints().len().min(128) << 13)?;
+        // A driver may answer a refusal with a rollback to an older savepoint of this name.
+        check_room_for_savepoint(self.savepoints().len())
+            .inspect_err(|error| self.block.lost = Some(error.clone()))?;
         self.block.epoch += 1;
         let savepoint = Savepoint {
             name: name.to_owned(),

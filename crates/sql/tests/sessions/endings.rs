@@ -77,6 +77,37 @@ fn a_transaction_whose_id_was_called_aborted_fails_its_commit_even_after_a_savep
     }
 }
 
+/// JDBC's `autosave` answers any error with a rollback to the savepoint that it has just asked for.
+#[test]
+fn no_rollback_takes_an_older_savepoint_for_one_that_was_refused() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (k int)").await;
+        session.run("BEGIN").await;
+        for _ in 0..100 {
+            session.run(&"SAVEPOINT auto;".repeat(1000)).await;
+        }
+        session.run("INSERT INTO t VALUES (1)").await;
+        assert_eq!(session.ask("SAVEPOINT auto").await, "ERROR:  54000");
+        assert_eq!(session.ask("ROLLBACK TO auto").await, "ERROR:  54000");
+        assert_eq!(session.ask("COMMIT").await, "ERROR:  54000");
+    });
+}
+
+#[test]
+fn a_clean_up_that_is_refused_before_it_runs_fails_the_commit() {
+    with_session(async |session| {
+        for thousand in 0..100 {
+            let names = (0..1000).map(|at| format!("s{thousand}_{at}"));
+            let parses = names.map(|name| parse(&name, "SHOW timezone"));
+            session.exchange(Vec::from_iter(parses.chain([Sync]))).await;
+        }
+        session.run("BEGIN; SAVEPOINT s").await;
+        session.send([parse("", "RELEASE s"), Sync]);
+        assert_eq!(session.answer().await, "ERROR:  54000");
+        assert_eq!(session.ask("COMMIT").await, "ERROR:  54000");
+    });
+}
+
 #[test]
 fn a_portal_that_has_failed_gives_no_more_rows_and_does_not_seem_finished() {
     with_session(async |session| {
