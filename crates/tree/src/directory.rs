@@ -156,9 +156,12 @@ impl Forest {
         let key = tree.id.key();
         // The children of the blocks freed so far, which are the next to go, and in that order.
         let (mut coming, mut fetched) = (VecDeque::new(), 0usize);
-        let mut searched_below = None;
+        let (mut in_doubt, mut searched_below) = (None, None);
         loop {
             baton_host::yield_now().await;
+            if let Some(next) = in_doubt.take() {
+                self.find_position(tree, next).await?;
+            }
             fetched = fetched.saturating_sub(1);
             for id in coming.drain(..coming.len().min(FETCH_AHEAD - fetched)) {
                 self.cache().prefetch(id, Mode::Exclusive);
@@ -194,10 +197,7 @@ impl Forest {
                         && get_link(&stump, BELOW).is_none()
                         && searched_below != Some(level)
                 }) {
-                    let id = node.0.id();
-                    drop((stump, node, reserve));
-                    self.find_position(tree, id).await?;
-                    searched_below = level;
+                    (in_doubt, searched_below) = (next, level);
                     continue;
                 }
                 let below = get_link(&stump, BELOW).or((node.level() > 0).then(|| node.child(0)));
