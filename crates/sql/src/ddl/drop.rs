@@ -30,14 +30,18 @@ pub(super) async fn run(
     if_exists: bool,
     cascade: bool,
 ) -> Result<()> {
-    let mut found = Vec::new();
+    // A name that is looked up after a drop could mean another object, further along the search path.
+    let (mut found, mut enums) = (Vec::new(), Vec::new());
     for name in names {
         let dropping = Dropping::new(format!("{} {}", kind.noun(), name.name), cascade);
         let outcome = match kind {
             Kind::Schema => dropping.schema(env, &name.name).await?,
             Kind::Role => role::drop(env, &name.name).await?,
             Kind::Type => match resolve::seized(env, || droppable_enum(env, name)).await? {
-                Some(oid) => Ok(dropping.enum_type(env, oid).await?),
+                Some(oid) => {
+                    enums.push((oid, dropping));
+                    continue;
+                }
                 None => Err(directory::no_type(name)),
             },
             _ => match find_droppable(env, name, LOCK).await? {
@@ -50,6 +54,11 @@ pub(super) async fn run(
             },
         };
         outcome.or_else(|missing| skip_or_fail(env, if_exists, missing))?;
+    }
+    for (oid, dropping) in enums {
+        if env.access.directory().has(oid) {
+            dropping.enum_type(env, oid).await?;
+        }
     }
     let listed = found.iter().filter_map(|(named, _)| match named {
         Named::Relation(relation) => Some(relation.oid),

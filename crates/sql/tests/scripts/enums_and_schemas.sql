@@ -120,3 +120,13 @@ ALTER TYPE public.stage ADD VALUE 'held' BEFORE 'paid';
 ALTER TYPE public.stage SET SCHEMA public;
 SELECT enum_range(NULL::public.stage);
 -- => {held,settled}
+
+-- A DROP finds all of its names before it drops any.
+CREATE SCHEMA behind;
+CREATE TYPE behind.stage AS ENUM ('paid');
+CREATE TABLE behind.payments AS SELECT 1 AS id, 'paid'::behind.stage;
+-- => SELECT 1
+SET search_path = public, behind;
+DROP TYPE public.stage, stage CASCADE;
+TABLE payments;
+-- => 1|paid
