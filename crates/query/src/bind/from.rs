@@ -6,6 +6,7 @@ use std::sync::Arc;
 use baton_catalog::{Column, Privileges, Relation, Sequence, Table, View};
 use baton_syntax::Name;
 use baton_syntax::ast::{self, CallForm, Span};
+use baton_transactions::TableLock;
 use baton_values::{FunctionKind, Oid, Result, Text, Type, function_kind, sql_error};
 
 use super::call::function_name;
@@ -74,9 +75,13 @@ impl Binder<'_, '_> {
             }
             ast::Source::Subquery { lateral, query } => {
                 let first_visible = if *lateral { 0 } else { usize::MAX };
-                let bound = self.in_place(Place::Clause("FROM"), |binder| {
+                let mut bound = self.in_place(Place::Clause("FROM"), |binder| {
                     binder.seeing_from(first_visible, |binder| binder.query(query))
                 })?;
+                // A locking clause further out has to reach the tables.
+                if *lateral && query.tail.is_empty() && self.table_lock == TableLock::AccessShare {
+                    self.read_limited_source_once(&mut bound)?;
+                }
                 let (node, item) = self.expose(bound, first)?;
                 (if *lateral { self.keep_lateral(node, first) } else { node }, item)
             }

@@ -49,10 +49,7 @@ impl Binder<'_, '_> {
         if conditions.iter().any(Expr::is_volatile) || !source.is_volatile() {
             return Ok(());
         }
-        let is_outer = |slot: Slot| {
-            self.slots[slot.0].depth <= self.levels.len()
-                && self.slots[slot.0].source != Source::Other
-        };
+        let is_outer = |slot| self.is_of_enclosing_row(slot);
         let mut is_tied = false;
         source.each_expr(&mut |expr| is_tied |= expr.reads(is_outer));
         if is_tied || !conditions.iter().any(|condition| condition.reads(is_outer)) {
@@ -61,6 +58,45 @@ impl Binder<'_, '_> {
         // They may spare rows from being locked.
         let own = conditions.extract_if(.., |condition| !condition.reads(is_outer)).collect();
         conditions.iter().for_each(|link| link.each_slot(|slot| _ = read.insert(slot)));
+        self.keep_rows(source, own, read)
+    }
+
+    /// The same for a `LATERAL` subquery that only filters another with a `LIMIT`, or adds columns to it.
+    pub(super) fn read_limited_source_once(&mut self, lateral: &mut Bound) -> Result<()> {
+        let (mut read, mut is_volatile) = (BTreeSet::new(), false);
+        let mut note = |expr: &mut Expr| {
+            is_volatile |= expr.is_volatile();
+            expr.each_slot(|slot| _ = read.insert(slot));
+        };
+        lateral.columns.iter_mut().for_each(|column| note(&mut column.expr));
+        let mut source = &mut lateral.node;
+        while matches!(source.operator, Operator::Filter(_) | Operator::Extend(_)) {
+            source.operator.each_expr(&mut note);
+            source = &mut source.inputs[0];
+        }
+        let is_outer = |slot| self.is_of_enclosing_row(slot);
+        let mut is_tied = false;
+        source.each_expr(&mut |expr| is_tied |= expr.reads(is_outer));
+        let is_limited = matches!(&source.operator, Operator::Limit(it) if it.count.is_some());
+        let is_rerun = read.iter().copied().any(is_outer);
+        if is_limited && is_rerun && !is_tied && !is_volatile && source.is_volatile() {
+            self.keep_rows(source, Vec::new(), read)?;
+        }
+        Ok(())
+    }
+
+    /// For a slot that a subquery reads, once that has been bound.
+    fn is_of_enclosing_row(&self, slot: Slot) -> bool {
+        self.slots[slot.0].depth <= self.levels.len() && self.slots[slot.0].source != Source::Other
+    }
+
+    /// Makes `source` run once, and give from then on what is `read` of its rows that pass `own`.
+    fn keep_rows(
+        &mut self,
+        source: &mut Node,
+        own: Vec<Expr>,
+        mut read: BTreeSet<Slot>,
+    ) -> Result<()> {
         read.retain(|slot| source.defines(*slot));
         let row = self.row(read.iter().map(|slot| Expr::slot(*slot, Type::Any)).collect());
         let rows = self.add_subquery(SubqueryKind::Array, source.take().filter(own), row);

@@ -228,3 +228,23 @@ SELECT (WITH a AS (SELECT g) SELECT (WITH b AS (SELECT (TABLE a) + nextval('draw
 SELECT (WITH b AS (SELECT sum(g), random()) SELECT sum FROM b) FROM generate_series(1, 4) g GROUP BY g % 2 ORDER BY 1;
 -- => 4
 -- => 6
+
+-- A LATERAL subquery that only filters or widens a batch takes it once.
+CREATE TABLE teams AS SELECT generate_series(0, 2) team;
+-- => SELECT 3
+UPDATE claimed SET state = 1 FROM teams,
+    LATERAL (SELECT * FROM (SELECT id FROM claimed ORDER BY id LIMIT 3 FOR UPDATE) b WHERE id % 3 = team) b WHERE b.id = claimed.id;
+-- => UPDATE 3
+UPDATE claimed SET state = 2 FROM teams LEFT JOIN
+    LATERAL (SELECT id + 0 AS id, team FROM (SELECT id FROM claimed WHERE state = 0 ORDER BY id LIMIT 3 FOR UPDATE) b) b ON true WHERE b.id = claimed.id;
+-- => UPDATE 3
+SELECT count(*) FROM claimed, LATERAL (SELECT FROM (SELECT id FROM claimed ORDER BY random() LIMIT 100) b WHERE b.id = claimed.id) b;
+-- => 100
+SELECT * FROM teams LEFT JOIN LATERAL (SELECT id, -id FROM (SELECT id FROM claimed ORDER BY id LIMIT 2 FOR UPDATE) b WHERE id % 3 = team) b ON true ORDER BY 1;
+-- => 0|NULL|NULL
+-- => 1|16|-16
+-- => 2|17|-17
+SELECT count(DISTINCT d) FROM teams, LATERAL (SELECT team, nextval('drawn') d FROM (SELECT FROM claimed LIMIT 2 FOR UPDATE) b) b;
+-- => 6
+SELECT count(DISTINCT d) FROM teams, LATERAL (SELECT team, nextval('drawn') d FROM claimed LIMIT 2) b;
+-- => 6
