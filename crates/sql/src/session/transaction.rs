@@ -56,6 +56,7 @@ struct Savepoint {
     name: String,
     mark: Rc<baton_transactions::Savepoint>,
     deferred: baton_query::DeferredMark,
+    new_labels: usize,
     settings: Settings,
     epoch: u64,
 }
@@ -310,6 +311,7 @@ impl Conversation<'_> {
             name: name.to_owned(),
             mark: Rc::new(env.transaction().savepoint()),
             deferred: env.deferred.mark(),
+            new_labels: env.new_labels.borrow().len(),
             settings: self.state.settings.borrow().clone(),
             epoch: self.block.epoch,
         };
@@ -353,11 +355,12 @@ impl Conversation<'_> {
         let env = self.env.clone();
         let savepoints = &mut self.block.open.as_mut().expect("a transaction is open").savepoints;
         savepoints.drain(at + 1..).rev().for_each(drop);
-        let Savepoint { mark, deferred, settings, epoch, .. } = &savepoints[at];
+        let Savepoint { mark, deferred, new_labels, settings, epoch, .. } = &savepoints[at];
         self.portals.retain(|_, portal| portal.epoch < *epoch);
         self.cursors.retain(|_, cursor| cursor.epoch < *epoch);
         self.state.settings.borrow_mut().roll_back_to(settings.clone());
         env.deferred.roll_back_to(deferred);
+        env.new_labels.borrow_mut().truncate(*new_labels);
         env.last_read.take();
         let (transaction, mark) = (env.transaction(), mark.clone());
         let mut undo = Box::pin(async move {

@@ -269,3 +269,15 @@ fn a_dropped_table_that_was_often_locked_leaves_no_block_behind() {
         assert!(left < 20, "{left} leaves are left");
     });
 }
+
+#[test]
+fn a_label_that_was_rolled_back_is_not_taken_for_the_next_in_its_place() {
+    with_two(1, async |_, a, b| {
+        a.run("CREATE TYPE state AS ENUM ('new')").await;
+        a.run("BEGIN; SAVEPOINT s; ALTER TYPE state ADD VALUE 'paid'; ROLLBACK TO s").await;
+        b.run("ALTER TYPE state ADD VALUE 'paid'").await;
+        assert_eq!(a.ask("SELECT 'paid'::state").await, "paid, SELECT 1");
+        a.run("ALTER TYPE state ADD VALUE 'held'; SAVEPOINT t; ROLLBACK TO t").await;
+        assert_eq!(a.ask("SELECT 'held'::state").await, "ERROR:  55P04");
+    });
+}
