@@ -34,6 +34,29 @@ fn an_override_that_is_left_in_the_options_is_refused() {
 }
 
 #[test]
+fn a_restarted_mirror_can_go_on_alone_as_soon_as_it_is_called_in_sync() {
+    for seed in 0..4 {
+        baton_simhost::run(seed, async {
+            let (set, storage) = Set::start().await;
+            let (session, lagging) = (admit(&storage).await, &set.0[2]);
+            pause(1000).await;
+            lagging.machine.kill();
+            session.append(Lsn(0), "a change".into()).await.unwrap();
+            session.write_blocks(vec![page(1, 7)]).await.unwrap();
+            session.trim(Lsn(8)).await.unwrap();
+            session.append(Lsn(8), "another".into()).await.unwrap();
+            pause(2000).await;
+            lagging.restart();
+            in_sync(&storage).await;
+            let survivor = go_on_alone(&set, lagging).await;
+            assert_eq!(survivor.stopped_by(), None);
+            let reader = admit(&survivor.connect().await).await;
+            assert_eq!(reader.read_block(BlockId(1)).await, Ok(page(1, 7)));
+        });
+    }
+}
+
+#[test]
 fn a_sole_survivor_is_backed_up_before_any_node_has_run() {
     baton_simhost::run(2, async {
         let set = set_with_data().await;

@@ -303,9 +303,10 @@ impl Service {
         let is_seated = self.clients.lock().is_seated();
         let is_forked = self.record.lock().lineage.is_forked;
         let has_all_blocks = self.is_alone() || self.record.lock().awaited_blocks.is_empty();
+        let is_current = self.mirroring.votes() && has_all_blocks && others.iter().all(is_fresh);
         if is_forked {
             MirrorState::Forked
-        } else if self.mirroring.votes() && has_all_blocks && others.iter().all(is_fresh) {
+        } else if is_current && self.is_fit_to_go_on_alone() {
             MirrorState::InSync
         } else if self.mirroring.is_unproven.load(SeqCst) {
             MirrorState::Unproven

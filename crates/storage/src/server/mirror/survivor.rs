@@ -13,7 +13,7 @@ use super::Place;
 use crate::agreement::{Decree, Extents};
 use crate::client::Known;
 use crate::epoch::CLOCK_LEAD;
-use crate::holdings::{Needs, cut_back};
+use crate::holdings::{Holdings, Needs, cut_back};
 use crate::server::ServerError;
 use crate::server::service::Service;
 
@@ -59,12 +59,26 @@ impl Service {
         Ok(())
     }
 
-    /// The logs of a mirror's folder, cut to a consistent state.
-    async fn cut_alone(&self, last: &Decree) -> Result<Extents, ServerError> {
+    /// A mirror that has skipped what the others trimmed is not, until a later pass has copied the blocks.
+    pub(super) fn is_fit_to_go_on_alone(&self) -> bool {
+        let last = self.fence.read().newest().clone();
+        let is_mirror = self.record.lock().place.needs_others();
+        !is_mirror || !self.holdings_after(&last).1
+    }
+
+    /// What this folder holds if `last` stands, and whether some change may be missing from that.
+    fn holdings_after(&self, last: &Decree) -> (Holdings, bool) {
         let mut holdings = self.holdings();
         holdings.finals.extend(last.ended.iter().map(|(&life, extent)| (life, extent.end)));
         let epochs = self.record.lock().lineage.epochs.clone();
-        if holdings.has_hole(&last.view, &epochs) && !planted!("survivors-ignore-holes") {
+        let has_hole = holdings.has_hole(&last.view, &epochs);
+        (holdings, has_hole)
+    }
+
+    /// The logs of a mirror's folder, cut to a consistent state.
+    async fn cut_alone(&self, last: &Decree) -> Result<Extents, ServerError> {
+        let (holdings, has_hole) = self.holdings_after(last);
+        if has_hole && !planted!("survivors-ignore-holes") {
             rare!("storage-survivor-has-a-hole");
             return Err(ServerError::Incomplete);
         }
