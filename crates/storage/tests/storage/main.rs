@@ -8,6 +8,7 @@ mod file_systems;
 mod folders;
 mod growth;
 mod histories;
+mod lagging_mirrors;
 mod load;
 mod lost_writes;
 mod mirror_crashes;
