@@ -21,3 +21,5 @@
 | A waiter for a table can be passed without bound. | Reproduced and [fixed](readers-that-lock-starve-a-change.md) for readers that go on to lock it. Plain readers pass it only until the holder before it ends, and a writer that a second `SHARE` lock passes then joins the queue. |
 | Holders that keep a hot row's leaf starve the writers of its other rows. | Ruled out. A stay holds only against younger requests, and has a time limit. In `holders_that_keep_a_leaf_starve_no_writer_of_its_other_rows`, with syncs of 14 ms, such a writer waited at most 0.33 s. |
 | Dropped tables may leak the leaves of their locks. | True, and not fixed. A relation's lock cell outlives it, so a table that one node had locked strongly four times leaves a leaf of 8 KiB behind. The cell's version is what tells other nodes that their cached definition is gone, so it can't simply be deleted. `migrations::a_dropped_table_that_was_often_locked_leaves_no_block_behind` is expected to fail. |
+| The locks that are kept on uncached blocks are not fitted to the memory. | Not followed up. Reading confirms that their limit is always 4 million. A node of 142 MiB gave `53200` to a scan after 150,000 blocks. |
+| A node of 130 MiB refused scans for over 60 s after one big `UPDATE`. | Seen once, and not followed up. |

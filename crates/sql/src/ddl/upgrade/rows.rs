@@ -24,14 +24,9 @@ impl Draft<'_> {
                 true => Ok(()),
                 false => Err(sql_error!(DISK_FULL, "the disk has no room to update it")),
             };
-            let update = async {
-                let rows =
-                    baton_query::regenerate(&**env, &table, env.statement(), may_update).await?;
-                env.deferred.run(&**env).await.map(|()| rows)
-            };
-            let outcome = update.await;
-            env.deferred.clear();
-            outcome
+            // Deferred checks would wait in memory, one for each row.
+            env.deferred.set(&**env, None, false).await?;
+            baton_query::regenerate(&**env, &table, env.statement(), may_update).await
         };
         let outcome = self.persist(pauses, regenerate).await?;
         let table = &self.table.name;
