@@ -10,10 +10,13 @@ that. That took a pause of storage, or a long undo. The outer block then ended w
 **Cause:** In PostgreSQL those statements fail only with their connection. psycopg logs their failure, and lets the `Rollback` travel on to the next block, which takes
 itself back and swallows it. [An earlier repair](timeout-lost-under-savepoint.md) failed only the `COMMIT`, and any `ROLLBACK TO` cleared that.
 
-**Fix:** After such a failure, only the same `ROLLBACK TO` can save the block. Any other fails, and so does the `ROLLBACK`, which like every failed reset closes the
-connection. The exception thus reaches the application (`session/transaction.rs`).
+**Fix:** After such a failure, only the same `ROLLBACK TO` can save the block. Any other fails, and a `ROLLBACK` ends the session.
+The exception thus reaches the application (`session/transaction.rs`).
 
-**Test:** sql `interruptions::no_wider_rollback_succeeds_after_a_clean_up_has_timed_out`.
+In a first version, that `ROLLBACK` only got an error if a limit was the cause. The tester of this fix found that psycopg2 then sends no `BEGIN` again, so that its next
+payment committed statement by statement (`t-late/failed-rollback-leaves-psycopg2-in-autocommit`). That was never released.
+
+**Test:** sql `interruptions::no_wider_rollback_succeeds_after_a_clean_up_has_timed_out`, and `endings::a_rollback_that_fails_ends_its_session`.
 
 The third case took the `Rollback` that now reaches it for a failure of its set-up. A copy that counts it as the client being told passes.
 

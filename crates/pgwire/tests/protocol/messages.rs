@@ -46,15 +46,18 @@ fn a_commit_that_fails_at_sync_takes_back_the_last_rows_and_tag() {
         let forgotten = [extended(bad), message(b'C', b"S\0"), sync()].concat();
         assert_eq!(client.ask(&forgotten).await, "1 2 D(2) C 3 E(23503) Z(I)");
 
-        // With one of these rows, it is the tag that fills the buffer.
-        for length in (BUFFER - 50..BUFFER).step_by(5) {
+        assert_eq!(client.ask(&query(&format!("{good}; {bad}"))).await, "C E(23503) Z(I)");
+
+        // With one of the shorter rows, it is the tag that fills the buffer.
+        for length in (BUFFER - 50..BUFFER).step_by(5).chain([3 * BUFFER, 5 << 20]) {
             let long = format!("INSERT INTO c VALUES (2) RETURNING repeat('x', {length})");
             client.send(&extended(&long)).await;
             baton_host::sleep(Duration::from_millis(100)).await;
             let replies = client.ask(&sync()).await;
-            // A row that has filled it is on its way already.
-            let rest = replies.replace('x', "").replace("D() ", "");
-            assert_eq!(rest, "1 2 E(23503) Z(I)", "{length}");
+            assert_eq!(replies.replace('x', ""), "1 2 E(23503) Z(I)", "{length}");
+            let closed = [extended(&long), message(b'C', b"P\0"), sync()].concat();
+            assert_eq!(client.ask(&closed).await.replace('x', ""), "1 2 E(23503) Z(I)");
+            assert_eq!(client.ask(&query(&long)).await.replace('x', ""), "E(23503) Z(I)");
         }
     });
 }

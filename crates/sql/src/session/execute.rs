@@ -55,11 +55,13 @@ impl Conversation<'_> {
             baton_query::end_long_turn().await;
             self.show_activity(&text);
             let mut sink = Sink::simple(statements.len() > 1);
+            self.begin_replies();
             let ran = self.run(statement, None, Vec::new(), &mut sink).await?;
+            self.end_replies();
             // The last tag says that the implicit transaction has committed.
             if number + 1 == statements.len() && self.block.status == TransactionStatus::Idle {
                 self.note_completion();
-                self.commit_implicit().await?;
+                self.commit_or_retract().await?;
             }
             self.complete(ran, sink);
         }
@@ -235,14 +237,21 @@ impl Conversation<'_> {
             Box::pin(env.listing()).await?;
         }
         let (columns, mut sent) = (plan.prepared.columns().unwrap_or_default(), 0);
+        let writes = plan.prepared.writes();
         loop {
             if sink.room == 0 {
                 return Ok(Ran::Suspended(Box::new(execution), plan));
             }
             let Some(row) = execution.next().await? else { break };
+            // A write's last row stays in the buffer, to be taken back if its commit fails.
+            if writes && sent > 0 {
+                self.flush_if_full().await?;
+            }
             self.send_row(env, columns, row, sink).await?;
             sent += 1;
-            self.flush_if_full().await?;
+            if !writes {
+                self.flush_if_full().await?;
+            }
         }
         env.require_labels()?;
         Ok(match plan.prepared.command() {

@@ -91,7 +91,7 @@ pub(crate) struct Conversation<'c> {
     unconfirmed: Option<Unconfirmed>,
     /// Replies were taken back, and the client can no longer know which advisory locks it has.
     lost_locks: bool,
-    /// Where in the buffer the rows and the tag of an implicit transaction's last `Execute` are.
+    /// Where in the buffer the rows and the tag of an implicit transaction's last statement are.
     uncommitted: Option<Range<usize>>,
     last_commit: LastCommit,
     exchange: Exchange,
@@ -254,9 +254,12 @@ impl<'c> Conversation<'c> {
             Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => {}
             Request::Invalid(error) | Request::InvalidQuery(error) => return Err(error.into()),
         }
-        // A statement's tag waits for a `Sync` that may be next, and so for the commit's outcome.
+        // A statement's last replies wait for a `Sync` that may be next, and so for the commit's outcome.
+        let awaits_commit =
+            self.uncommitted.as_ref().is_some_and(|it| it.end == self.client.buffered());
         match self.requests.front() {
             Some(Request::Sync) => Ok(()),
+            None | Some(Request::ClosePortal(_)) if awaits_commit => Ok(()),
             None if self.client.buffered() < 2 * FLUSH_BYTES => Ok(()),
             _ => self.flush_if_full().await,
         }
@@ -265,16 +268,33 @@ impl<'c> Conversation<'c> {
     /// Ends a simple query, or what a `Sync` ends.
     async fn end_exchange(&mut self) -> Outcome {
         if self.block.status == TransactionStatus::Idle {
-            self.commit_implicit().await.inspect_err(|_| self.retract_uncommitted())?;
+            self.commit_or_retract().await?;
         }
         Ok(self.confirm().await?)
     }
 
+    fn begin_replies(&mut self) {
+        self.uncommitted = Some(self.client.buffered()..usize::MAX);
+    }
+
+    fn end_replies(&mut self) {
+        // After a flush, all that is in the buffer is this statement's.
+        let start = self.uncommitted.take().map_or(0, |replies| replies.start);
+        if self.block.status == TransactionStatus::Idle && self.block.has_run_statement() {
+            self.uncommitted = Some(start..self.client.buffered());
+        }
+    }
+
     /// Some drivers take a row or a tag for success, and miss the error of the commit behind it.
-    fn retract_uncommitted(&mut self) {
-        if let Some(replies) = self.uncommitted.take_if(|it| it.end == self.client.buffered()) {
+    async fn commit_or_retract(&mut self) -> Outcome {
+        let committed = self.commit_implicit().await;
+        let replies = self.uncommitted.take();
+        if let Some(replies) =
+            replies.filter(|it| committed.is_err() && it.end == self.client.buffered())
+        {
             self.client.retract(replies.start);
         }
+        committed
     }
 
     async fn ready(&mut self) -> Outcome {
@@ -286,7 +306,7 @@ impl<'c> Conversation<'c> {
             LastCommit::Unanswered => LastCommit::AnsweredAt(baton_host::now()),
             _ => LastCommit::Settled,
         };
-        (self.is_ready, self.block.is_cleaning_up) = (true, false);
+        (self.is_ready, self.block.purpose) = (true, transaction::Purpose::Work);
         self.env.connection.forget_cancel();
         self.report_settings();
         self.client.reply(Reply::ReadyForQuery(self.shown_status()));

@@ -315,7 +315,7 @@ impl Conversation<'_> {
         self.show_activity(&prepared.source.text);
         let portal = self.portals.get_mut(name).expect("it was found");
         let progress = std::mem::replace(&mut portal.progress, Progress::Failed);
-        self.uncommitted = Some(self.client.buffered()..usize::MAX);
+        self.begin_replies();
         let progress = match progress {
             Progress::Bound(params) => {
                 let ran = self.run(statement, Some(&prepared), params, &mut sink).await?;
@@ -323,11 +323,7 @@ impl Conversation<'_> {
             }
             later => Box::pin(self.resume(name, &prepared, later, sink)).await?,
         };
-        // After a flush, all that is in the buffer is this statement's.
-        let start = self.uncommitted.take().map_or(0, |replies| replies.start);
-        if self.block.status == TransactionStatus::Idle && self.block.has_run_statement() {
-            self.uncommitted = Some(start..self.client.buffered());
-        }
+        self.end_replies();
         if let Some(portal) = self.portals.get_mut(name) {
             portal.progress = progress;
             if !name.is_empty() {

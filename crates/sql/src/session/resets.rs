@@ -8,6 +8,7 @@ use baton_syntax::ast::{Body, Expr, Select};
 use baton_syntax::{Command, Control, Statement};
 use baton_values::SqlError;
 
+use super::transaction::Purpose;
 use super::{Conversation, Outcome, Stop};
 use crate::{Request, TransactionStatus};
 
@@ -24,7 +25,7 @@ impl Conversation<'_> {
     /// Call this before anything is done for a statement.
     pub(super) fn note_purpose(&mut self, statement: Option<&Statement>) {
         self.has_worked = self.has_worked || !statement.is_none_or(only_resets);
-        self.block.is_cleaning_up = statement.is_some_and(cleans_up);
+        self.block.purpose = statement.map_or(Purpose::Work, purpose_of);
     }
 
     /// Ends the session if a timeout or a fault has stopped an exchange that only resets it.
@@ -34,14 +35,15 @@ impl Conversation<'_> {
     }
 }
 
-fn cleans_up(statement: &Statement) -> bool {
+fn purpose_of(statement: &Statement) -> Purpose {
     use Command::{Close, Deallocate};
     match statement {
-        Statement::Control(control) => {
-            matches!(control, Control::Release(_) | Control::RollbackTo(_))
+        Statement::Control(Control::Release(_) | Control::RollbackTo(_)) => Purpose::CleanUp,
+        Statement::Control(Control::Savepoint(_)) => Purpose::Savepoint,
+        Statement::Command(command) if matches!(**command, Close(_) | Deallocate(_)) => {
+            Purpose::CleanUp
         }
-        Statement::Command(command) => matches!(**command, Close(_) | Deallocate(_)),
-        _ => false,
+        _ => Purpose::Work,
     }
 }
 

@@ -13,6 +13,7 @@ use baton_transactions::{CommitError, Error, Isolation, Transaction};
 use baton_values::{Result, SqlError, SqlState, sql_error};
 use futures::FutureExt;
 
+use super::parting::terminated;
 use super::unconfirmed::with_grace;
 use super::{Conversation, LastCommit, Outcome, Stop};
 use crate::TransactionStatus::{self, Failed, Idle, InTransaction};
@@ -33,12 +34,20 @@ pub(super) struct Block {
     has_failed_clean_up: bool,
     /// The savepoint whose rollback was stopped, and may be asked for again.
     stopped_at: Option<usize>,
-    /// The last statement to start was a `CLOSE`, a `RELEASE` or the like.
-    pub is_cleaning_up: bool,
+    /// Of the last statement to start.
+    pub purpose: Purpose,
     /// Those of the transaction that has failed, for `AND CHAIN`.
     failed_modes: Option<Modes>,
     /// Counts savepoints, so that a portal knows which of them came before it.
     pub epoch: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Work,
+    /// A `CLOSE`, a `RELEASE` or the like.
+    CleanUp,
+    Savepoint,
 }
 
 struct Open {
@@ -69,7 +78,7 @@ impl Default for Block {
             lost: None,
             has_failed_clean_up: false,
             stopped_at: None,
-            is_cleaning_up: false,
+            purpose: Purpose::Work,
             failed_modes: None,
             epoch: 0,
         }
@@ -88,14 +97,18 @@ impl Block {
     }
 
     pub fn note_error(&mut self, error: &SqlError) {
-        if std::mem::take(&mut self.is_cleaning_up)
-            && self.status == Failed
-            && (error.state.is_trouble_of_cluster()
-                || error.state == SqlState::PROGRAM_LIMIT_EXCEEDED)
-        {
-            self.lost.get_or_insert_with(|| error.clone());
-            self.has_failed_clean_up = true;
+        let is_refusal =
+            [SqlState::PROGRAM_LIMIT_EXCEEDED, SqlState::OUT_OF_MEMORY].contains(&error.state);
+        match std::mem::replace(&mut self.purpose, Purpose::Work) {
+            _ if self.status != Failed => return,
+            Purpose::CleanUp if is_refusal || error.state.is_trouble_of_cluster() => {
+                self.has_failed_clean_up = true;
+            }
+            // A driver may answer that with a rollback to an older savepoint of the same name.
+            Purpose::Savepoint if is_refusal => {}
+            _ => return,
         }
+        self.lost.get_or_insert_with(|| error.clone());
     }
 
     fn forget_loss(&mut self) {
@@ -114,15 +127,6 @@ pub(super) fn in_failed_block() -> SqlError {
         IN_FAILED_SQL_TRANSACTION,
         "current transaction is aborted, commands ignored until end of transaction block"
     )
-}
-
-fn check_room_for_savepoint(count: usize) -> Result<()> {
-    if count >= MAX_SAVEPOINTS {
-        let message = format!("a transaction may have at most {MAX_SAVEPOINTS} savepoints");
-        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
-    }
-    // Each may come to keep a copy of the settings.
-    baton_values::check_room(count.min(128) << 13)
 }
 
 impl Conversation<'_> {
@@ -208,12 +212,12 @@ impl Conversation<'_> {
             Control::Commit { chain } if self.block.status != Failed => {
                 self.end_block(true, chain).await.map(|()| "COMMIT")
             }
-            Control::Commit { .. } | Control::Rollback { .. }
-                if let Some(error) = self.block.lost.clone()
-                    && (self.block.has_failed_clean_up
-                        || matches!(control, Control::Commit { .. })) =>
-            {
+            Control::Commit { .. } if let Some(error) = self.block.lost.clone() => {
                 Box::pin(self.end_block(false, false)).await.and(Err(error.into()))
+            }
+            // After a mere error here, some drivers would take the block to be open still.
+            Control::Rollback { .. } if self.block.has_failed_clean_up => {
+                Err(Stop::Fatal(terminated("a clean-up in its transaction has failed")))
             }
             Control::Commit { chain } | Control::Rollback { chain } => {
                 Box::pin(self.end_block(false, chain)).await.map(|()| "ROLLBACK")
@@ -303,9 +307,12 @@ impl Conversation<'_> {
         let env = self.enter()?;
         // Replies from before a savepoint can't be taken back by rolling back to it.
         self.confirm().await?;
-        // A driver may answer a refusal with a rollback to an older savepoint of this name.
-        check_room_for_savepoint(self.savepoints().len())
-            .inspect_err(|error| self.block.lost = Some(error.clone()))?;
+        if self.savepoints().len() >= MAX_SAVEPOINTS {
+            let message = format!("a transaction may have at most {MAX_SAVEPOINTS} savepoints");
+            return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}").into());
+        }
+        // Each may come to keep a copy of the settings.
+        baton_values::check_room(self.savepoints().len().min(128) << 13)?;
         self.block.epoch += 1;
         let savepoint = Savepoint {
             name: name.to_owned(),

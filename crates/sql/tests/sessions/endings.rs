@@ -80,7 +80,17 @@ fn a_transaction_whose_id_was_called_aborted_fails_its_commit_even_after_a_savep
 /// JDBC's `autosave` answers any error with a rollback to the savepoint that it has just asked for.
 #[test]
 fn no_rollback_takes_an_older_savepoint_for_one_that_was_refused() {
-    with_session(async |session| {
+    end_after_a_refused_savepoint("COMMIT", "ERROR:  54000");
+}
+
+/// After an error there, psycopg2 takes its block to be open still, and sends no `BEGIN` again.
+#[test]
+fn a_rollback_that_fails_ends_its_session() {
+    end_after_a_refused_savepoint("ROLLBACK", "FATAL:  57P01, <closed>");
+}
+
+fn end_after_a_refused_savepoint(end: &'static str, answer: &'static str) {
+    with_session(async move |session| {
         session.run("CREATE TABLE t (k int)").await;
         session.run("BEGIN").await;
         for _ in 0..100 {
@@ -89,12 +99,12 @@ fn no_rollback_takes_an_older_savepoint_for_one_that_was_refused() {
         session.run("INSERT INTO t VALUES (1)").await;
         assert_eq!(session.ask("SAVEPOINT auto").await, "ERROR:  54000");
         assert_eq!(session.ask("ROLLBACK TO auto").await, "ERROR:  54000");
-        assert_eq!(session.ask("COMMIT").await, "ERROR:  54000");
+        assert_eq!(session.ask(end).await, answer);
     });
 }
 
 #[test]
-fn a_clean_up_that_is_refused_before_it_runs_fails_the_commit() {
+fn a_clean_up_or_savepoint_that_is_refused_before_it_runs_fails_the_commit() {
     with_session(async |session| {
         for thousand in 0..100 {
             let names = (0..1000).map(|at| format!("s{thousand}_{at}"));
@@ -105,6 +115,11 @@ fn a_clean_up_that_is_refused_before_it_runs_fails_the_commit() {
         session.send([parse("", "RELEASE s"), Sync]);
         assert_eq!(session.answer().await, "ERROR:  54000");
         assert_eq!(session.ask("COMMIT").await, "ERROR:  54000");
+
+        session.run("BEGIN; SAVEPOINT s").await;
+        session.send([parse("", "SAVEPOINT s"), Sync]);
+        assert_eq!(session.answer().await, "ERROR:  54000");
+        assert_eq!(session.ask("ROLLBACK TO s").await, "ERROR:  54000");
     });
 }
 

@@ -131,7 +131,7 @@ fn no_wider_rollback_succeeds_after_a_clean_up_has_timed_out() {
             cluster.storage().resume();
             neighbour.answer().await;
             assert_eq!(session.ask("ROLLBACK TO credit").await, "ERROR:  57014", "{clean_up}");
-            assert_eq!(session.exchange([query("ROLLBACK")]).await, ["<closed>"], "{clean_up}");
+            assert_eq!(session.ask("ROLLBACK").await, "FATAL:  57P01, <closed>", "{clean_up}");
             assert_eq!(neighbour.ask("SELECT v FROM t WHERE k <> 2").await, ", SELECT 1");
         });
     }

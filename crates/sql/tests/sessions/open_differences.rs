@@ -2,7 +2,7 @@
 
 use baton_sql::Request;
 
-use crate::harness::{bytes, parse, with_session};
+use crate::harness::{Cluster, bytes, parse, with_session};
 
 const OPEN: &str = "it still differs";
 
@@ -38,4 +38,24 @@ fn an_exists_searches_a_volatile_from_that_is_larger_than_an_array() {
     let sql = "SELECT id FROM t WHERE EXISTS (SELECT FROM (SELECT repeat('x', 1000000) || n AS text, random()
         FROM generate_series(1, 80) n) s WHERE length(s.text) > t.id)";
     check("CREATE TABLE t AS SELECT 1 AS id", sql, "1, SELECT 1");
+}
+
+#[test]
+#[should_panic(expected = "it still differs")]
+fn a_rollback_to_a_savepoint_takes_no_time_however_much_it_undoes() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let (mut session, mut other) = (nodes[0].connect().await, nodes[1].connect().await);
+        session.run("CREATE TABLE t (k int PRIMARY KEY, n int, v text)").await;
+        session
+            .run("INSERT INTO t SELECT k, 0, repeat('x', 1000) FROM generate_series(1, 30000) k")
+            .await;
+        session.run("BEGIN; SAVEPOINT s").await;
+        session.run("UPDATE t SET n = 1 WHERE k % 2 = 0").await;
+        // The undo has to fetch each leaf back.
+        other.run("UPDATE t SET n = 2 WHERE k % 2 = 1").await;
+        session.run("SET statement_timeout = 1").await;
+        assert_eq!(session.ask("ROLLBACK TO s").await, "ROLLBACK", "{OPEN}");
+    });
 }
