@@ -11,6 +11,7 @@ Where only nodes had it, a kill during the check lost it.
 
 **Fix:** Any damaged block that can still be read is sent to storage at the version that it has (`Cache::store_again`).
 
-**Test:** stories `mending::a_block_that_storage_still_remembers_is_stored_again_and_no_cache_loses_it`.
+**Test:** stories `mending::a_block_that_storage_still_remembers_is_stored_again_and_no_cache_loses_it`. It was seen to fail without the fix,
+where nothing is mended, and with only the new version put back, where the other node loses its copy.
 
 **Cost:** None.

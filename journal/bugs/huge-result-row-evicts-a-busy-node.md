@@ -1,12 +1,21 @@
-# Open: huge result rows can get a node evicted on a busy machine
+# Huge result rows got a node evicted on a busy machine
 
 **Found by:** the project's own comparison, when it ran beside compilers.
 
-**Cases:** `baton-compare greed --sessions 8 --timeout 500 --only '60000000) x'`, against nodes with `--threads 2` on cores that other work keeps full.
+**Cases:** `store/huge-result-row`, and `baton-compare greed --sessions 8 --timeout 500 --only '60000000) x'` against nodes with `--threads 2` on cores that other work keeps full.
 
-**How it showed:** `SELECT x, x, x, x, x, x, x FROM repeat('a', 60000000) x` closed its connection. The node's log said that its worker was stuck. On four shared cores, that
-happened in 2 runs of 3 at d6201bc and in none of 3 at 8aae139, whose whole comparison had failed there once, with its log lost. On quiet cores, three runs of three passed.
+**How it showed:** `SELECT x, x, x, x, x, x, x FROM repeat('a', 60000000) x` closed its connection, and the node's log said that its worker was stuck. A stored row of that size did the same.
+On two cores that eight busy loops shared, a bystander on a lone node waited 7.8 s.
 
-**Cause:** Not proved. A row of 420 MB is probably encoded in one turn of its worker.
+**Cause:** The row was encoded on another thread, but the worker then copied it into the connection's buffer in one turn. In a profile, that copy took 29% of the node's time, nearly all
+of it in the kernel's clearing of fresh pages. Sending it was one more turn, for as long as the client kept up. A scan copied a stored row twice in one turn: into its own buffer, and into values.
 
-**Fix:** None yet. It has no test of its own.
+**Fix:** The connection keeps a share of the encoded row (`Client::reply_from`), and writes at most 4 MiB in a turn. An errand with such a row is declined before it is encoded. A scan keeps the
+buffer in which the row was gathered, and a read decodes a row of 16 MiB or more on another thread.
+
+**Test:** `crates/pgwire/tests/huge_rows.rs` counts the worker's copies, and two tests in `connection.rs` cover the pieces and the taking back of replies.
+
+**Cost:** A round trip to another thread for each such row that is read.
+
+**Still open:** A row that is inserted, updated or locked is still copied whole by its worker, [once in a turn](huge-row-evicts-node.md), as are a huge message that arrives and a row whose key
+is over 1,624 bytes. With hundreds of MB on a starved core, that can pass the 2 s. `an_update_beside_a_huge_value_only_gathers_it` is expected to fail.

@@ -47,5 +47,4 @@ Open. Each has a test that is expected to fail, in `crates/sql/tests/sessions/op
 
 Seen once or only read, in the repairs of 0.5.0, and not followed up:
 
-- One damaged block of the catalog kept a node from starting, in 0.4.0 too.
 - sqlx's `describe` gets `0A000` for `EXPLAIN (FORMAT JSON)`.

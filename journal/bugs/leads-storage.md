@@ -1,6 +1,6 @@
 # Leads in storage, its copies and its network
 
-The open ones cost time, and none loses data or answers wrongly. Each has a test that is expected to fail. Each test that is named for a fix was seen
+None of the open ones answers wrongly. Each that was reproduced has a test that is expected to fail, unless its line says otherwise. Each test that is named for a fix was seen
 to fail without it.
 
 | Lead | Verdict |
@@ -21,5 +21,11 @@ to fail without it.
 | A table's growth may hang behind a lost log read. | [Fixed](blocked-blocks-go-unnoticed.md) with that bug, which watches the same connection. |
 | A mirror that moved and never claimed its seat may displace its replacement. | Reproduced and [fixed](abandoned-move-displaces-a-mirror.md). |
 | A server with 104 MiB once ignored SIGTERM. | Reproduced on 0.3.0, and 0.4.0 refuses that limit. It led to [another bug](storage-ignores-sigterm-while-it-starts.md), which is fixed. |
-| A growth still waits for a block that can't be read, if the new mirror holds an older version of it. | Read, and not tried. |
-| Clients are told that an awaited block's contents "are lost", though it may yet be read. | Seen, and not changed. |
+| A growth still waits for a block that can't be read, if the new mirror holds an older version of it. | Reproduced and fixed, for [a growth](growth-waits-beside-an-older-copy.md) and for [a mirror that lags](one-rotten-block-stops-a-lagging-mirror.md). |
+| Clients are told that an awaited block's contents "are lost", though it may yet be read. | Reproduced and [fixed](awaited-block-is-called-lost.md). |
+| A blanked scratch block may hide versions from `wipe_versions`. | Reproduced and [fixed](blanked-version-block-hides-its-chunks.md). |
+| One damaged block of the catalog keeps a node from starting. | Reproduced, and [open](lost-system-block-stops-every-node.md). |
+| `unlist` may never finish under heavy allocation. | Not shown, and not ruled out. It starts again whenever the pool changes. The check's like loop settled in five passes, beside three loading nodes and 700 MB of free blocks. But no mend got as far as `unlist`: see the next line. It has no test. |
+| A mend is slow. | Seen, and not changed. It reads every tree one block at a time, at about 1,500 a second on a busy machine, and first waits for all dropped trees. Beside three nodes that kept loading and dropping tables, it had not ended after 500 s. It has no test. |
+| 4,096 lost pages may fill a mirror's list of damage. | Read, and not tried. Further damage would then be served from the others, and repaired only by `baton check`. |
+| A 0.1.0 mirror that was stopped in mid-rebuild was once `forked` after the upgrade. | Not followed up. |

@@ -14,7 +14,8 @@ drop made a `Doubted` index `Building`, and so did the last of a concurrent rebu
 else `Doubted`. A drop leaves an index `Doubted` through its first wait, and a rebuild has its old tree take no entries from the swap on. An entry of a `Doubted` index
 gives `23505` only if its row has that key, and otherwise `55000`, which an upsert that names the index gets too. `baton check` lists such an index as a problem, since a dump leaves it out.
 
-**Test.** `tests/cli/leftovers.rs`, on backups that 0.3.0 made, and on those after 0.4.0 had upgraded them.
+**Test.** `tests/cli/leftovers.rs`, on backups that 0.3.0 made, and on those after 0.4.0 had upgraded them. Each test that uses
+`upgrade::open_in_doubt` was seen to fail without the report in `baton check`, which then says "sound".
 
 **Cost.** The catalog has one more key, `k`. The upgrade can't tell such an index from one that a node's death or an interrupted drop left half done. If that has a suspect
 expression, it is completed too, or set aside if its table has duplicates.

@@ -23,3 +23,4 @@ A real cgroup needs root, so only the case has one.
 
 **Still open.** The need grows with the number of nodes that load at once, and no budget covers that. Twelve took about 400 MiB of `ulimit -d`, where the server asks for 341.
 Cli `memory::many_loading_nodes_leave_storage_within_the_ulimit_that_it_asks_for` shows it, and is expected to fail. The connections' buffers are the likeliest cause.
+No small bound exists: a connection reads a whole request, of up to 16 MiB, before it waits for room in a queue, and keeps up to 4 MiB each way afterwards.

@@ -1,13 +1,14 @@
 //! No worker copies a huge result row, which could take seconds if its core is shared.
 //!
-//! The allocator tells which thread asks for memory, so this test has real threads and a program to itself.
+//! The allocator tells which thread asks for memory, so these tests have real threads and a program to themselves.
 
-#[allow(dead_code, reason = "this test needs only a part of it")]
+#[allow(dead_code, reason = "these tests need only a part of it")]
 #[path = "protocol/raw.rs"]
 mod raw;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::net::SocketAddr;
 
 use baton_sql::Engine;
 use baton_transactions::Database;
@@ -16,19 +17,23 @@ use raw::{Raw, query};
 const PASSWORD: &str = "correct horse";
 const VALUE_BYTES: usize = 3_000_000;
 const COLUMNS: usize = 7;
+const ROW_BYTES: usize = COLUMNS * VALUE_BYTES;
 
 struct Watched;
 
 #[global_allocator]
 static ALLOCATOR: Watched = Watched;
 
-thread_local!(static LARGEST: Cell<usize> = const { Cell::new(0) });
+thread_local! {
+    /// How often this thread has taken the memory for a whole row.
+    static COPIES: Cell<usize> = const { Cell::new(0) };
+}
 
 // SAFETY: every call is passed on unchanged, and watching neither allocates nor unwinds.
 #[allow(unsafe_code)]
 unsafe impl GlobalAlloc for Watched {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        LARGEST.set(LARGEST.get().max(layout.size()));
+        COPIES.set(COPIES.get() + usize::from(layout.size() >= ROW_BYTES));
         unsafe { System.alloc(layout) }
     }
 
@@ -37,9 +42,11 @@ unsafe impl GlobalAlloc for Watched {
     }
 }
 
-/// The bodies of the rows or the data that a statement gives, to a client on a thread of its own.
-async fn bodies(address: std::net::SocketAddr, sql: String) -> Vec<Vec<u8>> {
-    let (done, bodies) = futures::channel::oneshot::channel();
+/// The bodies of the rows, data or errors that a statement gives to a client on a thread of its own,
+/// and how many copies of a row the worker has made meanwhile.
+async fn run(address: SocketAddr, sql: &str) -> (Vec<Vec<u8>>, usize) {
+    let ((done, bodies), sql) = (futures::channel::oneshot::channel(), sql.to_owned());
+    COPIES.set(0);
     baton_host::spawn_thread("client", async move || {
         let (mut client, mut bodies) = (Raw::session(address).await, Vec::new());
         client.send(&query(&sql)).await;
@@ -48,11 +55,10 @@ async fn bodies(address: std::net::SocketAddr, sql: String) -> Vec<Vec<u8>> {
         }
         done.send(bodies).unwrap();
     });
-    bodies.await.unwrap()
+    (bodies.await.unwrap(), COPIES.get())
 }
 
-#[test]
-fn a_huge_row_reaches_its_client_and_the_worker_makes_no_copy_of_it() {
+fn with_node<T>(test: impl AsyncFnOnce(SocketAddr) -> T) -> T {
     let dir = tempfile::tempdir().unwrap();
     baton_host::run(1, async {
         let listener = baton_host::listen(([127, 0, 0, 1], 0).into()).unwrap();
@@ -66,7 +72,13 @@ fn a_huge_row_reaches_its_client_and_the_worker_makes_no_copy_of_it() {
         database.open().await.unwrap();
         attached.serve().await.unwrap();
         baton_host::spawn(baton_pgwire::serve(listener, engine, Default::default()));
+        test(address).await
+    })
+}
 
+#[test]
+fn a_huge_row_reaches_its_client_and_the_worker_makes_no_copy_of_it() {
+    with_node(async |address| {
         let columns = ["x"; COLUMNS].join(", ");
         let select =
             format!("SELECT {columns} FROM repeat('a', {VALUE_BYTES}) x, generate_series(1, 2)");
@@ -80,10 +92,48 @@ fn a_huge_row_reaches_its_client_and_the_worker_makes_no_copy_of_it() {
             (format!("COPY ({select}) TO STDOUT"), &[&line, &line]),
             (format!("COPY ({select}) TO STDOUT (FORMAT binary)"), &[&first, &row, &[0xff; 2]]),
         ] {
-            LARGEST.set(0);
-            assert!(bodies(address, sql.clone()).await == expected, "{sql}");
-            let largest = LARGEST.get();
-            assert!(largest < COLUMNS * VALUE_BYTES, "the worker took {largest} bytes for {sql}");
+            let (bodies, copies) = run(address, &sql).await;
+            assert!(bodies == expected, "{sql}");
+            assert_eq!(copies, 0, "{sql}");
         }
     });
+}
+
+async fn store_a_huge_value(address: SocketAddr) {
+    let fill = format!(
+        "CREATE TABLE t (id int PRIMARY KEY, n int, x text); CREATE INDEX ON t (n);
+        INSERT INTO t VALUES (1, 5, repeat('a', {ROW_BYTES})), (2, 6, 'b');
+        ALTER TABLE t ADD later text DEFAULT 'c'"
+    );
+    assert!(run(address, &fill).await.0.is_empty());
+}
+
+#[test]
+fn a_stored_value_is_gathered_by_the_worker_over_many_turns_and_decoded_elsewhere() {
+    with_node(async |address| {
+        store_a_huge_value(address).await;
+        let row = |x: &[u8]| {
+            let length = (x.len() as u32).to_be_bytes();
+            [&[0, 2][..], &length, x, &[0, 0, 0, 1, b'c']].concat()
+        };
+        let rows = [row(&vec![b'a'; ROW_BYTES]), row(b"b")];
+        for (condition, count) in [("true", 2), ("id = 1", 1), ("n = 5", 1), ("n >= 5", 2)] {
+            let (bodies, copies) =
+                run(address, &format!("SELECT x, later FROM t WHERE {condition}")).await;
+            assert!(bodies == rows[..count], "{condition}");
+            assert_eq!(copies, 1, "{condition}");
+        }
+    });
+}
+
+/// Expected to fail: a row that is written or locked is decoded and encoded by its worker.
+#[test]
+#[should_panic(expected = "the worker has copied it whole")]
+fn an_update_beside_a_huge_value_only_gathers_it() {
+    let (errors, copies) = with_node(async |address| {
+        store_a_huge_value(address).await;
+        run(address, "UPDATE t SET n = 7 WHERE id = 1").await
+    });
+    assert!(errors.is_empty());
+    assert!(copies <= 1, "the worker has copied it whole");
 }

@@ -10,6 +10,7 @@
 //! If the key is [long](super::long), the value starts with what the stored key lacks of it, after
 //! the length of that in four bytes.
 
+use baton_transactions::HUGE_VALUE;
 use baton_values::{
     Result, SqlError, Value, decode_row, encode_key, encode_row, quote_ident, sql_error, to_text,
 };
@@ -91,6 +92,25 @@ pub(super) fn decode_into(
     for at in stored..reach {
         row[at].clone_from(&columns[at].missing);
     }
+    Ok(())
+}
+
+/// Whether a row should go through [`decode_apart`].
+#[inline]
+pub(super) fn is_huge(bytes: &[u8]) -> bool {
+    bytes.len() >= HUGE_VALUE
+}
+
+/// [`decode_into`] on another thread. Copying a huge row into fresh memory can take seconds.
+pub(super) async fn decode_apart(
+    table: &Table,
+    bytes: Vec<u8>,
+    wanted: Wanted,
+    row: &mut [Value],
+) -> Result<()> {
+    let (table, mut decoded) = (table.clone(), row.to_vec());
+    let decode = move || decode_into(&table, &bytes, wanted, &mut decoded).map(|()| decoded);
+    row.swap_with_slice(&mut baton_host::blocking(decode).await?);
     Ok(())
 }
 

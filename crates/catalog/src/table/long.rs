@@ -4,6 +4,7 @@
 //! Equal keys are still stored alike, so finding, locking and unique checks work as for any key.
 //! Only the order among keys with one head is lost, and [`Entries`] restores it.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
@@ -102,21 +103,24 @@ impl Entries {
         Some((entry.key, entry.value))
     }
 
-    /// Gives the next entry's stored key and its value to `take`. `None` at the end.
+    /// Gives the next entry's stored key and its value to `take`, which owns a huge one. `None` at the end.
     pub async fn next<T>(
         &mut self,
-        take: impl FnOnce(&[u8], &[u8]) -> Result<T>,
+        take: impl FnOnce(&[u8], Cow<'_, [u8]>) -> Result<T>,
     ) -> Result<Option<T>> {
         loop {
             if !self.has_read_ahead() {
                 let Some(entry) = self.scan.next().await.or_sql()? else { return Ok(None) };
-                if !is_long(entry.key) {
-                    return take(entry.key, entry.value).map(Some);
+                if layout::is_huge(entry.value) && !is_long(entry.key) {
+                    let key = entry.key.to_vec();
+                    return take(&key, self.scan.take_big_value().into()).map(Some);
+                } else if !is_long(entry.key) {
+                    return take(entry.key, entry.value.into()).map(Some);
                 }
                 self.unsorted = Some((entry.key.to_vec(), entry.value.to_vec()));
             }
             if let Some((key, value)) = self.sorted.pop_front() {
-                return take(&key, &value).map(Some);
+                return take(&key, value.into()).map(Some);
             }
             Box::pin(self.sort_one_head()).await?;
         }

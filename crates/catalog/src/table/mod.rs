@@ -123,7 +123,13 @@ impl<'a> Rows<'a> {
         wanted: Wanted,
     ) -> Result<Option<Vec<Value>>> {
         let found = self.statement.get(self.table.tree, key, sight).await.or_sql()?;
-        found.map(|found| layout::decode(self.table, &found.value, wanted)).transpose()
+        let Some(found) = found else { return Ok(None) };
+        if !layout::is_huge(&found.value) {
+            return layout::decode(self.table, &found.value, wanted).map(Some);
+        }
+        let mut row = vec![Value::Null; self.table.columns.len()];
+        Box::pin(layout::decode_apart(self.table, found.value, wanted, &mut row)).await?;
+        Ok(Some(row))
     }
 
     /// The keys of the last `count` rows before a key, from the highest down, in their latest state.

@@ -1,5 +1,6 @@
 //! Reads a range of a table or of one of its indexes.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
@@ -150,19 +151,30 @@ impl Scan {
     /// Sets the wanted columns in `row`, which is as wide as the table. False at the end.
     pub async fn next_into(&mut self, row: &mut [Value]) -> Result<bool> {
         let Some(lookups) = &mut self.lookups else {
-            let take = |key: &[u8], value: &[u8]| {
+            let take = |key: &[u8], value: Cow<'_, [u8]>| {
                 self.key.clear();
                 self.key.extend_from_slice(key);
-                layout::decode_into(&self.table, value, self.wanted, row)
+                match layout::is_huge(&value) {
+                    true => Ok(Some(value.into_owned())),
+                    false => {
+                        layout::decode_into(&self.table, &value, self.wanted, row).and(Ok(None))
+                    }
+                }
             };
-            return Ok(self.entries.next(take).await?.is_some());
+            let Some(huge) = self.entries.next(take).await? else { return Ok(false) };
+            if let Some(bytes) = huge {
+                Box::pin(layout::decode_apart(&self.table, bytes, self.wanted, row)).await?;
+            }
+            return Ok(true);
         };
         while lookups.fetched.is_empty() && !lookups.exhausted {
             Box::pin(lookups.fetch(&self.table, &mut self.entries)).await?;
         }
         let Some((key, bytes)) = lookups.fetched.pop_front() else { return Ok(false) };
         self.key = key;
-        if !lookups.covering {
+        if !lookups.covering && layout::is_huge(&bytes) {
+            Box::pin(layout::decode_apart(&self.table, bytes, self.wanted, row)).await?;
+        } else if !lookups.covering {
             layout::decode_into(&self.table, &bytes, self.wanted, row)?;
         } else if self.wanted != Wanted::NONE {
             let columns = layout::covered_columns(&self.table, &self.table.indexes[lookups.index]);
@@ -185,8 +197,8 @@ impl Lookups {
         }
         let mut keys = Vec::new();
         for _ in 0..self.batch {
-            let take = |key: &[u8], value: &[u8]| {
-                match layout::read_entry(key, value)? {
+            let take = |key: &[u8], value: Cow<'_, [u8]>| {
+                match layout::read_entry(key, &value)? {
                     (key, covered) if self.covering => {
                         self.fetched.push_back((key, covered.to_vec()))
                     }

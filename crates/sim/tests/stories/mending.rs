@@ -294,3 +294,20 @@ fn versions_that_follow_the_loss_of_their_block_can_be_read_and_are_erased() {
         });
     }
 }
+
+/// Expected to fail: nothing rebuilds the tree of table locks, though no lock outlasts a cold start.
+#[test]
+#[should_panic(expected = "no node serves")]
+fn the_loss_of_a_block_of_table_locks_keeps_no_node_from_starting() {
+    const FIRST_LEAF_OF_TABLE_LOCKS: BlockId = BlockId(101);
+    tell_once(Scenario::story(Stack::Sql, 1, 0), async |stage| {
+        fill(stage, 0, "kept", 10).await;
+        let stored = flushed(stage).await;
+        stage.servers().into_iter().for_each(Machine::cut_power);
+        stored.iter().find(|block| block.id == FIRST_LEAF_OF_TABLE_LOCKS).unwrap().harm(stage);
+        stage.heal();
+        let serving = baton_host::timeout(std::time::Duration::from_secs(30), stage.whole());
+        assert!(serving.await.is_ok(), "no node serves");
+        run(stage, 0, "SELECT * FROM kept").await;
+    });
+}

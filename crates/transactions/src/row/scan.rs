@@ -1,5 +1,6 @@
 //! Reading a range of keys, a leaf at a time.
 
+use std::borrow::Cow;
 use std::ops::{Bound, Range};
 
 use baton_model::Timestamp;
@@ -112,6 +113,11 @@ impl Scan {
         Ok(Some(Entry { key, value, committed }))
     }
 
+    /// The value of the entry that [`Self::next`] has just given, which must be too big for a leaf.
+    pub fn take_big_value(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.value)
+    }
+
     /// Puts an entry's value in `self.value`, and returns its timestamp. `None` if it has no row.
     async fn assemble(&mut self, index: usize) -> Result<Option<Option<Timestamp>>> {
         let (leaf, reader) = self.leaf.as_ref().zip(self.reader.as_mut()).expect("a leaf");
@@ -136,7 +142,11 @@ impl Scan {
                 Ok(Some(row.committed))
             }
             value => {
-                value?[..].clone_into(&mut self.value);
+                match value? {
+                    Cow::Borrowed(value) => value.clone_into(&mut self.value),
+                    // It may be huge.
+                    Cow::Owned(value) => self.value = value,
+                }
                 Ok(Some(committed))
             }
         }
