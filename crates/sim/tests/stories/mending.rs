@@ -311,3 +311,45 @@ fn the_loss_of_a_block_of_table_locks_keeps_no_node_from_starting() {
         run(stage, 0, "SELECT * FROM kept").await;
     });
 }
+
+/// The block in which a node records the times of its commits leaves its cache, and is lost.
+#[test]
+fn commits_that_follow_the_loss_of_their_block_of_times_keep_their_life_and_their_times() {
+    const TIMESTAMPS: u8 = 1;
+    for is_by_check in [true, false] {
+        let scenario = Scenario { cache_blocks: 256, ..Scenario::story(Stack::Sql, 1, 0) };
+        tell_once(scenario, async move |stage| {
+            fill(stage, 0, "evictor", 3000).await;
+            fill(stage, 0, "small", 1).await;
+            let evict = "SELECT count(*) FROM generate_series(1, 3000, 3) g,
+                LATERAL (SELECT s FROM evictor WHERE k = g OFFSET 0) x";
+            for _ in 0..3 {
+                run(stage, 0, "CHECKPOINT").await;
+                run(stage, 0, evict).await;
+            }
+            let stored = flushed(stage).await;
+            let last = stored.iter().map(|block| &block.file).max().unwrap();
+            let victims = stored.iter().filter(|it| it.file == *last && it.body[0] == TIMESTAMPS);
+            victims.for_each(|victim| victim.harm(stage));
+            stage.storage.cut_power();
+            stage.heal();
+            within(5000, stage.whole()).await;
+            if is_by_check {
+                assert!(!stage.mend(0).await.unwrap().is_empty());
+            }
+
+            let mut reader = connect(stage, 0).await;
+            fill(stage, 0, "later", 3000).await;
+            let begin = ["BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT * FROM small"];
+            for sql in begin {
+                reader.query(&Query::new(sql), &[]).await.unwrap();
+            }
+            run(stage, 0, "DELETE FROM small").await;
+            let counts = "SELECT (SELECT count(*) FROM later), (SELECT count(*) FROM small)";
+            let counts = reader.query(&Query::new(counts), &[]).await.unwrap();
+            assert_eq!(counts, [["3000", "1"]]);
+            reader.query(&Query::new("COMMIT"), &[]).await.unwrap();
+            stage.mend(0).await.unwrap();
+        });
+    }
+}

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::database::NodeState;
 use crate::scratch::{self, Purpose, get_u64, patiently, put_u64};
-use crate::{Result, Xid};
+use crate::{Error, Result, Xid};
 
 pub const BLOCKS_PER_LIFE: u64 = 1 << 24;
 
@@ -157,21 +157,12 @@ impl<'n> Recorder<'n> {
         let place = |xid| Place::of(xid, node.cache.body_size());
         let Place { block, group, first, .. } = place(commits[0].0);
         self.lock_ahead(block);
-        let open = self.open.get(&first).map(|&(block, _)| block);
-        let times_id = match open {
-            Some(block) => block,
-            None => {
-                self.release_expired();
-                node.scratch.take().await
-            }
-        };
-        let ids = [address(node.id, block), times_id];
-        let mut blocks = patiently(async || node.cache.write_all(&ids).await).await?;
+        let mut blocks = self.pin(address(node.id, block), first).await?;
         let [bits, times] = &mut blocks[..] else { unreachable!("two blocks were pinned") };
 
-        let mut highest = Timestamp(get_u64(bits, group + HIGHEST));
-        if open.is_none() {
-            // A slow transaction may find that its group had a block before, which has expired.
+        let (times_id, mut highest) = (times.id(), Timestamp(get_u64(bits, group + HIGHEST)));
+        if !self.open.contains_key(&first) || !Purpose::Timestamps.holds(times, first.0) {
+            // The group may have had a block before, which has expired, or was lost and made blank.
             Purpose::Timestamps.start(times, first.0);
             put_u64(times, FORGOTTEN, highest.0);
             put_u64(bits, group + TIMESTAMP_BLOCK, times_id.0);
@@ -186,6 +177,28 @@ impl<'n> Recorder<'n> {
         scratch::keep_until(times, highest);
         self.open.insert(first, (times_id, highest));
         Ok(BlockMut::finish_together(blocks))
+    }
+
+    /// Pins an outcome block, and a timestamp block for the group that begins with `first`. One that
+    /// has left the cache and can't be read is passed over, as if it had expired.
+    async fn pin(&mut self, bits: BlockId, first: Xid) -> Result<Vec<BlockMut>> {
+        let (cache, scratch) = (&self.node.cache, &self.node.scratch);
+        loop {
+            let times = match self.open.get(&first) {
+                Some(&(block, _)) => block,
+                None => {
+                    self.release_expired();
+                    scratch.take().await
+                }
+            };
+            match patiently(async || cache.write_all(&[bits, times]).await).await {
+                Err(Error::Damaged(cause)) if cache.read(bits).await.is_ok() => {
+                    tracing::warn!(cause, "passing over a block of commit times");
+                    self.open.remove(&first);
+                }
+                pinned => return pinned,
+            }
+        }
     }
 
     /// Gives up the timestamp blocks that no snapshot needs, but for those of the newest groups.
