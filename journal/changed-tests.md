@@ -107,3 +107,42 @@ Each has since been restored as its row says.
 
 After that reading, `a_name_that_is_not_resolved_again_is_noticed` failed: false errors gave its planted bug away in all of 150 seeds, before any loss could. Its search for a
 loss now goes past four such errors, on the same 40 seeds. Its other check, and the test without the planted bug, still excuse none. A second reader found it as strict.
+
+## The six restorations
+
+Read, and not run, by a model that wrote none of them. Each is as its row asked, and still stands.
+
+| Test | Commit | What it requires again |
+|-|-|-|
+| `a_half_rebuilt_mirror_with_an_unconfirmed_append_…` | 232caea | 100 ms, on all 8 seeds. Only the newer story, whose append is confirmed, has 20 ms. |
+| Four stories in `damage.rs` | 232caea | The drawn patience, for all but `VACUUM FULL`. |
+| `a_backup_that_waits_for_an_epoch_…` | 232caea | A backup from each of seeds 0, 2 and 4, and three from odd seeds. |
+| `test_haproxy_resets_the_clients_of_a_failed_node` | 232caea | A reset, after nothing or one `N`. |
+| `new_mirrors_are_not_in_sync_while_…` | 232caea | An error from the read, and no hang. |
+| `a_leader_behind_four_others_is_as_old_…` | f87ef2f | The old order and its 100 ms, behind four express claims. |
+
+ffd8298 only gave `nobody_waits_five_seconds_…` a parameter, and the old test keeps its delays, seed and limit.
+
+## From a20f037 to 8c4817e
+
+Read, and not run, by the same model. This includes tests that were added in between. `.ci` is unchanged, no test was switched off, and none in the repository is weaker.
+
+| Test | Commit | What changed | Verdict |
+|-|-|-|-|
+| `a_rows_queue_goes_on_after_an_eviction` | 1c28aaa | It must now pass, with the same seed. | Stricter, though the fix changes that seed's run |
+| `a_long_deadlock_through_a_table_…` | 3042627 | The ring's reader waits for a second table that the change holds. The timing and the limit are the same. | Rightly changed: the first ring's victim is now the change, which a new test requires within the same 1.5 s |
+| `a_block_that_is_damaged_on_two_mirrors_…` | 94b7ae8 | Three problems, not two, since the third mirror gives up its older copy. | Rightly changed: the read must still fail, and again once all are in sync |
+| `a_commit_that_fails_at_sync_takes_back_…` | cff3ac9, 93c4e6e, 156cf6b | Rows must be taken back too, in more cases. The old answer is still required behind a statement's `Close`. | Stricter |
+| `no_wider_rollback_succeeds_…`, two tests in `endings.rs` | 156cf6b | `57P01` must come before the close, and there are more cases. | Stricter |
+| `a_huge_row_reaches_its_client_…` | aa97677 | It counts the allocations of a row's size, and allows none. | As strict |
+| `drop_damaged_table`, `mending::prepare`, `grow_with_a_bad_sector` | 3c7bb4a, 7e9e324, 3a4f6b7 | Shared helpers. The old stories keep their rows, victims and pauses. | As strict |
+| The simulated disk | 3a4f6b7, 187e2a4 | A read can be slow to fail. That is off unless a test asks, and draws nothing. | As strict |
+| `formats.rs`, `leftovers/backups.tar.xz` | 3ca6712, 4776396 and others | The folders of 0.5.0, and five more backups. Unpacked, the older backups are the same byte for byte. | Stricter |
+
+The testers' own cases and checker are outside the repository. Three of their rules changed:
+
+| Rule | Verdict | Reason, and what restores it |
+|-|-|-|
+| `long-rollback-to-loses-a-payment`, whose copy counts an escaping `Rollback` as the client being told | As strict | The first took that for a failed set-up. A silent loss still fails. But the pass shows only that: the payment is still not stored, as it is by PostgreSQL. `a_rollback_to_a_savepoint_takes_no_time_…` is expected to fail for that. |
+| The checker of histories allows `40P01` beside nested savepoints | The rule was wrong, but the new one is weaker | Those transactions do lock accounts in any order. But any `40P01` of the whole run now passes, in 8 of the full check's 10 histories where it was 2. One of the 8 has no such transactions, and passes since `nest=0` comes first in its mix. The hot rows' history and `convoy.py` still allow none. **Restore:** allow it only while such a transaction is open. |
+| It allows `53200` if any node's memory is limited | Weaker | It was changed after one such error, whose cause was not proved. Any statement on any node may now get it. **Restore:** allow it only on a limited node, for a `Parse` past its session's 32nd. |

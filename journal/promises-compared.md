@@ -21,3 +21,33 @@ Beside the README's known issues, these were narrower at d6201bc than at 18f433c
 | Timeouts | `statement_timeout` starts anew at a commit. A stopped `setval` may take effect. |
 | The proxy | It ends a session after 24 days. |
 | Limits | 16 links of `CASCADE`, 8 MiB a definition, 100,000 advisory locks, 1 s to bind or plan, 390 sharers and not 400, 64 MiB of moved keys under savepoints, and 64 MiB for each of a node's threads. |
+
+## From d6201bc to 8c4817e
+
+Another model read the documents' changes against the same list. The wording of the brief's five promises is unchanged, and the failed audit is stated more
+plainly than before. These are narrower:
+
+| Subject | What is narrower | Why |
+| --- | --- | --- |
+| Savepoints | A stopped `ROLLBACK TO`, `RELEASE`, `CLOSE` or `DEALLOCATE` loses its block, and a `ROLLBACK` then ends the session. A long undo can cause that with no fault. A refused `SAVEPOINT` loses its block too. | The cost of fixes for lost payments |
+| `EXISTS`, `LATERAL` | `54000` if a volatile or locking `FROM` passes 64 MiB. | The cost of fixes for wrong answers |
+| Deadlocks | A change of a table is the victim of the queue that it holds up. A cycle through a weak table lock takes 300 ms longer to find. | The cost of fixes |
+| Queues | A queue's leader passes the queues of later rows. | The cost of shorter waits |
+| `53200` | A statement that goes through a few thousand rows counts as large work. One that only waits no longer does. | The cost of a fix |
+| Memory | Storage needs 138 MiB more under any limit. A replay may take a further quarter of the memory for copies. | The cost of fixes |
+| Damage | A mirror that missed a block's last write overwrites its older copy, if the later one is damaged on all the others. A read of a block that is damaged on two waits for the third. | The cost of fixes |
+| Upgrades | They can leave a generated value out of date, a check `NOT VALID`, or a unique index that gives `55000`. | Partly open |
+| Sharers | The limit of 390 also holds for an advisory lock and a table's `SHARE` lock. | Open, and a known issue |
+| Restores | `baton_outcome` can give `22023` for an ID from beyond the skip. | Open, and a known issue |
+| Lost blocks | One of the catalog, or of Baton's own lists, can keep every node from serving. | [Open](bugs/lost-system-block-stops-every-node.md) |
+| Backups | One fails if storage is out of reach as it starts. The page used to allow 30 s. | Only the page was changed |
+
+Of the first list's ten contradictions, five are settled: handshakes, HAProxy's check, the audit in the pauses' page, the README's 5 s and 0.9 s, and `/health` on a full disk.
+Four are settled on one page, and stand on another:
+
+- `storage.md` opens by saying that the cluster "resumes by itself", though two restarted mirrors wait for the third.
+- Rule 23 has sequence ranges kept on each node, though a default sequence needs the oldest member.
+- `sql.md` says "No ID is issued twice" with no exception.
+- Guarantee 12 leaves the load generator's port out of what is not encrypted.
+
+The last stands: "everything else goes on" beside greedy sessions, where `comparison.md` has a bystander waiting 10.7 s.
