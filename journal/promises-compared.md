@@ -40,14 +40,14 @@ plainly than before. These are narrower:
 | Sharers | The limit of 390 also holds for an advisory lock and a table's `SHARE` lock. | Open, and a known issue |
 | Restores | `baton_outcome` can give `22023` for an ID from beyond the skip. | Open, and a known issue |
 | Lost blocks | One of the catalog, or of Baton's own lists, can keep every node from serving. | [Open](bugs/lost-system-block-stops-every-node.md) |
-| Backups | One fails if storage is out of reach as it starts. The page used to allow 30 s. | Only the page was changed |
+| Backups | One fails if storage is out of reach as it starts. The page used to allow 30 s. | Only the page was changed: 18f433c also failed at once |
 
 Of the first list's ten contradictions, five are settled: handshakes, HAProxy's check, the audit in the pauses' page, the README's 5 s and 0.9 s, and `/health` on a full disk.
-Four are settled on one page, and stand on another:
+Four were settled on one page and stood on another, where they have since been corrected:
 
 - `storage.md` opens by saying that the cluster "resumes by itself", though two restarted mirrors wait for the third.
 - Rule 23 has sequence ranges kept on each node, though a default sequence needs the oldest member.
 - `sql.md` says "No ID is issued twice" with no exception.
 - Guarantee 12 leaves the load generator's port out of what is not encrypted.
 
-The last stands: "everything else goes on" beside greedy sessions, where `comparison.md` has a bystander waiting 10.7 s.
+The last was "everything else goes on" beside greedy sessions, where `comparison.md` has a bystander waiting 10.7 s. That was about refusals, and `sql.md` now says so.
