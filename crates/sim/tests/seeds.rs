@@ -18,7 +18,7 @@ fn the_whole_cluster_keeps_its_promises() {
 
 #[test]
 fn a_rows_queue_goes_on_after_an_eviction() {
-    all_pass(&Sweep::new(Stack::Sql, 6_000_498..6_000_499));
+    simulate_seed(Stack::Sql, 6_000_498, None).verdict.unwrap();
 }
 
 #[test]
@@ -28,13 +28,19 @@ fn the_shared_cache_keeps_its_promises() {
 
 #[test]
 fn a_seed_gives_the_same_trace_twice_through_crashes() {
-    let [first, again, other] = [1, 1, 2].map(|seed| simulate_seed(Stack::Sql, seed, None));
-    assert!(first.verdict.is_ok() && first.marks.contains_key("recovery: the scan begins"));
-    assert_eq!(
-        (first.trace, first.polls, first.commits),
-        (again.trace, again.polls, again.commits)
-    );
-    assert_ne!(first.trace, other.trace);
+    let repeats_and_recovers = |seed| {
+        let [first, again, other] =
+            [seed, seed, seed + 1].map(|seed| simulate_seed(Stack::Sql, seed, None));
+        assert!(first.verdict.is_ok());
+        assert_eq!(
+            (first.trace, first.polls, first.commits),
+            (again.trace, again.polls, again.commits)
+        );
+        assert_ne!(first.trace, other.trace);
+        first.marks.contains_key("recovery: the scan begins")
+    };
+    // Which seeds crash a node changes with the code.
+    assert!((1..8).any(repeats_and_recovers));
 }
 
 /// Bugs that need a precise race are exposed by a story or by their own crate's tests, which name
