@@ -80,7 +80,7 @@ impl Binder<'_, '_> {
                 })?;
                 // A locking clause further out has to reach the tables.
                 if *lateral && query.tail.is_empty() && self.table_lock == TableLock::AccessShare {
-                    self.read_limited_source_once(&mut bound)?;
+                    self.read_limited_sources_once(&mut bound)?;
                 }
                 let (node, item) = self.expose(bound, first)?;
                 (if *lateral { self.keep_lateral(node, first) } else { node }, item)

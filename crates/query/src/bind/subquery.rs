@@ -61,26 +61,52 @@ impl Binder<'_, '_> {
         self.keep_rows(source, own, read)
     }
 
-    /// The same for a `LATERAL` subquery that only filters another with a `LIMIT`, or adds columns to it.
-    pub(super) fn read_limited_source_once(&mut self, lateral: &mut Bound) -> Result<()> {
-        let (mut read, mut is_volatile) = (BTreeSet::new(), false);
+    /// The same for each subquery with a `LIMIT` that a `LATERAL` one only filters, widens or joins.
+    pub(super) fn read_limited_sources_once(&mut self, lateral: &mut Bound) -> Result<()> {
+        let (mut read, mut defined, mut is_volatile) = (BTreeSet::new(), BTreeSet::new(), false);
         let mut note = |expr: &mut Expr| {
             is_volatile |= expr.is_volatile();
             expr.each_slot(|slot| _ = read.insert(slot));
         };
         lateral.columns.iter_mut().for_each(|column| note(&mut column.expr));
-        let mut source = &mut lateral.node;
-        while matches!(source.operator, Operator::Filter(_) | Operator::Extend(_)) {
-            source.operator.each_expr(&mut note);
-            source = &mut source.inputs[0];
+        let (mut pending, mut sources) = (vec![&mut lateral.node], Vec::new());
+        while let Some(node) = pending.pop() {
+            if matches!(
+                node.operator,
+                Operator::Filter(_) | Operator::Extend(_) | Operator::Join(_)
+            ) {
+                node.operator.each_expr(&mut note);
+                node.operator.each_own_slot(&mut |slot| _ = defined.insert(slot));
+                pending.extend(&mut node.inputs);
+            } else {
+                sources.push(node);
+            }
         }
-        let is_outer = |slot| self.is_of_enclosing_row(slot);
-        let mut is_tied = false;
-        source.each_expr(&mut |expr| is_tied |= expr.reads(is_outer));
-        let is_limited = matches!(&source.operator, Operator::Limit(it) if it.count.is_some());
-        let is_rerun = read.iter().copied().any(is_outer);
-        if is_limited && is_rerun && !is_tied && !is_volatile && source.is_volatile() {
-            self.keep_rows(source, Vec::new(), read)?;
+        let is_batch = |source: &mut Node| {
+            source.any(
+                &mut |node| matches!(&node.operator, Operator::Limit(it) if it.count.is_some()),
+            ) && source.is_volatile()
+        };
+        if is_volatile || !sources.iter_mut().any(|source| is_batch(source)) {
+            return Ok(());
+        }
+        // What each takes from outside itself.
+        let needs = Vec::from_iter(sources.iter_mut().map(|source| {
+            let mut needed = BTreeSet::new();
+            source.each_expr(&mut |expr| expr.each_slot(|slot| _ = needed.insert(slot)));
+            needed.retain(|slot| !source.defines(*slot));
+            needed
+        }));
+        read.extend(needs.iter().flatten());
+        if !read.iter().any(|slot| self.is_of_enclosing_row(*slot)) {
+            return Ok(());
+        }
+        defined.extend(read.iter().filter(|slot| sources.iter().any(|it| it.defines(**slot))));
+        for (source, needed) in sources.into_iter().zip(needs) {
+            let is_tied = |slot: &Slot| self.is_of_enclosing_row(*slot) || defined.contains(slot);
+            if is_batch(source) && !needed.iter().any(is_tied) {
+                self.keep_rows(source, Vec::new(), read.clone())?;
+            }
         }
         Ok(())
     }

@@ -218,7 +218,7 @@ impl Operator {
         }
     }
 
-    fn each_own_slot(&self, visit: &mut impl FnMut(Slot)) {
+    pub fn each_own_slot(&self, visit: &mut impl FnMut(Slot)) {
         let visit = &mut |slot| {
             spend(1);
             visit(slot);

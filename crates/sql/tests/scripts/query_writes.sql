@@ -248,3 +248,32 @@ SELECT count(DISTINCT d) FROM teams, LATERAL (SELECT team, nextval('drawn') d FR
 -- => 6
 SELECT count(DISTINCT d) FROM teams, LATERAL (SELECT team, nextval('drawn') d FROM claimed LIMIT 2) b;
 -- => 6
+-- So does one that joins it to other tables, unless the batch reads their rows.
+CREATE TABLE backlog AS SELECT n AS id, n % 3 AS team, 0 AS state FROM generate_series(1, 30) n;
+-- => SELECT 30
+UPDATE backlog SET state = 1 FROM teams, LATERAL (SELECT b.id FROM (SELECT id, team FROM backlog WHERE state = 0 ORDER BY id LIMIT 3 FOR UPDATE) b
+    JOIN teams k ON k.team = b.team WHERE b.team = teams.team) b WHERE b.id = backlog.id;
+-- => UPDATE 3
+UPDATE backlog SET state = 2 FROM teams, LATERAL (SELECT b.id FROM teams k, (SELECT id, team FROM backlog WHERE state = 0 ORDER BY id LIMIT 3 FOR UPDATE) b,
+    LATERAL generate_series(b.team, teams.team) n WHERE k.team = n) b WHERE b.id = backlog.id;
+-- => UPDATE 3
+SELECT teams.team, b.* FROM teams, LATERAL (SELECT k.team, b.id FROM teams k LEFT JOIN (SELECT id, team FROM backlog ORDER BY id LIMIT 2 FOR UPDATE) b
+    ON b.team = k.team WHERE k.team <= teams.team) b ORDER BY 1, 2;
+-- => 0|0|NULL
+-- => 1|0|NULL
+-- => 1|1|1
+-- => 2|0|NULL
+-- => 2|1|1
+-- => 2|2|2
+SELECT teams.team, b.* FROM teams, LATERAL (SELECT b.id FROM (SELECT team + 0 AS team FROM teams) k,
+    LATERAL (SELECT id FROM backlog WHERE team = k.team ORDER BY id LIMIT 1 FOR UPDATE) b WHERE k.team = teams.team) b ORDER BY 1;
+-- => 0|3
+-- => 1|1
+-- => 2|2
+-- And one that is sorted or made distinct first.
+UPDATE backlog SET state = 3 FROM teams, LATERAL (SELECT id FROM (SELECT * FROM (SELECT id, team FROM backlog WHERE state = 0 ORDER BY id LIMIT 3 FOR UPDATE) b
+    ORDER BY id) b WHERE b.team = teams.team) b WHERE b.id = backlog.id;
+-- => UPDATE 3
+UPDATE backlog SET state = 4 FROM teams, LATERAL (SELECT id FROM (SELECT DISTINCT * FROM (SELECT id, team FROM backlog WHERE state = 0 ORDER BY id LIMIT 3 FOR UPDATE) b
+    ) b WHERE b.team = teams.team) b WHERE b.id = backlog.id;
+-- => UPDATE 3
