@@ -11,6 +11,8 @@ refused, `COMMIT` said `ROLLBACK` with no error.
 
 **Fix:** A refused `SAVEPOINT` loses its block, as [a failed clean-up](stopped-rollback-to-loses-a-payment.md) does. Both count from their `Parse`, and a clean-up also if a limit refuses it.
 
-**Test:** sql `endings::no_rollback_takes_an_older_savepoint_for_one_that_was_refused` and `a_clean_up_or_savepoint_that_is_refused_before_it_runs_fails_the_commit`.
+For a short while, a refused `Parse` right behind a `SAVEPOINT` was taken for that (`t-final/long-statement-is-blamed-on-its-savepoint`), which was never released.
+
+**Test:** sql `endings::a_statement_that_is_refused_is_not_taken_for_the_savepoint_before_it`, `endings::no_rollback_takes_an_older_savepoint_for_one_that_was_refused` and `a_clean_up_or_savepoint_that_is_refused_before_it_runs_fails_the_commit`.
 
 **Cost:** Such a transaction has to be repeated whole.

@@ -11,6 +11,9 @@
 **Fix:** All that the last `Execute` has left in the buffer is taken back, also if it was suspended or its portal was closed, as sqlx does. So are the rows of a simple query's last statement.
 A write's last row stays in the buffer however long it is. Earlier rows that filled the buffer of 32 KiB have gone already.
 
-**Test:** pgwire `messages::a_commit_that_fails_at_sync_takes_back_the_last_rows_and_tag`.
+A further tester found that such rows then piled up over many statements, until the node ran out of memory (`t-final/many-returning-statements-abort-a-node` and
+`executes-without-sync-pile-up`). That was never released. A full buffer is now sent as the next statement begins.
+
+**Test:** pgwire `messages::a_commit_that_fails_at_sync_takes_back_the_last_rows_and_tag`, and sql `endings::the_last_rows_of_many_writes_are_sent_before_their_exchange_ends`.
 
 **Cost:** That statement's notices are taken back too.

@@ -55,7 +55,7 @@ impl Conversation<'_> {
             baton_query::end_long_turn().await;
             self.show_activity(&text);
             let mut sink = Sink::simple(statements.len() > 1);
-            self.begin_replies();
+            self.begin_replies().await?;
             let ran = self.run(statement, None, Vec::new(), &mut sink).await?;
             self.end_replies();
             // The last tag says that the implicit transaction has committed.

@@ -273,8 +273,11 @@ impl<'c> Conversation<'c> {
         Ok(self.confirm().await?)
     }
 
-    fn begin_replies(&mut self) {
+    /// The last statement's replies have waited for a commit, which has not come.
+    async fn begin_replies(&mut self) -> Outcome {
+        self.flush_if_full().await?;
         self.uncommitted = Some(self.client.buffered()..usize::MAX);
+        Ok(())
     }
 
     fn end_replies(&mut self) {

@@ -295,6 +295,7 @@ impl Conversation<'_> {
     }
 
     pub(super) async fn execute(&mut self, name: &[u8], max_rows: u32) -> Outcome {
+        self.begin_replies().await?;
         let Some(portal) = self.portals.get(name) else {
             if self.cursors.contains_key(name) {
                 return Box::pin(self.execute_cursor(name, max_rows)).await;
@@ -315,7 +316,6 @@ impl Conversation<'_> {
         self.show_activity(&prepared.source.text);
         let portal = self.portals.get_mut(name).expect("it was found");
         let progress = std::mem::replace(&mut portal.progress, Progress::Failed);
-        self.begin_replies();
         let progress = match progress {
             Progress::Bound(params) => {
                 let ran = self.run(statement, Some(&prepared), params, &mut sink).await?;

@@ -19,6 +19,7 @@ impl Conversation<'_> {
     pub(super) fn note_length(&mut self, request: &Request) {
         if let Request::Query(sql) | Request::Parse { sql, .. } = request {
             self.has_worked |= sql.len() > LONGEST_RESET;
+            self.block.purpose = Purpose::Work;
         }
     }
 

@@ -1,5 +1,7 @@
 //! What a reset, an error or a look-up ends, and what must not outlast it.
 
+use std::time::Duration;
+
 use baton_sql::Request::Sync;
 
 use crate::across_nodes::with_two;
@@ -120,6 +122,41 @@ fn a_clean_up_or_savepoint_that_is_refused_before_it_runs_fails_the_commit() {
         session.send([parse("", "SAVEPOINT s"), Sync]);
         assert_eq!(session.answer().await, "ERROR:  54000");
         assert_eq!(session.ask("ROLLBACK TO s").await, "ERROR:  54000");
+    });
+}
+
+/// Each waits for a commit that may be next, but they must not pile up.
+#[test]
+fn the_last_rows_of_many_writes_are_sent_before_their_exchange_ends() {
+    const WRITE: &str = "UPDATE t SET n = n + 1 RETURNING n";
+    for is_simple in [false, true] {
+        with_two(1, async move |_, session, holder| {
+            holder.run("CREATE TABLE t AS SELECT 0 AS n; SELECT pg_advisory_lock(1)").await;
+            if is_simple {
+                let writes = format!("{WRITE};").repeat(600);
+                session.send([query(&format!("{writes} SELECT pg_advisory_lock(1)"))]);
+            } else {
+                session.send([parse("", WRITE)]);
+                for _ in 0..600 {
+                    session.send([bind("", "", &[]), execute("", 0)]);
+                    baton_host::sleep(Duration::from_millis(20)).await;
+                }
+            }
+            let reply = baton_host::timeout(Duration::from_secs(1), session.next_reply());
+            assert!(reply.await.is_ok(), "simple: {is_simple}");
+        });
+    }
+}
+
+#[test]
+fn a_statement_that_is_refused_is_not_taken_for_the_savepoint_before_it() {
+    with_session(async |session| {
+        let long = format!("SELECT 1 IN ({}1)", "1,".repeat(400_000));
+        session.run("BEGIN").await;
+        let savepoint = [parse("", "SAVEPOINT s"), bind("", "", &[]), execute("", 0)];
+        session.send(savepoint.into_iter().chain([parse("", &long), Sync]));
+        assert_eq!(session.answer().await, "SAVEPOINT, ERROR:  54000");
+        assert_eq!(session.ask("ROLLBACK TO s; COMMIT").await, "ROLLBACK, COMMIT");
     });
 }
 
