@@ -131,7 +131,7 @@ Read, and not run, by the same model. This includes tests that were added in bet
 |-|-|-|-|
 | `a_rows_queue_goes_on_after_an_eviction` | 1c28aaa | It must now pass, with the same seed. | Stricter, though the fix changes that seed's run |
 | `a_long_deadlock_through_a_table_…` | 3042627 | The ring's reader waits for a second table that the change holds. The timing and the limit are the same. | Rightly changed: the first ring's victim is now the change, which a new test requires within the same 1.5 s |
-| `a_block_that_is_damaged_on_two_mirrors_…` | 94b7ae8 | Three problems, not two, since the third mirror gives up its older copy. | Rightly changed: the read must still fail, and again once all are in sync |
+| `a_block_that_is_damaged_on_two_mirrors_…` | 94b7ae8 | Three problems, not two, since the third mirror gives up its older copy. | Rightly changed: the read must still fail, and again once all are in sync. It was undone with that commit |
 | `a_commit_that_fails_at_sync_takes_back_…` | cff3ac9, 93c4e6e, 156cf6b | Rows must be taken back too, in more cases. The old answer is still required behind a statement's `Close`. | Stricter |
 | `no_wider_rollback_succeeds_…`, two tests in `endings.rs` | 156cf6b | `57P01` must come before the close, and there are more cases. | Stricter |
 | `a_huge_row_reaches_its_client_…` | aa97677 | It counts the allocations of a row's size, and allows none. | As strict |

@@ -35,7 +35,7 @@ plainly than before. These are narrower:
 | Queues | A queue's leader passes the queues of later rows. | The cost of shorter waits |
 | `53200` | A statement that goes through a few thousand rows counts as large work. One that only waits no longer does. | The cost of a fix |
 | Memory | Storage needs 138 MiB more under any limit. A replay may take a further quarter of the memory for copies. | The cost of fixes |
-| Damage | A mirror that missed a block's last write overwrites its older copy, if the later one is damaged on all the others. A read of a block that is damaged on two waits for the third. | The cost of fixes |
+| Damage | A read of a block that is damaged on two waits for the third. | The cost of fixes |
 | Upgrades | They can leave a generated value out of date, a check `NOT VALID`, or a unique index that gives `55000`. | Partly open |
 | Sharers | The limit of 390 also holds for an advisory lock and a table's `SHARE` lock. | Open, and a known issue |
 | Restores | `baton_outcome` can give `22023` for an ID from beyond the skip. | Open, and a known issue |

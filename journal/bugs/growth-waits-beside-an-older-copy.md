@@ -9,7 +9,7 @@
 **Cause:** A mirror stored a lost page only for a block that it had never had.
 
 **Fix:** One that has never had a seat also stores it over an older version. It has confirmed nothing, so that version is only a copy which no read may be given.
-[One that has had a seat](one-rotten-block-stops-a-lagging-mirror.md) needs more proof.
+A mirror that has had a seat still waits, since its older version may be the last that was confirmed.
 
 **Test:** storage `growth::a_growth_goes_on_without_a_block_that_it_had_copied_in_an_older_version`, seen to fail without the fix.
 

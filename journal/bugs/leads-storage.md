@@ -21,7 +21,7 @@ to fail without it.
 | A table's growth may hang behind a lost log read. | [Fixed](blocked-blocks-go-unnoticed.md) with that bug, which watches the same connection. |
 | A mirror that moved and never claimed its seat may displace its replacement. | Reproduced and [fixed](abandoned-move-displaces-a-mirror.md). |
 | A server with 104 MiB once ignored SIGTERM. | Reproduced on 0.3.0, and 0.4.0 refuses that limit. It led to [another bug](storage-ignores-sigterm-while-it-starts.md), which is fixed. |
-| A growth still waits for a block that can't be read, if the new mirror holds an older version of it. | Reproduced and fixed, for [a growth](growth-waits-beside-an-older-copy.md) and for [a mirror that lags](one-rotten-block-stops-a-lagging-mirror.md). |
+| A growth still waits for a block that can't be read, if the new mirror holds an older version of it. | Reproduced, and [fixed](growth-waits-beside-an-older-copy.md). It is open for [a mirror that lags](one-rotten-block-stops-a-lagging-mirror.md). |
 | Clients are told that an awaited block's contents "are lost", though it may yet be read. | Reproduced and [fixed](awaited-block-is-called-lost.md). |
 | A blanked scratch block may hide versions from `wipe_versions`. | Reproduced and [fixed](blanked-version-block-hides-its-chunks.md). |
 | One damaged block of the catalog keeps a node from starting. | Reproduced, and [open](lost-system-block-stops-every-node.md). |

@@ -1,18 +1,17 @@
-# One rotten block kept a lagging mirror from ever voting
+# Open: one rotten block keeps a lagging mirror from voting
 
 **Found by:** the tester of disks.
 
-**Cases:** `t-disks/one-rotten-block-stops-a-lagging-mirror`
+**Cases:** `t-disks/one-rotten-block-stops-a-lagging-mirror`, which fails, and `t-last/sound-copy-is-overwritten`, which any fix must pass too.
 
 **How it showed:** The third mirror had missed one write of a block. If that block rotted on the first and the second's disk was replaced, nothing was served. If it rotted on both,
 the third never voted, so the block could not be retired and backups failed.
 
-**Cause:** A mirror stored a lost page only for a block that it had never had, and only once both others had called it damaged.
+**Cause:** A mirror that has had a seat stores a lost page only for a block that it has never had, and only once both others have called it damaged.
 
-**Fix:** It also stores one over its older version, if each of the others has a later one that is damaged. No read could be given the older one. A seat that was given up or is being
-filled is not asked, since it waits for this mirror. One that is only away is waited for, as it may have the block, or show that the later version was never confirmed.
+**Fix:** Tried, and undone before any release. 94b7ae8 had the mirror store a lost page over its older version, if each remaining mirror had a later one that was damaged. The tester of that
+change showed that it lost confirmed rows. The later version may never have been confirmed, and the older one with the log then still has every commit, which `--sole-survivor` can
+get at. A wait is better than that loss. A right fix has to let the mirror vote and keep its older version.
 
-**Test:** storage `lagging_mirrors::a_lost_block_costs_only_itself_and_its_older_version_is_never_served`, seen to fail without the fix. The other test there guards the wait.
-`mirrors::a_block_that_is_damaged_on_two_mirrors_is_served_only_if_the_third_has_its_last_write` now expects the third mirror to report the block too, and to be in sync.
-
-**Cost:** The older version is overwritten. If a disk is lost and the later version on the other had never been confirmed, the older one could in principle have been replayed.
+**Test:** storage `lagging_mirrors::a_lost_block_costs_only_itself_and_its_older_version_is_never_served` is expected to fail. The two others there guard the older version, and
+`the_older_version_is_kept_if_the_only_other_mirror_has_a_damaged_later_one` fails with 94b7ae8.

@@ -1,13 +1,12 @@
 //! Copying a block that no other mirror can read.
 //!
-//! A mirror that lacks the block's version stores a *lost page*, which has that version and reads as
+//! A new mirror, or one that never had the block, stores a *lost page*, which has the block's version and reads as
 //! damaged. If the block is damaged on all the others, that is the end of it. But a disk that only fails
 //! to read may yet do so. The block is then *awaited*: the mirror takes its seat, and so protects all
 //! the rest, while the repair keeps asking for the block. It is not in sync meanwhile, so that nobody
 //! discards the only copy unawares.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use baton_host::{Instant, planted, rare, timeout, until_true};
@@ -18,7 +17,6 @@ use super::PERIOD;
 use crate::Error;
 use crate::client::Fan;
 use crate::protocol::{Answer, Request};
-use crate::seats::MAX_MIRRORS;
 use crate::server::blocks::Author;
 use crate::server::service::Service;
 
@@ -51,16 +49,19 @@ impl Service {
         let mut rest = Vec::new();
         for id in ids {
             // The version is asked for first, so that it is not one that has replaced the damage.
-            let version = version_on(fan, seat, id).await?;
-            // A seat that was given up, or is being filled, has nothing to offer until this mirror has.
-            let mut holders = self.others();
-            holders.retain(|&other| {
-                other == seat
-                    || !self.is_vacated(other) && !self.mirroring.refusing[other].load(SeqCst)
-            });
-            let is_of_no_use = self.is_own_copy_of_no_use(fan, &holders, id).await;
-            let lack = match is_of_no_use && !planted!("mirrors-wait-for-a-lost-block") {
-                true => self.lack_of(fan, holders, id).await,
+            let version = match fan.ask(seat, Request::ListBlocks(id)).await? {
+                Answer::Scanned(scan) => scan.and_then(|scan| scan.found.into_iter().next()),
+                other => other.mismatched(),
+            };
+            let version = version.filter(|(listed, _)| *listed == id).and_then(|(_, it)| it.ok());
+            // A folder that has never had a seat has confirmed nothing, so its older copy may go.
+            let has_had_a_seat = self.record.lock().place.seat.is_some();
+            let is_new = self
+                .blocks
+                .recorded(id)
+                .is_ok_and(|ours| ours == Version(0) || !has_had_a_seat && Some(ours) < version);
+            let lack = match is_new && !planted!("mirrors-wait-for-a-lost-block") {
+                true => self.lack_of(fan, id).await,
                 false => None,
             };
             let has_room = self.record.lock().awaited_blocks.len() < MAX_AWAITED;
@@ -88,23 +89,8 @@ impl Service {
         Ok(rest)
     }
 
-    /// Whether this mirror has no copy of a block, or one that no read may be given, because all the
-    /// `holders` have a later version, which may have been confirmed.
-    async fn is_own_copy_of_no_use(&self, fan: &Fan, holders: &[usize], id: BlockId) -> bool {
-        let Ok(ours) = self.blocks.recorded(id) else { return false };
-        // A set of two confirms nothing without one that has a seat in it.
-        let has_seat = self.record.lock().place.seat.is_some();
-        let may_be_outvoted = !has_seat || self.link.mirrors() == MAX_MIRRORS;
-        let is_later_on = async |&seat: &usize| {
-            let theirs = timeout(PERIOD * 4, version_on(fan, seat, id)).await;
-            matches!(theirs, Ok(Ok(Some(theirs))) if theirs > ours)
-        };
-        ours == Version(0)
-            || may_be_outvoted && !join_all(holders.iter().map(is_later_on)).await.contains(&false)
-    }
-
-    /// None if one of the mirrors in these `seats` has the block, or does not answer.
-    async fn lack_of(&self, fan: &Fan, seats: Vec<usize>, id: BlockId) -> Option<Lack> {
+    /// None if another mirror has the block, or does not answer.
+    async fn lack_of(&self, fan: &Fan, id: BlockId) -> Option<Lack> {
         let patience = |seat: usize| match fan.lanes()[seat].is_connected() {
             true => SLOWEST_READ,
             false => PERIOD * 4,
@@ -118,7 +104,7 @@ impl Service {
             Ok([Err(Error::ReadFailed(_))]) => Some(Lack::Unreadable),
             _ => None,
         };
-        let lacks = join_all(seats.into_iter().map(lack_on)).await;
+        let lacks = join_all(self.others().into_iter().map(lack_on)).await;
         lacks.into_iter().try_fold(Lack::Damaged, |mildest, lack| Some(mildest.max(lack?)))
     }
 
@@ -147,7 +133,7 @@ impl Service {
                 // After a restart, this read is also what tells the repair of the block.
                 let is_over = match self.blocks.read(id).await {
                     Ok(page) => page.version > Version(0),
-                    Err(_) => self.lack_of(&fan, self.others(), id).await == Some(Lack::Damaged),
+                    Err(_) => self.lack_of(&fan, id).await == Some(Lack::Damaged),
                 };
                 if is_over {
                     self.record.lock().awaited_blocks.remove(&id);
@@ -157,13 +143,4 @@ impl Service {
             baton_host::sleep(PERIOD * 4).await;
         }
     }
-}
-
-/// The version that a mirror has recorded of a block that it was given, readable or not.
-async fn version_on(fan: &Fan, seat: usize, id: BlockId) -> Result<Option<Version>, Error> {
-    let first = match fan.ask(seat, Request::ListBlocks(id)).await? {
-        Answer::Scanned(scan) => scan.and_then(|scan| scan.found.into_iter().next()),
-        other => other.mismatched(),
-    };
-    Ok(first.filter(|(listed, _)| *listed == id).and_then(|(_, version)| version.ok()))
 }
