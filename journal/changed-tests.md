@@ -146,3 +146,15 @@ The testers' own cases and checker are outside the repository. Three of their ru
 | `long-rollback-to-loses-a-payment`, whose copy counts an escaping `Rollback` as the client being told | As strict | The first took that for a failed set-up. A silent loss still fails. But the pass shows only that: the payment is still not stored, as it is by PostgreSQL. `a_rollback_to_a_savepoint_takes_no_time_…` is expected to fail for that. |
 | The checker of histories allows `40P01` beside nested savepoints | The rule was wrong, but the new one is weaker | Those transactions do lock accounts in any order. But any `40P01` of the whole run now passes, in 8 of the full check's 10 histories where it was 2. One of the 8 has no such transactions, and passes since `nest=0` comes first in its mix. The hot rows' history and `convoy.py` still allow none. **Restore:** allow it only while such a transaction is open. |
 | It allows `53200` if any node's memory is limited | Weaker | It was changed after one such error, whose cause was not proved. Any statement on any node may now get it. **Restore:** allow it only on a limited node, for a `Parse` past its session's 32nd. |
+
+## From 138b2e4 to 1b157b7
+
+Read, and not run, by a model that wrote none of the changes. The tests in `query_writes.sql` and `endings.rs` only gained cases.
+
+| Test | Commit | What changed | Was the old one wrong? | Verdict |
+|-|-|-|-|-|
+| `a_seed_gives_the_same_trace_twice_through_crashes` | f80d171 | It tries seeds 1 to 7 until one recovers a node, where seed 1 had to. | Yes: which seed does so changes with the code. | As strict. Seed 1 and each other that is tried must pass and repeat, and one must recover |
+| `a_rows_queue_goes_on_after_an_eviction` | f80d171 | The same seed must pass, but no longer with three faults, or within 600 s of real time. The run itself still requires 1,000 commits. | Yes: three faults is a floor for a sweep's average. This seed passed every check, with two. | Weaker: it would pass with no fault at all. **Restore:** try seeds from 6000498 until one has three faults, each through `Sweep`, and require all of them to pass |
+| `a_block_that_is_damaged_on_two_mirrors_…` | 1b157b7 | Two problems again, not three, and the third mirror need not be in sync. | Yes: it required the overwrite that lost confirmed rows. | Rightly changed: it is exactly as before 94b7ae8, and the read must still fail |
+| `a_lost_block_costs_only_itself_…` | 1b157b7 | It is expected to fail, with the same story, seeds and limit. | No: the wait is a bug, which is open again and is in the README. | Weaker until that is fixed. It stops at the first of its six cases, before any read. The test above still forbids serving the older version, but not after a disk is replaced |
+| `the_older_version_is_kept_while_…` | 1b157b7 | Its check moved into a function that a new test shares. | No. | As strict |
