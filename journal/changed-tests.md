@@ -158,3 +158,6 @@ Read, and not run, by a model that wrote none of the changes. The tests in `quer
 | `a_block_that_is_damaged_on_two_mirrors_…` | 1b157b7 | Two problems again, not three, and the third mirror need not be in sync. | Yes: it required the overwrite that lost confirmed rows. | Rightly changed: it is exactly as before 94b7ae8, and the read must still fail |
 | `a_lost_block_costs_only_itself_…` | 1b157b7 | It is expected to fail, with the same story, seeds and limit. | No: the wait is a bug, which is open again and is in the README. | Weaker until that is fixed. It stops at the first of its six cases, before any read. The test above still forbids serving the older version, but not after a disk is replaced |
 | `the_older_version_is_kept_while_…` | 1b157b7 | Its check moved into a function that a new test shares. | No. | As strict |
+
+The two weaker ones were then mended as asked, which nobody has checked. The first goes on from its seed until one has three faults. The test of a replaced disk that
+does pass now also requires that the block is not served.

@@ -222,7 +222,7 @@ impl<'c> Conversation<'c> {
     }
 
     async fn handle(&mut self, request: Request) -> Outcome {
-        self.note_length(&request);
+        self.note_request(&request);
         match request {
             Request::Bind(bind) => self.bind(bind).await?,
             Request::DescribePortal(name) => self.describe_portal(&name)?,

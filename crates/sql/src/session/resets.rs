@@ -15,8 +15,8 @@ use crate::{Request, TransactionStatus};
 const LONGEST_RESET: usize = 4096;
 
 impl Conversation<'_> {
-    /// Call this before a request's text is parsed, for which a long one may find no room.
-    pub(super) fn note_length(&mut self, request: &Request) {
+    /// Call this before a request's text is parsed, which may fail before its purpose is known.
+    pub(super) fn note_request(&mut self, request: &Request) {
         if let Request::Query(sql) | Request::Parse { sql, .. } = request {
             self.has_worked |= sql.len() > LONGEST_RESET;
             self.block.purpose = Purpose::Work;

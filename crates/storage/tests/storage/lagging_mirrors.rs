@@ -96,5 +96,8 @@ fn the_older_version_is_kept_if_the_only_other_mirror_has_a_damaged_later_one() 
         set.0.iter().for_each(Rig::restart);
         pause(30_000).await;
         assert!(has_older_version(&set.0[2]));
+        let reading = async { admit(&set.0[2].connect().await).await.read_block(BlockId(1)).await };
+        let read = timeout(A_WHILE, reading).await;
+        assert!(!matches!(read, Ok(Ok(_))), "it was served: {read:?}");
     });
 }
