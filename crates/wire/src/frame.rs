@@ -1,6 +1,9 @@
 //! A frame is the message's length (4 bytes, little-endian), the message, and a trailer that guards
 //! both: a CRC-32C, or an AES-256-GCM tag whose nonce is the frame's number in its direction.
 //!
+//! Clients decide how long some messages are, so no length is an error. A message that is too long for
+//! one frame is cut into several, and the highest bit of the length marks all but the last of them.
+//!
 //! Nothing is compressed. Someone who can write rows beside a secret and watch the network would learn
 //! from the lengths how alike the two are.
 
@@ -10,9 +13,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::WireError;
 
-/// The most bytes that one encoded message may have.
+/// The most bytes of a message that one frame holds.
 pub const MAX_FRAME: usize = 64 << 20;
 pub(crate) const HEADER: usize = 4;
+/// The bit of a header which says that the message goes on in the next frame.
+const CONTINUES: u32 = 1 << 31;
 
 /// Appends the encoding of `message`. That of a tuple is its parts' encodings, one after another.
 pub fn encode(message: &(impl Serialize + ?Sized), out: &mut Vec<u8>) {
@@ -56,14 +61,27 @@ impl Guard {
         Self::Cipher { key: Box::new(LessSafeKey::new(key)), frames: 0 }
     }
 
-    /// Appends a frame whose message is what `write` appends.
+    /// Appends the frames of the message that `write` appends.
     pub fn append(&mut self, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
         let start = out.len();
         out.extend([0; HEADER]);
         write(out);
+        let rest = out.split_off(out.len().min(start + HEADER + MAX_FRAME));
+        let mut pieces = rest.chunks(MAX_FRAME);
+        self.seal(out, start, pieces.len() > 0);
+        while let Some(piece) = pieces.next() {
+            let start = out.len();
+            out.extend([0; HEADER]);
+            out.extend_from_slice(piece);
+            self.seal(out, start, pieces.len() > 0);
+        }
+    }
+
+    /// Fills in the header at `start`, and appends the trailer.
+    fn seal(&mut self, out: &mut Vec<u8>, start: usize, continues: bool) {
         let (header, message) = out[start..].split_at_mut(HEADER);
-        assert!(message.len() <= MAX_FRAME, "a message of {} bytes is too long", message.len());
-        header.copy_from_slice(&(message.len() as u32).to_le_bytes());
+        let length = message.len() as u32 | if continues { CONTINUES } else { 0 };
+        header.copy_from_slice(&length.to_le_bytes());
         match self {
             Self::Checksum => out.extend(checksum(&out[start..]).to_le_bytes()),
             Self::Cipher { key, frames } => {
@@ -75,7 +93,7 @@ impl Guard {
 
     /// The size of the whole frame that begins with `header`.
     pub fn frame_size(&self, header: [u8; HEADER]) -> Result<usize, WireError> {
-        match u32::from_le_bytes(header) as usize {
+        match (u32::from_le_bytes(header) & !CONTINUES) as usize {
             length @ ..=MAX_FRAME => Ok(HEADER + length + self.trailer()),
             length => Err(WireError::Damaged(format!("it claims to have {length} bytes"))),
         }
@@ -103,6 +121,11 @@ impl Guard {
             Self::Cipher { .. } => AES_256_GCM.tag_len(),
         }
     }
+}
+
+/// Whether the frame's message goes on in the next frame.
+pub(crate) fn continues(frame: &[u8]) -> bool {
+    frame.first_chunk().is_some_and(|&header| u32::from_le_bytes(header) & CONTINUES != 0)
 }
 
 fn nonce(frames: &mut u64) -> Nonce {

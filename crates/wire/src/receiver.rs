@@ -5,7 +5,7 @@ use baton_host::TcpStream;
 use serde::Deserialize;
 use tokio::io::AsyncReadExt;
 
-use crate::frame::{Guard, HEADER, decode};
+use crate::frame::{Guard, HEADER, continues, decode};
 use crate::{Sender, WireError};
 
 /// The buffer starts small and doubles while reads fill it. Only a longer frame takes it further.
@@ -23,11 +23,16 @@ pub struct Receiver {
     /// `buffer[start..end]` has been read and not yet returned.
     start: usize,
     end: usize,
+    /// What has arrived of a message that takes several frames.
+    pieces: Vec<u8>,
+    /// Such a message, from when it is returned until the next is asked for.
+    joined: Vec<u8>,
 }
 
 impl Receiver {
     pub(crate) fn new(stream: TcpStream, guard: Guard, sender: Sender) -> Self {
-        Self { stream, guard, sender, buffer: vec![0; FIRST_SIZE], start: 0, end: 0 }
+        let (buffer, pieces, joined) = (vec![0; FIRST_SIZE], Vec::new(), Vec::new());
+        Self { stream, guard, sender, buffer, start: 0, end: 0, pieces, joined }
     }
 
     /// The next message, which may borrow from the receiver. Cancelling it loses nothing.
@@ -37,16 +42,27 @@ impl Receiver {
 
     /// Like [`Self::recv`], without decoding.
     pub async fn recv_encoded(&mut self) -> Result<&[u8], WireError> {
+        self.joined = Vec::new();
         loop {
             let size = match self.buffer[self.start..self.end].first_chunk() {
                 Some(&header) => self.guard.frame_size(header)?,
                 None => HEADER,
             };
-            if self.start + size <= self.end {
-                self.start += size;
-                return self.guard.open(&mut self.buffer[self.start - size..self.start]);
+            if self.start + size > self.end {
+                self.read_towards(size).await?;
+                continue;
             }
-            self.read_towards(size).await?;
+            let frame = self.start..self.start + size;
+            self.start = frame.end;
+            let is_last = !continues(&self.buffer[frame.clone()]);
+            if is_last && self.pieces.is_empty() {
+                return self.guard.open(&mut self.buffer[frame]);
+            }
+            self.pieces.extend_from_slice(self.guard.open(&mut self.buffer[frame])?);
+            if is_last {
+                self.joined = std::mem::take(&mut self.pieces);
+                return Ok(&self.joined);
+            }
         }
     }
 

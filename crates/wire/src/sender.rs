@@ -66,9 +66,6 @@ impl Sender {
     }
 
     /// Call it on an event loop, not inside `blocking`. It never waits, so a mutex may be held.
-    ///
-    /// # Panics
-    /// If the message is longer than [`crate::MAX_FRAME`].
     pub fn send(&self, message: &(impl Serialize + ?Sized)) {
         self.append(|out| encode(message, out));
     }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use baton_simhost::{Delay, Machine};
-use baton_wire::{Path, Protocol, Receiver, Secret, Sender, WireError, accept, connect, test_path};
+use baton_wire::{
+    MAX_FRAME, Path, Protocol, Receiver, Secret, Sender, WireError, accept, connect, test_path,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const TEST: Protocol = Protocol { name: "test", version: 1 };
@@ -44,6 +46,21 @@ fn messages_of_every_size_from_every_worker_arrive_in_order() {
             }
             assert_eq!(sizes, [SIZES; 3]);
             sender.drained(0).await;
+        }
+    });
+}
+
+#[test]
+fn a_message_that_no_frame_can_hold_arrives_whole() {
+    baton_host::run(1, async {
+        let (near, far) = pair((secret().encrypting_loopback(), TEST), secret()).await;
+        let ((sender, _open), (_, mut receiver)) = (near.unwrap(), far.unwrap());
+        for size in [MAX_FRAME, MAX_FRAME + 1, 2 * MAX_FRAME] {
+            let message = &b"0123456".repeat(size / 7 + 1)[..size];
+            sender.send_encoded(message);
+            sender.send(&7u8);
+            assert!(receiver.recv_encoded().await.unwrap() == message, "{size}");
+            assert_eq!(receiver.recv::<u8>().await.unwrap(), 7);
         }
     });
 }

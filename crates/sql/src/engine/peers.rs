@@ -52,8 +52,8 @@ pub(crate) enum Answer {
 }
 
 impl Answer {
-    /// Clients decide how many sessions and locks there are, and a message that is too long would
-    /// stop this node.
+    /// Clients decide how many sessions and locks there are, and very long messages would hold up
+    /// all others on their link.
     fn fitted(self) -> Self {
         const ENVELOPE: usize = 4096;
         let mut encoded = Vec::new();

@@ -156,6 +156,7 @@ impl Environment {
                 Value::VOID
             }
             "pg_advisory_unlock_all" => {
+                self.session.note_lock_change(connection.holds_advisory_locks());
                 connection.advisory_unlock_all();
                 Value::VOID
             }
@@ -175,6 +176,7 @@ impl Environment {
         };
         if name.contains("unlock") {
             let held = self.connection.advisory_unlock(key, mode);
+            self.session.note_lock_change(held);
             if !held {
                 self.session.notice(sql_error!(WARNING, "you don't own a lock of type {lock}"));
             }
@@ -183,7 +185,11 @@ impl Environment {
         let wait = if name.contains("try") { Wait::NoWait } else { Wait::Block };
         let taken = match name.contains("xact") {
             true => self.transaction().advisory_lock(key, mode, wait).await.or_sql()?,
-            false => self.connection.advisory_lock(key, mode, wait).await.or_sql()?,
+            false => {
+                let taken = self.connection.advisory_lock(key, mode, wait).await.or_sql()?;
+                self.session.note_lock_change(taken);
+                taken
+            }
         };
         Ok(if wait == Wait::Block { Value::VOID } else { taken.into() })
     }

@@ -34,6 +34,8 @@ pub(crate) struct SessionState {
     /// Each with its severity, waiting to be sent.
     pub notices: RefCell<Vec<(&'static str, SqlError)>>,
     pub drawn: RefCell<Drawn>,
+    /// How often it has taken or released a session-level advisory lock, which nothing can undo.
+    pub lock_changes: Cell<u64>,
     pub transaction_time: Cell<i64>,
     pub statement_time: Cell<i64>,
     pub stopwatch: Stopwatch,
@@ -108,6 +110,10 @@ impl SessionState {
         if self.settings.borrow().current.wants(severity) && notices.len() < MAX_NOTICES {
             notices.push((severity, notice));
         }
+    }
+
+    pub fn note_lock_change(&self, has_changed: bool) {
+        self.lock_changes.update(|count| count + u64::from(has_changed));
     }
 
     pub fn modes(&self) -> Modes {

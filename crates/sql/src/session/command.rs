@@ -237,6 +237,7 @@ impl Conversation<'_> {
         self.close_all_cursors();
         self.close_named_statements();
         self.state.drawn.take();
+        self.state.note_lock_change(env.connection.holds_advisory_locks());
         env.connection.advisory_unlock_all();
         env.connection.abort_next_xid();
         env.set("session_authorization", None, SettingScope::Session)?;

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use baton_catalog::OrSqlError;
 use baton_query::{Column, Execution};
 use baton_syntax::{Declare, Movement};
-use baton_values::{Oid, Result, SqlError, Value, sql_error};
+use baton_values::{Oid, Result, SqlError, SqlState, Value, sql_error};
 
 use super::execute::Ran;
 use super::output::{MAX_KEPT_BYTES, Sink, too_much_kept};
 use super::portal::{Portal, Progress, cannot_be_run};
 use super::unconfirmed::Undo;
-use super::{Conversation, Outcome, Plan};
+use super::{Conversation, Outcome, Plan, Stop};
 use crate::environment::Environment;
 use crate::{Format, Formats, Reply};
 
@@ -262,7 +262,10 @@ impl Conversation<'_> {
             true => Err(cannot_be_run(name).into()),
             false => self.move_cursor(env, &mut cursor, movement, sink).await,
         };
-        if moved.is_err() {
+        let is_retried = |error: &SqlError| error.state == SqlState::SERIALIZATION_FAILURE;
+        if cursor.held && matches!(&moved, Err(Stop::Error(error)) if is_retried(error)) {
+            cursor.return_to(cursor.start);
+        } else if moved.is_err() {
             (cursor.failed, cursor.execution) = (true, None);
         } else if cursor.held {
             self.note_undo(name, Undo::CursorPosition(cursor.start));

@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use tokio::sync::Semaphore;
 
 use super::errand::{Order, Output, Raw, Step};
-use super::output::Sink;
+use super::output::{FLUSH_BYTES, Sink};
 use super::parameters::decode;
 use super::portal::Prepared;
 use super::{Conversation, LastCommit, Outcome, Session, Stop};
@@ -185,9 +185,8 @@ impl Conversation<'_> {
                 return Err(unfit("a notice"));
             }
             self.complete(ran, sink);
-            if env.transaction().xid_if_assigned().is_some()
-                && written.borrow().len() > MAX_SIGNED_BYTES
-            {
+            let has_written = env.transaction().xid_if_assigned().is_some();
+            if written.borrow().len() > if has_written { MAX_SIGNED_BYTES } else { FLUSH_BYTES } {
                 return Err(unfit("a long result"));
             }
         }

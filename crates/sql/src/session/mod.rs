@@ -19,7 +19,6 @@ mod unconfirmed;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
@@ -42,7 +41,7 @@ use parting::{Exchange, LastCommit, PARTING_SILENCE, leaving, terminated};
 pub(crate) use plan::{Plan, PlanCache};
 use portal::{Portal, Prepared};
 use transaction::Block;
-use unconfirmed::Unconfirmed;
+use unconfirmed::{Mark, Unconfirmed, Undo};
 
 use crate::engine::{Phase, Signal};
 use crate::environment::{Environment, SessionState, wall_clock};
@@ -91,8 +90,10 @@ pub(crate) struct Conversation<'c> {
     unconfirmed: Option<Unconfirmed>,
     /// Replies were taken back, and the client can no longer know which advisory locks it has.
     lost_locks: bool,
-    /// Where in the buffer the rows and the tag of an implicit transaction's last statement are.
-    uncommitted: Option<Range<usize>>,
+    /// Where in the buffer the rows and the tag of an implicit transaction's last statement begin,
+    /// and where they end, once the statement has.
+    uncommitted: Option<(Mark, Option<usize>)>,
+    undo: Vec<(Box<[u8]>, Undo)>,
     last_commit: LastCommit,
     exchange: Exchange,
     /// The exchange has begun on something other than a reset of the session.
@@ -160,6 +161,7 @@ impl<'c> Conversation<'c> {
             unconfirmed: None,
             lost_locks: false,
             uncommitted: None,
+            undo: Vec::new(),
             last_commit: LastCommit::Settled,
             exchange: Exchange::Fresh,
             has_worked: false,
@@ -244,9 +246,9 @@ impl<'c> Conversation<'c> {
                 self.close_cursor(&name);
                 self.client.reply(Reply::CloseComplete);
                 if let Some(replies) =
-                    self.uncommitted.as_mut().filter(|it| was_portal && it.end == end)
+                    self.uncommitted.as_mut().filter(|it| was_portal && it.1 == Some(end))
                 {
-                    replies.end = self.client.buffered();
+                    replies.1 = Some(self.client.buffered());
                 }
             }
             Request::Flush => self.flush().await?,
@@ -256,7 +258,7 @@ impl<'c> Conversation<'c> {
         }
         // A statement's last replies wait for a `Sync` that may be next, and so for the commit's outcome.
         let awaits_commit =
-            self.uncommitted.as_ref().is_some_and(|it| it.end == self.client.buffered());
+            self.uncommitted.as_ref().is_some_and(|it| it.1 == Some(self.client.buffered()));
         match self.requests.front() {
             Some(Request::Sync) => Ok(()),
             None | Some(Request::ClosePortal(_)) if awaits_commit => Ok(()),
@@ -276,26 +278,25 @@ impl<'c> Conversation<'c> {
     /// The last statement's replies have waited for a commit, which has not come.
     async fn begin_replies(&mut self) -> Outcome {
         self.flush_if_full().await?;
-        self.uncommitted = Some(self.client.buffered()..usize::MAX);
+        self.uncommitted = None;
+        self.uncommitted = Some((self.mark(), None));
         Ok(())
     }
 
     fn end_replies(&mut self) {
-        // After a flush, all that is in the buffer is this statement's.
-        let start = self.uncommitted.take().map_or(0, |replies| replies.start);
-        if self.block.status == TransactionStatus::Idle && self.block.has_run_statement() {
-            self.uncommitted = Some(start..self.client.buffered());
-        }
+        let waits = self.block.status == TransactionStatus::Idle && self.block.has_run_statement();
+        let begun = self.uncommitted.take().filter(|_| waits);
+        self.uncommitted = begun.map(|(start, _)| (start, Some(self.client.buffered())));
     }
 
     /// Some drivers take a row or a tag for success, and miss the error of the commit behind it.
     async fn commit_or_retract(&mut self) -> Outcome {
         let committed = self.commit_implicit().await;
         let replies = self.uncommitted.take();
-        if let Some(replies) =
-            replies.filter(|it| committed.is_err() && it.end == self.client.buffered())
+        if let Some((start, _)) =
+            replies.filter(|it| committed.is_err() && it.1 == Some(self.client.buffered()))
         {
-            self.client.retract(replies.start);
+            self.take_back(start, true);
         }
         committed
     }
@@ -325,6 +326,7 @@ impl<'c> Conversation<'c> {
                 activity.transaction_started = None;
             }
         }
+        self.uncommitted = None;
         self.flush().await
     }
 
@@ -345,7 +347,8 @@ impl<'c> Conversation<'c> {
         self.check_reset(&error)?;
         self.block.note_error(&error);
         if self.lost_locks {
-            return Err(Stop::Fatal(terminated("a fault has left its advisory locks in doubt")));
+            let fatal = terminated("a failure has left its advisory locks in doubt");
+            return Err(Stop::Fatal(fatal.with_detail(error.message.clone())));
         }
         self.send_notices();
         self.client.reply(Reply::Error(&error));
@@ -355,8 +358,12 @@ impl<'c> Conversation<'c> {
 
     /// Sends the buffered replies. What follows them in the same statement is unconfirmed again.
     pub(crate) async fn flush(&mut self) -> Outcome {
-        self.uncommitted = None;
         self.confirm().await?;
+        match &mut self.uncommitted {
+            // From now on, all that is in the buffer is the running statement's.
+            Some((start, None)) => start.buffered = 0,
+            _ => (self.uncommitted, self.undo) = (None, Vec::new()),
+        }
         self.watch_client();
         let running = self.running_transaction();
         let (client, handle, life) =

@@ -298,7 +298,9 @@ impl Conversation<'_> {
         self.begin_replies().await?;
         let Some(portal) = self.portals.get(name) else {
             if self.cursors.contains_key(name) {
-                return Box::pin(self.execute_cursor(name, max_rows)).await;
+                Box::pin(self.execute_cursor(name, max_rows)).await?;
+                self.end_replies();
+                return Ok(());
             }
             // A portal goes with a failed transaction, which is the better thing to report.
             if !self.block.is_idle() {
@@ -311,6 +313,7 @@ impl Conversation<'_> {
         self.refuse_if_failed(&prepared.source)?;
         let Some(statement) = &prepared.source.statement else {
             self.client.reply(Reply::EmptyQuery);
+            self.uncommitted = None;
             return Ok(());
         };
         self.show_activity(&prepared.source.text);

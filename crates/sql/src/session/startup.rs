@@ -98,6 +98,7 @@ impl Session {
             settings: RefCell::new(settings),
             notices,
             drawn,
+            lock_changes: Default::default(),
             transaction_time,
             statement_time,
             stopwatch: Default::default(),

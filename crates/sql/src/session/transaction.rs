@@ -268,7 +268,7 @@ impl Conversation<'_> {
             let message = "there is no transaction in progress";
             self.state.notice(sql_error!(NO_ACTIVE_SQL_TRANSACTION, "{message}"));
         }
-        let modes = self.block.failed_modes.unwrap_or(self.state.modes());
+        let modes = if commit { self.state.modes() } else { self.modes_after_rollback() };
         if commit {
             let status = std::mem::replace(&mut self.block.status, Idle);
             if let Err(stop) = self.commit().await {
@@ -292,6 +292,13 @@ impl Conversation<'_> {
             self.block.status = InTransaction;
         }
         Ok(())
+    }
+
+    /// A rollback undoes the savepoints first, and with them the modes that were set under them.
+    fn modes_after_rollback(&self) -> Modes {
+        let first = self.block.open.as_ref().and_then(|open| open.savepoints.first());
+        let modes = first.map(|savepoint| savepoint.settings.modes);
+        modes.or(self.block.failed_modes).unwrap_or(self.state.modes())
     }
 
     pub(super) fn require_block(&self, what: &str) -> Result<()> {
@@ -398,7 +405,7 @@ impl Conversation<'_> {
 
     fn fail_whole_transaction(&mut self) {
         if self.block.status != Idle && self.block.open.is_some() {
-            self.block.failed_modes = Some(self.state.modes());
+            self.block.failed_modes = Some(self.modes_after_rollback());
         }
         self.roll_back();
     }

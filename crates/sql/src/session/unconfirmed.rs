@@ -23,14 +23,20 @@ use crate::TransactionStatus;
 /// is well, that lets the error stand in its own place, behind the replies that came before it.
 const GRACE: Duration = Duration::from_millis(250);
 
+/// A place in the replies, and how things stood there.
+#[derive(Clone, Copy)]
+pub(super) struct Mark {
+    pub buffered: usize,
+    undo: usize,
+    lock_changes: u64,
+}
+
 /// How things stood before the first reply that awaits its round trip.
 pub(super) struct Unconfirmed {
-    buffered: usize,
+    mark: Mark,
     status: TransactionStatus,
-    held_advisory_locks: bool,
     /// Whether a statement has got its last reply since.
     has_completion: bool,
-    undo: Vec<(Box<[u8]>, Undo)>,
 }
 
 /// What a name stood for, among the things that outlast a rollback.
@@ -47,20 +53,26 @@ impl Conversation<'_> {
     pub(super) fn expect_data(&mut self) {
         if self.unconfirmed.is_none() {
             self.unconfirmed = Some(Unconfirmed {
-                buffered: self.client.buffered(),
+                mark: self.mark(),
                 status: self.block.status,
-                held_advisory_locks: self.env.connection.holds_advisory_locks(),
                 has_completion: false,
-                undo: Vec::new(),
             });
         }
     }
 
     /// Call this before the reply of the request that made the change.
     pub(super) fn note_undo(&mut self, name: &[u8], undo: Undo) {
-        if let Some(unconfirmed) = &mut self.unconfirmed {
-            unconfirmed.undo.push((name.into(), undo));
+        if self.unconfirmed.is_some() || self.uncommitted.is_some() {
+            self.undo.push((name.into(), undo));
         }
+    }
+
+    pub(super) fn mark(&mut self) -> Mark {
+        if self.unconfirmed.is_none() && self.uncommitted.is_none() {
+            self.undo = Vec::new();
+        }
+        let (buffered, lock_changes) = (self.client.buffered(), self.state.lock_changes.get());
+        Mark { buffered, undo: self.undo.len(), lock_changes }
     }
 
     pub(super) fn note_completion(&mut self) {
@@ -93,20 +105,25 @@ impl Conversation<'_> {
 
     pub(super) fn retract(&mut self) {
         let Some(unconfirmed) = self.unconfirmed.take() else { return };
-        self.client.retract(unconfirmed.buffered);
         self.state.notices.take();
         // A block stays even if its `BEGIN` is taken back, or what the client has already sent
         // behind the next `Sync` would commit without the rest.
         if unconfirmed.status != TransactionStatus::Idle {
             self.block.status = unconfirmed.status;
         }
+        self.uncommitted = None;
+        self.take_back(unconfirmed.mark, unconfirmed.has_completion);
+    }
+
+    /// Takes back the replies after the mark, and undoes what their requests did.
+    pub(super) fn take_back(&mut self, mark: Mark, has_completion: bool) {
+        self.client.retract(mark.buffered.min(self.client.buffered()));
         // Neither taking an advisory lock nor letting it go can be undone.
-        if unconfirmed.has_completion {
-            self.lost_locks |=
-                unconfirmed.held_advisory_locks || self.env.connection.holds_advisory_locks();
+        if has_completion {
+            self.lost_locks |= mark.lock_changes != self.state.lock_changes.get();
             self.portals.remove(&b""[..]);
         }
-        for (name, undo) in unconfirmed.undo.into_iter().rev() {
+        for (name, undo) in self.undo.split_off(mark.undo.min(self.undo.len())).into_iter().rev() {
             match undo {
                 Undo::Statement(Some(prepared)) => self.statements.insert(&name, prepared),
                 Undo::Statement(None) => drop(self.statements.remove(&name)),

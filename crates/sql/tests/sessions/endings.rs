@@ -272,3 +272,21 @@ fn a_client_may_say_that_it_does_not_replicate() {
         }
     });
 }
+
+#[test]
+fn a_chain_takes_the_modes_that_its_rollback_leaves() {
+    with_session(async |session| {
+        for (ending, read_only) in [
+            ("ROLLBACK AND CHAIN", "off"),
+            ("COMMIT AND CHAIN", "on"),
+            ("SAVEPOINT t; SELECT 1 / 0", "off"),
+        ] {
+            session.run("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY").await;
+            if session.ask(ending).await.contains("ERROR") {
+                session.run("COMMIT AND CHAIN").await;
+            }
+            assert_eq!(value(session, "SHOW transaction_read_only").await, read_only, "{ending}");
+            session.run("ROLLBACK").await;
+        }
+    });
+}

@@ -369,3 +369,24 @@ fn an_errand_has_only_its_share_of_the_transactions_time() {
         assert_eq!(stage.origin_node.errands(), before + 1);
     });
 }
+
+/// Each statement may write, so its last row waits for the commit, but none does.
+#[test]
+fn a_long_reply_is_declined_though_nothing_was_written() {
+    story(async |mut stage| {
+        let get =
+            "WITH new AS (UPDATE account SET balance = 0 WHERE id = $1 AND false RETURNING id)
+            SELECT length(repeat('x', $2)), repeat('x', $2)";
+        let read = "SELECT balance FROM account WHERE id = $1";
+        stage.origin.exchange([parse("get", get), parse("read", read), Request::Sync]).await;
+        let declined = || baton_simhost::times_reached("errand: it is declined");
+        for (length, is_declined) in [("10", false), ("40000", true)] {
+            let (sent, before) = (stage.origin_node.errands(), declined());
+            let calls = [call("read", &["1"]), call("get", &["1", length])];
+            stage.origin.send(calls.into_iter().flatten().chain([Request::Sync]));
+            assert!(stage.origin.answer().await.starts_with(&format!("100, SELECT 1, {length}|x")));
+            assert_eq!(stage.origin_node.errands(), sent + 1);
+            assert_eq!(declined() > before, is_declined, "{length}");
+        }
+    });
+}

@@ -9,6 +9,7 @@ mod endings;
 mod erasing;
 mod errands;
 mod errands_agree;
+mod failed_commits;
 mod fresh_definitions;
 mod full_disk;
 mod harness;
