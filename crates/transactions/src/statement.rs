@@ -13,7 +13,7 @@ use crate::database::system;
 use crate::row::cell::{Kind, Step};
 use crate::row::identity::Hold;
 use crate::row::read::{Reader, Viewpoint};
-use crate::row::write::{Base, Edit, Expects, Origin, Request};
+use crate::row::request::{Base, Edit, Expects, Origin, Request};
 use crate::spans::Span;
 use crate::{
     Approach, Change, Current, Duplicate, Error, Found, Inserted, Isolation, Locked, Result, Row,

@@ -16,8 +16,8 @@ use crate::locks::advisory::{AdvisoryKey, AdvisoryMode, Held};
 use crate::row::cell::{self, Step};
 use crate::row::moves::Moves;
 use crate::row::own::{Boundaries, Shelf};
+use crate::row::request::{Edit, Expects, Request};
 use crate::row::tidy::Litter;
-use crate::row::write::{Edit, Expects, Request};
 use crate::spans::{Span, Spans, Writes};
 use crate::{CommitError, Connection, Direction, Error, Isolation, Result, RowLock, Sight, Xid};
 
@@ -97,7 +97,10 @@ impl State {
             self.trees.take().into_iter().for_each(|tree| node.sweeper.check_tree(tree));
         }
         self.snapshot.take();
-        connection.leaves.borrow_mut().forget_queues();
+        // A holder ends in the middle of its connection's real transaction, whose waits still count.
+        if self.writer.get().is_none_or(|writer| !writer.is_holder) {
+            connection.leaves.borrow_mut().forget_queues();
+        }
         self.unlock_keys_since(0);
         connection
             .session

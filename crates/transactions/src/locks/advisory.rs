@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit::writers::Writer;
 use crate::database::NodeState;
 use crate::database::system::ADVISORY_LOCKS;
-use crate::row::write::{Edit, Expects, Request};
+use crate::row::request::{Edit, Expects, Request};
 use crate::spans::Span;
 use crate::{Connection, Error, Found, Result, RowLock, Transaction, Wait};
 

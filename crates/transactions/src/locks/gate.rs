@@ -12,7 +12,7 @@ use baton_tree::Tree;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::locks::mode::{Mode, Modes};
-use crate::row::write::Request;
+use crate::row::request::Request;
 use crate::session::SessionId;
 use crate::watched::Watched;
 

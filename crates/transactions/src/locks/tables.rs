@@ -28,7 +28,7 @@ use crate::locks::table_cells::SettledCell;
 use crate::peers::{Answer, Question};
 use crate::row::cell::{Cell, Settled};
 use crate::row::read::{Reader, Viewpoint};
-use crate::row::write::{Edit, Expects, Request};
+use crate::row::request::{Edit, Expects, Request};
 use crate::session::SessionId;
 use crate::spans::Span;
 use crate::{Error, Result, Sight, TableLock, Transaction, Wait, Xid};
@@ -157,7 +157,7 @@ impl Transaction {
         }
 
         let (mut awaited, mut since, mut first_rival) = (Awaited::default(), None, None);
-        let (mut turn, queued_since) = (None, connection.0.leaves.borrow().queued_since);
+        let mut turn = None;
         loop {
             let serial = connection.next_serial();
             let tentative = Tentative(self, serial);
@@ -184,11 +184,9 @@ impl Transaction {
                     ours.version = Some(version);
                     ours.has_jumped |= jumps && !is_held;
                     std::mem::forget(tentative);
-                    // The end of its turn clears what the connection knows of queues.
                     drop((uses, turn));
                     if since.is_some() {
-                        let mut leaves = connection.0.leaves.borrow_mut();
-                        (leaves.queued_since, leaves.held_up_since) = (queued_since, since);
+                        connection.0.leaves.borrow_mut().held_up_since = since;
                     }
                     return Ok(version);
                 }

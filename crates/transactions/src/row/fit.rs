@@ -3,16 +3,14 @@
 //! The newest committed version and the intents above it never go to a version block, which may
 //! expire. If they are too big, their values go to overflow.
 
-use std::borrow::Cow;
-
-use baton_tree::{LeafMut, OverflowId};
+use baton_tree::{LeafMut, Limits, OverflowId};
 
 use crate::commit::knowledge::Standing;
-use crate::row::cell::{Body, Cell, VERSION_OVERHEAD};
+use crate::row::cell::{Cell, VERSION_OVERHEAD};
 use crate::row::tidy::Litter;
-use crate::row::write::{Attempt, Next, Stored};
+use crate::row::write::{Attempt, Next};
 use crate::spans::Span;
-use crate::{Error, Result, Wait};
+use crate::{Error, Result};
 
 /// The largest value of a row.
 pub const MAX_VALUE: usize = 1 << 30;
@@ -26,8 +24,21 @@ const LOCKER_LEN: usize = 10;
 const ROOM_TO_WRITE: usize = 120;
 
 /// The longest value that a cell holds itself. Any two fit beside a short key.
-pub fn max_inline(limits: baton_tree::Limits) -> usize {
+pub fn max_inline(limits: Limits) -> usize {
     limits.cell / 2 - VERSION_OVERHEAD
+}
+
+/// The longest that a key's cell may be after a change, which may add a newcomer to a crowd of lockers.
+pub fn max_len(limits: Limits, key: &[u8], joins_crowd: bool) -> usize {
+    (limits.cell - key.len()).saturating_sub(if joins_crowd { ROOM_TO_WRITE } else { 0 })
+}
+
+impl Cell<'_> {
+    /// Whether its lockers take half of the room that it has.
+    pub fn is_crowded(&self, limits: Limits, key: &[u8]) -> bool {
+        let holders = self.lockers.iter().filter(|it| !it.waiting).count();
+        holders * LOCKER_LEN > max_len(limits, key, false) / 2
+    }
 }
 
 impl Attempt<'_> {
@@ -39,30 +50,29 @@ impl Attempt<'_> {
         cell: &mut Cell<'_>,
         litter: &Litter,
         joins: bool,
+        is_on_large: bool,
     ) -> Result<Option<Next>> {
-        let (tree, key) = (self.request.tree, self.request.key);
-        let limits = self.node.forest().limits();
+        let (tree, key) = (self.requester.request.tree, self.requester.request.key);
+        let limits = self.requester.node.forest().limits();
         limits.check(key, 0)?;
-        let (max, holders) =
-            (limits.cell - key.len(), cell.lockers.iter().filter(|it| !it.waiting));
-        let is_crowded = holders.count() * LOCKER_LEN > max / 2;
+        let is_crowded = cell.is_crowded(limits, key);
         match cell.versions.first().map_or(0, |new| new.inline_len()) {
             len if len > MAX_VALUE => return Err(Error::ValueTooLong { len, max: MAX_VALUE }),
             len if len > max_inline(limits) => {
                 // A recipe can't leave the cell, and would take the room that a crowd has left.
-                let shares = self.builds_on_fetched && !is_crowded;
-                if let Some(next) = self.move_to_overflow(cell, 0, shares) {
-                    return Ok(Some(next));
+                let shares = is_on_large && !is_crowded;
+                if let Some(store) = self.values.move_to_overflow(cell, 0, shares) {
+                    return Ok(Some(Next::Transfer(store)));
                 }
             }
             _ => {}
         }
         self.spill_some(cell, limits.cell / HISTORY_SHARE);
 
-        let mut encoded = self.transaction.connection().0.buffer.borrow_mut();
+        let mut encoded = self.requester.connection().0.buffer.borrow_mut();
         cell.encode(&mut encoded);
         let joins_crowd = joins && is_crowded;
-        let max = if joins_crowd { max.saturating_sub(ROOM_TO_WRITE) } else { max };
+        let max = max_len(limits, key, joins_crowd);
         while encoded.len() > max {
             if let Some(next) = self.shrink(cell, max, encoded.len(), joins_crowd)? {
                 return Ok(Some(next));
@@ -72,13 +82,13 @@ impl Attempt<'_> {
         // The new version may share values with those that have just gone.
         let overflows = litter.overflows.iter().copied().filter(|&id| !cell.refers_to(id));
         let litter = &Litter { overflows: overflows.collect(), ..*litter };
-        if !self.node.store(tree, leaf, key, &encoded, litter) {
+        if !self.requester.node.store(tree, leaf, key, &encoded, litter) {
             self.tidy_neighbours(leaf)?;
-            if !self.node.store(tree, leaf, key, &encoded, litter) {
+            if !self.requester.node.store(tree, leaf, key, &encoded, litter) {
                 return Ok(Some(Next::Split(encoded.len())));
             }
         }
-        self.stored.retain(|stored| !stored.own.iter().any(|&id| cell.refers_to(id)));
+        self.values.hand_over(cell);
         Ok(None)
     }
 
@@ -89,7 +99,7 @@ impl Attempt<'_> {
         let len: usize = history.iter().map(|old| old.inline_len() + VERSION_OVERHEAD / 2).sum();
         if len > allowance {
             let last_kept = newest + history.len() / 3;
-            self.node.spill(self.request.tree, cell, last_kept);
+            self.requester.node.spill(self.requester.request.tree, cell, last_kept);
         }
     }
 
@@ -103,12 +113,11 @@ impl Attempt<'_> {
     ) -> Result<Option<Next>> {
         let newest = cell.writers().count();
         if newest + 1 < cell.versions.len() {
-            return Ok(
-                (!self.node.spill(self.request.tree, cell, newest)).then_some(Next::ReadyHistory)
-            );
+            return Ok((!self.requester.node.spill(self.requester.request.tree, cell, newest))
+                .then_some(Next::ReadyHistory));
         }
         if let Some(xid) =
-            cell.parties().find(|&xid| matches!(self.look(xid), Standing::Queued(..)))
+            cell.parties().find(|&xid| matches!(self.requester.look(xid), Standing::Queued(..)))
         {
             return Ok(Some(Next::AwaitRecord(xid)));
         }
@@ -117,10 +126,10 @@ impl Attempt<'_> {
             .iter()
             .rposition(|any| !any.is_big() && any.inline_len() > OverflowId::ENCODED_LEN);
         let holders = cell.lockers.iter().filter(|locker| !locker.waiting).map(|locker| locker.xid);
-        let other = holders.into_iter().find(|&xid| self.look(xid) != Standing::Own);
+        let other = holders.into_iter().find(|&xid| self.requester.look(xid) != Standing::Own);
         match (worth_moving, other) {
             (Some(index), _) if !joins_crowd || other.is_none() => {
-                Ok(self.move_to_overflow(cell, index, false))
+                Ok(self.values.move_to_overflow(cell, index, false).map(Next::Transfer))
             }
             // A claim only keeps the queue fair, so it can go.
             _ if let Some(claim) = cell.lockers.iter().rposition(|locker| locker.waiting) => {
@@ -129,48 +138,20 @@ impl Attempt<'_> {
             }
             (_, Some(xid)) => {
                 baton_host::rare!("cell-full-of-lockers");
-                // Any that has ended makes room, and a dead node does not clear its own away.
-                let unknown = cell.parties().filter(|&it| self.look(it) == Standing::Unknown);
-                let are_all_known = unknown.count() == 0;
-                match self.request.wait {
-                    _ if !are_all_known => Ok(Some(Next::Learn)),
-                    Wait::Block => Ok(Some(Next::AwaitRoom(xid))),
-                    _ => self.decline_to_wait(xid).map(Some),
-                }
+                self.waiter.meet_full_cell(&mut self.requester, cell, xid).map(Some)
             }
             _ => Err(Error::ValueTooLong { len, max }),
         }
     }
 
-    /// If something must happen first, the cell is left unfit to be stored.
-    fn move_to_overflow(&self, cell: &mut Cell<'_>, index: usize, shares: bool) -> Option<Next> {
-        // The value may have a gigabyte, so it is not copied.
-        cell.detach_below(index);
-        if !matches!(cell.versions[index].body, Body::Whole(_)) {
-            cell.versions[index].body = cell.full_body(index);
-        }
-        let inline = std::mem::replace(&mut cell.versions[index].body, Body::Whole(Cow::default()));
-        let Body::Whole(value) = inline else { unreachable!("it is inline") };
-        let suits = |stored: &&Stored| {
-            let is_used = stored.own.iter().any(|&id| cell.refers_to(id));
-            (shares || !stored.shares)
-                && !is_used
-                && (std::ptr::eq(&stored.value[..], &*value) || stored.value[..] == *value)
-        };
-        match self.stored.iter().filter(suits).find_map(|stored| stored.body.clone()) {
-            Some(body) => cell.move_to_overflow(index, body),
-            None => return Some(Next::Store(value.into_owned().into(), shares)),
-        }
-        None
-    }
-
     /// Prunes the rest of a full leaf, which may save it from a split.
     fn tidy_neighbours(&mut self, leaf: &mut LeafMut<'_>) -> Result<()> {
-        let (node, tree, key) = (self.node, self.request.tree, self.request.key);
+        let (node, tree, key) =
+            (self.requester.node, self.requester.request.tree, self.requester.request.key);
         let horizon = node.horizon.get();
         let above = Span::new(tree, &crate::spans::successor(key), None);
         for side in [above, Span::new(tree, &[], Some(key.into()))] {
-            node.revise(leaf, &side, |cell| cell.tidy(|xid| self.look(xid), horizon))?;
+            node.revise(leaf, &side, |cell| cell.tidy(|xid| self.requester.look(xid), horizon))?;
         }
         Ok(())
     }

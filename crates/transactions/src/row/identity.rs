@@ -17,7 +17,7 @@ use futures::future::{Either, select};
 
 use crate::commit::pipeline::Snapshot;
 use crate::row::cell::{Cell, Version};
-use crate::row::write::Attempt;
+use crate::row::requester::Requester;
 use crate::{Result, RowLock};
 
 /// A leaf that takes longer to come may be lingering for a pipeline that has the row.
@@ -31,7 +31,7 @@ pub struct Hold<'s> {
     pub horizon: &'s OnceCell<Arc<Snapshot>>,
 }
 
-impl Attempt<'_> {
+impl Requester<'_> {
     /// Waits for the row's leaf. No mark can be had without that, so if it is slow to come, this
     /// takes a snapshot meanwhile. It never waits for the snapshot alone.
     pub async fn hold_during<T>(

@@ -2,17 +2,21 @@
 
 mod bulk;
 pub mod cell;
-pub mod delay;
+pub mod decision;
 mod fields;
 pub mod fit;
 pub mod history;
 pub mod identity;
+mod large;
 pub mod moves;
 pub mod own;
-mod queue;
 pub mod read;
 pub mod recipe;
+pub mod request;
+mod requester;
 pub mod scan;
 pub mod tidy;
+mod trace;
 mod visit;
-pub mod write;
+mod waiter;
+mod write;

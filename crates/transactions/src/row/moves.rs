@@ -13,7 +13,7 @@ use baton_tree::Tree;
 use crate::row::cell::{Kind, Step};
 use crate::row::own::{Boundaries, MAX_SHELF_BYTES};
 use crate::row::read::{Reader, Viewpoint};
-use crate::row::write::{Edit, Expects, Request};
+use crate::row::request::{Edit, Expects, Request};
 use crate::spans::Key;
 use crate::{Error, Result, RowLock, Transaction};
 

@@ -12,7 +12,8 @@ use baton_tree::LeafMut;
 
 use crate::locks::gate::Place;
 use crate::row::cell::{Cell, Version};
-use crate::row::write::Attempt;
+use crate::row::requester::Requester;
+use crate::row::waiter::Waiter;
 
 /// A waiter is *urgent* once it has had more than this many setbacks and waited this long. Time
 /// alone would make a whole queue urgent after a pause, and it would then never drain.
@@ -29,7 +30,7 @@ pub struct Delay {
     /// The latest timestamp that its node had heard of when it began.
     began: Timestamp,
     /// When a visit first failed to finish, and how many have for reasons other than the queue.
-    pub since: Option<Instant>,
+    since: Option<Instant>,
     pub setbacks: u32,
     /// Its first visit found that another node had just committed a change to the row.
     was_beaten: bool,
@@ -49,6 +50,10 @@ impl Delay {
         }
     }
 
+    pub fn since(&mut self) -> Instant {
+        *self.since.get_or_insert_with(baton_host::now)
+    }
+
     fn is_over(&self, limit: Duration) -> bool {
         self.since.is_some_and(|since| since.elapsed() > limit)
     }
@@ -66,44 +71,40 @@ impl Delay {
     }
 }
 
-impl Attempt<'_> {
-    pub fn since(&mut self) -> Instant {
-        *self.delay.since.get_or_insert_with(baton_host::now)
-    }
-
+impl Waiter<'_> {
     /// What orders it at a gate. All who waited for a table reach their rows together, and keep
     /// their order there. That wait makes nobody urgent, or it would make the whole crowd so.
-    pub fn arrival(&mut self) -> Instant {
-        let (queued, held_up) = (self.queued_since(), self.leaves().held_up_since);
-        held_up.filter(|_| self.is_for_row()).map_or(queued, |since| since.min(queued))
+    pub(super) fn arrival(&mut self, who: &Requester<'_>) -> Instant {
+        let (queued, held_up) = (self.queued_since(who), who.leaves().held_up_since);
+        held_up.filter(|_| who.request.is_for_row()).map_or(queued, |since| since.min(queued))
     }
 
     /// For a row, an earlier wait of its transaction's may count.
-    fn queued_since(&mut self) -> Instant {
-        let earlier = self.leaves().queued_since.filter(|_| self.is_for_row());
-        earlier.unwrap_or_else(|| self.since())
+    fn queued_since(&mut self, who: &Requester<'_>) -> Instant {
+        let earlier = who.leaves().queued_since.filter(|_| who.request.is_for_row());
+        earlier.unwrap_or_else(|| self.delay.since())
     }
 
-    pub fn review_urgency(&mut self) {
+    pub fn review_urgency(&mut self, who: &Requester<'_>) {
         self.is_urgent = match self.delay.setbacks {
             0 => false,
-            1..=SETBACKS => self.queued_since().elapsed() > OVERDUE_AFTER,
-            _ => self.queued_since().elapsed() > URGENT_AFTER,
+            1..=SETBACKS => self.queued_since(who).elapsed() > OVERDUE_AFTER,
+            _ => self.queued_since(who).elapsed() > URGENT_AFTER,
         };
     }
 
     /// Whether it has a place that is worth too much to give up for gathering.
-    pub fn keeps_its_place(&self) -> bool {
+    pub(super) fn keeps_its_place(&self) -> bool {
         self.claimed || self.is_urgent || self.place.is_some() && self.delay.is_over(URGENT_AFTER)
     }
 
     /// Call it once the row has been locked, before leaving the gate.
-    pub fn take_over(&mut self, leaf: &LeafMut<'_>, cell: &Cell<'_>) {
-        let Self { delay, request, .. } = &*self;
-        if !self.is_for_row() {
+    pub(super) fn take_over(&mut self, who: &Requester<'_>, leaf: &LeafMut<'_>, cell: &Cell<'_>) {
+        let (delay, request) = (&self.delay, &who.request);
+        if !who.request.is_for_row() {
             return;
         }
-        let mut leaves = self.leaves();
+        let mut leaves = who.leaves();
         let goes_round = self.claimed || delay.was_beaten;
         if goes_round && request.mode.conflicts_with(request.mode) && !leaves.is_dashing() {
             leaves.keep_until_commit(leaf, delay.seniority);

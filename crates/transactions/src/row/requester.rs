@@ -1,0 +1,62 @@
+//! The transaction behind one write, with what it asks for and what it has learned of others.
+
+use std::cell::RefMut;
+use std::sync::Arc;
+
+use crate::commit::knowledge::{Knowledge, LATEST, Standing};
+use crate::database::NodeState;
+use crate::leaves::Leaves;
+use crate::row::cell::{Cell, Locker};
+use crate::row::request::Request;
+use crate::session::SessionId;
+use crate::{Connection, Result, Transaction, Xid};
+
+pub struct Requester<'a> {
+    pub transaction: &'a Transaction,
+    pub node: &'a Arc<NodeState>,
+    pub request: Request<'a>,
+    pub knowledge: Knowledge,
+    /// No mark will do for its row, so it takes a snapshot before any wait.
+    pub needs_snapshot: bool,
+}
+
+impl<'a> Requester<'a> {
+    pub fn new(transaction: &'a Transaction, request: Request<'a>) -> Self {
+        let (node, knowledge) = (transaction.node(), Knowledge::new(LATEST));
+        Self { transaction, node, request, knowledge, needs_snapshot: false }
+    }
+
+    pub fn connection(&self) -> &'a Connection {
+        self.transaction.connection()
+    }
+
+    pub fn session(&self) -> SessionId {
+        self.connection().0.session.id
+    }
+
+    pub fn leaves(&self) -> RefMut<'a, Leaves> {
+        self.connection().0.leaves.borrow_mut()
+    }
+
+    pub fn look(&mut self, xid: Xid) -> Standing {
+        self.knowledge.look(self.node, self.transaction.xid_if_assigned(), xid)
+    }
+
+    /// The lock that it wants. This gives the transaction an ID if it has none.
+    pub fn locker(&self) -> Result<Locker> {
+        let (xid, step) =
+            (self.transaction.xid()?, self.transaction.0.boundaries.borrow().current());
+        Ok(Locker::holder(xid, step, self.request.mode))
+    }
+
+    /// Whether a locker is this transaction, or holds an advisory or table lock for its connection.
+    pub fn is_friend(&self, xid: Xid) -> bool {
+        Some(xid) == self.transaction.xid_if_assigned()
+            || !self.request.is_for_row()
+                && self.node.writers.get(xid).is_some_and(|it| it.session == self.session())
+    }
+
+    pub fn has_a_lock(&self, cell: &Cell<'_>) -> bool {
+        cell.locks().any(|(xid, _)| self.is_friend(xid))
+    }
+}
