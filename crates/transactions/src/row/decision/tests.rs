@@ -1,10 +1,10 @@
 //! The rules of a write, on cells that are made by hand.
 
 use baton_model::{BlockId, Timestamp};
-use baton_tree::Tree;
 
 use super::*;
 use crate::commit::pipeline::Ticket;
+use crate::database::system;
 use crate::row::cell::Step;
 
 const OWN: Xid = Xid(1);
@@ -40,7 +40,7 @@ fn cell<'c>(versions: &[(Kind, Author)]) -> Cell<'c> {
 
 /// With a snapshot at 10.
 fn request(expects: Expects, lock: RowLock) -> Request<'static> {
-    Request { snapshot: Some(Timestamp(10)), ..Request::new(Tree::system(9), b"k", expects, lock) }
+    Request { snapshot: Some(Timestamp(10)), ..Request::new(system::ROOT, b"k", expects, lock) }
 }
 
 fn find(request: Request<'_>, versions: &[(Kind, Author)]) -> Finding {
