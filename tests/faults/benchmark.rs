@@ -28,6 +28,19 @@ fn the_books_are_correct_after_a_kill_a_freeze_and_a_cold_start() {
 }
 
 #[test]
+fn running_balances_and_refusals_are_correct_after_kills() {
+    let _turn = ONE_AT_A_TIME.lock();
+    let folder = tempfile::tempdir().unwrap();
+    let arguments = "bench failover --accounts 100 --history 3 --payment locking --rate 200 \
+                     --connections 30 --cache 16MiB --node-threads 1 --warmup 0 --repeat 1 --down 0.5";
+    let mut command = Command::new(env!("CARGO_BIN_EXE_baton"));
+    let output = command.args(arguments.split_whitespace()).current_dir(&folder).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && said.contains("\nbooks: correct\n"), "{output:?}");
+    assert!(said.contains("\nrefused overdrafts: "), "{said}");
+}
+
+#[test]
 fn the_books_are_correct_after_a_kill_with_everything_encrypted() {
     let _turn = ONE_AT_A_TIME.lock();
     let folder = tempfile::tempdir().unwrap();

@@ -17,8 +17,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::load::{Entry, Sample, Shared};
+use crate::options::Payment;
 use crate::postgres::{Connection, Failure, Row};
-use crate::workload::{Generator, Transaction};
+use crate::workload::{Generator, Outcome, Transaction, overdraws};
 
 /// A client that no server has served for this long ends the run.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -60,11 +61,32 @@ impl Session {
         self.connection.finish(keep).await.map(drop)
     }
 
-    /// One attempt. `fate` says at each moment what a lost connection would leave.
+    /// Begins a transaction, and locks two accounts in key order. Returns their balances.
+    async fn lock(&mut self, accounts: [i64; 2]) -> Result<[i64; 2], Failure> {
+        self.connection.execute("begin", &[]);
+        self.connection.sync();
+        self.connection.finish(|_| Ok(())).await?;
+        let mut balances = [0; 2];
+        for index in if accounts[0] < accounts[1] { [0, 1] } else { [1, 0] } {
+            self.connection.execute("lock", &[accounts[index]]);
+            self.connection.sync();
+            let mut found = Vec::new();
+            self.connection.finish(|row| row.number(0).map(|it| found.push(it))).await?;
+            let [balance] = found[..] else {
+                return Err(Failure::Unexpected(format!("it locked {} rows", found.len())));
+            };
+            balances[index] = balance as i64;
+        }
+        Ok(balances)
+    }
+
+    /// One attempt. `fate` says at each moment what a lost connection would leave. A payment that
+    /// stores its resulting balances stores `reference` with them.
     async fn attempt(
         &mut self,
         shared: &Shared,
         transaction: Transaction,
+        reference: i64,
         fate: &mut Fate,
     ) -> Result<(), Failure> {
         if self.connection.in_block {
@@ -77,15 +99,41 @@ impl Session {
         }
         let id = self.next_id.take_if(|_| uses_id);
 
+        let (mut outcome, mut is_stepwise) = (Outcome::Committed, shared.stepwise);
+        let mut calls_function = false;
+        let steps = match (transaction, shared.payment) {
+            (Transaction::Pay { payer, payee, amount }, Payment::Function) => {
+                calls_function = true;
+                vec![("pay", vec![payer, payee, amount, reference])]
+            }
+            (Transaction::Pay { payer, payee, amount }, Payment::Locking) => {
+                let [balance, payee_had] = self.lock([payer, payee]).await?;
+                if overdraws(balance, amount) {
+                    *fate = Fate::Ended(Outcome::Refused { balance });
+                    return self.connection.run("ROLLBACK").await.map(drop);
+                }
+                let (payer_balance, payee_balance) = (balance - amount, payee_had + amount);
+                (outcome, is_stepwise) = (Outcome::Paid { payer_balance, payee_balance }, true);
+                vec![
+                    ("store", vec![payer_balance, payer]),
+                    ("store", vec![payee_balance, payee]),
+                    ("record", vec![payer, payee, amount, payer_balance, payee_balance, reference]),
+                    ("commit", vec![]),
+                ]
+            }
+            _ => transaction.steps(),
+        };
         let (mut written, mut returned) = (0, 0);
-        let mut count = |_| {
+        let mut count = |row: Row| {
             returned += 1;
+            if calls_function {
+                outcome = paid(&row)?;
+            }
             Ok(())
         };
-        let steps = transaction.steps();
         for (index, (name, parameters)) in steps.iter().enumerate() {
             self.connection.execute(name, parameters);
-            if shared.stepwise && index + 1 < steps.len() {
+            if is_stepwise && index + 1 < steps.len() {
                 self.connection.sync();
                 written += self.connection.finish(&mut count).await?;
             }
@@ -98,23 +146,25 @@ impl Session {
         if transaction.writes() {
             *fate = Fate::Unknown(id);
         }
-        let result = self.connection.finish(&mut count).await;
-        match &result {
-            Ok(_) => *fate = Fate::Committed,
-            Err(failure) if failure.is_retryable() => *fate = Fate::Aborted,
-            Err(failure) => {
+        let mut result = self.connection.finish(&mut count).await.map(|more| written += more);
+        let refusal = result.as_ref().err().filter(|_| calls_function).and_then(refusal);
+        match (&result, refusal) {
+            (Ok(()), _) => {
+                *fate = Fate::Ended(outcome);
+                let (must_write, may_return) = transaction.expected_rows(shared.payment);
+                if written != must_write || !may_return.contains(&returned) {
+                    let found = format!("it wrote {written} rows and returned {returned}");
+                    return Err(Failure::Unexpected(found));
+                }
+            }
+            (Err(_), Some(refusal)) => (*fate, result) = (Fate::Ended(refusal), Ok(())),
+            (Err(failure), None) if failure.is_retryable() => *fate = Fate::Aborted,
+            (Err(failure), None) => {
                 // Baton sends this only about a transaction that it has aborted.
                 if uses_id && failure.has_code(&["57P01"]) {
                     *fate = Fate::Aborted;
                 }
-                return result.map(drop);
-            }
-        }
-        if let Ok(more) = result {
-            let (must_write, may_return) = transaction.expected_rows(shared.returns_balances);
-            if written + more != must_write || !may_return.contains(&returned) {
-                let found = format!("it wrote {} rows and returned {returned}", written + more);
-                return Err(Failure::Unexpected(found));
+                return result;
             }
         }
         if uses_id {
@@ -124,8 +174,43 @@ impl Session {
                 other => other?,
             }
         }
-        result.map(drop)
+        result
     }
+
+    /// What became of a commit whose reply was lost.
+    async fn look_up(
+        &mut self,
+        shared: &Shared,
+        transaction: Transaction,
+        reference: i64,
+        id: i128,
+    ) -> Result<Fate, Failure> {
+        Ok(match (self.connection.has_committed(id).await?, transaction) {
+            (false, _) => Fate::Aborted,
+            (true, Transaction::Pay { payer, .. }) if shared.payment.stores_balances() => {
+                let sql = format!(
+                    "SELECT payer_balance, payee_balance FROM ledger \
+                     WHERE payer = {payer} AND reference = {reference} \
+                     ORDER BY created_at DESC LIMIT 1"
+                );
+                Fate::Ended(paid(&self.connection.row(&sql).await?)?)
+            }
+            (true, _) => Fate::Ended(Outcome::Committed),
+        })
+    }
+}
+
+/// Reads a payment's resulting balances.
+fn paid(row: &Row) -> Result<Outcome, Failure> {
+    let [payer_balance, payee_balance] = row.numbers()?.map(|balance| balance as i64);
+    Ok(Outcome::Paid { payer_balance, payee_balance })
+}
+
+/// Reads the error by which the function refuses an overdraft.
+fn refusal(failure: &Failure) -> Option<Outcome> {
+    let Failure::Refused { message, .. } = failure else { return None };
+    let balance = message.strip_prefix("insufficient funds: ")?.parse().ok()?;
+    failure.has_code(&["23514"]).then_some(Outcome::Refused { balance })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,7 +218,7 @@ enum Fate {
     Aborted,
     /// The commit was sent, with this ID if the server gives them.
     Unknown(Option<i128>),
-    Committed,
+    Ended(Outcome),
 }
 
 pub struct Client {
@@ -174,7 +259,7 @@ impl Client {
             }
             let transaction = self.generator.draw();
             let (host, ended) = (self.session.host, self.commit(transaction).await);
-            let (fate, lost) = ended.with_context(|| format!("{transaction:?} failed"))?;
+            let (outcome, lost) = ended.with_context(|| format!("{transaction:?} failed"))?;
             if let Some(lost) = lost {
                 self.displaced = Some((lost, Instant::now()));
             }
@@ -182,7 +267,7 @@ impl Client {
             let host =
                 self.displaced.filter(|&(_, until)| due < until).map_or(host, |(lost, _)| lost);
             let sample = Sample::new(due - start, due.elapsed(), host);
-            shared.record(Entry { sample, transaction, is_settled: fate == Fate::Committed });
+            shared.record(Entry { sample, transaction, outcome });
         }
         Ok(())
     }
@@ -200,19 +285,20 @@ impl Client {
         Ok(())
     }
 
-    /// Sees a transaction through. Returns its fate, and the first host that was lost on the way.
-    async fn commit(&mut self, transaction: Transaction) -> Result<(Fate, Option<usize>)> {
+    /// Sees a transaction through. Returns its outcome, and the first host that was lost on the way.
+    async fn commit(&mut self, transaction: Transaction) -> Result<(Outcome, Option<usize>)> {
         let (shared, started) = (self.shared.clone(), Instant::now());
-        let (mut fate, mut lost) = (Fate::Aborted, None);
+        let (mut fate, mut lost, reference) = (Fate::Aborted, None, fastrand::i64(..));
         loop {
             let step = async {
                 if let Fate::Unknown(Some(id)) = fate {
-                    let has_committed = self.session.connection.has_committed(id).await?;
-                    fate = if has_committed { Fate::Committed } else { Fate::Aborted };
+                    fate = self.session.look_up(&shared, transaction, reference, id).await?;
                     shared.looked_up.fetch_add(1, Relaxed);
                 }
                 match fate {
-                    Fate::Aborted => self.session.attempt(&shared, transaction, &mut fate).await,
+                    Fate::Aborted => {
+                        self.session.attempt(&shared, transaction, reference, &mut fate).await
+                    }
                     _ => Ok(()),
                 }
             };
@@ -227,7 +313,8 @@ impl Client {
                 }
             }
             match fate {
-                Fate::Committed | Fate::Unknown(None) => return Ok((fate, lost)),
+                Fate::Ended(outcome) => return Ok((outcome, lost)),
+                Fate::Unknown(None) => return Ok((Outcome::Unknown, lost)),
                 _ if started.elapsed() > PATIENCE => bail!("it is {fate:?} after {PATIENCE:?}"),
                 _ => {}
             }

@@ -14,6 +14,7 @@ mod failover;
 mod load;
 mod options;
 pub mod postgres;
+pub mod rows;
 mod schema;
 mod team;
 mod workload;
@@ -24,7 +25,8 @@ use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use cluster::{LocalCluster, Process};
-pub use options::Options;
+pub use options::{Options, Size};
+pub use schema::definitions;
 
 use load::Load;
 use options::Mode;

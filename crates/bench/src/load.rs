@@ -19,7 +19,7 @@ use crate::client::{Client, Session};
 use crate::options::{DEFAULT_TIMEOUT_MS, Payment, Workload};
 use crate::postgres::{Failure, Servers};
 use crate::team::Team;
-use crate::workload::{Generator, Transaction, statements};
+use crate::workload::{Generator, Outcome, Transaction, statements};
 use crate::{millis, schema};
 
 const CONNECTING_AT_ONCE: usize = 128;
@@ -57,8 +57,7 @@ impl Sample {
 pub struct Entry {
     pub sample: Sample,
     pub transaction: Transaction,
-    /// It is known to have committed. If not, it may have.
-    pub is_settled: bool,
+    pub outcome: Outcome,
 }
 
 /// What one machine's clients have done since its last report.
@@ -72,8 +71,7 @@ pub struct Report {
 pub struct Shared {
     pub servers: Servers,
     pub statements: Vec<(&'static str, &'static str)>,
-    /// A payment's updates return the balances.
-    pub returns_balances: bool,
+    pub payment: Payment,
     pub stepwise: bool,
     pub looks_up_outcomes: bool,
     pub timeout_ms: AtomicU64,
@@ -158,7 +156,10 @@ impl Shared {
 pub struct Summary {
     seed: u64,
     seconds: f64,
+    /// Those that committed.
     transactions: u64,
+    /// Payments that were refused as overdrafts. Their waits count, but they add nothing to the rate.
+    refused: u64,
     per_second: f64,
     p50_ms: f64,
     p99_ms: f64,
@@ -173,7 +174,6 @@ pub struct Summary {
 pub struct Load {
     pub shared: Arc<Shared>,
     pub start: Instant,
-    accounts: i64,
     seed: u64,
     clients: JoinSet<()>,
     reporter: JoinHandle<Tally>,
@@ -194,7 +194,7 @@ async fn start_clients(
     let shared = Arc::new(Shared {
         servers,
         statements: statements(workload.payment),
-        returns_balances: workload.payment == Payment::Returning,
+        payment: workload.payment,
         stepwise: workload.stepwise,
         looks_up_outcomes: gives_ids && !workload.no_outcomes,
         timeout_ms: AtomicU64::new(workload.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS)),
@@ -253,10 +253,15 @@ impl Load {
             let has_others = failure.is_outage() && servers.count() > 1;
             if has_others { Ok(()) } else { Err(failure).context("cannot connect") }
         })?;
-        schema::ensure(&servers, workload).await?;
-        schema::order_ids(&servers, workload.ordered_ids).await?;
+        let is_as_loaded = schema::ensure(&servers, workload).await? || workload.as_loaded;
+        schema::adapt(&servers, workload).await?;
+        let has_balances = workload.payment.stores_balances();
         let tally = Tally {
-            books: Books::read(&servers, workload.accounts).await?,
+            books: match is_as_loaded {
+                true => Books::as_loaded(workload.size, has_balances),
+                false => Books::read(&servers, has_balances).await?,
+            },
+            refused: 0,
             discard: Duration::from_secs_f64(workload.discard),
             waits: Histogram::new_with_max(u32::MAX.into(), 3).expect("the bounds are valid"),
             samples: keeps_samples.then(Vec::new),
@@ -265,7 +270,7 @@ impl Load {
             start_clients(servers, workload, &mut team).await?;
         team.lead(&shared, &mut clients);
         let reporter = tokio::spawn(report(shared.clone(), start, tally));
-        Ok(Self { shared, start, accounts: workload.accounts, seed, clients, reporter })
+        Ok(Self { shared, start, seed, clients, reporter })
     }
 
     /// Waits while the load runs, unless a client fails first.
@@ -284,7 +289,7 @@ impl Load {
 
     /// Lets the transactions under way finish, prints the results, and checks the books.
     pub async fn finish(self) -> Result<(Summary, Vec<Sample>)> {
-        let Self { shared, start, accounts, seed, clients, reporter } = self;
+        let Self { shared, start, seed, clients, reporter } = self;
         shared.stop();
         clients.join_all().await;
         let elapsed = start.elapsed();
@@ -293,11 +298,13 @@ impl Load {
         tally.collect(&shared);
         shared.take_failure()?;
         let waits = &tally.waits;
+        let transactions = waits.len() - tally.refused;
         let summary = Summary {
             seed,
             seconds,
-            transactions: waits.len(),
-            per_second: waits.len() as f64 / seconds,
+            transactions,
+            refused: tally.refused,
+            per_second: transactions as f64 / seconds,
             p50_ms: quantile(waits, 0.5),
             p99_ms: quantile(waits, 0.99),
             p999_ms: quantile(waits, 0.999),
@@ -311,7 +318,7 @@ impl Load {
         if summary.transactions == 0 && seconds >= 1.0 {
             return Err(anyhow!("no transaction committed"));
         }
-        tally.books.check(&Books::read(&shared.servers, accounts).await?)?;
+        tally.books.check(&shared.servers).await?;
         match summary.unsettled {
             0 => println!("books: correct"),
             count => println!("books: correct, but for {count} commits whose outcome is unknown"),
@@ -326,6 +333,9 @@ impl std::fmt::Display for Summary {
             self;
         let Self { retries, reconnects, looked_up, .. } = self;
         writeln!(f, "throughput: {per_second:.0} tps ({transactions} in {seconds:.1} s)")?;
+        if self.refused > 0 {
+            writeln!(f, "refused overdrafts: {}", self.refused)?;
+        }
         writeln!(
             f,
             "latency: p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, p99.9 {p999_ms:.2} ms, \
@@ -341,26 +351,29 @@ struct Tally {
     discard: Duration,
     /// In microseconds.
     waits: Histogram<u64>,
+    /// How many of `waits` ended in a refusal.
+    refused: u64,
     samples: Option<Vec<Sample>>,
 }
 
 impl Tally {
-    /// Takes in the samples since the last call, and returns their waits.
-    fn collect(&mut self, shared: &Shared) -> Histogram<u64> {
+    /// Takes in the samples since the last call, and returns their waits and how many committed.
+    fn collect(&mut self, shared: &Shared) -> (Histogram<u64>, u64) {
         let entries = std::mem::take(&mut *shared.entries.lock());
         let mut waits = Histogram::new_from(&self.waits);
-        for Entry { sample, transaction, is_settled } in entries {
-            match is_settled {
-                true => self.books.enter(transaction),
-                false => self.books.enter_unsettled(transaction),
-            }
+        let mut committed = 0;
+        for Entry { sample, transaction, outcome } in entries {
+            self.books.enter(transaction, outcome);
+            let is_refused = matches!(outcome, Outcome::Refused { .. });
+            committed += u64::from(!is_refused);
             waits.saturating_record(sample.wait_micros.into());
             if sample.finished() >= self.discard {
                 self.waits.saturating_record(sample.wait_micros.into());
+                self.refused += u64::from(is_refused);
             }
             self.samples.iter_mut().for_each(|kept| kept.push(sample));
         }
-        waits
+        (waits, committed)
     }
 }
 
@@ -376,13 +389,13 @@ async fn report(shared: Arc<Shared>, start: Instant, mut tally: Tally) -> Tally 
         if Instant::now() < deadline {
             break;
         }
-        let waits = tally.collect(&shared);
+        // Entering a second's commits in large books takes long enough to delay this thread's clients.
+        let (waits, committed) = tokio::task::block_in_place(|| tally.collect(&shared));
         let now = [&shared.retries, &shared.reconnects].map(|count| count.load(Relaxed));
         let [p50, p99, longest] = [0.5, 0.99, 1.0].map(|share| quantile(&waits, share));
         println!(
-            "{second:4} s {:7} tps  p50 {p50:7.2} ms  p99 {p99:7.2} ms  longest {longest:7.1} ms  \
+            "{second:4} s {committed:7} tps  p50 {p50:7.2} ms  p99 {p99:7.2} ms  longest {longest:7.1} ms  \
              retries {}  reconnects {}",
-            waits.len(),
             now[0] - before[0],
             now[1] - before[1],
         );

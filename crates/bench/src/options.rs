@@ -44,14 +44,26 @@ impl Options {
     }
 }
 
+#[derive(Args, Clone, Copy, Debug)]
+pub struct Size {
+    /// How many accounts, and how many shipments, there are at first
+    #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(i64).range(100..=100_000_000_000))]
+    pub accounts: i64,
+    /// How many ledger entries each account has at first
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(i64).range(0..=1000))]
+    pub history: i64,
+}
+
 #[derive(Args, Clone, Debug)]
 pub struct Workload {
-    /// How many accounts, and how many shipments, there are at first
-    #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(i64).range(100..=1 << 31))]
-    pub accounts: i64,
+    #[command(flatten)]
+    pub size: Size,
     /// Drop the tables and load them again. Without this, they are loaded only if missing
     #[arg(long)]
     pub reload: bool,
+    /// The tables are still as they were loaded, so the books need not be read before the run
+    #[arg(long)]
+    pub as_loaded: bool,
     #[arg(long, short, default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..))]
     pub connections: u32,
     /// Transactions a second, each timed from when it was due [default: flat out]
@@ -124,6 +136,16 @@ pub enum Payment {
     Conditional,
     /// The update returns the new balance
     Returning,
+    /// One PL/pgSQL call locks both accounts, refuses an overdraft, and stores the resulting balances
+    Function,
+    /// The function's statements, each awaited
+    Locking,
+}
+
+impl Payment {
+    pub fn stores_balances(self) -> bool {
+        matches!(self, Self::Function | Self::Locking)
+    }
 }
 
 /// The weights of pay, book, move and look.
