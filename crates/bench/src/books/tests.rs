@@ -1,3 +1,5 @@
+//! The books against a database that is itself a set of books.
+
 use super::*;
 use crate::workload::CREDIT;
 
