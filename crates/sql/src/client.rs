@@ -76,7 +76,7 @@ pub struct Field<'a> {
     pub format: Format,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum TransactionStatus {
     Idle,
     InTransaction,

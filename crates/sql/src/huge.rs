@@ -87,7 +87,7 @@ pub(crate) async fn apart<T: Send + 'static>(
     room: usize,
     convert: impl FnOnce(&dyn Context) -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let Converters(turns) = &env.session.engine.converters;
+    let Converters(turns) = &env.local.engine.converters;
     let turn = turns.clone().acquire_owned();
     let turn = env.connection.interruptible(turn).await.or_sql()?.expect("it is never closed");
     // Readers of stored rows fill the heap until less than this is left, and all of them would then

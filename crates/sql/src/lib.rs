@@ -13,6 +13,7 @@ mod engine;
 mod environment;
 mod huge;
 mod password;
+mod runner;
 mod session;
 mod settings;
 mod system;

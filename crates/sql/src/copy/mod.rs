@@ -27,17 +27,14 @@ use crate::client::MAX_REPLY_BYTES;
 use crate::ddl::column_position;
 use crate::environment::Environment;
 use crate::huge;
-use crate::session::{Conversation, Outcome, Plan, Stop};
+use crate::runner::{Caller, Outcome, Plan, Stop};
+use crate::session::Link;
 use crate::{Format, Reply, Request};
 
 /// Returns the number of rows copied.
-pub(crate) async fn run(
-    session: &mut Conversation<'_>,
-    env: &Rc<Environment>,
-    copy: &Copy,
-) -> Outcome<u64> {
+pub(crate) async fn run(client: &mut Link<'_>, env: &Rc<Environment>, copy: &Copy) -> Outcome<u64> {
     let (name, columns) = match &copy.source {
-        CopySource::Query(query) => return copy_out(session, env, copy, query).await,
+        CopySource::Query(query) => return copy_out(client, env, copy, query).await,
         CopySource::Table { name, columns } => (name, columns),
     };
     let lock = if copy.from_client { TableLock::RowExclusive } else { TableLock::AccessShare };
@@ -48,7 +45,7 @@ pub(crate) async fn run(
     };
     let columns = copied_columns(table, columns)?;
     if !copy.from_client {
-        return copy_out(session, env, copy, &select(name, table, &columns)?).await;
+        return copy_out(client, env, copy, &select(name, table, &columns)?).await;
     }
     env.require_writable("COPY FROM")?;
     env.access.require(env.access.role(), Privileges::INSERT, &relation)?;
@@ -69,7 +66,7 @@ pub(crate) async fn run(
     if columns.iter().any(|&at| table.columns[at].ty == Type::RegClass) {
         env.listing().await?;
     }
-    Import { env, table, columns: &columns, options: &options, condition }.run(session).await
+    Import { env, table, columns: &columns, options: &options, condition }.run(client).await
 }
 
 fn copied_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
@@ -108,7 +105,7 @@ fn format(options: &Options) -> Format {
 }
 
 async fn copy_out(
-    session: &mut Conversation<'_>,
+    client: &mut Link<'_>,
     env: &Rc<Environment>,
     copy: &Copy,
     query: &Query,
@@ -122,34 +119,34 @@ async fn copy_out(
     let options = Options::new(&copy.options, &names, false)?;
     let mut rows = plan.start(env, Vec::new(), env.statement()).await?;
     let (mut encoder, mut count) = (Encoder::new(&options), 0);
-    session.reply(Reply::CopyOut { format: format(&options), columns: columns.len() });
+    client.reply(Reply::CopyOut { format: format(&options), columns: columns.len() });
     // Clients expect the binary header to share a message with what follows it.
     let mut opening = Vec::new();
     if options.layout == Layout::Binary {
         opening = [BINARY_SIGNATURE, &[0; 8]].concat();
     } else if options.header == Header::Present {
-        session.reply(Reply::CopyData(encoder.header(&**env, &names)));
+        client.reply(Reply::CopyData(encoder.header(&**env, &names)));
     }
     while let Some(row) = rows.next().await? {
         let opening = std::mem::take(&mut opening);
         if huge::is_huge(row)? {
             let record = Box::pin(encode_huge(env, &options, &types, opening, row)).await?;
             for piece in record.chunks(MAX_REPLY_BYTES / 2) {
-                session.reply_from(&record, Reply::CopyData(piece));
+                client.reply_from(&record, Reply::CopyData(piece));
             }
         } else {
             let record = metered(|| Result::<_>::Ok(encoder.row(&**env, &types, row)))?;
             for piece in after(opening, record).chunks(MAX_REPLY_BYTES / 2) {
-                session.reply(Reply::CopyData(piece));
+                client.reply(Reply::CopyData(piece));
             }
         }
         count += 1;
-        session.flush_if_full().await?;
+        client.flush_if_full().await?;
     }
     if options.layout == Layout::Binary {
-        session.reply(Reply::CopyData(&after(opening, &(-1i16).to_be_bytes())));
+        client.reply(Reply::CopyData(&after(opening, &(-1i16).to_be_bytes())));
     }
-    session.reply(Reply::CopyDone);
+    client.reply(Reply::CopyDone);
     Ok(count)
 }
 
@@ -184,17 +181,17 @@ struct Import<'a> {
 }
 
 impl Import<'_> {
-    async fn run(&self, session: &mut Conversation<'_>) -> Outcome<u64> {
+    async fn run(&self, client: &mut Link<'_>) -> Outcome<u64> {
         let env = self.env;
         let statement = env.statement();
         env.note_query(&statement).await?;
         let mut loader = Loader::new(env, self.table, self.columns, statement).await?;
-        session.reply(Reply::CopyIn { format: format(self.options), columns: self.columns.len() });
-        session.flush_midway().await?;
+        client.reply(Reply::CopyIn { format: format(self.options), columns: self.columns.len() });
+        client.flush_midway().await?;
         let (mut decoder, mut header, mut count) =
             (Decoder::new(self.options), self.options.header, 0);
         loop {
-            let last = match session.next_request(env).await? {
+            let last = match client.next_request().await? {
                 Request::CopyData(data) => decoder.feed(&data).map(|()| false),
                 Request::CopyDone => Ok(true),
                 Request::CopyFail(why) => Err(sql_error!(

@@ -190,7 +190,7 @@ impl Dropping {
                 .refusal(&dependent)
                 .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
         }
-        env.session.notice(sql_error!(SUCCESSFUL_COMPLETION, "drop cascades to {dependent}"));
+        env.notice(sql_error!(SUCCESSFUL_COMPLETION, "drop cascades to {dependent}"));
         Ok(())
     }
 

@@ -254,7 +254,7 @@ pub(super) async fn reindex_concurrently(env: &Env, kind: Kind, name: &Name) -> 
         if kind == Kind::Table && model.state != IndexState::Ready {
             let warning =
                 sql_error!(WARNING, "skipping reindex of invalid index \"{}\"", model.name);
-            env.session.notice(warning);
+            env.notice(warning);
             continue;
         }
         let twin = Index {

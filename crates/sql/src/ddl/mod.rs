@@ -305,7 +305,7 @@ fn skip_or_fail(env: &Env, skip: bool, mut error: SqlError) -> Result<()> {
         return Err(error);
     }
     error.message.push_str(", skipping");
-    env.session.notice(error);
+    env.notice(error);
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use baton_transactions::TableLock;
 use baton_values::{Result, Type, Value, sql_error};
 
 use super::{Draft, Env, granted_table, is_owned_by, new_header, owned_relations, sequence};
-use crate::session::Plan;
+use crate::runner::Plan;
 
 /// Returns how many rows it was filled with, if it was.
 pub(super) async fn create(
@@ -181,7 +181,7 @@ pub(super) async fn truncate(
         }
         require(&Relation::Table(child.clone()))?;
         let notice = format!("truncate cascades to table \"{}\"", child.name);
-        env.session.notice(sql_error!(SUCCESSFUL_COMPLETION, "{notice}"));
+        env.notice(sql_error!(SUCCESSFUL_COMPLETION, "{notice}"));
         tables.push(child);
     }
     for table in tables {

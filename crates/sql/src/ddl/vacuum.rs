@@ -66,6 +66,6 @@ fn own_table(env: &Env, relation: Option<Relation>) -> Option<std::sync::Arc<Tab
         Relation::Table(table) => return Some(table.clone()),
         _ => "cannot vacuum non-tables or special system tables",
     };
-    env.session.notice(sql_error!(WARNING, "skipping \"{}\" --- {reason}", relation.name));
+    env.notice(sql_error!(WARNING, "skipping \"{}\" --- {reason}", relation.name));
     None
 }

@@ -12,7 +12,7 @@ use super::table::result_columns;
 use super::{
     Env, creation_schema, find_owned, is_view_of, new_header, relations_where, stored, wrong_kind,
 };
-use crate::session::Plan;
+use crate::runner::Plan;
 
 pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
     let plan = Plan::without_parameters(env, &create.query).await?;

@@ -28,7 +28,8 @@ pub use waits::Waits;
 pub(crate) use waits::{Stopwatch, WaitTable};
 
 use crate::huge::Converters;
-use crate::session::{PlanCache, receive_errands};
+use crate::runner::PlanCache;
+use crate::session::receive_errands;
 use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
 
 const LATE_CHECK_PERIOD: Duration = Duration::from_millis(200);

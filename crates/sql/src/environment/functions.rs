@@ -137,7 +137,7 @@ impl Environment {
             "pg_client_encoding" => self.session.settings.borrow().get("client_encoding")?.1.into(),
             "getdatabaseencoding" => "UTF8".into(),
             "pg_is_in_recovery" => false.into(),
-            "pg_backend_pid" => self.session.handle.key.pid.into(),
+            "pg_backend_pid" => self.local.handle.key.pid.into(),
             "baton_node_id" => i32::from(self.service.life.node().0).into(),
             "baton_hold_spare_locks" => {
                 self.require_superuser("hold spare locks")?;
@@ -156,7 +156,7 @@ impl Environment {
                 Value::VOID
             }
             "pg_advisory_unlock_all" => {
-                self.session.note_lock_change(connection.holds_advisory_locks());
+                self.local.note_lock_change(connection.holds_advisory_locks());
                 connection.advisory_unlock_all();
                 Value::VOID
             }
@@ -176,9 +176,9 @@ impl Environment {
         };
         if name.contains("unlock") {
             let held = self.connection.advisory_unlock(key, mode);
-            self.session.note_lock_change(held);
+            self.local.note_lock_change(held);
             if !held {
-                self.session.notice(sql_error!(WARNING, "you don't own a lock of type {lock}"));
+                self.notice(sql_error!(WARNING, "you don't own a lock of type {lock}"));
             }
             return Ok(held.into());
         }
@@ -187,7 +187,7 @@ impl Environment {
             true => self.transaction().advisory_lock(key, mode, wait).await.or_sql()?,
             false => {
                 let taken = self.connection.advisory_lock(key, mode, wait).await.or_sql()?;
-                self.session.note_lock_change(taken);
+                self.local.note_lock_change(taken);
                 taken
             }
         };
@@ -197,7 +197,7 @@ impl Environment {
     /// Cancels or ends a session on any node, if it belongs to a role whose rights this one has.
     async fn interrupt(&self, pid: i32, terminate: bool) -> Result<bool> {
         let Some(target) = self.sessions(Which::Pid(pid)).await?.pop() else {
-            self.session.notice(sql_error!(WARNING, "PID {pid} is not a session"));
+            self.notice(sql_error!(WARNING, "PID {pid} is not a session"));
             return Ok(false);
         };
         let (directory, me) = (self.access.directory(), self.access.role());

@@ -2,9 +2,9 @@
 
 mod functions;
 mod sequences;
+mod state;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -20,47 +20,20 @@ use baton_values::{
 use futures::future::{LocalBoxFuture, ready};
 use futures::stream::{LocalBoxStream, once};
 use futures::{FutureExt, StreamExt};
-use serde::{Deserialize, Serialize};
 
-use crate::engine::{Engine, Handle, Service, Stopwatch};
-use crate::settings::{Modes, Settings, Values};
+pub(crate) use state::{Drawn, Local, SessionState};
+
+use crate::engine::Service;
+use crate::settings::{Modes, Values};
 use crate::system::{self, Listing, Names};
-
-/// The part of a session that needs no connection to the database.
-pub(crate) struct SessionState {
-    pub engine: Arc<Engine>,
-    pub handle: Arc<Handle>,
-    pub settings: RefCell<Settings>,
-    /// Each with its severity, waiting to be sent.
-    pub notices: RefCell<Vec<(&'static str, SqlError)>>,
-    pub drawn: RefCell<Drawn>,
-    /// How often it has taken or released a session-level advisory lock, which nothing can undo.
-    pub lock_changes: Cell<u64>,
-    pub transaction_time: Cell<i64>,
-    pub statement_time: Cell<i64>,
-    pub stopwatch: Stopwatch,
-}
-
-/// What `currval` and `lastval` answer.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Drawn {
-    by_sequence: BTreeMap<Oid, i64>,
-    last_sequence: Option<Oid>,
-}
-
-impl Drawn {
-    pub fn absorb(&mut self, later: Self) {
-        self.by_sequence.extend(later.by_sequence);
-        self.last_sequence = later.last_sequence.or(self.last_sequence);
-    }
-}
 
 /// The session's functions that give a guest the same answer as the session that sent it.
 const FOR_GUESTS: [&str; 3] = ["nextval", "current_user", "session_user"];
 
 /// A session's connection to one life.
 pub(crate) struct Environment {
-    pub session: Rc<SessionState>,
+    pub session: SessionState,
+    pub local: Local,
     pub service: Arc<Service>,
     pub connection: Connection,
     pub access: Access,
@@ -99,42 +72,15 @@ pub(crate) fn wall_clock() -> i64 {
     timestamp_from_unix_micros(since.as_micros() as i64)
 }
 
-impl SessionState {
-    pub fn notice(&self, notice: SqlError) {
-        let routine = notice.state == SqlState::SUCCESSFUL_COMPLETION
-            || notice.message.ends_with(", skipping");
-        let severity = if routine { "NOTICE" } else { "WARNING" };
-        /// A statement that warns about each of its rows must not fill the node's memory.
-        const MAX_NOTICES: usize = 1000;
-        let mut notices = self.notices.borrow_mut();
-        if self.settings.borrow().current.wants(severity) && notices.len() < MAX_NOTICES {
-            notices.push((severity, notice));
-        }
-    }
-
-    pub fn note_lock_change(&self, has_changed: bool) {
-        self.lock_changes.update(|count| count + u64::from(has_changed));
-    }
-
-    pub fn modes(&self) -> Modes {
-        self.settings.borrow().modes
-    }
-}
-
-impl Drop for SessionState {
-    fn drop(&mut self) {
-        self.engine.sessions.remove(&self.handle);
-    }
-}
-
 impl Environment {
-    pub fn new(session: &Rc<SessionState>, service: Arc<Service>) -> Rc<Self> {
+    pub fn new(session: SessionState, local: Local, service: Arc<Service>) -> Rc<Self> {
         let connection = service.database.connect();
-        connection.set_user(session.handle.activity.lock().role);
-        *session.handle.canceller.lock() = Some(connection.handle());
+        connection.set_user(local.handle.activity.lock().role);
+        *local.handle.canceller.lock() = Some(connection.handle());
         let (deferred, consulted, queried, last_read, applied, listing) = Default::default();
         Rc::new(Self {
-            session: session.clone(),
+            session,
+            local,
             access: Access::new(service.catalog.clone()),
             service,
             connection,
@@ -152,9 +98,21 @@ impl Environment {
         })
     }
 
+    pub fn notice(&self, notice: SqlError) {
+        let routine = notice.state == SqlState::SUCCESSFUL_COMPLETION
+            || notice.message.ends_with(", skipping");
+        let severity = if routine { "NOTICE" } else { "WARNING" };
+        /// A statement that warns about each of its rows must not fill the node's memory.
+        const MAX_NOTICES: usize = 1000;
+        let mut notices = self.local.notices.borrow_mut();
+        if self.session.settings.borrow().current.wants(severity) && notices.len() < MAX_NOTICES {
+            notices.push((severity, notice));
+        }
+    }
+
     pub fn begin(&self) {
         self.access.set_transaction(Some(self.connection.begin(self.session.modes().isolation)));
-        self.session.transaction_time.set(self.session.statement_time.get());
+        self.local.transaction_time.set(self.local.statement_time.get());
         self.queried.set(false);
     }
 
@@ -221,7 +179,7 @@ impl Environment {
         self.session.settings.borrow().require_right(name, &self.access.directory())?;
         self.session.settings.borrow_mut().set(name, value, scope, &self.access.directory())?;
         self.apply_settings();
-        self.session.handle.activity.lock().application =
+        self.local.handle.activity.lock().application =
             self.session.settings.borrow().get("application_name")?.1.to_owned();
         self.adopt_modes(before)
     }
@@ -334,12 +292,12 @@ impl Context for Environment {
 
     fn transaction_time(&self) -> i64 {
         self.consult(Consulted::Session);
-        self.session.transaction_time.get()
+        self.local.transaction_time.get()
     }
 
     fn statement_time(&self) -> i64 {
         self.consult(Consulted::Session);
-        self.session.statement_time.get()
+        self.local.statement_time.get()
     }
 
     fn clock_time(&self) -> i64 {
@@ -402,7 +360,7 @@ impl baton_query::Environment for Environment {
         // It may wait for something, whose effects the next statement must see.
         self.last_read.take();
         let among = |list: &[SessionFunction]| list.as_ptr_range().contains(&&raw const *function);
-        if !self.session.handle.is_listed() && !FOR_GUESTS.contains(&function.name) {
+        if !self.local.handle.is_listed() && !FOR_GUESTS.contains(&function.name) {
             ready(Err(SqlError::unsupported("this function in an errand"))).boxed_local()
         } else if among(functions::FUNCTIONS) {
             async move { self.call_session_function(function.name, &args).await }.boxed_local()
@@ -436,7 +394,7 @@ impl baton_query::Environment for Environment {
     ) -> LocalBoxStream<'a, Result<Vec<Vec<Value>>>> {
         match relation {
             Relation::Sequence(sequence) => once(self.sequence_rows(sequence)).boxed_local(),
-            _ if !self.session.handle.is_listed() => {
+            _ if !self.local.handle.is_listed() => {
                 once(ready(Err(SqlError::unsupported("a system table in an errand")))).boxed_local()
             }
             _ => system::rows(self, relation.oid, key),
@@ -448,7 +406,7 @@ impl baton_query::Environment for Environment {
     }
 
     fn memory(&self) -> &MemoryPool {
-        &self.session.engine.memory
+        &self.local.engine.memory
     }
 
     fn deferred_checks(&self) -> &DeferredChecks {

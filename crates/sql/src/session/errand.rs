@@ -21,11 +21,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::Conversation;
+use super::output::describe_columns;
 use super::parameters::{decode, is_long};
-use super::plan::Plan;
-use super::portal::{Prepared, needs_catalog};
-use super::{Conversation, LastCommit, Outcome, Stop};
 use crate::environment::{Drawn, Environment};
+use crate::runner::{Caller, Commit, Outcome, Plan, Prepared, Stop, needs_catalog};
 use crate::{Bind, Formats, Reply, Request, TransactionStatus};
 
 const MAX_STEPS: usize = 16;
@@ -81,7 +81,6 @@ type Pipeline = SmallVec<[Bound; 5]>;
 
 /// A pipeline that is better run elsewhere.
 pub(super) struct Trip {
-    env: Rc<Environment>,
     pipeline: Pipeline,
     home: baton_model::LifeId,
 }
@@ -113,38 +112,38 @@ impl Conversation<'_> {
             None => self.prefetch(may_leave).await,
             trip => trip,
         };
-        if let Some(Trip { env, pipeline, home }) = trip {
-            self.prefetched = 0;
-            Box::pin(self.send_errand(&env, pipeline, home)).await?;
+        if let Some(Trip { pipeline, home }) = trip {
+            self.link.prefetched = 0;
+            Box::pin(self.send_errand(pipeline, home)).await?;
             self.prefetch(false).await;
         }
         Ok(())
     }
 
     pub(super) fn find_trip(&self) -> Option<Trip> {
-        let (env, pipeline) = (self.env.clone(), self.whole_transaction()?);
+        let (env, pipeline) = (&self.runner.env, self.whole_transaction()?);
         let mut route = env.service.database.route()?;
         // All of a table's inserts may meet at an edge, so it counts only where nothing else can.
         let inserts = |bound: &&Bound| {
             bound.plan.as_ref().is_some_and(|plan| plan.prepared.command() == Command::Insert)
         };
         let only_inserts = pipeline.iter().all(|bound| bound.plan.is_none() || inserts(&bound));
-        self.state.transaction_time.set(self.state.statement_time.get());
+        env.local.transaction_time.set(env.local.statement_time.get());
         let weighed = pipeline.iter().filter(|bound| only_inserts || !inserts(bound));
-        weighed.for_each(|bound| self.add_to_route(&env, bound, &mut route));
+        weighed.for_each(|bound| self.add_to_route(env, bound, &mut route));
         let home = route.home()?;
-        Some(Trip { env, pipeline, home })
+        Some(Trip { pipeline, home })
     }
 
     fn may_send_errand(&self) -> bool {
-        self.block.is_idle()
-            && self.unconfirmed.is_none()
-            && self.env.connection.may_send_errands()
-            && self.env.service.life.view().members.len() > 1
+        self.runner.block.is_idle()
+            && self.link.replies.withheld.is_confirmed()
+            && self.runner.env.connection.may_send_errands()
+            && self.runner.env.service.life.view().members.len() > 1
     }
 
     fn bind_at(&self, at: usize) -> &Bind {
-        let Request::Bind(bind) = &self.requests[at] else { unreachable!("it was a Bind") };
+        let Request::Bind(bind) = &self.link.requests[at] else { unreachable!("it was a Bind") };
         bind
     }
 
@@ -152,22 +151,23 @@ impl Conversation<'_> {
     /// are queries alone or queries between a `BEGIN` and a `COMMIT`.
     fn whole_transaction(&self) -> Option<Pipeline> {
         let (mut pipeline, mut unnamed, mut is_bound) = (Pipeline::new(), None, false);
-        for (at, request) in self.requests.iter().enumerate() {
+        for (at, request) in self.link.requests.iter().enumerate() {
             match request {
                 Request::Parse { statement, sql, param_types } if statement.is_empty() => {
-                    let plans = self.state.engine.worker().plans.lock();
+                    let plans = self.runner.env.local.engine.worker().plans.lock();
                     let source = plans.find(str::from_utf8(sql).ok()?, param_types)?;
                     let is_followed_by_its_bind = matches!(
-                        self.requests.get(at + 1)?,
+                        self.link.requests.get(at + 1)?,
                         Request::Bind(bind) if bind.statement.is_empty()
                     );
                     unnamed = Some(Rc::new(Prepared::unchecked(source)?));
                     is_followed_by_its_bind.then_some(())?;
                 }
                 Request::Bind(bind) if !is_bound && bind.portal.is_empty() => {
-                    let parsed = unnamed.as_ref().filter(|_| bind.statement.is_empty());
-                    let prepared = parsed.or_else(|| self.statements.get(&bind.statement[..]))?;
-                    let (prepared, plan) = (prepared.clone(), prepared.last_plan());
+                    let parsed = unnamed.clone().filter(|_| bind.statement.is_empty());
+                    let statements = &self.runner.env.session.statements;
+                    let prepared = parsed.or_else(|| statements.find(&bind.statement))?;
+                    let plan = prepared.last_plan();
                     let columns = plan.as_ref().and_then(|plan| plan.prepared.columns());
                     let formats = bind.result_formats.len();
                     let fits = bind.params.len() == prepared.types.len()
@@ -214,7 +214,7 @@ impl Conversation<'_> {
     }
 
     fn order(&self, pipeline: &Pipeline) -> Option<Bytes> {
-        let settings = self.state.settings.borrow().current.clone();
+        let settings = self.runner.env.session.settings.borrow().current.clone();
         let is_sent = |bound: &&Bound| !matches!(bound.control(), Some(Control::Commit { .. }));
         let steps = pipeline.iter().filter(is_sent).map(|Bound { prepared, plan, at }| {
             let (source, bind) = (&prepared.source, self.bind_at(*at));
@@ -227,7 +227,7 @@ impl Conversation<'_> {
                 result_formats: bind.result_formats.clone(),
             }
         });
-        let time = self.state.statement_time.get();
+        let time = self.runner.env.local.statement_time.get();
         let order = Order { settings: settings.for_errands()?, time, steps: steps.collect() };
         let params = order.steps.iter().flat_map(|step| step.params.iter().flatten());
         let texts = order.steps.iter().map(|step| step.text.len());
@@ -238,21 +238,19 @@ impl Conversation<'_> {
         Some(encoded.into())
     }
 
-    async fn send_errand(
-        &mut self,
-        env: &Environment,
-        pipeline: Pipeline,
-        home: baton_model::LifeId,
-    ) -> Outcome {
+    async fn send_errand(&mut self, pipeline: Pipeline, home: baton_model::LifeId) -> Outcome {
+        let env = &self.runner.env;
         let Some(order) = self.order(&pipeline) else { return Ok(()) };
         let plans = || pipeline.iter().filter_map(|bound| Some((bound, bound.plan.as_ref()?)));
         let writes = plans().any(|(_, plan)| plan.prepared.writes());
-        plans().next_back().inspect(|(last, _)| self.show_activity(&last.prepared.source.text));
+        plans()
+            .next_back()
+            .inspect(|(last, _)| env.local.show_activity(&last.prepared.source.text));
         env.start_clock();
         let sent = baton_host::now();
         match env.connection.send_errand(home, order, writes).await {
             Ok(Delivery::Committed(reply)) => {
-                self.last_commit = LastCommit::Unanswered;
+                self.link.note_commit(Commit::Stored);
                 self.answer_from(pipeline, &reply);
                 Ok(())
             }
@@ -265,12 +263,12 @@ impl Conversation<'_> {
                 if let &[step] = &reason[..] {
                     pipeline[usize::from(step)].prepared.source.ground();
                 }
-                self.take_errand_back(sent.elapsed())?;
+                self.runner.block.enter_late(sent.elapsed())?;
                 // The first statement would get its time anew.
                 match env.connection.check() {
                     Err(error @ (Error::Canceled | Error::StatementTimeout)) => {
                         if pipeline[0].control().is_some() {
-                            self.block.status = TransactionStatus::InTransaction;
+                            self.runner.block.set_status(TransactionStatus::InTransaction);
                         }
                         Err(baton_catalog::to_sql_error(error).into())
                     }
@@ -280,7 +278,7 @@ impl Conversation<'_> {
             // A client would read any error as an abort.
             Err(baton_transactions::OutcomeUnknown) => {
                 baton_host::rare!("errand: outcome unknown");
-                self.last_commit = LastCommit::Unanswered;
+                self.link.note_commit(Commit::Unknown);
                 Err(Stop::Close)
             }
         }
@@ -291,36 +289,37 @@ impl Conversation<'_> {
         let mut outputs = baton_wire::decode_each(reply).map(|it| it.expect("a member's reply"));
         let mut steps = pipeline.iter().peekable();
         let mut formats = Formats::new();
-        while let Some(request) = self.requests.pop_front_if(|it| !matches!(it, Request::Sync)) {
+        while let Some(request) = self.link.requests.pop_front_if(|it| !matches!(it, Request::Sync))
+        {
             let step = *steps.peek().expect("each request belongs to a statement");
             match request {
                 Request::Parse { .. } => {
-                    self.statements.insert(&[], step.prepared.clone());
-                    self.client.reply(Reply::ParseComplete);
+                    self.runner.env.session.statements.put(b"", Some(step.prepared.clone()));
+                    self.link.reply(Reply::ParseComplete);
                 }
                 Request::Bind(bind) => {
                     formats = bind.result_formats;
-                    self.client.reply(Reply::BindComplete);
+                    self.link.reply(Reply::BindComplete);
                 }
                 Request::DescribePortal(_) => {
                     let columns = step.plan.as_ref().and_then(|plan| plan.prepared.columns());
-                    self.describe_columns(columns, &formats);
+                    describe_columns(self.link.client, columns, &formats);
                 }
                 _ => {
                     steps.next();
                     let tag = loop {
                         match outputs.next().expect("a reply ends with what was drawn") {
-                            Output::Row(row) => self.client.reply(Reply::DataRow(row.0)),
+                            Output::Row(row) => self.link.reply(Reply::DataRow(row.0)),
                             Output::Tag(tag) => break tag,
                             Output::Drawn(_) => unreachable!("each statement has its tag"),
                         }
                     };
-                    self.client.reply(Reply::CommandComplete(tag));
+                    self.link.reply(Reply::CommandComplete(tag));
                 }
             }
         }
         if let Some(Output::Drawn(drawn)) = outputs.next() {
-            self.state.drawn.borrow_mut().absorb(drawn);
+            self.runner.env.session.drawn.borrow_mut().absorb(drawn);
         }
     }
 }

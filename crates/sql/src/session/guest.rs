@@ -2,32 +2,34 @@
 //! borrows the settings and the role of the session that sent it.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_catalog::OrSqlError;
 use baton_model::HashMap;
 use baton_model::waits::Cause;
+use baton_query::Column;
+use baton_syntax::Copy;
 use baton_transactions::Errand;
-use baton_values::{SqlError, SqlState, Value};
+use baton_values::{Result, SqlError, SqlState, Value};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
 
+use super::Session;
 use super::errand::{Order, Output, Raw, Step};
-use super::output::{FLUSH_BYTES, Sink};
+use super::output::RowEncoder;
 use super::parameters::decode;
-use super::portal::Prepared;
-use super::{Conversation, LastCommit, Outcome, Session, Stop};
 use crate::engine::{Engine, Service, Turnstile};
 use crate::environment::Environment;
+use crate::runner::{Call, Caller, Commit, Outcome, Prepared, Ran, Runner, Stop, Undo};
 use crate::settings::Settings;
-use crate::{Client, Disconnected, Reply, Request, TransactionStatus};
+use crate::{Format, TransactionStatus, huge};
 
+/// A longer reply is better sent in pieces, by the client's own node.
+const MAX_REPLY_BYTES: usize = 32 << 10;
 /// The reply to an errand that writes is stored with its commit, and so must be short.
 const MAX_SIGNED_BYTES: usize = 1 << 10;
 /// How many idle guests a worker keeps, and how many different settings.
@@ -60,11 +62,11 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
         let guest = guest.unwrap_or_else(|| Session::unlisted(&engine, service.clone()));
         let lodge = lodge.clone();
         service.life.spawn(async move {
-            let session = &guest.session;
-            session.stopwatch.add(Cause::Admission, errand.arrived.elapsed());
+            let local = &guest.local;
+            local.stopwatch.add(Cause::Admission, errand.arrived.elapsed());
             let is_sound = {
                 let errand = pin!(run(&guest, &lodge, errand));
-                let mut running = pin!(session.run(errand));
+                let mut running = pin!(local.run(errand));
                 let in_time = baton_host::timeout(STALLED, &mut running).await;
                 drop(seat);
                 match in_time {
@@ -72,7 +74,7 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
                     Err(_) => running.await,
                 }
             };
-            session.engine.waits.enter(&session.stopwatch, true);
+            local.engine.waits.enter(&local.stopwatch, true);
             let guests = &mut lodge.borrow_mut().guests;
             if is_sound && guests.len() < MAX_KEPT {
                 guests.push(guest);
@@ -82,7 +84,7 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
 }
 
 /// Says whether the guest can be used again.
-async fn run(guest: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand) -> bool {
+async fn run(env: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand) -> bool {
     let request = errand.request.clone();
     let order: Order = baton_wire::decode(&request).expect("a member sends valid errands");
     let settings = {
@@ -99,110 +101,154 @@ async fn run(guest: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand
         }
         known[order.settings].clone()
     };
-    guest.session.settings.replace(settings);
-    guest.session.statement_time.set(order.time);
-    guest.session.drawn.take();
-    guest.connection.forget_cancel();
-    errand.run_on(&guest.connection);
+    env.session.settings.replace(settings);
+    env.local.statement_time.set(order.time);
+    env.session.drawn.take();
+    env.connection.forget_cancel();
+    errand.run_on(&env.connection);
 
-    let written = RefCell::new(Vec::with_capacity(256));
-    let mut clerk = Clerk { written: &written };
-    let mut conversation = Conversation::new(guest.clone(), &mut clerk);
-    let mut step = 0;
-    let ran = baton_host::contain(pin!(conversation.run_errand(
-        &order,
-        &mut errand,
-        &written,
-        &mut step
-    )))
-    .await;
+    let runner = &Runner::new(env.clone());
+    let mut guest = Guest::new(runner);
+    let ran = baton_host::contain(pin!(guest.run(&order, &mut errand))).await;
     let is_sound = ran.is_ok();
     match ran.unwrap_or(Err(Stop::Close)) {
-        Err(_) if conversation.last_commit == LastCommit::Unanswered => {
-            guest.service.life.end("it could not answer an errand that it had committed");
+        Ok(reply) => errand.answer(reply),
+        // The origin will read the receipt once this life is fenced.
+        Err(_) if guest.may_have_committed => {
+            env.service.life.end("it could not answer an errand that it may have committed");
         }
-        Ok(Some(reply)) => errand.answer(reply),
-        // This life has ended, and the origin will read the receipt.
-        Ok(None) => {}
         Err(stop) => {
-            conversation.roll_back();
-            guest.session.notices.take();
+            runner.block.roll_back();
+            env.local.notices.take();
             let will_recur = match stop {
                 Stop::Error(error) => error.state == SqlState::FEATURE_NOT_SUPPORTED,
                 Stop::Fatal(_) | Stop::Close => true,
                 Stop::Evicted => false,
             };
-            errand.decline(if will_recur { vec![step].into() } else { Bytes::new() });
+            errand.decline(if will_recur { vec![guest.step].into() } else { Bytes::new() });
         }
     }
     is_sound
 }
 
-fn unfit(what: &str) -> Stop {
-    SqlError::unsupported(format_args!("{what} in an errand")).into()
+fn unfit(what: &str) -> SqlError {
+    SqlError::unsupported(format_args!("{what} in an errand"))
 }
 
-impl Conversation<'_> {
-    /// Returns the reply, or `None` if the commit's outcome is unknown. `at` follows the steps.
-    async fn run_errand(
-        &mut self,
-        order: &Order<'_>,
-        errand: &mut Errand,
-        written: &RefCell<Vec<u8>>,
-        at: &mut u8,
-    ) -> Outcome<Option<Bytes>> {
-        let env = self.enter()?;
+/// Runs one errand's statements, and writes down their rows and tags.
+struct Guest<'r> {
+    runner: &'r Runner,
+    /// The statement that it has got to.
+    step: u8,
+    /// Those of that statement's rows.
+    formats: &'r [Format],
+    encoder: RowEncoder,
+    reply: Vec<u8>,
+    may_have_committed: bool,
+}
+
+impl<'r> Guest<'r> {
+    fn new(runner: &'r Runner) -> Self {
+        let (encoder, reply) = (RowEncoder::default(), Vec::with_capacity(256));
+        Self { runner, step: 0, formats: &[], encoder, reply, may_have_committed: false }
+    }
+
+    /// Commits the errand, and returns its reply.
+    async fn run(&mut self, order: &'r Order<'_>, errand: &mut Errand) -> Outcome<Bytes> {
+        let runner @ Runner { env, block } = self.runner;
+        block.enter()?;
         let mut steps = SmallVec::<[(Prepared, Vec<Value>); 5]>::new();
         for step in &order.steps {
-            *at = steps.len() as u8;
+            self.step = steps.len() as u8;
             let source =
-                self.state.engine.worker().plans.lock().source(step.text, &step.declared)?;
+                env.local.engine.worker().plans.lock().source(step.text, &step.declared)?;
             let prepared = match Prepared::unchecked(source.clone()).filter(|it| step.fits(it)) {
                 Some(prepared) => prepared,
-                None => Box::pin(Prepared::new(&*self.start_statement().await?, source)).await?,
+                None => {
+                    runner.start_statement(self).await?;
+                    Box::pin(Prepared::new(env, source)).await?
+                }
             };
             let params = step.params.iter().map(|param| param.map(|raw| raw.0));
-            let params = decode(&env, &prepared.types, &step.param_formats, params)?;
+            let params = decode(env, &prepared.types, &step.param_formats, params)?;
             steps.push((prepared, params));
         }
         let plans = steps.iter().filter_map(|(it, params)| Some((it.last_plan()?, &params[..])));
         env.fetch_together(&plans.collect::<SmallVec<[_; 4]>>(), true).await;
 
         for (index, (step, (prepared, params))) in order.steps.iter().zip(steps).enumerate() {
-            *at = index as u8;
+            (self.step, self.formats) = (index as u8, &step.result_formats);
             if index > 0 {
                 let elapsed = errand.arrived.elapsed().as_micros() as i64;
-                self.state.statement_time.set(order.time + elapsed);
+                env.local.statement_time.set(order.time + elapsed);
             }
             let statement = prepared.source.statement.as_deref().ok_or_else(|| unfit("nothing"))?;
-            let mut sink = Sink::portal(&step.result_formats, 0);
-            let ran = self.run(statement, Some(&prepared), params, &mut sink).await?;
+            let ran = runner.run(self, statement, Call::prepared(&prepared, params)).await?;
+            let Ran::Completed(tag) = ran else { unreachable!("a guest takes every row") };
             if !step.fits(&prepared) {
                 baton_host::rare!("errand: its statement has changed shape");
                 return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "a stale plan").into());
             }
-            if !self.state.notices.borrow().is_empty() {
-                return Err(unfit("a notice"));
+            if !env.local.notices.borrow().is_empty() {
+                return Err(unfit("a notice").into());
             }
-            self.complete(ran, sink);
+            baton_wire::encode(&Output::Tag(&tag), &mut self.reply);
             let has_written = env.transaction().xid_if_assigned().is_some();
-            if written.borrow().len() > if has_written { MAX_SIGNED_BYTES } else { FLUSH_BYTES } {
-                return Err(unfit("a long result"));
-            }
+            self.require_short(if has_written { MAX_SIGNED_BYTES } else { MAX_REPLY_BYTES })?;
         }
 
-        let mut reply = written.take();
-        if self.block.status == TransactionStatus::InTransaction {
+        let mut reply = std::mem::take(&mut self.reply);
+        if block.status() == TransactionStatus::InTransaction {
             baton_wire::encode(&Output::Tag("COMMIT"), &mut reply);
         }
-        baton_wire::encode(&Output::Drawn(self.state.drawn.take()), &mut reply);
+        baton_wire::encode(&Output::Drawn(env.session.drawn.take()), &mut reply);
         let reply = Bytes::from(reply);
         errand.sign(&env.transaction(), &reply).await.or_sql()?;
-        self.block.status = TransactionStatus::Idle;
-        match self.commit_implicit().await {
-            Err(Stop::Close) => Ok(None),
-            committed => committed.map(|()| Some(reply)),
+        block.set_status(TransactionStatus::Idle);
+        block.commit(self).await.map(|()| reply)
+    }
+
+    fn require_short(&self, limit: usize) -> Outcome {
+        if self.reply.len() > limit { Err(unfit("a long result").into()) } else { Ok(()) }
+    }
+}
+
+/// Its reply leaves only after the commit, or not at all, so it never takes a part of it back.
+impl Caller for Guest<'_> {
+    fn expect_data(&mut self) {}
+
+    async fn confirm(&mut self) -> Result<()> {
+        self.runner.confirm().await
+    }
+
+    fn note_undo(&mut self, _: &[u8], _: Undo) {}
+
+    fn note_commit(&mut self, commit: Commit) {
+        self.may_have_committed |= commit != Commit::ReadOnly;
+    }
+
+    fn rows_wanted(&self) -> Option<u64> {
+        None
+    }
+
+    fn begin_rows(&mut self, _: &[Column], _: Option<Format>) {}
+
+    async fn send_row(&mut self, columns: &[Column], row: &[Value]) -> Result<()> {
+        // It would be copied, only for the reply to be found too long.
+        if huge::is_huge(row)? {
+            return Err(unfit("a huge row"));
         }
+        let encoded = self.encoder.encode(&self.runner.env, columns, row, self.formats)?;
+        baton_wire::encode(&Output::Row(Raw(&encoded)), &mut self.reply);
+        Ok(())
+    }
+
+    async fn flush_if_full(&mut self) -> Outcome {
+        self.require_short(MAX_REPLY_BYTES)
+    }
+
+    async fn copy(&mut self, _: &Copy) -> Outcome<u64> {
+        Err(unfit("COPY").into())
     }
 }
 
@@ -214,42 +260,5 @@ impl Step<'_> {
             Some(plan) => plan.is_portable && self.shape == Some(plan.shape),
             None => self.shape.is_none(),
         }
-    }
-}
-
-/// A guest's client, which writes down the rows and tags.
-struct Clerk<'w> {
-    written: &'w RefCell<Vec<u8>>,
-}
-
-impl Client for Clerk<'_> {
-    fn poll_receive(
-        &mut self,
-        _: &mut Context<'_>,
-        _: &mut VecDeque<Request>,
-    ) -> Poll<Result<(), Disconnected>> {
-        Poll::Ready(Err(Disconnected))
-    }
-
-    fn reply(&mut self, reply: Reply<'_>) {
-        let output = match reply {
-            Reply::DataRow(row) => Output::Row(Raw(row)),
-            Reply::CommandComplete(tag) => Output::Tag(tag),
-            other => unreachable!("a guest's statement replied {other:?}"),
-        };
-        baton_wire::encode(&output, &mut self.written.borrow_mut());
-    }
-
-    fn buffered(&self) -> usize {
-        self.written.borrow().len()
-    }
-
-    fn retract(&mut self, size: usize) {
-        self.written.borrow_mut().truncate(size);
-    }
-
-    /// A result that is long enough to be sent in pieces ends the errand.
-    fn poll_flush(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
-        Poll::Ready(Err(Disconnected))
     }
 }

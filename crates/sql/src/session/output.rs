@@ -1,34 +1,23 @@
-//! Encodes rows and other replies.
+//! Encodes rows and their descriptions.
 
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::ops::Deref;
 
 use baton_query::Column;
 use baton_values::meter::metered;
-use baton_values::{Context, Result, SqlError, Type, Value, sql_error, write_binary, write_text};
+use baton_values::{Context, Result, Type, Value, sql_error, write_binary, write_text};
 use bytes::Bytes;
 
-use super::Conversation;
 use crate::client::MAX_REPLY_BYTES;
 use crate::environment::Environment;
-use crate::settings::KNOWN;
+use crate::runner::{MAX_KEPT_BYTES, too_much_kept};
 use crate::{Client, Field, Format, Formats, Reply, huge};
 
 /// A long result is sent in pieces of about this size.
-pub(crate) const FLUSH_BYTES: usize = 32 << 10;
-/// The most that a portal or a cursor keeps of rows that the client has yet to ask for.
-pub(super) const MAX_KEPT_BYTES: usize = 64 << 20;
+pub(super) const FLUSH_BYTES: usize = 32 << 10;
 
 pub(super) fn format_of(formats: &[Format], at: usize) -> Format {
     formats.get(at).or(formats.first()).copied().unwrap_or(Format::Text)
-}
-
-pub(super) fn too_much_kept() -> SqlError {
-    let megabytes = MAX_KEPT_BYTES >> 20;
-    sql_error!(
-        PROGRAM_LIMIT_EXCEEDED,
-        "a cursor or portal may keep at most {megabytes} MiB of rows"
-    )
 }
 
 fn require_fit(row: &[u8]) -> Result<()> {
@@ -77,36 +66,38 @@ pub(super) struct Sink {
     pub formats: Formats,
     /// In a simple query, rows come after their description.
     pub describes: bool,
-    /// The simple query has other statements, with which this one shares a transaction.
-    pub among_several: bool,
-    /// How many more rows the client takes.
-    pub room: u64,
+    /// How many more rows the client takes, if it has set a limit.
+    pub room: Option<u64>,
     pub overflow: VecDeque<Vec<u8>>,
     overflow_bytes: usize,
 }
 
 impl Sink {
-    pub fn simple(among_several: bool) -> Self {
-        Self { describes: true, among_several, ..Self::portal(&[], 0) }
+    pub fn simple() -> Self {
+        Self { describes: true, ..Self::portal(Formats::new(), 0) }
     }
 
-    pub fn portal(formats: &[Format], max_rows: u32) -> Self {
-        Self {
-            formats: Formats::from_slice(formats),
-            describes: false,
-            among_several: false,
-            room: if max_rows == 0 { u64::MAX } else { max_rows.into() },
-            overflow: VecDeque::new(),
-            overflow_bytes: 0,
-        }
+    pub fn portal(formats: Formats, max_rows: u32) -> Self {
+        let room = (max_rows != 0).then_some(max_rows.into());
+        Self { formats, describes: false, room, overflow: VecDeque::new(), overflow_bytes: 0 }
+    }
+
+    /// Counts a row, unless the client has had all that it asked for.
+    fn take_room(&mut self) -> bool {
+        let has_room = self.room != Some(0);
+        self.room = self.room.map(|room| room.saturating_sub(1));
+        has_room
     }
 
     pub fn put(&mut self, client: &mut dyn Client, row: &[u8]) -> Result<()> {
-        if self.room > 0 {
-            self.room -= 1;
-            client.reply(Reply::DataRow(row));
-            return Ok(());
+        if !self.take_room() {
+            return self.keep(row);
         }
+        client.reply(Reply::DataRow(row));
+        Ok(())
+    }
+
+    fn keep(&mut self, row: &[u8]) -> Result<()> {
         self.overflow_bytes += row.len() + size_of::<Vec<u8>>();
         if self.overflow_bytes > MAX_KEPT_BYTES {
             return Err(too_much_kept());
@@ -115,122 +106,94 @@ impl Sink {
         Ok(())
     }
 
-    fn put_huge(&mut self, client: &mut dyn Client, row: &Bytes) -> Result<()> {
-        if self.room == 0 {
-            return self.put(client, row);
+    pub fn put_huge(&mut self, client: &mut dyn Client, row: &Bytes) -> Result<()> {
+        if !self.take_room() {
+            return self.keep(row);
         }
-        self.room -= 1;
         client.reply_from(row, Reply::DataRow(row));
         Ok(())
     }
 }
 
-impl Conversation<'_> {
-    pub(crate) fn reply(&mut self, reply: Reply<'_>) {
-        self.client.reply(reply);
-    }
+/// Encodes the bodies of `DataRow` messages, in room that it keeps from one to the next.
+#[derive(Default)]
+pub(super) struct RowEncoder(Vec<u8>);
 
-    pub(crate) fn reply_from(&mut self, owner: &Bytes, reply: Reply<'_>) {
-        self.client.reply_from(owner, reply);
-    }
+/// Dropping it frees the room of a large row, which an idle session must not keep.
+pub(super) struct EncodedRow<'e>(&'e mut Vec<u8>);
 
-    pub(super) fn begin_rows(&mut self, columns: &[Column], sink: &Sink) {
-        if sink.describes {
-            self.describe_columns(Some(columns), &sink.formats);
-        }
-    }
-
-    pub(super) async fn send_row(
+impl RowEncoder {
+    /// For a row that is not [huge](huge::is_huge).
+    pub fn encode(
         &mut self,
         env: &Environment,
         columns: &[Column],
         row: &[Value],
-        sink: &mut Sink,
-    ) -> Result<()> {
-        let (is_huge, types) = (huge::is_huge(row)?, columns.iter().map(|column| column.ty));
-        self.send_notices();
-        if is_huge {
-            return Box::pin(self.send_huge_row(env, columns, row, sink)).await;
-        }
-        self.scratch.clear();
+        formats: &[Format],
+    ) -> Result<EncodedRow<'_>> {
+        let encoded = EncodedRow(&mut self.0);
         let written = metered(|| {
-            write_row(env, types, row, &sink.formats, &mut self.scratch);
+            write_row(env, columns.iter().map(|column| column.ty), row, formats, encoded.0);
             Ok(())
         });
-        let sent = (env.require_labels().and(written))
-            .and_then(|()| require_fit(&self.scratch))
-            .and_then(|()| sink.put(self.client, &self.scratch));
-        // An idle session must not keep the room of its largest row.
-        if self.scratch.capacity() > 4096 {
-            self.scratch = Vec::new();
-        }
-        sent
-    }
-
-    async fn send_huge_row(
-        &mut self,
-        env: &Environment,
-        columns: &[Column],
-        row: &[Value],
-        sink: &mut Sink,
-    ) -> Result<()> {
-        // A guest would copy it, only to find its answer too long.
-        if !self.state.handle.is_listed() {
-            return Err(SqlError::unsupported("a huge row in an errand"));
-        }
-        let formats = sink.formats.clone();
-        let fields = columns.iter().zip(row).enumerate();
-        let fields = fields.map(|(at, (it, value))| (it.ty, value, format_of(&sink.formats, at)));
-        let encoding = huge::encode_apart(env, fields, move |cx, types, row| {
-            let mut out = Vec::new();
-            write_row(cx, types.iter().copied(), row, &formats, &mut out);
-            out
-        });
-        let encoded = encoding.await;
-        let encoded = env.require_labels().and(encoded)?;
+        env.require_labels().and(written)?;
         require_fit(&encoded)?;
-        sink.put_huge(self.client, &encoded)
+        Ok(encoded)
     }
+}
 
-    pub(super) fn describe_columns(&mut self, columns: Option<&[Column]>, formats: &[Format]) {
-        let Some(columns) = columns else { return self.client.reply(Reply::NoData) };
-        let fields = columns.iter().enumerate().map(|(at, column)| Field {
-            name: &column.name,
-            table_oid: column.origin.map_or(0, |(table, _)| table),
-            column_number: column.origin.map_or(0, |(_, position)| position as i16 + 1),
-            type_oid: column.ty.oid(),
-            type_size: column.ty.length(),
-            type_modifier: column.typmod,
-            format: format_of(formats, at),
-        });
-        self.client.reply(Reply::RowDescription(&fields.collect::<smallvec::SmallVec<[_; 8]>>()));
-    }
+impl Deref for EncodedRow<'_> {
+    type Target = [u8];
 
-    /// A guest keeps them, and its errand is declined.
-    pub(super) fn send_notices(&mut self) {
-        if !self.state.handle.is_listed() {
-            return;
-        }
-        for (severity, notice) in self.state.notices.borrow_mut().drain(..) {
-            self.client.reply(Reply::Notice { severity, notice: &notice });
-        }
+    fn deref(&self) -> &[u8] {
+        self.0
     }
+}
 
-    /// Tells the client of the reported settings that have changed.
-    pub(super) fn report_settings(&mut self) {
-        let current = &self.state.settings.borrow().current;
-        if self.reported.as_ref().is_some_and(|reported| Rc::ptr_eq(reported, current)) {
-            return;
-        }
-        let before = self.reported.replace(current.clone());
-        let application = current.get("application_name").unwrap_or_default();
-        application.clone_into(&mut self.state.handle.activity.lock().application);
-        for name in KNOWN.iter().filter(|known| known.reported).map(|known| known.name) {
-            if let Some(value) = current.get(name)
-                && before.as_ref().is_none_or(|before| before.get(name) != Some(value))
-            {
-                self.client.reply(Reply::ParameterStatus { name, value });
-            }
+impl Drop for EncodedRow<'_> {
+    fn drop(&mut self) {
+        match self.0.capacity() {
+            ..=4096 => self.0.clear(),
+            _ => *self.0 = Vec::new(),
         }
     }
+}
+
+/// Encodes it on another thread.
+pub(super) async fn encode_huge_row(
+    env: &Environment,
+    columns: &[Column],
+    row: &[Value],
+    formats: &[Format],
+) -> Result<Bytes> {
+    let fields = columns.iter().zip(row).enumerate();
+    let fields = fields.map(|(at, (it, value))| (it.ty, value, format_of(formats, at)));
+    let formats = formats.to_vec();
+    let encoding = huge::encode_apart(env, fields, move |cx, types, row| {
+        let mut out = Vec::new();
+        write_row(cx, types.iter().copied(), row, &formats, &mut out);
+        out
+    });
+    let encoded = encoding.await;
+    let encoded = env.require_labels().and(encoded)?;
+    require_fit(&encoded)?;
+    Ok(encoded)
+}
+
+pub(super) fn describe_columns(
+    client: &mut dyn Client,
+    columns: Option<&[Column]>,
+    formats: &[Format],
+) {
+    let Some(columns) = columns else { return client.reply(Reply::NoData) };
+    let fields = columns.iter().enumerate().map(|(at, column)| Field {
+        name: &column.name,
+        table_oid: column.origin.map_or(0, |(table, _)| table),
+        column_number: column.origin.map_or(0, |(_, position)| position as i16 + 1),
+        type_oid: column.ty.oid(),
+        type_size: column.ty.length(),
+        type_modifier: column.typmod,
+        format: format_of(formats, at),
+    });
+    client.reply(Reply::RowDescription(&fields.collect::<smallvec::SmallVec<[_; 8]>>()));
 }

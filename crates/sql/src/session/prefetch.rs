@@ -14,9 +14,9 @@ use smallvec::SmallVec;
 use super::Conversation;
 use super::errand::Trip;
 use super::parameters::{decode, is_long};
-use super::plan::{Plan, Source};
 use crate::Request;
 use crate::environment::Environment;
+use crate::runner::{Plan, Runner, Source};
 
 /// The most statements of a pipeline whose blocks are fetched together.
 const MAX_PREFETCHED: usize = 64;
@@ -28,14 +28,16 @@ const ROUTE_AGAIN: Duration = Duration::from_millis(100);
 impl Conversation<'_> {
     /// If the pipeline `may_leave`, gives up when one of its leaves gets a home on another node.
     pub(super) async fn prefetch(&mut self, may_leave: bool) -> Option<Trip> {
+        let Runner { env, block } = self.runner;
         let mut guesses = SmallVec::<[(Arc<Plan>, usize); 8]>::new();
         let mut parsed: Option<(&[u8], Arc<Source>)> = None;
-        let (mut in_block, mut commits) = (!self.block.is_idle(), false);
-        for (at, request) in self.requests.iter().enumerate() {
-            self.prefetched = at + 1;
+        let (mut in_block, mut commits) = (!block.is_idle(), false);
+        for (at, request) in self.link.requests.iter().enumerate() {
+            self.link.prefetched = at + 1;
             match request {
                 Request::Bind(bind) => {
-                    let (source, plan) = match (&parsed, self.statements.get(&bind.statement[..])) {
+                    let prepared = env.session.statements.find(&bind.statement);
+                    let (source, plan) = match (&parsed, &prepared) {
                         (Some((name, source)), _) if *name == bind.statement => {
                             (source, source.unchecked_plan())
                         }
@@ -48,7 +50,7 @@ impl Conversation<'_> {
                     }
                 }
                 Request::Parse { statement, sql, param_types } => {
-                    let plans = self.state.engine.worker().plans.lock();
+                    let plans = env.local.engine.worker().plans.lock();
                     let source =
                         str::from_utf8(sql).ok().and_then(|sql| plans.find(sql, param_types));
                     parsed = source.map(|source| (&statement[..], source));
@@ -67,10 +69,11 @@ impl Conversation<'_> {
         if guesses.len() < 2 && !dashes {
             return None;
         }
-        let env = self.enter().ok()?;
+        block.enter().ok()?;
         let is_alone = guesses.len() < 2;
         let with_params = |(plan, at): (Arc<Plan>, usize)| {
-            let (Request::Bind(bind), types) = (&self.requests[at], plan.prepared.parameters())
+            let (Request::Bind(bind), types) =
+                (&self.link.requests[at], plan.prepared.parameters())
             else {
                 return None;
             };
@@ -78,7 +81,7 @@ impl Conversation<'_> {
             let params = match is_alone {
                 true => Vec::new(),
                 false if is_long(bind) => return None,
-                false => decode(&env, types, &bind.param_formats, params).ok()?,
+                false => decode(env, types, &bind.param_formats, params).ok()?,
             };
             Some((plan, params))
         };
@@ -97,7 +100,7 @@ impl Conversation<'_> {
             }
         };
         baton_host::rare!("errand: it leaves after waiting for its leaves");
-        self.forget_transaction();
+        block.forget_transaction();
         Some(trip)
     }
 }

@@ -6,37 +6,13 @@
 
 use baton_syntax::ast::{Body, Expr, Select};
 use baton_syntax::{Command, Control, Statement};
-use baton_values::SqlError;
 
-use super::transaction::Purpose;
-use super::{Conversation, Outcome, Stop};
-use crate::{Request, TransactionStatus};
+use crate::runner::Purpose;
 
-const LONGEST_RESET: usize = 4096;
+/// A longer text is not taken for a reset, even before it is parsed.
+pub(super) const LONGEST_RESET: usize = 4096;
 
-impl Conversation<'_> {
-    /// Call this before a request's text is parsed, which may fail before its purpose is known.
-    pub(super) fn note_request(&mut self, request: &Request) {
-        if let Request::Query(sql) | Request::Parse { sql, .. } = request {
-            self.has_worked |= sql.len() > LONGEST_RESET;
-            self.block.purpose = Purpose::Work;
-        }
-    }
-
-    /// Call this before anything is done for a statement.
-    pub(super) fn note_purpose(&mut self, statement: Option<&Statement>) {
-        self.has_worked = self.has_worked || !statement.is_none_or(only_resets);
-        self.block.purpose = statement.map_or(Purpose::Work, purpose_of);
-    }
-
-    /// Ends the session if a timeout or a fault has stopped an exchange that only resets it.
-    pub(super) fn check_reset(&self, error: &SqlError) -> Outcome {
-        let is_reset = !self.has_worked && self.block.status == TransactionStatus::Idle;
-        if is_reset && error.state.is_trouble_of_cluster() { Err(Stop::Close) } else { Ok(()) }
-    }
-}
-
-fn purpose_of(statement: &Statement) -> Purpose {
+pub(super) fn purpose_of(statement: &Statement) -> Purpose {
     use Command::{Close, Deallocate};
     match statement {
         Statement::Control(Control::Release(_) | Control::RollbackTo(_)) => Purpose::CleanUp,
@@ -70,7 +46,7 @@ pub(super) fn may_reset(statement: &Statement) -> bool {
 }
 
 /// Whether it does nothing else, and so can't be slow by its own doing.
-fn only_resets(statement: &Statement) -> bool {
+pub(super) fn only_resets(statement: &Statement) -> bool {
     let is_given = |arg: &Expr| matches!(arg, Expr::Literal(_) | Expr::Parameter(_));
     let resets = |expr: &Expr| {
         matches!(expr, Expr::Call(call) if call.args.iter().all(is_given)

@@ -1,6 +1,5 @@
 //! Makes a session from the parameters of a startup packet.
 
-use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,7 +9,7 @@ use baton_values::{Result, sql_error};
 
 use super::Session;
 use crate::engine::{Handle, Service};
-use crate::environment::{Environment, SessionState, wall_clock};
+use crate::environment::{Environment, Local, SessionState, wall_clock};
 use crate::settings::Settings;
 use crate::{DATABASE, Engine};
 
@@ -46,16 +45,16 @@ impl Session {
         };
         settings.extend(parameters.iter().filter(|(name, _)| is_setting(name)).cloned());
         let defaults: Vec<_> = directory.settings_of(role.oid).collect();
-        let session = Self::for_role(engine, directory, role, &defaults, &settings)?;
-        session.handle.activity.lock().client = client;
-        Ok(Self(Environment::new(&session, service)))
+        let env = Self::for_role(engine, service, directory, role, &defaults, &settings)?;
+        env.local.handle.activity.lock().client = client;
+        Ok(Self(env))
     }
 
     /// The superuser's connection to the current life, for the node's own work.
     pub(crate) async fn internal(engine: &Arc<Engine>) -> Result<Rc<Environment>> {
         let (service, directory) = engine.admit().await?;
         let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
-        Ok(Environment::new(&Self::for_role(engine, &directory, superuser, &[], &[])?, service))
+        Self::for_role(engine, service, &directory, superuser, &[], &[])
     }
 
     /// The same, but not listed among the node's sessions, so that it can't be seen in what it reports.
@@ -63,46 +62,34 @@ impl Session {
         let (service, directory) = engine.admit().await?;
         let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
         let settings = Settings::new(superuser, &directory, &[], &[], &mut Vec::new())?;
-        Ok(Environment::new(&Self::with(engine, Handle::unlisted(), settings), service))
+        let local = Local::new(engine, Handle::unlisted());
+        Ok(Environment::new(SessionState::new(settings), local, service))
     }
 
     /// The same with no role yet, for a guest or for a life that admits no sessions yet.
     pub(crate) fn unlisted(engine: &Arc<Engine>, service: Arc<Service>) -> Rc<Environment> {
-        let session = Self::with(engine, Handle::unlisted(), Settings::default());
-        session.statement_time.set(wall_clock());
-        Environment::new(&session, service)
+        let local = Local::new(engine, Handle::unlisted());
+        local.statement_time.set(wall_clock());
+        Environment::new(SessionState::new(Settings::default()), local, service)
     }
 
     fn for_role(
         engine: &Arc<Engine>,
+        service: Arc<Service>,
         directory: &Directory,
         role: &Role,
         defaults: &[&(String, String)],
         given: &[(String, String)],
-    ) -> Result<Rc<SessionState>> {
+    ) -> Result<Rc<Environment>> {
         let mut warnings = Vec::new();
         let settings = Settings::new(role, directory, defaults, given, &mut warnings)?;
         let application = settings.get("application_name")?.1.to_owned();
         let handle = engine.sessions.add(role.oid, wall_clock());
         handle.activity.lock().application = application;
-        let session = Self::with(engine, handle, settings);
-        warnings.into_iter().for_each(|warning| session.notice(warning));
-        Ok(session)
-    }
-
-    fn with(engine: &Arc<Engine>, handle: Arc<Handle>, settings: Settings) -> Rc<SessionState> {
-        let (notices, drawn, transaction_time, statement_time) = Default::default();
-        Rc::new(SessionState {
-            engine: engine.clone(),
-            handle,
-            settings: RefCell::new(settings),
-            notices,
-            drawn,
-            lock_changes: Default::default(),
-            transaction_time,
-            statement_time,
-            stopwatch: Default::default(),
-        })
+        let env =
+            Environment::new(SessionState::new(settings), Local::new(engine, handle), service);
+        warnings.into_iter().for_each(|warning| env.notice(warning));
+        Ok(env)
     }
 }
 

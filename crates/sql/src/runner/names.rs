@@ -1,6 +1,10 @@
 //! A session's statements or portals, by name.
 
 use baton_model::HashMap;
+use baton_values::{Result, sql_error};
+
+/// Bounds what a session can keep under names, of each kind.
+const MAX_NAMED: usize = 100_000;
 
 /// The unnamed one has the empty name. Nearly every request is about that one, so it has a place of
 /// its own, which takes no hashing and no allocation.
@@ -61,4 +65,13 @@ impl<T> ByName<T> {
         self.unnamed = None;
         self.named.clear();
     }
+}
+
+pub(super) fn check_count(count: usize, things: &str) -> Result<()> {
+    if count >= MAX_NAMED {
+        let message = format!("a session may have at most {MAX_NAMED} {things}");
+        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+    }
+    // Each is small, but together they are large work.
+    baton_values::check_room(count << 13)
 }

@@ -1,28 +1,24 @@
 //! The utility statements that act on the session, and the few that only lock or maintain.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_catalog::{Deferral, Named, Privileges, Relation};
 use baton_query::{Column, Expression, Purpose, resolve_type};
 use baton_syntax::ast::Expr;
-use baton_syntax::{Command, Fetch, Name, SettingScope};
+use baton_syntax::{Command, Name, SettingScope};
 use baton_transactions::{TableLock, Wait};
-use baton_values::{NO_TYPMOD, Result, SqlState, Type, Value, sql_error};
+use baton_values::{NO_TYPMOD, Result, SqlState, Type, sql_error};
 
-use super::cursor::no_cursor;
-use super::execute::{Ran, plan_for};
-use super::output::Sink;
-use super::plan::Source;
-use super::portal::Prepared;
-use super::{Conversation, Outcome, Stop};
+use super::execute::prepare_for_commits;
+use super::fetch::no_cursor;
+use super::{Call, Caller, Outcome, Prepared, Ran, Runner, Source, Stop, needs_catalog};
+use crate::ddl;
 use crate::environment::Environment;
 use crate::settings::{KNOWN, Known, join_values};
-use crate::{TransactionStatus, ddl};
 
-impl Conversation<'_> {
+impl Runner {
     /// The columns of the rows that a command returns, if it returns any.
-    pub(super) fn command_columns(&self, command: &Command) -> Result<Option<Vec<Column>>> {
+    pub fn command_columns(&self, command: &Command) -> Result<Option<Vec<Column>>> {
         let text = |name: &str| Column {
             name: name.into(),
             ty: Type::Text,
@@ -32,17 +28,18 @@ impl Conversation<'_> {
         Ok(match command {
             Command::Show(None) => Some(["name", "setting", "description"].map(text).into()),
             Command::Show(Some(name)) => {
-                Some(vec![text(&self.state.settings.borrow().get(name)?.0)])
+                Some(vec![text(&self.env.session.settings.borrow().get(name)?.0)])
             }
             Command::Fetch(fetch) if !fetch.discard => {
                 let name = fetch.cursor.as_bytes();
-                let of_portal = || self.portals.get(name)?.statement.last_plan();
-                let plan = self.cursors.get(name).map(|it| it.plan.clone()).or_else(of_portal);
+                let portals = &self.block.portals;
+                let of_portal = || portals.portal(name)?.0.last_plan();
+                let plan = portals.cursor(name).map(|(plan, _)| plan).or_else(of_portal);
                 plan.and_then(|plan| Some(plan.prepared.columns()?.to_vec()))
             }
             // What `PREPARE` made is a query, so this goes no deeper.
             Command::Execute { name, .. } => {
-                let plan = self.statement(name.as_bytes())?.last_plan();
+                let plan = self.env.session.statements.get(name.as_bytes())?.last_plan();
                 plan.and_then(|plan| Some(plan.prepared.columns()?.to_vec()))
             }
             _ => None,
@@ -50,35 +47,35 @@ impl Conversation<'_> {
     }
 
     pub(super) async fn command(
-        &mut self,
+        &self,
+        caller: &mut impl Caller,
         command: &Command,
-        prepared: Option<&Prepared>,
-        params: Vec<Value>,
-        sink: &mut Sink,
+        call: Call<'_>,
     ) -> Outcome<Ran> {
+        let Runner { env, block } = self;
         if let Command::DiscardAll = command {
-            self.require_alone("DISCARD ALL", sink)?;
+            self.require_alone("DISCARD ALL", &call)?;
             // A pool ignores the answer, and would lend the session to a stranger as it stands.
-            return self.discard_all().await.map(|()| "DISCARD ALL".into()).or(Err(Stop::Close));
+            let discarded = self.discard_all(caller).await;
+            return discarded.map(|()| "DISCARD ALL".into()).or(Err(Stop::Close));
         }
         // A held cursor can go back by one `FETCH` only, so earlier replies must stand.
-        self.confirm().await?;
-        let env = &self.start_statement().await?;
-        let in_block = self.block.status != TransactionStatus::Idle || sink.among_several;
+        caller.confirm().await?;
+        self.start_statement(caller).await?;
         let require_block =
-            |this: &Self, what| if in_block { Ok(()) } else { this.require_block(what) };
+            |what| if call.among_several { Ok(()) } else { block.require_block(what) };
+        let statements = &env.session.statements;
         let tag = match command {
             Command::Set { scope, name, values } => {
                 if *scope == SettingScope::Transaction {
-                    require_block(self, "SET LOCAL").unwrap_or_else(|it| self.state.notice(it));
+                    require_block("SET LOCAL").unwrap_or_else(|it| env.notice(it));
                 }
                 env.set(name, join_values(name, values)?.as_deref(), *scope)?;
                 "SET"
             }
             Command::SetModes { scope, prefix, modes } => {
                 if *scope == SettingScope::Transaction {
-                    require_block(self, "SET TRANSACTION")
-                        .unwrap_or_else(|it| self.state.notice(it));
+                    require_block("SET TRANSACTION").unwrap_or_else(|it| env.notice(it));
                 }
                 for (mode, value) in modes {
                     env.set(&format!("{prefix}transaction_{mode}"), Some(value), *scope)?;
@@ -86,7 +83,7 @@ impl Conversation<'_> {
                 "SET"
             }
             Command::SetConstraints { names, deferred } => {
-                require_block(self, "SET CONSTRAINTS").unwrap_or_else(|it| self.state.notice(it));
+                require_block("SET CONSTRAINTS").unwrap_or_else(|it| env.notice(it));
                 set_constraints(env, names, *deferred).await?;
                 "SET CONSTRAINTS"
             }
@@ -94,59 +91,59 @@ impl Conversation<'_> {
                 env.set(name, None, SettingScope::Session).map(|()| "RESET")?
             }
             Command::Reset(None) => {
-                self.state.settings.borrow_mut().reset_all(&env.access.directory())?;
+                env.session.settings.borrow_mut().reset_all(&env.access.directory())?;
                 "RESET"
             }
             Command::Show(name) => {
-                Box::pin(self.show(env, command, name.as_deref(), sink)).await.map(|()| "SHOW")?
+                Box::pin(self.show(caller, command, name.as_deref())).await.map(|()| "SHOW")?
             }
             Command::Prepare { name, types, query } => {
                 let declared = types.iter().map(|ty| Ok(Some(resolve_type(&**env, ty)?.0)));
                 let source = Source::named(name, declared.collect::<Result<_>>()?, query.clone());
                 let prepared = Prepared::new(env, Arc::new(source)).await?;
-                self.keep_statement(name.as_bytes(), prepared).map(|()| "PREPARE")?
+                statements.add(caller, name.as_bytes(), prepared).map(|()| "PREPARE")?
             }
             Command::Execute { name, arguments } => {
-                return self.execute_prepared(env, name, arguments, sink).await;
+                return self.execute_prepared(caller, name, arguments).await;
             }
             Command::Deallocate(Some(name)) => {
-                self.statement(name.as_bytes())?;
-                self.close_statement(name.as_bytes());
+                statements.get(name.as_bytes())?;
+                statements.close(caller, name.as_bytes());
                 "DEALLOCATE"
             }
             Command::Deallocate(None) => {
-                self.close_named_statements();
+                statements.close_all_named(caller);
                 "DEALLOCATE ALL"
             }
             Command::Declare(declare) => {
                 if !declare.hold {
-                    require_block(self, "DECLARE CURSOR")?;
+                    require_block("DECLARE CURSOR")?;
                 }
-                let plan = plan_for(env, &declare.query, prepared).await?;
-                self.declare(env, declare, plan, params).await.map(|()| "DECLARE CURSOR")?
+                let plan = self.plan_for(&declare.query, call.prepared).await?;
+                self.declare(declare, plan, call.params).await.map(|()| "DECLARE CURSOR")?
             }
-            Command::Fetch(Fetch { cursor, movement, discard }) => {
-                let sink = Some(sink).filter(|_| !discard);
-                let count = self.fetch(env, cursor.as_bytes(), *movement, sink).await?;
-                return Ok(Ran::counted(if *discard { "MOVE" } else { "FETCH" }, count));
+            Command::Fetch(fetch) => {
+                let count = self.fetch(caller, fetch).await?;
+                return Ok(Ran::counted(if fetch.discard { "MOVE" } else { "FETCH" }, count));
             }
             Command::Close(Some(name)) => {
                 let name = name.as_bytes();
-                let found = self.portals.remove(name).is_some() || self.close_cursor(name);
+                let found = block.portals.remove_portal(name).is_some()
+                    || block.portals.close_cursor(caller, name);
                 found.then_some("CLOSE CURSOR").ok_or_else(|| no_cursor(name))?
             }
             Command::Close(None) => {
-                self.close_all_cursors();
+                block.portals.close_all_named(caller);
                 "CLOSE CURSOR ALL"
             }
             Command::DiscardAll => unreachable!("it has been run"),
             Command::DiscardSequences => {
-                self.state.drawn.take();
+                env.session.drawn.take();
                 "DISCARD SEQUENCES"
             }
             Command::Vacuous(tag) => tag,
             Command::Lock { tables, mode, wait } => {
-                require_block(self, "LOCK TABLE")?;
+                require_block("LOCK TABLE")?;
                 for name in tables {
                     lock(env, name, *mode, *wait).await?;
                 }
@@ -154,21 +151,21 @@ impl Conversation<'_> {
             }
             Command::Maintain { tag, tables } => {
                 if *tag == "VACUUM" {
-                    self.require_alone(tag, sink)?;
+                    self.require_alone(tag, &call)?;
                 }
                 for Name { schema, name } in tables {
                     env.access.relation(schema.as_deref(), name, TableLock::AccessShare).await?;
                 }
                 if *tag == "VACUUM" {
-                    self.commit_implicit().await?;
+                    block.commit(caller).await?;
                 }
                 tag
             }
             Command::VacuumFull(tables) => {
-                self.require_alone("VACUUM", sink)?;
-                self.prepare_for_commits().await?;
+                self.require_alone("VACUUM", &call)?;
+                prepare_for_commits(caller).await?;
                 Box::pin(ddl::vacuum_full(env, tables)).await?;
-                self.commit_implicit().await.map(|()| "VACUUM")?
+                block.commit(caller).await.map(|()| "VACUUM")?
             }
             Command::Checkpoint => {
                 env.require_superuser("run CHECKPOINT")?;
@@ -179,33 +176,32 @@ impl Conversation<'_> {
     }
 
     async fn show(
-        &mut self,
-        env: &Environment,
+        &self,
+        caller: &mut impl Caller,
         command: &Command,
         name: Option<&str>,
-        sink: &mut Sink,
     ) -> Result<()> {
         let columns = self.command_columns(command)?.expect("SHOW returns rows");
-        let settings = self.state.settings.borrow().clone();
-        self.begin_rows(&columns, sink);
+        let settings = self.env.session.settings.borrow().clone();
+        caller.begin_rows(&columns, None);
         if let Some(name) = name {
-            return self.send_row(env, &columns, &[settings.get(name)?.1.into()], sink).await;
+            return caller.send_row(&columns, &[settings.get(name)?.1.into()]).await;
         }
         for Known { name, .. } in KNOWN.iter() {
             let row = [(*name).into(), settings.get(name)?.1.into(), "".into()];
-            self.send_row(env, &columns, &row, sink).await?;
+            caller.send_row(&columns, &row).await?;
         }
         Ok(())
     }
 
     async fn execute_prepared(
-        &mut self,
-        env: &Rc<Environment>,
+        &self,
+        caller: &mut impl Caller,
         name: &str,
         arguments: &[Expr],
-        sink: &mut Sink,
     ) -> Outcome<Ran> {
-        let prepared = self.statement(name.as_bytes())?;
+        let env = &self.env;
+        let prepared = env.session.statements.get(name.as_bytes())?;
         if !prepared.is_query() {
             return Err(
                 baton_values::SqlError::unsupported("EXECUTE of a utility statement").into()
@@ -218,7 +214,7 @@ impl Conversation<'_> {
         if prepared.last_plan().is_some_and(|plan| plan.names_relations) {
             env.listing().await?;
         }
-        if prepared.types.iter().copied().any(super::portal::needs_catalog) {
+        if prepared.types.iter().copied().any(needs_catalog) {
             env.access.refresh().await?;
         }
         let mut params = Vec::new();
@@ -228,21 +224,22 @@ impl Conversation<'_> {
             params.push(bound.await?.eval(&**env, &[]).await?);
         }
         let plan = prepared.plan(env).await?;
-        self.run_plan(env, plan, params, env.statement(), sink).await
+        self.run_plan(caller, plan, params, env.statement()).await
     }
 
     /// It commits at once, so that no later error brings the settings back.
-    async fn discard_all(&mut self) -> Outcome {
-        let env = self.start_statement().await?;
-        self.close_all_cursors();
-        self.close_named_statements();
-        self.state.drawn.take();
-        self.state.note_lock_change(env.connection.holds_advisory_locks());
+    async fn discard_all(&self, caller: &mut impl Caller) -> Outcome {
+        let Runner { env, block } = self;
+        self.start_statement(caller).await?;
+        block.portals.close_all_named(caller);
+        env.session.statements.close_all_named(caller);
+        env.session.drawn.take();
+        env.local.note_lock_change(env.connection.holds_advisory_locks());
         env.connection.advisory_unlock_all();
         env.connection.abort_next_xid();
         env.set("session_authorization", None, SettingScope::Session)?;
-        self.state.settings.borrow_mut().reset_all(&env.access.directory())?;
-        self.commit_implicit().await
+        env.session.settings.borrow_mut().reset_all(&env.access.directory())?;
+        block.commit(caller).await
     }
 }
 

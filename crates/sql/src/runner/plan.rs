@@ -4,15 +4,17 @@
 //! each worker keeps the texts that it has seen, parsed and planned. A shared plan is checked
 //! against the catalog like any other, which covers the role and the search path too.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{Dependencies, Relation};
 use baton_host::Instant;
 use baton_model::HashMap;
+use baton_query::Execution;
 use baton_syntax::{Command, Ddl, Query, Statement};
 use baton_values::meter::metered;
-use baton_values::{Result, Type, quote_ident, sql_error};
+use baton_values::{Result, Type, Value, quote_ident, sql_error};
 use parking_lot::Mutex;
 
 use crate::environment::{Consulted, Environment};
@@ -70,6 +72,47 @@ impl Plan {
         let (prepared, consulted) = (Arc::new(prepared), env.consulted.get());
         let shape = shape(&prepared);
         Ok(Self { prepared, dependencies, consulted, names_relations, shape, is_portable: false })
+    }
+
+    pub async fn without_parameters(env: &Environment, query: &Query) -> Result<Arc<Self>> {
+        Self::with_only(env, query, &[]).await
+    }
+
+    /// Fails if the query has more parameters than these.
+    pub async fn with_only(
+        env: &Environment,
+        query: &Query,
+        types: &[Option<Type>],
+    ) -> Result<Arc<Self>> {
+        let plan = Plan::new(env, query, types).await?;
+        match plan.prepared.parameters().len() {
+            count if count == types.len() => Ok(plan),
+            count => Err(sql_error!(UNDEFINED_PARAMETER, "there is no parameter ${count}")),
+        }
+    }
+
+    /// Starts a run of the plan, whose locks are held.
+    pub async fn start(
+        &self,
+        env: &Rc<Environment>,
+        params: Vec<Value>,
+        statement: baton_transactions::Statement,
+    ) -> Result<Execution> {
+        if self.prepared.writes() {
+            env.require_writable(match self.prepared.command() {
+                baton_query::Command::Insert => "INSERT",
+                baton_query::Command::Update => "UPDATE",
+                baton_query::Command::Delete => "DELETE",
+                baton_query::Command::Select | baton_query::Command::Explain => {
+                    "a query that locks or changes rows"
+                }
+            })?;
+        }
+        env.note_query(&statement).await?;
+        if self.names_relations {
+            Box::pin(env.listing()).await?;
+        }
+        Ok(Execution::new(env.clone(), self.prepared.clone(), params, statement))
     }
 
     /// Takes the plan's locks, and says whether it may be run. One that turned a relation's name

@@ -1,0 +1,96 @@
+//! A session's state outside its transactions, in two parts: what means the same on any node, and
+//! what belongs to this one.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+
+use baton_values::{Oid, SqlError};
+use serde::{Deserialize, Serialize};
+
+use crate::engine::{Engine, Handle, Phase, Stopwatch};
+use crate::runner::PreparedStatements;
+use crate::settings::{Modes, Settings};
+
+/// What a client has built up, and would need on another node to go on as if nothing had happened.
+///
+/// Nothing here may refer to this node, its life or its connection. Between transactions, only three
+/// things tie a session to its node, and none is here: session-level advisory locks and the ID from
+/// `baton_next_xact_id()` are its connection's, and held cursors are its runner's.
+pub(crate) struct SessionState {
+    pub settings: RefCell<Settings>,
+    pub statements: PreparedStatements,
+    pub drawn: RefCell<Drawn>,
+}
+
+/// What `currval` and `lastval` answer.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Drawn {
+    pub(super) by_sequence: BTreeMap<Oid, i64>,
+    pub(super) last_sequence: Option<Oid>,
+}
+
+/// The session's place on this node, and what it notes there while it runs a request.
+pub(crate) struct Local {
+    pub engine: Arc<Engine>,
+    pub handle: Arc<Handle>,
+    /// Each with its severity, waiting to be sent.
+    pub notices: RefCell<Vec<(&'static str, SqlError)>>,
+    /// How often it has taken or released a session-level advisory lock, which nothing can undo.
+    pub lock_changes: Cell<u64>,
+    pub transaction_time: Cell<i64>,
+    pub statement_time: Cell<i64>,
+    pub stopwatch: Stopwatch,
+}
+
+impl SessionState {
+    pub fn new(settings: Settings) -> Self {
+        let (statements, drawn) = Default::default();
+        Self { settings: RefCell::new(settings), statements, drawn }
+    }
+
+    pub fn modes(&self) -> Modes {
+        self.settings.borrow().modes
+    }
+}
+
+impl Drawn {
+    pub fn absorb(&mut self, later: Self) {
+        self.by_sequence.extend(later.by_sequence);
+        self.last_sequence = later.last_sequence.or(self.last_sequence);
+    }
+}
+
+impl Local {
+    pub fn new(engine: &Arc<Engine>, handle: Arc<Handle>) -> Self {
+        let (notices, lock_changes, transaction_time, statement_time, stopwatch) =
+            Default::default();
+        let engine = engine.clone();
+        Self { engine, handle, notices, lock_changes, transaction_time, statement_time, stopwatch }
+    }
+
+    /// Polls the work of a client, or of a forwarded transaction.
+    pub async fn run<T>(&self, work: Pin<&mut impl Future<Output = T>>) -> T {
+        self.stopwatch.time(pin!(baton_query::taking_turns(work))).await
+    }
+
+    pub fn note_lock_change(&self, has_changed: bool) {
+        self.lock_changes.update(|count| count + u64::from(has_changed));
+    }
+
+    pub fn show_activity(&self, text: &Arc<str>) {
+        let now = self.statement_time.get();
+        let mut activity = self.handle.activity.lock();
+        activity.query = Some(text.clone());
+        (activity.phase, activity.phase_started) = (Phase::Active, now);
+        activity.query_started = Some(now);
+        activity.transaction_started.get_or_insert(now);
+    }
+}
+
+impl Drop for Local {
+    fn drop(&mut self) {
+        self.engine.sessions.remove(&self.handle);
+    }
+}

@@ -1,0 +1,218 @@
+//! One cursor, which reads its query only as far as it is moved. It keeps the rows behind it if it
+//! was declared `SCROLL`, and reads all those ahead at the commit if it was declared `WITH HOLD`.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use baton_query::Execution;
+use baton_syntax::{Declare, Movement};
+use baton_values::{Result, SqlError, Value, sql_error};
+
+use super::portals::{MAX_KEPT_BYTES, too_much_kept};
+use super::{Caller, Outcome, Plan, Portal, Progress, cannot_be_run};
+use crate::environment::Environment;
+use crate::{Format, Formats};
+
+pub(crate) struct Cursor {
+    /// That of a `FETCH` in a simple query.
+    format: Format,
+    /// Those of an `Execute`.
+    pub formats: Formats,
+    pub hold: bool,
+    /// Zero once the cursor has outlived its transaction.
+    pub epoch: u64,
+    held: bool,
+    scroll: bool,
+    /// An error has stopped it, and it can only be closed.
+    failed: bool,
+    pub plan: Arc<Plan>,
+    /// `None` once it has given its last row.
+    execution: Option<Execution>,
+    /// The last of the rows that were read. Rows are numbered from 1.
+    kept: VecDeque<Vec<Value>>,
+    kept_bytes: usize,
+    read: i64,
+    /// The current row: 0 before the first, and one more than `read` after the last.
+    position: i64,
+    /// The position before the last movement. A held cursor can still return there.
+    start: i64,
+}
+
+impl Cursor {
+    fn new(plan: Arc<Plan>, execution: Option<Execution>, epoch: u64) -> Self {
+        Self {
+            format: Format::Text,
+            formats: Formats::new(),
+            hold: false,
+            epoch,
+            held: false,
+            scroll: false,
+            failed: false,
+            plan,
+            execution,
+            kept: VecDeque::new(),
+            kept_bytes: 0,
+            read: 0,
+            position: 0,
+            start: 0,
+        }
+    }
+
+    pub fn declared(declare: &Declare, plan: Arc<Plan>, execution: Execution, epoch: u64) -> Self {
+        let format = if declare.binary { Format::Binary } else { Format::Text };
+        Self {
+            format,
+            formats: Formats::from_slice(&[format]),
+            hold: declare.hold,
+            scroll: declare.scroll,
+            ..Self::new(plan, Some(execution), epoch)
+        }
+    }
+
+    /// One that goes on from where the portal stands.
+    pub fn of_portal(Portal { statement, formats, progress, epoch }: Portal) -> Result<Self> {
+        const PAST_ANY_ROW: i64 = 1 << 62;
+        let plan = statement.last_plan().filter(|_| statement.is_query());
+        let (plan, read, execution) = match (progress, plan) {
+            (Progress::Suspended(execution, plan), _) if plan.prepared.is_plain_select() => {
+                (plan, execution.count() as i64, Some(*execution))
+            }
+            (Progress::Finished, Some(plan)) => (plan, PAST_ANY_ROW, None),
+            (Progress::Failed, Some(plan)) => {
+                return Ok(Self { failed: true, ..Self::new(plan, None, epoch) });
+            }
+            _ => {
+                return Err(SqlError::unsupported("FETCH or MOVE in a portal other than a SELECT"));
+            }
+        };
+        Ok(Self { formats, read, position: read, ..Self::new(plan, execution, epoch) })
+    }
+
+    /// Takes back a held cursor's last movement.
+    pub fn return_to(&mut self, position: i64) {
+        self.position = position;
+    }
+
+    pub fn position(&self) -> i64 {
+        self.position
+    }
+
+    pub fn fail(&mut self) {
+        (self.failed, self.execution) = (true, None);
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.held
+    }
+
+    pub fn outlive_transaction(&mut self) {
+        (self.held, self.epoch) = (true, 0);
+    }
+
+    pub async fn read_to_end(&mut self, env: &Environment) -> Result<()> {
+        if self.plan.names_relations {
+            env.listing().await?;
+        }
+        while self.read_one().await? {}
+        env.require_labels()
+    }
+
+    async fn read_one(&mut self) -> Result<bool> {
+        let Some(execution) = &mut self.execution else { return Ok(false) };
+        let Some(row) = execution.next().await? else {
+            self.execution = None;
+            return Ok(false);
+        };
+        self.kept_bytes += size_of_row(row);
+        self.kept.push_back(row.to_vec());
+        self.read += 1;
+        // Any row that can be stored can be fetched.
+        let is_too_much = self.kept_bytes > MAX_KEPT_BYTES && self.kept.len() > 1;
+        if is_too_much { Err(too_much_kept()) } else { Ok(true) }
+    }
+
+    /// Moves to a row, or as near as there is one, and says whether that is a row.
+    async fn seek(&mut self, target: i64) -> Result<bool> {
+        let is_forgotten = (1..self.first_kept()).contains(&target);
+        if is_forgotten || target < self.position && !self.scroll {
+            return Err(only_forward());
+        }
+        let needed = if self.held { self.start } else { target };
+        loop {
+            while !self.scroll && !self.kept.is_empty() && self.first_kept() < needed {
+                self.kept_bytes -= self.kept.pop_front().map_or(0, |row| size_of_row(&row));
+            }
+            if self.read >= target || !self.read_one().await? {
+                break;
+            }
+        }
+        self.position = target.clamp(0, self.read + 1);
+        Ok((1..=self.read).contains(&self.position))
+    }
+
+    fn first_kept(&self) -> i64 {
+        self.read + 1 - self.kept.len() as i64
+    }
+
+    fn current(&self) -> &[Value] {
+        &self.kept[(self.position - self.first_kept()) as usize]
+    }
+
+    /// The row that a movement reaches first, the step to the next, and how many it visits.
+    async fn route(&mut self, env: &Environment, movement: Movement) -> Result<(i64, i64, u64)> {
+        Ok(match movement {
+            Movement::By(count) => {
+                (self.position + count.signum(), count.signum(), count.unsigned_abs())
+            }
+            Movement::Relative(offset) => (self.position.saturating_add(offset), 0, 1),
+            Movement::Absolute(row @ 0..) => (row, 0, 1),
+            Movement::Absolute(_) if !self.scroll => return Err(only_forward()),
+            Movement::Absolute(from_end) => {
+                self.read_to_end(env).await?;
+                (self.read + 1 + from_end, 0, 1)
+            }
+        })
+    }
+
+    /// Makes the movement, and counts the rows that it passes. They go to the caller, if one is given.
+    pub async fn travel(
+        &mut self,
+        env: &Environment,
+        name: &[u8],
+        movement: Movement,
+        mut caller: Option<&mut impl Caller>,
+    ) -> Outcome<u64> {
+        self.start = self.position;
+        if self.failed {
+            return Err(cannot_be_run(name).into());
+        }
+        let plan = self.plan.clone();
+        let columns = plan.prepared.columns().unwrap_or_default();
+        if plan.names_relations {
+            env.listing().await?;
+        }
+        if let Some(caller) = &mut caller {
+            caller.begin_rows(columns, Some(self.format));
+        }
+        let (mut target, step, count) = self.route(env, movement).await?;
+        let mut visited = 0;
+        while visited < count && self.seek(target).await? {
+            if let Some(caller) = &mut caller {
+                caller.send_row(columns, self.current()).await?;
+                caller.flush_if_full().await?;
+            }
+            (target, visited) = (target + step, visited + 1);
+        }
+        env.require_labels()?;
+        Ok(visited)
+    }
+}
+
+fn size_of_row(row: &[Value]) -> usize {
+    size_of::<Vec<Value>>() + row.iter().map(Value::memory_size).sum::<usize>()
+}
+
+fn only_forward() -> SqlError {
+    sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward")
+        .with_hint("Declare it with SCROLL option to enable backward scan.")
+}

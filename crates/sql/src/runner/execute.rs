@@ -1,0 +1,265 @@
+//! Runs one statement.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use baton_catalog::OrSqlError;
+use baton_query::{Command, Execution};
+use baton_syntax::{Ddl, Query, Statement};
+use baton_transactions as transactions;
+use baton_values::{Result, Text, Value, sql_error};
+use futures::FutureExt;
+
+use super::{Caller, Commit, Outcome, Plan, Prepared, Progress, Runner};
+use crate::{TransactionStatus, ddl};
+
+/// How a statement is called.
+#[derive(Default)]
+pub(crate) struct Call<'p> {
+    /// The statement's own entry, if it was prepared.
+    pub prepared: Option<&'p Prepared>,
+    pub params: Vec<Value>,
+    /// Its simple query has other statements, with which it shares a transaction.
+    pub among_several: bool,
+}
+
+/// How far a statement got.
+pub(crate) enum Ran {
+    /// With its command tag.
+    Completed(Text),
+    Suspended(Box<Execution>, Arc<Plan>),
+}
+
+impl From<&str> for Ran {
+    fn from(tag: &str) -> Self {
+        Ran::Completed(tag.into())
+    }
+}
+
+impl Ran {
+    pub fn counted(tag: &str, count: u64) -> Self {
+        let mut tag = Text::from(tag);
+        write!(tag, " {count}").expect("a string takes any text");
+        Ran::Completed(tag)
+    }
+}
+
+impl<'p> Call<'p> {
+    pub fn prepared(prepared: &'p Prepared, params: Vec<Value>) -> Self {
+        Self { prepared: Some(prepared), params, among_several: false }
+    }
+}
+
+impl Runner {
+    /// Starts something that reads the database, if only its catalog.
+    pub async fn start_statement(&self, caller: &mut impl Caller) -> Outcome {
+        self.block.enter()?;
+        caller.expect_data();
+        self.env.start_statement().await?;
+        Ok(self.env.connection.check().or_sql()?)
+    }
+
+    pub async fn run(
+        &self,
+        caller: &mut impl Caller,
+        statement: &Statement,
+        call: Call<'_>,
+    ) -> Outcome<Ran> {
+        let env = &self.env;
+        let isolation = env.session.modes().isolation;
+        let ran = match statement {
+            Statement::Control(control) => {
+                self.forget_last_read();
+                self.block.control(caller, control).await?.into()
+            }
+            Statement::Query(query) => {
+                let (plan, statement) = match call.prepared.and_then(|it| self.follow_last_read(it))
+                {
+                    Some(following) => {
+                        caller.expect_data();
+                        following
+                    }
+                    None => {
+                        let statement = self.start_query(caller).await?;
+                        (self.plan_for(query, call.prepared).await?, statement)
+                    }
+                };
+                if !plan.prepared.writes() {
+                    env.last_read.replace(Some(statement.clone()));
+                }
+                self.run_plan(caller, plan, call.params, statement).await?
+            }
+            Statement::Command(command) => Box::pin(self.command(caller, command, call)).await?,
+            Statement::Copy(statement) => {
+                self.start_statement(caller).await?;
+                let count = Box::pin(caller.copy(statement)).await?;
+                env.require_labels()?;
+                Ran::counted("COPY", count)
+            }
+            Statement::Ddl(statement) => Box::pin(self.define(caller, statement, call)).await?,
+        };
+        self.block.keep_modes_under_savepoint(isolation)?;
+        self.block.note_statement();
+        Ok(ran)
+    }
+
+    /// A transaction's one snapshot comes before any wait for a table's lock, and so before the plan.
+    async fn start_query(&self, caller: &mut impl Caller) -> Outcome<transactions::Statement> {
+        self.start_statement(caller).await?;
+        let statement = self.env.statement();
+        self.env.note_query(&statement).await?;
+        Ok(statement)
+    }
+
+    pub(super) async fn plan_for(
+        &self,
+        query: &Query,
+        prepared: Option<&Prepared>,
+    ) -> Result<Arc<Plan>> {
+        match prepared {
+            Some(prepared) => prepared.plan(&self.env).await,
+            None => Box::pin(Plan::without_parameters(&self.env, query)).await,
+        }
+    }
+
+    /// As in PostgreSQL, a `SELECT` sees the database as it was at `Bind`. Any other query takes its
+    /// locks now, and its transaction's one snapshot, but a snapshot of its own only when it runs.
+    pub async fn open_portal(
+        &self,
+        caller: &mut impl Caller,
+        prepared: &Prepared,
+        params: Vec<Value>,
+    ) -> Outcome<Progress> {
+        let statement = self.start_query(caller).await?;
+        let plan = prepared.plan(&self.env).await?;
+        if !plan.prepared.is_plain_select() {
+            return Ok(Progress::Bound(params));
+        }
+        statement.snapshot().await.or_sql()?;
+        Ok(Progress::Suspended(Box::new(plan.start(&self.env, params, statement).await?), plan))
+    }
+
+    async fn define(&self, caller: &mut impl Caller, ddl: &Ddl, call: Call<'_>) -> Outcome<Ran> {
+        let (env, alone) = (&self.env, ddl.commits_by_itself());
+        if let Some(what) = alone {
+            self.require_alone(what, &call)?;
+            prepare_for_commits(caller).await?;
+        }
+        self.start_statement(caller).await?;
+        env.read_by_cursors.replace(self.block.portals.relations_being_read());
+        let types = call.prepared.into_iter().flat_map(|it| it.types.iter().copied());
+        let tag = Box::pin(ddl::run(env, ddl, types.zip(call.params).collect())).await;
+        env.read_by_cursors.take();
+        let tag = tag?;
+        env.require_labels()?;
+        if alone.is_some() {
+            self.block.commit(caller).await?;
+        }
+        Ok(tag.as_str().into())
+    }
+
+    /// Lets reads that arrived together share one snapshot, and so one round trip: its tick was
+    /// requested after each of them had arrived (rule 20). One that would wait for a lock, or that
+    /// has a timeout of its own to start, does not.
+    fn follow_last_read(
+        &self,
+        prepared: &Prepared,
+    ) -> Option<(Arc<Plan>, transactions::Statement)> {
+        let env = &self.env;
+        let (statement, plan) = (env.last_read.take()?, prepared.last_plan()?);
+        let timed = env.session.settings.borrow().current.statement_timeout.is_some();
+        if timed
+            || env.connection.check().is_err()
+            || plan.prepared.writes()
+            || !plan.holds(env).now_or_never()?.ok()?
+        {
+            return None;
+        }
+        baton_host::rare!("sql: reads share a snapshot");
+        Some((plan, statement))
+    }
+
+    /// Call this before waiting for more requests, which may not share an earlier snapshot.
+    pub fn forget_last_read(&self) {
+        if !baton_host::planted!("rule-20-snapshot-shared-with-later-request") {
+            self.env.last_read.take();
+        }
+    }
+
+    /// For a statement that may share its transaction with no other, and so commits as it ends.
+    pub(super) fn require_alone(&self, what: &str, call: &Call<'_>) -> Outcome {
+        self.block.enter()?;
+        if self.block.status() != TransactionStatus::Idle
+            || call.among_several
+            || self.block.has_run_statement()
+            || self.env.queried.get()
+        {
+            let message = format!("{what} cannot run inside a transaction block");
+            return Err(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}").into());
+        }
+        Ok(())
+    }
+
+    pub(super) async fn run_plan(
+        &self,
+        caller: &mut impl Caller,
+        plan: Arc<Plan>,
+        params: Vec<Value>,
+        statement: transactions::Statement,
+    ) -> Outcome<Ran> {
+        // Its first rows may read no table, and the client must not see what commits before it
+        // asks for more.
+        if caller.rows_wanted().is_some() && plan.prepared.is_plain_select() {
+            statement.snapshot().await.or_sql()?;
+        }
+        let execution = plan.start(&self.env, params, statement).await?;
+        if let Some(columns) = plan.prepared.columns() {
+            caller.begin_rows(columns, None);
+        }
+        self.stream(caller, execution, plan).await
+    }
+
+    /// Sends rows until there are no more, or the caller has had as many as it asked for.
+    pub async fn stream(
+        &self,
+        caller: &mut impl Caller,
+        mut execution: Execution,
+        plan: Arc<Plan>,
+    ) -> Outcome<Ran> {
+        if plan.names_relations {
+            Box::pin(self.env.listing()).await?;
+        }
+        let (columns, mut sent) = (plan.prepared.columns().unwrap_or_default(), 0);
+        let writes = plan.prepared.writes();
+        loop {
+            if caller.rows_wanted() == Some(0) {
+                return Ok(Ran::Suspended(Box::new(execution), plan));
+            }
+            let Some(row) = execution.next().await? else { break };
+            // A write's last row stays in the buffer, to be taken back if its commit fails.
+            if writes && sent > 0 {
+                caller.flush_if_full().await?;
+            }
+            caller.send_row(columns, row).await?;
+            sent += 1;
+            if !writes {
+                caller.flush_if_full().await?;
+            }
+        }
+        self.env.require_labels()?;
+        Ok(match plan.prepared.command() {
+            Command::Select => Ran::counted("SELECT", sent),
+            Command::Insert => Ran::counted("INSERT 0", execution.count()),
+            Command::Update => Ran::counted("UPDATE", execution.count()),
+            Command::Delete => Ran::counted("DELETE", execution.count()),
+            Command::Explain => "EXPLAIN".into(),
+        })
+    }
+}
+
+/// For a statement that commits in steps of its own.
+pub(super) async fn prepare_for_commits(caller: &mut impl Caller) -> Outcome {
+    caller.confirm().await?;
+    caller.note_commit(Commit::InSteps);
+    Ok(())
+}

@@ -1,0 +1,87 @@
+//! The savepoints of one transaction, and what a rollback to one restores.
+
+use std::rc::Rc;
+
+use baton_transactions::Error;
+use baton_values::{Result, sql_error};
+
+use crate::environment::Environment;
+use crate::settings::{Modes, Settings};
+
+const MAX_SAVEPOINTS: usize = 100_000;
+
+/// The oldest comes first.
+#[derive(Default)]
+pub(super) struct Savepoints(Vec<Savepoint>);
+
+struct Savepoint {
+    name: String,
+    mark: Rc<baton_transactions::Savepoint>,
+    deferred: baton_query::DeferredMark,
+    new_labels: usize,
+    settings: Settings,
+    /// That of the portals and cursors which were opened right after it.
+    epoch: u64,
+}
+
+impl Savepoints {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn push(&mut self, env: &Environment, name: &str, epoch: u64) -> Result<()> {
+        if self.len() >= MAX_SAVEPOINTS {
+            let message = format!("a transaction may have at most {MAX_SAVEPOINTS} savepoints");
+            return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+        }
+        // Each may come to keep a copy of the settings.
+        baton_values::check_room(self.len().min(128) << 13)?;
+        self.0.push(Savepoint {
+            name: name.to_owned(),
+            mark: Rc::new(env.transaction().savepoint()),
+            deferred: env.deferred.mark(),
+            new_labels: env.new_labels.borrow().len(),
+            settings: env.session.settings.borrow().clone(),
+            epoch,
+        });
+        Ok(())
+    }
+
+    pub fn find(&self, name: &str) -> Option<usize> {
+        self.0.iter().rposition(|savepoint| savepoint.name == name)
+    }
+
+    /// The transaction's modes when the savepoint was made.
+    pub fn modes(&self, at: usize) -> Option<Modes> {
+        Some(self.0.get(at)?.settings.modes)
+    }
+
+    pub fn epoch(&self, at: usize) -> u64 {
+        self.0[at].epoch
+    }
+
+    /// Forgets this savepoint and the later ones, newest first.
+    pub fn release(&mut self, at: usize) {
+        self.0.drain(at..).rev().for_each(drop);
+    }
+
+    /// Restores what is in memory, and returns the work of undoing the writes. That must be run to
+    /// its end, unless the whole transaction is rolled back.
+    pub fn roll_back_to(
+        &self,
+        env: &Rc<Environment>,
+        at: usize,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
+        let Savepoint { mark, deferred, new_labels, settings, .. } = &self.0[at];
+        env.session.settings.borrow_mut().roll_back_to(settings.clone());
+        env.deferred.roll_back_to(deferred);
+        env.new_labels.borrow_mut().truncate(*new_labels);
+        env.last_read.take();
+        let (env, transaction, mark) = (env.clone(), env.transaction(), mark.clone());
+        async move {
+            let undone = transaction.rollback_to(&mark).await;
+            env.access.rolled_back();
+            undone
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! The extended protocol: `Parse`, `Bind`, `Describe`, `Execute` and `Close`.
+
+use baton_query::Column;
+use baton_syntax::{Control, Statement};
+use baton_values::{Result, SqlError, Type, sql_error};
+
+use super::Conversation;
+use super::output::{Sink, describe_columns};
+use super::parameters::{check_formats, decode, decode_in_turns, is_long};
+use crate::runner::{
+    Call, Caller, Outcome, Portal, Prepared, Progress, Ran, Runner, Source, Undo, cannot_be_run,
+    in_failed_block, needs_catalog,
+};
+use crate::{Bind, Format, Reply, Request, TransactionStatus};
+
+impl Conversation<'_> {
+    pub(super) async fn parse(&mut self, name: &[u8], sql: &str, oids: &[u32]) -> Outcome {
+        let env = &self.runner.env;
+        if name.is_empty() {
+            env.session.statements.close(&mut self.link, name);
+        }
+        let source = env.local.engine.worker().plans.lock().source(sql, oids)?;
+        self.note_purpose(source.statement.as_deref());
+        self.refuse_if_failed(&source)?;
+        if source.query().is_some() {
+            self.runner.start_statement(&mut self.link).await?;
+        }
+        let prepared = Prepared::new(env, source).await?;
+        env.session.statements.add(&mut self.link, name, prepared)?;
+        self.link.reply(Reply::ParseComplete);
+        Ok(())
+    }
+
+    /// A failed block takes only the statements that can end its failure.
+    fn refuse_if_failed(&self, source: &Source) -> Result<()> {
+        use Control::{Commit, Rollback, RollbackTo};
+        match source.statement.as_deref() {
+            _ if self.runner.block.status() != TransactionStatus::Failed => Ok(()),
+            None | Some(Statement::Control(Commit { .. } | Rollback { .. } | RollbackTo(_))) => {
+                Ok(())
+            }
+            Some(_) => Err(in_failed_block()),
+        }
+    }
+
+    pub(super) async fn bind(&mut self, bind: Bind) -> Outcome {
+        let runner @ Runner { env, block } = self.runner;
+        let statement = env.session.statements.get(&bind.statement)?;
+        self.note_purpose(statement.source.statement.as_deref());
+        self.refuse_if_failed(&statement.source)?;
+        if bind.portal.is_empty() {
+            block.portals.remove_portal(b"");
+        } else {
+            block.portals.require_free_name(&bind.portal)?;
+        }
+        if bind.params.len() != statement.types.len() {
+            return Err(Into::into(sql_error!(
+                PROTOCOL_VIOLATION,
+                "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+                bind.params.len(),
+                bind.statement.escape_ascii(),
+                statement.types.len()
+            )));
+        }
+        if bind.result_formats.len() > 1 {
+            let columns = self.result_columns(&statement)?.map_or(0, |columns| columns.len());
+            check_formats(&bind.result_formats, columns, "columns")?;
+        }
+        let mut params = Vec::new();
+        if !bind.params.is_empty() {
+            match statement.types.iter().copied().any(needs_catalog) {
+                true => Box::pin(self.start_statement_with_names(&statement.types)).await?,
+                false => block.enter()?,
+            }
+            let (types, formats) = (&statement.types, &bind.param_formats);
+            params = match is_long(&bind) {
+                true => Box::pin(decode_in_turns(env, types, formats, &bind.params)).await?,
+                false => decode(env, types, formats, bind.params.iter().map(Option::as_deref))?,
+            };
+        }
+        let progress = match statement.is_query() && !self.is_executed_next(&bind.portal) {
+            true => Box::pin(runner.open_portal(&mut self.link, &statement, params)).await?,
+            false => Progress::Bound(params),
+        };
+        let formats = bind.result_formats;
+        let portal = Portal { statement, formats, progress, epoch: block.epoch() };
+        block.portals.put_portal(&bind.portal, portal);
+        self.link.reply(Reply::BindComplete);
+        Ok(())
+    }
+
+    /// If so, no client can tell whether the portal took its snapshot at `Bind` or at `Execute`.
+    fn is_executed_next(&self, name: &[u8]) -> bool {
+        let next = self.link.requests.iter().find(|it| !matches!(it, Request::DescribePortal(_)));
+        matches!(next, Some(Request::Execute { portal, .. }) if portal == name)
+    }
+
+    /// Some parameters can only be read with the catalog's help.
+    async fn start_statement_with_names(&mut self, types: &[Type]) -> Outcome {
+        let env = &self.runner.env;
+        self.runner.start_statement(&mut self.link).await?;
+        // An enum may have got a label since the transaction began.
+        env.access.refresh().await?;
+        if types.iter().any(|ty| ty.element().unwrap_or(*ty) == Type::RegClass) {
+            env.listing().await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn describe_statement(&mut self, name: &[u8]) -> Result<()> {
+        let statement = self.runner.env.session.statements.get(name)?;
+        let oids: Vec<_> = statement.types.iter().map(|ty| ty.oid()).collect();
+        self.link.reply(Reply::ParameterDescription(&oids));
+        self.describe(&statement, &[])
+    }
+
+    pub(super) fn describe_portal(&mut self, name: &[u8]) -> Result<()> {
+        let portals = &self.runner.block.portals;
+        if let Some((statement, formats)) = portals.portal(name) {
+            return self.describe(&statement, &formats);
+        }
+        let (plan, formats) = portals.cursor(name).ok_or_else(|| no_portal(name))?;
+        let columns = plan.prepared.columns().unwrap_or_default();
+        describe_columns(self.link.client, Some(columns), &formats);
+        Ok(())
+    }
+
+    fn describe(&mut self, statement: &Prepared, formats: &[Format]) -> Result<()> {
+        match (statement.source.statement.as_deref(), statement.last_plan()) {
+            (Some(Statement::Query(_)), Some(plan)) => {
+                describe_columns(self.link.client, plan.prepared.columns(), formats);
+            }
+            _ => {
+                let columns = self.result_columns(statement)?;
+                describe_columns(self.link.client, columns.as_deref(), formats);
+            }
+        }
+        Ok(())
+    }
+
+    fn result_columns(&self, statement: &Prepared) -> Result<Option<Vec<Column>>> {
+        Ok(match statement.source.statement.as_deref() {
+            Some(Statement::Query(_)) => {
+                statement.last_plan().and_then(|plan| Some(plan.prepared.columns()?.to_vec()))
+            }
+            Some(Statement::Command(command)) => self.runner.command_columns(command)?,
+            _ => None,
+        })
+    }
+
+    pub(super) async fn execute(&mut self, name: &[u8], max_rows: u32) -> Outcome {
+        let Runner { env, block } = self.runner;
+        self.link.begin_statement().await?;
+        let Some((prepared, formats)) = block.portals.portal(name) else {
+            return Box::pin(self.execute_cursor(name, max_rows)).await;
+        };
+        self.link.sink = Sink::portal(formats, max_rows);
+        self.refuse_if_failed(&prepared.source)?;
+        let Some(statement) = &prepared.source.statement else {
+            self.link.reply(Reply::EmptyQuery);
+            self.link.replies.withheld.release_last_statement();
+            return Ok(());
+        };
+        env.local.show_activity(&prepared.source.text);
+        let progress = block.portals.replace_progress(name, Progress::Failed);
+        let ran = match progress.expect("the portal was found") {
+            Progress::Bound(params) => {
+                self.run(statement, Call::prepared(&prepared, params)).await?
+            }
+            later => Box::pin(self.resume(name, &prepared, later)).await?,
+        };
+        let progress = self.link.complete(ran);
+        self.link.end_statement();
+        if block.portals.replace_progress(name, progress).is_some() && !name.is_empty() {
+            self.link.note_undo(name, Undo::Read);
+        }
+        Ok(())
+    }
+
+    async fn resume(
+        &mut self,
+        name: &[u8],
+        prepared: &Prepared,
+        progress: Progress,
+    ) -> Outcome<Ran> {
+        Ok(match progress {
+            Progress::Suspended(execution, plan) => {
+                self.runner.start_statement(&mut self.link).await?;
+                self.runner.stream(&mut self.link, *execution, plan).await?
+            }
+            Progress::Overflowed(rows, tag) => {
+                rows.iter().try_for_each(|row| self.link.sink.put(self.link.client, row))?;
+                tag.as_str().into()
+            }
+            Progress::Finished if self.result_columns(prepared)?.is_some() => "SELECT 0".into(),
+            _ => return Err(cannot_be_run(name).into()),
+        })
+    }
+
+    /// Serves an `Execute` that names no portal, and so may name a cursor.
+    async fn execute_cursor(&mut self, name: &[u8], max_rows: u32) -> Outcome {
+        let block = &self.runner.block;
+        let Some((_, formats)) = block.portals.cursor(name) else {
+            // A portal goes with a failed transaction, which is the better thing to report.
+            if !block.is_idle() {
+                block.enter()?;
+            }
+            return Err(no_portal(name).into());
+        };
+        self.link.replies.note_work();
+        self.link.sink = Sink::portal(formats, 0);
+        let wanted = if max_rows == 0 { i64::MAX } else { max_rows.into() };
+        let count = self.runner.fetch_next(&mut self.link, name, wanted).await?;
+        if count == wanted as u64 {
+            self.link.complete_with(Reply::PortalSuspended);
+        } else {
+            self.link.complete(Ran::counted("SELECT", count));
+        }
+        self.link.end_statement();
+        Ok(())
+    }
+
+    pub(super) fn close_portal(&mut self, name: &[u8]) {
+        let (portals, link) = (&self.runner.block.portals, &mut self.link);
+        let (was_portal, start) = (portals.remove_portal(name).is_some(), link.buffered());
+        portals.close_cursor(link, name);
+        link.reply(Reply::CloseComplete);
+        if was_portal {
+            link.replies.withheld.note_portal_closed(start..link.client.buffered());
+        }
+    }
+}
+
+fn no_portal(name: &[u8]) -> SqlError {
+    sql_error!(INVALID_CURSOR_NAME, "portal \"{}\" does not exist", name.escape_ascii())
+}

@@ -1,0 +1,315 @@
+//! A session's end of its client's connection: the requests that have arrived, and the replies that
+//! wait to be sent. It does the I/O for [`Replies`], and takes the results of the client's statements.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use baton_catalog::OrSqlError;
+use baton_host::Keepalive;
+use baton_query::Column;
+use baton_syntax::Copy;
+use baton_transactions::Transaction;
+use baton_values::{Result, Value};
+use bytes::Bytes;
+use futures::future::{Either, OptionFuture, select};
+
+use super::output::{FLUSH_BYTES, RowEncoder, Sink, describe_columns, encode_huge_row};
+use super::replies::{Position, Replies, Retraction};
+use crate::engine::Signal;
+use crate::runner::{Caller, Commit, Outcome, Progress, Ran, Runner, Undo};
+use crate::settings::{KNOWN, Values};
+use crate::{Client, Disconnected, Format, Reply, Request, TransactionStatus, copy, huge};
+
+type NamedUndo = (Box<[u8]>, Undo);
+
+pub(crate) struct Link<'c> {
+    runner: &'c Runner,
+    pub(super) client: &'c mut dyn Client,
+    pub(super) requests: VecDeque<Request>,
+    /// How many of `requests` have had their blocks fetched.
+    pub(super) prefetched: usize,
+    pub(super) replies: Replies<NamedUndo>,
+    /// Where the running statement's rows go.
+    pub(super) sink: Sink,
+    encoder: RowEncoder,
+    /// What the connection was last given.
+    keepalive: Option<Keepalive>,
+    /// It has held locks while it waited for its client, and has sent no long result since.
+    is_awaited: bool,
+    /// The settings that the client was last told of.
+    reported: Option<Rc<Values>>,
+}
+
+/// Runs a wait for the client, who may never come back. If a question aborts the running
+/// transaction meanwhile, that gives up its table locks.
+pub(super) async fn await_client<T>(runner: &Runner, wait: impl Future<Output = T>) -> T {
+    let unlocking = running(runner).map(async |it| it.unlock_tables_once_aborted().await);
+    match select(pin!(wait), pin!(OptionFuture::from(unlocking))).await {
+        Either::Left((output, _)) => output,
+        Either::Right((_, wait)) => wait.await,
+    }
+}
+
+fn running(runner: &Runner) -> Option<Transaction> {
+    runner.block.has_run_statement().then(|| runner.env.transaction())
+}
+
+impl<'c> Link<'c> {
+    pub(super) fn new(runner: &'c Runner, client: &'c mut dyn Client) -> Self {
+        Self {
+            runner,
+            client,
+            requests: VecDeque::new(),
+            prefetched: 0,
+            replies: Replies::new(),
+            sink: Sink::simple(),
+            encoder: RowEncoder::default(),
+            keepalive: None,
+            is_awaited: false,
+            reported: None,
+        }
+    }
+
+    pub fn reply(&mut self, reply: Reply<'_>) {
+        self.client.reply(reply);
+    }
+
+    pub fn reply_from(&mut self, owner: &Bytes, reply: Reply<'_>) {
+        self.client.reply_from(owner, reply);
+    }
+
+    pub(super) fn buffered(&self) -> usize {
+        self.client.buffered()
+    }
+
+    fn position(&self) -> Position {
+        let lock_changes = self.runner.env.local.lock_changes.get();
+        Position { buffered: self.buffered(), lock_changes }
+    }
+
+    pub(super) fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+        self.client.poll_receive(cx, &mut self.requests)
+    }
+
+    /// The next request of a `COPY`, whose wait a cancel or the statement's timeout cuts short.
+    pub async fn next_request(&mut self) -> Outcome<Request> {
+        self.prefetched = 0;
+        if self.requests.is_empty() {
+            let runner = self.runner;
+            let receive = await_client(runner, poll_fn(|cx| self.poll_receive(cx)));
+            runner.env.connection.interruptible(receive).await.or_sql()??;
+            self.check_not_aborted()?;
+        }
+        Ok(self.requests.pop_front().expect("a request has arrived"))
+    }
+
+    /// The last statement's replies have waited for a commit, which has not come.
+    pub(super) async fn begin_statement(&mut self) -> Outcome {
+        self.flush_if_full().await?;
+        let at = self.position();
+        self.replies.withheld.begin_statement(at);
+        Ok(())
+    }
+
+    pub(super) fn end_statement(&mut self) {
+        let block = &self.runner.block;
+        let is_implicit = block.status() == TransactionStatus::Idle && block.has_run_statement();
+        self.replies.withheld.end_statement(self.client.buffered(), is_implicit);
+    }
+
+    /// Sends a statement's last reply, and says what is left of it.
+    pub(super) fn complete(&mut self, ran: Ran) -> Progress {
+        let left = match ran {
+            Ran::Completed(tag) if self.sink.overflow.is_empty() => {
+                self.complete_with(Reply::CommandComplete(&tag));
+                return Progress::Finished;
+            }
+            Ran::Completed(tag) => {
+                Progress::Overflowed(std::mem::take(&mut self.sink.overflow), tag.into())
+            }
+            Ran::Suspended(execution, plan) => Progress::Suspended(execution, plan),
+        };
+        self.complete_with(Reply::PortalSuspended);
+        left
+    }
+
+    pub(super) fn complete_with(&mut self, last: Reply<'_>) {
+        self.send_notices();
+        self.replies.note_completion();
+        self.reply(last);
+    }
+
+    /// Commits an implicit transaction. If that fails, its last statement's replies are taken back.
+    pub(super) async fn commit_implicit(&mut self) -> Outcome {
+        let committed = self.runner.block.commit(self).await;
+        let now = self.position();
+        if committed.is_err()
+            && let Some(retraction) = self.replies.withheld.take_back_last_statement(now)
+        {
+            self.retract(retraction);
+        }
+        committed
+    }
+
+    pub(super) fn take_back_unconfirmed(&mut self) {
+        let now = self.position();
+        if let Some(retraction) = self.replies.withheld.take_back_unconfirmed(now) {
+            self.runner.env.local.notices.take();
+            self.retract(retraction);
+        }
+    }
+
+    fn retract(&mut self, retraction: Retraction<NamedUndo>) {
+        let Retraction { keep, undo, has_completion, block } = retraction;
+        self.client.retract(keep);
+        if let Some(status) = block {
+            self.runner.block.set_status(status);
+        }
+        if has_completion {
+            self.runner.block.portals.remove_portal(b"");
+        }
+        undo.into_iter().for_each(|(name, undo)| self.runner.undo(name, undo));
+    }
+
+    /// Sends the buffered replies.
+    pub(super) async fn flush(&mut self) -> Outcome {
+        self.confirm().await?;
+        self.replies.withheld.note_flush();
+        self.watch_client();
+        let (client, env) = (&mut *self.client, &self.runner.env);
+        // A client that doesn't read must not keep a session that has been told to end.
+        let flushing = poll_fn(|cx| match client.poll_flush(cx) {
+            Poll::Pending => {
+                env.local.handle.waker.register(cx.waker());
+                if env.local.handle.has(Signal::Terminate) || env.service.life.is_ended() {
+                    Poll::Ready(Err(Disconnected))
+                } else {
+                    Poll::Pending
+                }
+            }
+            ready => ready,
+        });
+        Ok(await_client(self.runner, flushing).await?)
+    }
+
+    /// Flushes while a statement may still have more to say, which is unconfirmed again.
+    pub async fn flush_midway(&mut self) -> Outcome {
+        self.flush().await?;
+        self.expect_data();
+        self.check_not_aborted()
+    }
+
+    /// A statement must not go on without the table locks that [`await_client`] has given up.
+    fn check_not_aborted(&self) -> Outcome {
+        Ok(running(self.runner).map_or(Ok(()), |it| it.check_running()).or_sql()?)
+    }
+
+    /// Keepalives find a vanished client only once it has acknowledged every reply. So while others
+    /// may wait for its locks, a reply that it doesn't take gets the same time, unless
+    /// `tcp_user_timeout` gives another. A client with no such locks may read as slowly as it likes.
+    fn watch_client(&mut self) {
+        let mut wanted = self.runner.env.session.settings.borrow().current.keepalive;
+        // Only a long result can fill the client's window, so short ones save the system calls.
+        self.is_awaited = self.runner.block.may_block_others()
+            || self.is_awaited && self.buffered() < FLUSH_BYTES;
+        if self.is_awaited {
+            wanted.user_timeout.get_or_insert(wanted.idle + wanted.interval * wanted.count);
+        }
+        if self.keepalive.replace(wanted) != Some(wanted) {
+            self.client.set_keepalive(wanted);
+        }
+    }
+
+    pub(super) fn send_notices(&mut self) {
+        for (severity, notice) in self.runner.env.local.notices.borrow_mut().drain(..) {
+            self.client.reply(Reply::Notice { severity, notice: &notice });
+        }
+    }
+
+    /// Tells the client of the reported settings that have changed.
+    pub(super) fn report_settings(&mut self) {
+        let env = &self.runner.env;
+        let current = &env.session.settings.borrow().current;
+        if self.reported.as_ref().is_some_and(|reported| Rc::ptr_eq(reported, current)) {
+            return;
+        }
+        let before = self.reported.replace(current.clone());
+        let application = current.get("application_name").unwrap_or_default();
+        application.clone_into(&mut env.local.handle.activity.lock().application);
+        for name in KNOWN.iter().filter(|known| known.reported).map(|known| known.name) {
+            if let Some(value) = current.get(name)
+                && before.as_ref().is_none_or(|before| before.get(name) != Some(value))
+            {
+                self.client.reply(Reply::ParameterStatus { name, value });
+            }
+        }
+    }
+}
+
+impl Caller for Link<'_> {
+    fn expect_data(&mut self) {
+        let at = self.position();
+        self.replies.withheld.expect_data(at, self.runner.block.status());
+    }
+
+    /// Makes the buffered replies fit to be sent, or takes them back.
+    async fn confirm(&mut self) -> Result<()> {
+        if self.replies.withheld.is_confirmed() {
+            return Ok(());
+        }
+        let confirmed = self.runner.confirm().await;
+        match confirmed {
+            Ok(()) => self.replies.withheld.note_confirmed(),
+            Err(_) => {
+                baton_host::rare!("sql: replies taken back");
+                self.take_back_unconfirmed();
+            }
+        }
+        confirmed
+    }
+
+    fn note_undo(&mut self, name: &[u8], undo: Undo) {
+        self.replies.withheld.note_undo(|| (name.into(), undo));
+    }
+
+    fn note_commit(&mut self, commit: Commit) {
+        self.replies.note_commit(commit);
+    }
+
+    fn rows_wanted(&self) -> Option<u64> {
+        self.sink.room
+    }
+
+    fn begin_rows(&mut self, columns: &[Column], format: Option<Format>) {
+        if self.sink.describes {
+            self.sink.formats.extend(format);
+            describe_columns(self.client, Some(columns), &self.sink.formats);
+        }
+    }
+
+    async fn send_row(&mut self, columns: &[Column], row: &[Value]) -> Result<()> {
+        let (env, is_huge) = (&self.runner.env, huge::is_huge(row)?);
+        self.send_notices();
+        if is_huge {
+            let encoded = Box::pin(encode_huge_row(env, columns, row, &self.sink.formats)).await?;
+            return self.sink.put_huge(self.client, &encoded);
+        }
+        let encoded = self.encoder.encode(env, columns, row, &self.sink.formats)?;
+        self.sink.put(self.client, &encoded)
+    }
+
+    async fn flush_if_full(&mut self) -> Outcome {
+        if self.buffered() >= FLUSH_BYTES {
+            Box::pin(self.flush_midway()).await?;
+        }
+        Ok(())
+    }
+
+    async fn copy(&mut self, copy: &Copy) -> Outcome<u64> {
+        let env = &self.runner.env;
+        copy::run(self, env, copy).await
+    }
+}
