@@ -1,16 +1,17 @@
 //! What the releases since 0.1.0 stored opens whole. `release-0.1.0/make` made the archives: killed
 //! clusters, whose logs must be replayed, and their backups. The program of commit 18f433c (0.2.0)
-//! wrote `format-3/`, that of 388f378 (0.3.0) `format-4/`, that of d6201bc (0.4.0) `format-5/`, and
-//! that of a20f037 (0.5.0) `format-6/`.
+//! wrote `format-3/`, that of 388f378 (0.3.0) `format-4/`, that of d6201bc (0.4.0) `format-5/`, that
+//! of a20f037 (0.5.0) `format-6/`, and that of 234857e (0.6.0) `release-0.6.0/` and `definitions/`.
 
 use crate::harness::{Cluster, eventually};
-use crate::upgrade::{GUARD_PORT, Release, hold_ports};
+use crate::upgrade::{GUARD_PORT, Release, answer, hold_ports, open};
 
-const RELEASES: [Release; 4] = [
+const RELEASES: [Release; 5] = [
     Release { folder: "format-3", answers: include_str!("format-3/answers.txt") },
     Release { folder: "format-4", answers: include_str!("format-4/answers.txt") },
     Release { folder: "format-5", answers: include_str!("format-5/answers.txt") },
     Release { folder: "format-6", answers: include_str!("format-6/answers.txt") },
+    Release { folder: "release-0.6.0", answers: include_str!("release-0.6.0/answers.txt") },
 ];
 
 #[test]
@@ -38,4 +39,24 @@ fn one_server_and_three_mirrors_open_whole_and_the_one_grows() {
 #[test]
 fn their_backups_restore_whole() {
     RELEASES.iter().for_each(Release::assert_backups_restore);
+}
+
+#[test]
+fn every_kind_of_definition_keeps_its_meaning_as_it_is_read_and_as_it_is_stored_again() {
+    // Each of these rewrites a record, and leaves it saying what it said.
+    const REWRITE: &str = "GRANT SELECT ON ALL TABLES IN SCHEMA shop TO staff;
+        REVOKE SELECT ON ALL TABLES IN SCHEMA shop FROM staff;
+        GRANT SELECT ON ALL SEQUENCES IN SCHEMA shop TO staff;
+        REVOKE SELECT ON ALL SEQUENCES IN SCHEMA shop FROM staff;
+        ALTER ROLE staff SET lock_timeout = 1; ALTER ROLE staff RESET ALL;
+        ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO staff;
+        ALTER DEFAULT PRIVILEGES REVOKE SELECT ON TABLES FROM staff";
+    for changes in ["", REWRITE] {
+        let (cluster, mut client) = open("definitions", "format-2");
+        changes.split(';').for_each(|change| client.batch_execute(change).unwrap());
+        let mut client = cluster.connect(0);
+        let questions = include_str!("definitions/questions.sql").lines();
+        let answers: String = questions.map(|question| answer(&mut client, question)).collect();
+        assert_eq!(answers, include_str!("definitions/answers.txt"));
+    }
 }

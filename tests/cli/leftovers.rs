@@ -5,18 +5,34 @@ use std::time::Duration;
 use postgres::Client;
 
 use crate::harness::{Cluster, eventually, number};
-use crate::upgrade::{
-    REPEAT_TRIP, answer, open, open_in_doubt, open_unchecked, overwrite, restore,
-};
+use crate::upgrade::{REPEAT_TRIP, answer, open, open_unchecked, overwrite, problems, restore};
 
 const INVALID: &str = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
 /// A key that no trip has, but that the wrong index has an entry for.
 const STALE_KEY: &str = "SELECT 1000, at - interval '1 hour' FROM trip WHERE id = 1";
 
+/// All that the check finds in the backups `duplicate`, each of which only an owner can mend.
+fn open_with_duplicate(backup: &str) -> (Cluster, Client) {
+    let (cluster, client) = open_unchecked(restore("leftovers", backup));
+    let stale = |table| {
+        format!(
+            "generated column code of table {table} differs from its expression in 1 row: \
+             (n, m, code)=(3, null, 3)"
+        )
+    };
+    let set_aside = "unique index trip_expr_idx was set aside by an upgrade, and needs REINDEX";
+    assert_eq!(problems(&cluster), [set_aside, &stale("code"), &stale("clash"), &stale("orphan")]);
+    (cluster, client)
+}
+
 fn after_either_release(backup: &str, test: impl Fn(&mut Client)) {
-    let open = if backup == "duplicate" { open_in_doubt } else { open };
     for release in [3, 4] {
-        let (_cluster, mut client) = open("leftovers", &format!("{backup}-{release}"));
+        let name = format!("{backup}-{release}");
+        let (_cluster, mut client) = if backup == "duplicate" {
+            open_with_duplicate(&name)
+        } else {
+            open("leftovers", &name)
+        };
         test(&mut client);
     }
 }
@@ -62,7 +78,7 @@ fn a_generated_value_stays_if_its_new_one_would_break_a_key() {
 
 #[test]
 fn a_generated_key_is_computed_anew_unless_a_row_refers_to_its_old_value() {
-    let (_cluster, mut client) = open("leftovers", "keys-3");
+    let (_cluster, mut client) = open_unchecked(restore("leftovers", "keys-3"));
     assert_eq!(answer(&mut client, "SELECT code FROM free ORDER BY n"), "1\n5\n");
     assert_eq!(answer(&mut client, "TABLE of_free"), "3|5\n");
     for parent in ["cascading", "unwatched"] {
@@ -87,7 +103,7 @@ fn every_index_and_generated_column_is_checked_whatever_its_expression() {
 #[test]
 #[should_panic(expected = "it is out of date")]
 fn a_generated_value_that_a_foreign_key_refers_to_is_computed_anew() {
-    let (_cluster, mut client) = open_in_doubt("leftovers", "duplicate-4");
+    let (_cluster, mut client) = open_with_duplicate("duplicate-4");
     assert_eq!(answer(&mut client, "SELECT code FROM code"), "1\n", "it is out of date");
 }
 

@@ -148,6 +148,16 @@ pub fn open_in_doubt(folder: &str, backup: &str) -> (Cluster, Client) {
     (cluster, client)
 }
 
+/// What a `baton check` that fails has found.
+pub fn problems(cluster: &Cluster) -> Vec<String> {
+    let check = baton(&format!("check --storage {}", cluster.storage)).output().unwrap();
+    assert!(!check.status.success(), "{check:?}");
+    let (report, verdict) = (str::from_utf8(&check.stdout), str::from_utf8(&check.stderr));
+    let count = verdict.unwrap().rsplit_once("problems: ").expect("the check ran to its end").1;
+    let lines = Vec::from_iter(report.unwrap().lines().map(str::to_owned));
+    lines[lines.len() - count.trim().parse::<usize>().unwrap()..].to_vec()
+}
+
 pub fn open_unchecked(mut cluster: Cluster) -> (Cluster, Client) {
     cluster.start_all();
     cluster.operate("reset-password");

@@ -8,7 +8,7 @@ use crate::{Error, Result};
 pub const NAME: &str = "manifest.json";
 /// The format of the whole backup. Earlier ones are laid out the same, and read too. The releases that
 /// wrote them would misread today's definitions of tables, so they must refuse this one.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {

@@ -7,10 +7,9 @@ use std::fmt::Display;
 
 use baton_transactions::{Sequence, TableLock, Wait};
 use baton_values::{FIRST_USER_OID, Oid, Result, sql_error};
-use serde::Serialize;
 
 use crate::access::DIRECTORY_LOCK;
-use crate::store::{self, Store};
+use crate::store::{self, Record, Store};
 use crate::{Access, DefaultPrivileges, Directory, Header, OrSqlError, Relation};
 
 const MAX_RECORD_BYTES: usize = 8 << 20;
@@ -92,7 +91,7 @@ impl Access {
         let key = store::relation_key(relation.oid);
         let old = store.get::<Relation>(&key).await?;
         let what = format_args!("{} \"{}\"", relation.kind(), relation.name);
-        self.require_room(what, &old.as_ref(), &Some(&relation))?;
+        self.require_room(what, old.as_ref(), &relation)?;
         let mut old_names = old.iter().flat_map(names).collect::<Vec<_>>();
         let mut new_names = Vec::new();
         for name in names(&relation) {
@@ -152,7 +151,7 @@ impl Access {
         old: &Directory,
         directory: &Directory,
     ) -> Result<()> {
-        self.require_room("roles, schemas and enums", old, directory)?;
+        self.require_room("roles, schemas and enums", Some(old), directory)?;
         // A new database has no indexes of an earlier release.
         if old.roles.is_empty() && !baton_host::planted!("stale-indexes") {
             self.note_checked(None).await?;
@@ -194,15 +193,15 @@ impl Access {
 
     /// Every node must be able to hold and rewrite a record, above all when a superuser has to lock
     /// out the role that filled it. One that is too large already may still shrink.
-    pub(crate) fn require_room<T: Serialize>(
+    pub(crate) fn require_room<T: Record>(
         &self,
         what: impl Display,
-        old: &T,
+        old: Option<&T>,
         new: &T,
     ) -> Result<()> {
         let size = store::size(new);
         if size <= MAX_RECORD_BYTES
-            || size <= store::size(old)
+            || old.is_some_and(|old| size <= store::size(old))
             || self.directory().is_superuser(self.role())
         {
             return Ok(());

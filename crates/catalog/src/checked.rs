@@ -7,24 +7,30 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use baton_transactions::Sight;
-use baton_values::{Oid, Result, sql_error};
-use serde::{Deserialize, Serialize};
+use baton_values::{Oid, Result, SqlError, sql_error};
 
-use crate::store::{self, Revision};
-use crate::{Access, Catalog, Relation, Table};
+use crate::store;
+use crate::{Access, Catalog, Relation, Semantics, Table};
 
 /// Which relations have been checked, while that is not all of them.
-#[derive(Serialize, Deserialize)]
 pub struct Checked {
     /// From this OID on, they are younger than the upgrade.
-    first_new: Oid,
-    older: BTreeSet<Oid>,
+    pub(crate) first_new: Oid,
+    pub(crate) older: BTreeSet<Oid>,
 }
 
 impl Checked {
     pub fn has(&self, relation: Oid) -> bool {
         relation >= self.first_new || self.older.contains(&relation)
     }
+}
+
+/// Says that some table is yet to be checked for today's [`Semantics`].
+#[derive(Clone, Copy)]
+pub struct Unchecked {
+    /// Whether some table may not have been through the upgrade to release 0.5 either. The earlier
+    /// ones passed over checks, and over the unique indexes that were not ready.
+    pub predates_0_5: bool,
 }
 
 fn has_expressions(table: &Table) -> bool {
@@ -42,7 +48,7 @@ impl Catalog {
 
 impl Access {
     pub async fn needs_upgrade(&self) -> Result<bool> {
-        Ok(self.has_first_format().await? || !self.unchecked_revisions().await?.is_empty())
+        Ok(self.has_first_format().await? || self.unchecked().await?.is_some())
     }
 
     /// Lets this transaction use the tables that are yet to be checked, and cache them for nobody else.
@@ -89,31 +95,30 @@ impl Access {
     /// Whether the definitions are still those of catalog format 1. Changing the directory says
     /// that they have been upgraded.
     pub async fn has_first_format(&self) -> Result<bool> {
-        self.store().is_outdated(store::DIRECTORY_KEY).await
+        self.store().has_first_format().await
     }
 
     /// `None` unless this release's upgrade has had to pass over some relations.
     pub async fn checked(&self) -> Result<Option<Checked>> {
         // An earlier release's list vouches only for that release's checks.
-        let [.., latest] = Revision::ALL;
-        match self.store().get::<()>(&[latest as u8]).await? {
-            Some(()) => self.store().get(store::CHECKED_KEY).await,
-            None => Ok(None),
+        match self.store().get(store::SEMANTICS_KEY).await? {
+            Some(Semantics::CURRENT) => self.store().get(store::CHECKED_KEY).await,
+            _ => Ok(None),
         }
     }
 
-    /// Those since the release that made the database, for which some table is yet to be checked.
-    pub async fn unchecked_revisions(&self) -> Result<Vec<Revision>> {
-        let mut unchecked = Vec::new();
-        if self.store().get::<()>(store::DIRECTORY_KEY).await?.is_some() {
-            let was_partial = self.store().get::<()>(store::PASSED_OVER_KEY).await?.is_some();
-            let is_repeated = was_partial && self.can_check_more().await?;
-            for revision in Revision::ALL {
-                let checked = self.store().get::<()>(&[revision as u8]).await?;
-                unchecked.extend((checked.is_none() || is_repeated).then_some(revision));
-            }
+    pub async fn unchecked(&self) -> Result<Option<Unchecked>> {
+        let has = async |key| Ok::<_, SqlError>(self.store().get::<()>(key).await?.is_some());
+        if !has(store::DIRECTORY_KEY).await? {
+            return Ok(None);
         }
-        Ok(unchecked)
+        if has(store::PASSED_OVER_KEY).await? && self.can_check_more().await? {
+            return Ok(Some(Unchecked { predates_0_5: true }));
+        }
+        Ok(match self.store().get::<Semantics>(store::SEMANTICS_KEY).await? {
+            Some(checked) => checked.is_outdated().then_some(Unchecked { predates_0_5: false }),
+            None => Some(Unchecked { predates_0_5: !has(store::CHECKED_BY_0_5_KEY).await? }),
+        })
     }
 
     async fn can_check_more(&self) -> Result<bool> {
@@ -157,9 +162,18 @@ impl Access {
             store.delete(store::CHECKED_KEY).await?;
             store.delete(store::PASSED_OVER_KEY).await?;
         }
-        for revision in Revision::ALL {
-            store.put(&[revision as u8], &()).await?;
-        }
-        Ok(())
+        store.put(store::SEMANTICS_KEY, &Semantics::CURRENT).await
+    }
+
+    /// The tables whose generated values the upgrade could not bring up to date, for a cause that may
+    /// pass. Some may have been dropped since.
+    pub async fn tables_to_retry(&self) -> Result<Vec<Oid>> {
+        self.store().list(store::RETRY_PREFIX, Sight::Latest).await
+    }
+
+    /// Adds a table to [`Access::tables_to_retry`], or takes it out.
+    pub async fn set_retry(&self, table: Oid, is_due: bool) -> Result<()> {
+        let (store, key) = (self.store(), store::retry_key(table));
+        if is_due { store.put(&key, &table).await } else { store.delete(&key).await }
     }
 }

@@ -20,12 +20,12 @@ mod table;
 
 pub use access::{Access, DIRECTORY_LOCK, Named, Viewpoint};
 pub use cache::Catalog;
+pub use checked::Unchecked;
 pub use error::{OrSqlError, to_sql_error};
 pub use pace::Pace;
 pub use plans::Dependencies;
 pub use postponed::RoleChange;
 pub use schema::*;
-pub use store::Revision;
 pub use table::{
     Conflict, Edit, IndexExpressions, KeyRange, LockedRow, Modified, Refused, RowKey, Rows, Scan,
     TreeBuilder, Wanted, key_prefix,

@@ -10,7 +10,6 @@
 use std::collections::BTreeMap;
 
 use baton_values::{Oid, Result, sql_error};
-use serde::{Deserialize, Serialize};
 
 use crate::store::{self, Store};
 use crate::{
@@ -21,13 +20,13 @@ use crate::{
 /// Any role may set its own, and every node keeps them all in memory.
 const MAX_SETTINGS_BYTES: usize = 16 << 10;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Postponed {
-    roles: Vec<RoleChange>,
+    pub roles: Vec<RoleChange>,
     /// Each takes the place of the stored one, which nobody else can change since the transaction has
     /// locked it. `None` drops it.
-    enums: BTreeMap<Oid, Option<Enum>>,
-    schemas: BTreeMap<Oid, Option<Schema>>,
+    pub enums: BTreeMap<Oid, Option<Enum>>,
+    pub schemas: BTreeMap<Oid, Option<Schema>>,
 }
 
 impl Postponed {
@@ -55,7 +54,7 @@ fn replace<T>(objects: &mut Vec<T>, mut changed: BTreeMap<Oid, Option<T>>, oid: 
     objects.extend(changed.into_values().flatten());
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub enum RoleChange {
     Password(Oid, Option<ScramVerifier>),
     /// Names with their values. One without a value is reset.
@@ -145,8 +144,8 @@ impl Access {
         changes.roles.extend(more.roles);
         changes.enums.extend(more.enums);
         changes.schemas.extend(more.schemas);
-        self.require_room("roles, schemas and enums", &*self.directory(), &directory)?;
-        self.require_room("this transaction's changes of roles", &Vec::new(), &changes.roles)?;
+        self.require_room("roles, schemas and enums", Some(&*self.directory()), &directory)?;
+        self.require_room("this transaction's changes of roles", None, &changes.roles)?;
         self.transaction().xid().or_sql()?;
         self.changed();
         store.put(&store.postponed_key().expect("it has an ID"), &changes).await?;

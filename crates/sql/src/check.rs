@@ -7,6 +7,7 @@ use baton_query::TableExpressions;
 use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlState};
 
+use crate::ddl::upgrade::generated;
 use crate::environment::Environment;
 use crate::{Engine, Session};
 
@@ -47,6 +48,7 @@ async fn check_table(env: &Environment, oid: Oid) -> Result<Vec<String>> {
             problems.extend(set_aside.map(|Index { name, .. }| {
                 format!("unique index {name} was set aside by an upgrade, and needs REINDEX")
             }));
+            problems.extend(generated::describe_stale(env, &table).await?);
             Ok(problems)
         }
         _ => Ok(Vec::new()),

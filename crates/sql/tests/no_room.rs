@@ -183,3 +183,35 @@ fn a_lasting_lack_of_room_keeps_no_upgraded_node_from_serving() {
     let given_up = NEED_ROOM.map(|it| given_up_in_a_shortage(Duration::from_secs(60), it));
     assert_eq!(given_up, ["1, SELECT 1"; 2]);
 }
+
+/// The planted bug leaves the column's old rows without their values, as if by other rules.
+#[test]
+fn generated_values_are_computed_anew_beside_writers_once_a_lasting_lack_of_room_has_passed() {
+    let _turn = LIMIT.lock();
+    let planted = Some("stale-indexes".to_owned());
+    let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
+    baton_simhost::run_with(config, async move {
+        let cluster = Cluster::new();
+        let first = cluster.start_node(1).await;
+        let mut session = first.connect().await;
+        session
+            .run("CREATE TABLE t (id int, n int); INSERT INTO t VALUES (1, 300000), (2, 1)")
+            .await;
+        session
+            .run("ALTER TABLE t ADD len int GENERATED ALWAYS AS (length(repeat('abc', n))) STORED")
+            .await;
+        baton_model::heap::set_limit(0);
+        // Only the oldest member tries again, and the first node started before the upgrade.
+        let second = cluster.start_node(2).await;
+        first.machine.kill();
+        baton_host::sleep(Duration::from_secs(300)).await;
+        baton_model::heap::set_limit(usize::MAX);
+        let (mut session, mut writer) = (second.connect().await, second.connect().await);
+        assert_eq!(session.ask("SELECT count(len) FROM t").await, "0, SELECT 1");
+        writer.run("BEGIN; UPDATE t SET n = 2 WHERE id = 2").await;
+        baton_host::sleep(Duration::from_secs(60)).await;
+        writer.run("COMMIT").await;
+        baton_host::sleep(Duration::from_secs(1)).await;
+        assert_eq!(session.ask("SELECT sum(len) FROM t").await, "900006, SELECT 1");
+    });
+}

@@ -96,7 +96,7 @@ pub struct Acceptor {
     pub decree: Arc<Decree>,
     pub promised: Ballot,
     pub accepted: Option<(Ballot, Arc<Decree>)>,
-    sealed: BTreeSet<LifeId>,
+    pub(crate) sealed: BTreeSet<LifeId>,
 }
 
 impl Acceptor {

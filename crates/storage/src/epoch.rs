@@ -34,7 +34,7 @@ pub struct Reach {
     /// The newest decree that they had accepted.
     pub decree: u64,
     /// The parts of the logs that they did not have.
-    missing: Wanted,
+    pub missing: Wanted,
 }
 
 impl Reach {

@@ -76,8 +76,8 @@ pub enum WrongFolder {
 /// A folder's identity, and its latest runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct History {
-    folder: u64,
-    runs: Vec<Run>,
+    pub(crate) folder: u64,
+    pub(crate) runs: Vec<Run>,
 }
 
 impl History {

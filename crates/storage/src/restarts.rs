@@ -16,15 +16,15 @@ use crate::protocol::Report;
 const KEPT: usize = 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Restart {
+pub struct Restart {
     /// The runs of the mirrors that restarted. Each of them may make a note of its own.
-    runs: Vec<Run>,
-    reach: Reach,
+    pub runs: Vec<Run>,
+    pub reach: Reach,
 }
 
 /// In order of decree.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Restarts(Vec<Restart>);
+pub struct Restarts(pub Vec<Restart>);
 
 impl Restarts {
     /// The mirrors that gave `reports` are about to go on, and none of them was voting.

@@ -40,7 +40,7 @@ pub struct Seat {
 /// Seats are added at the end and never removed, and each only ever moves to a later incarnation.
 /// So any two lists can be merged, and the mirrors need not agree on one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seats(Vec<Seat>);
+pub struct Seats(pub(crate) Vec<Seat>);
 
 impl std::ops::Deref for Seats {
     type Target = [Seat];

@@ -6,10 +6,10 @@ use baton_values::Type;
 /// may be another order, and for the tools that compare schemas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Collation {
-    Default = 1,
-    C = 2,
-    Posix = 3,
-    UcsBasic = 4,
+    Default,
+    C,
+    Posix,
+    UcsBasic,
 }
 
 impl Collation {
@@ -28,15 +28,5 @@ impl Collation {
     pub fn implied(declared: Option<Self>, ty: Type) -> Self {
         let is_name = ty.element().unwrap_or(ty) == Type::Name;
         declared.unwrap_or(if is_name { Self::C } else { Self::Default })
-    }
-
-    /// How it is stored.
-    pub(super) fn number(collation: Option<Self>) -> u8 {
-        collation.map_or(0, |it| it as u8)
-    }
-
-    pub(super) fn numbered(number: u8) -> Result<Option<Self>, &'static str> {
-        let mut all = Self::ALL.map(Some).into_iter().chain([None]);
-        all.find(|it| Self::number(*it) == number).ok_or("an unknown collation")
     }
 }

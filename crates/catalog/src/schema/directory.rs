@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_values::{EnumType, Oid};
-use serde::{Deserialize, Serialize};
 
 use super::{Acl, Header, PUBLIC_ROLE, Privileges};
 
@@ -14,18 +13,17 @@ pub const PUBLIC_SCHEMA: Oid = 2200;
 pub const INFORMATION_SCHEMA: Oid = 13000;
 
 /// Stored as one record, and cached whole on each node.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Directory {
     pub schemas: Vec<Schema>,
     pub enums: Vec<Enum>,
     pub roles: Vec<Role>,
     /// The names and values with which sessions start. They have a record of their own.
-    #[serde(skip)]
     pub settings: BTreeMap<DefaultScope, Vec<(String, String)>>,
 }
 
 /// Whose sessions some default settings are for. A later scope in this order overrides an earlier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DefaultScope {
     /// `None` is every role.
     pub role: Option<Oid>,
@@ -33,7 +31,7 @@ pub struct DefaultScope {
     pub in_database: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Schema {
     pub oid: Oid,
     pub name: String,
@@ -42,7 +40,7 @@ pub struct Schema {
     pub comment: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Enum {
     pub oid: Oid,
     pub schema: Oid,
@@ -51,7 +49,7 @@ pub struct Enum {
     pub comment: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Role {
     pub oid: Oid,
     pub name: String,
@@ -64,7 +62,7 @@ pub struct Role {
 }
 
 /// What SCRAM-SHA-256 keeps in place of a password.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct ScramVerifier {
     pub iterations: u32,
     pub salt: Vec<u8>,

@@ -1,11 +1,10 @@
-//! The definitions of schema objects, as they are stored.
-//!
-//! Changing a type in this module changes the stored format, whose version is in `store`.
+//! The definitions of schema objects. The module `store` says how they are stored.
 
 mod collation;
 mod directory;
 mod part;
 mod privileges;
+mod semantics;
 mod spelling;
 mod stored;
 mod table;
@@ -13,7 +12,6 @@ mod table;
 use std::sync::Arc;
 
 use baton_values::{Oid, Type};
-use serde::{Deserialize, Serialize};
 
 pub use collation::Collation;
 pub use directory::{
@@ -22,6 +20,7 @@ pub use directory::{
 };
 pub use part::{IndexPart, Key, PatternClass};
 pub use privileges::{Acl, DefaultPrivileges, PUBLIC_ROLE, Privileges};
+pub use semantics::Semantics;
 pub use spelling::{Spelling, spell_constant, spell_star};
 pub use stored::{Binding, Implied, Mark, Meaning, Source, SourceColumn, StoredSql};
 pub use table::{
@@ -30,7 +29,7 @@ pub use table::{
 };
 
 /// What tables, views and sequences have in common. Each of them derefs to it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Header {
     pub oid: Oid,
     pub schema: Oid,
@@ -46,7 +45,7 @@ impl Header {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Relation {
     Table(Arc<Table>),
     View(Arc<View>),
@@ -55,7 +54,7 @@ pub enum Relation {
     Virtual(Arc<VirtualTable>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct View {
     pub header: Header,
     pub query: StoredSql,
@@ -74,7 +73,7 @@ impl View {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct VirtualTable {
     pub header: Header,
     pub columns: Vec<Column>,
@@ -82,7 +81,7 @@ pub struct VirtualTable {
     pub keys: Vec<usize>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Sequence {
     pub header: Header,
     /// Names the counter, which is outside transactions. `RESTART` takes a new one.

@@ -1,12 +1,10 @@
 //! One part of an index's key.
 
 use baton_values::{SortOrder, Type};
-use serde::{Deserialize, Serialize};
 
 use super::{Collation, StoredSql};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(into = "StoredPart", try_from = "StoredPart")]
+#[derive(Clone, Debug, PartialEq)]
 pub struct IndexPart {
     pub key: Key,
     pub order: SortOrder,
@@ -16,7 +14,7 @@ pub struct IndexPart {
     pub collation: Option<Collation>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Key {
     Column(usize),
     Expression { sql: StoredSql, ty: Type },
@@ -26,9 +24,9 @@ pub enum Key {
 /// and for the tools that compare schemas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PatternClass {
-    Text = 1,
-    Varchar = 2,
-    Bpchar = 3,
+    Text,
+    Varchar,
+    Bpchar,
 }
 
 impl IndexPart {
@@ -54,35 +52,5 @@ impl PatternClass {
     /// The type as which it compares values.
     pub fn input(self) -> Type {
         if self == Self::Bpchar { Type::Bpchar } else { Type::Text }
-    }
-}
-
-/// Releases before 0.5 stored a flag for `NULLS FIRST` where this has `options`.
-#[derive(Serialize, Deserialize)]
-struct StoredPart {
-    key: Key,
-    descending: bool,
-    /// From the lowest bit: that flag, two bits for the class, and the collation.
-    options: u8,
-}
-
-impl From<IndexPart> for StoredPart {
-    fn from(IndexPart { key, order, class, collation }: IndexPart) -> Self {
-        let class = class.map_or(0, |class| class as u8);
-        let options = Collation::number(collation) << 3 | class << 1 | u8::from(order.nulls_first);
-        Self { key, descending: order.descending, options }
-    }
-}
-
-impl TryFrom<StoredPart> for IndexPart {
-    type Error = &'static str;
-
-    fn try_from(StoredPart { key, descending, options }: StoredPart) -> Result<Self, Self::Error> {
-        Ok(Self {
-            key,
-            order: SortOrder { descending, nulls_first: options & 1 == 1 },
-            class: PatternClass::ALL.into_iter().find(|class| *class as u8 == options >> 1 & 3),
-            collation: Collation::numbered(options >> 3)?,
-        })
     }
 }

@@ -1,14 +1,13 @@
 //! Who has been granted what on one object. Its owner always has everything.
 
 use baton_values::Oid;
-use serde::{Deserialize, Serialize};
 
 /// The grantee that stands for every role.
 pub const PUBLIC_ROLE: Oid = 0;
 
 bitflags::bitflags! {
     /// In the order of their letters in an `aclitem`.
-    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct Privileges: u16 {
         const INSERT = 1;
         const SELECT = 1 << 1;
@@ -35,11 +34,11 @@ impl Privileges {
 }
 
 /// Each grantee with its privileges, in order of first grant.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Acl(Vec<(Oid, Privileges)>);
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Acl(pub(crate) Vec<(Oid, Privileges)>);
 
 /// What a role's new relations of one kind are granted from the start.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DefaultPrivileges {
     pub oid: Oid,
     pub creator: Oid,

@@ -10,8 +10,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_values::{Oid, Type, Value};
-use serde::de::{self, SeqAccess};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct StoredSql {
@@ -20,7 +18,7 @@ pub struct StoredSql {
     pub binding: Option<Arc<Binding>>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Binding {
     /// The table that an expression belongs to, with only the columns that it reads.
     pub own_table: Option<Source>,
@@ -33,13 +31,13 @@ pub struct Binding {
 }
 
 /// What one stretch of the text stands for.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Mark {
     pub bytes: Range<usize>,
     pub meaning: Meaning,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Meaning {
     /// A relation in `FROM`, with its alias.
     Relation(Source),
@@ -68,7 +66,7 @@ pub enum Meaning {
 
 /// What a query takes from its relations without naming columns. Each relation is given by the
 /// start of its mark.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Implied {
     pub has_natural_join: bool,
     /// Those of which it takes all columns, with no list that could stand in their place. To spell
@@ -80,7 +78,7 @@ pub struct Implied {
 }
 
 /// A relation as the text knows it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Source {
     pub oid: Oid,
     pub schema: String,
@@ -89,7 +87,7 @@ pub struct Source {
     pub columns: Vec<SourceColumn>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SourceColumn {
     pub position: usize,
     pub name: String,
@@ -181,38 +179,5 @@ fn enum_of(ty: Oid) -> Option<Oid> {
     match Type::from_oid(ty).map(|ty| ty.element().unwrap_or(ty))? {
         Type::Enum(oid) => Some(oid),
         _ => None,
-    }
-}
-
-/// Catalog format 1 has the text alone in this place, and that is never empty. So an empty string
-/// says that the text and its binding follow, and records of both formats decode into one type.
-impl Serialize for StoredSql {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        ("", (&self.text, &self.binding)).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for StoredSql {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, EitherFormat)
-    }
-}
-
-struct EitherFormat;
-
-impl<'de> de::Visitor<'de> for EitherFormat {
-    type Value = StoredSql;
-
-    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("stored SQL")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<StoredSql, A::Error> {
-        let cut_short = |length| de::Error::invalid_length(length, &self);
-        let (text, binding) = match parts.next_element::<String>()?.ok_or_else(|| cut_short(0))? {
-            text if text.is_empty() => parts.next_element()?.ok_or_else(|| cut_short(1))?,
-            text => (text, None),
-        };
-        Ok(StoredSql { text, binding })
     }
 }

@@ -6,11 +6,10 @@
 use baton_model::Timestamp;
 use baton_transactions::Tree;
 use baton_values::{NO_TYPMOD, Oid, Type, Typmod, Value};
-use serde::{Deserialize, Serialize};
 
-use super::{Collation, Header, IndexPart, Key, StoredSql};
+use super::{Collation, Header, IndexPart, Key, Semantics, StoredSql};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Table {
     pub header: Header,
     pub columns: Vec<Column>,
@@ -30,8 +29,7 @@ pub struct Table {
     pub disabled_as_parent: Vec<Oid>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(into = "StoredColumn", try_from = "StoredColumn")]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Column {
     pub name: String,
     pub ty: Type,
@@ -44,43 +42,11 @@ pub struct Column {
     /// `None` is its type's.
     pub collation: Option<Collation>,
     pub comment: Option<String>,
+    /// If it is generated: the rules by which all of its stored values are known to be right.
+    pub computed_by: Semantics,
 }
 
-/// Releases before 0.5 stored a flag for a dropped column where this has `options`.
-#[derive(Serialize, Deserialize)]
-struct StoredColumn {
-    name: String,
-    ty: Type,
-    typmod: Typmod,
-    not_null: bool,
-    default: Option<ColumnDefault>,
-    missing: Value,
-    /// That flag in the lowest bit, and the collation above it.
-    options: u8,
-    comment: Option<String>,
-}
-
-impl From<Column> for StoredColumn {
-    fn from(column: Column) -> Self {
-        let Column { name, ty, typmod, not_null, default, missing, dropped, collation, comment } =
-            column;
-        let options = Collation::number(collation) << 1 | u8::from(dropped);
-        Self { name, ty, typmod, not_null, default, missing, options, comment }
-    }
-}
-
-impl TryFrom<StoredColumn> for Column {
-    type Error = &'static str;
-
-    fn try_from(stored: StoredColumn) -> Result<Self, Self::Error> {
-        let StoredColumn { name, ty, typmod, not_null, default, missing, options, comment } =
-            stored;
-        let (dropped, collation) = (options & 1 == 1, Collation::numbered(options >> 1)?);
-        Ok(Self { name, ty, typmod, not_null, default, missing, dropped, collation, comment })
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum ColumnDefault {
     Expression(StoredSql),
     /// The next value of a sequence: a `serial`, a plain `DEFAULT nextval(..)`, or an identity.
@@ -92,13 +58,13 @@ pub enum ColumnDefault {
     Generated(StoredSql),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Identity {
     Always,
     ByDefault,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Index {
     pub oid: Oid,
     pub name: String,
@@ -115,9 +81,11 @@ pub struct Index {
     /// Every column that the parts, `include` and the predicate read, in rising order.
     pub columns_used: Vec<usize>,
     pub comment: Option<String>,
+    /// The rules by which all of its entries are known to be right.
+    pub computed_by: Semantics,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IndexKind {
     Plain,
     Unique,
@@ -127,7 +95,7 @@ pub enum IndexKind {
     PrimaryKey,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IndexState {
     /// Writers remove entries and add none, since others who don't know of the index yet would
     /// leave those behind.
@@ -142,7 +110,7 @@ pub enum IndexState {
     Doubted,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Check {
     pub oid: Oid,
     pub name: String,
@@ -152,7 +120,7 @@ pub struct Check {
     pub validated: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ForeignKey {
     pub oid: Oid,
     pub name: String,
@@ -169,7 +137,7 @@ pub struct ForeignKey {
     pub validated: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReferentialAction {
     NoAction,
     Restrict,
@@ -196,7 +164,7 @@ impl ReferentialAction {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deferral {
     NotDeferrable,
     InitiallyImmediate,
@@ -277,6 +245,7 @@ impl Column {
             dropped: false,
             collation: None,
             comment: None,
+            computed_by: Semantics::of_new_values(),
         }
     }
 
@@ -305,6 +274,11 @@ impl Column {
 
     pub fn is_generated(&self) -> bool {
         matches!(self.default, Some(ColumnDefault::Generated(_)))
+    }
+
+    /// Whether some row may store another generated value than its expression gives now.
+    pub fn may_be_stale(&self) -> bool {
+        self.is_generated() && self.computed_by.is_outdated()
     }
 }
 

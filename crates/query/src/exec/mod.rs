@@ -51,7 +51,7 @@ pub use link::can_refer;
 pub use memory::MemoryPool;
 pub use pending::{DeferredChecks, DeferredMark};
 pub use prefetch::{add_to_route, prefetch};
-pub use regenerate::regenerate;
+pub use regenerate::{find_stale, regenerate};
 pub use turn::{end_long_turn, taking_turns};
 
 use crate::Environment;

@@ -1,4 +1,5 @@
-//! Computes a table's generated columns anew, for an upgrade that has changed what they mean.
+//! Computes a table's generated columns anew, for an upgrade that has changed what they mean, and for
+//! `baton check`.
 
 use std::sync::Arc;
 
@@ -10,9 +11,10 @@ use super::writer::Writer;
 use super::{Run, eval_immutable};
 use crate::Environment;
 use crate::bind::{self, Binder, Lookups};
+use crate::plan::Rules;
 
 /// Updates the rows that store another generated value than they would get now, under the table's
-/// constraints, and says how many there were. The caller's lock keeps other writers out.
+/// constraints, and says how many there were.
 ///
 /// It fails if a row refers to an old value. The key's action could take that row's value away, which
 /// only its owner may decide.
@@ -22,12 +24,7 @@ pub async fn regenerate(
     statement: Statement,
     may_update: impl Fn(usize) -> Result<()>,
 ) -> Result<u64> {
-    let rules = bind::run(Lookups::new(env), |binder: &mut Binder| binder.rules(table)).await?;
-    if rules.names_relations() {
-        env.load_relation_names().await?;
-    }
-    let mut rows =
-        Scan::new(table, &statement, None, Direction::Forward, Sight::Snapshot, Wanted::ALL);
+    let (rules, mut rows) = rules_and_rows(env, table, &statement).await?;
     let run = Run { statement: Some(statement), changes_old_rows: true, ..Run::bare(env) };
     let (cx, mut count) = (run.context(), 0);
     let writer = Writer::new(cx, &rules);
@@ -47,4 +44,39 @@ pub async fn regenerate(
         }
     }
     cx.settle_without_actions().await.map(|()| count)
+}
+
+/// Reports each generated column of each row that stores another value than it would get now, or
+/// that would get none.
+pub async fn find_stale(
+    env: &dyn Environment,
+    table: &Arc<Table>,
+    statement: Statement,
+    mut report: impl FnMut(usize, &[Value]),
+) -> Result<()> {
+    let (rules, mut rows) = rules_and_rows(env, table, &statement).await?;
+    let run = Run { statement: Some(statement), ..Run::bare(env) };
+    while let Some(row) = rows.next().await? {
+        run.context().step().await?;
+        for (column, value) in &rules.generated {
+            match eval_immutable(env, value, &row) {
+                Ok(value) if value == row[*column] => {}
+                Err(error) if error.state.is_trouble_of_cluster() => return Err(error),
+                _ => report(*column, &row),
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn rules_and_rows(
+    env: &dyn Environment,
+    table: &Arc<Table>,
+    statement: &Statement,
+) -> Result<(Rules, Scan)> {
+    let rules = bind::run(Lookups::new(env), |binder: &mut Binder| binder.rules(table)).await?;
+    if rules.names_relations() {
+        env.load_relation_names().await?;
+    }
+    Ok((rules, Scan::new(table, statement, None, Direction::Forward, Sight::Snapshot, Wanted::ALL)))
 }

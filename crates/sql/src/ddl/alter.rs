@@ -248,6 +248,9 @@ impl Draft<'_> {
             Some(value) => value,
             None => Expression::default_of(&**self.env, &self.table, at).await?,
         };
+        if is_generated && baton_host::planted!("stale-indexes") {
+            return Ok(());
+        }
         if is_generated || value.volatility() == Volatility::Volatile {
             refill.fills.push((at, value));
         } else {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::{
     Collation, Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning, Named, OrSqlError,
-    PatternClass, StoredSql, Table,
+    PatternClass, Semantics, StoredSql, Table,
 };
 use baton_query::Purpose;
 use baton_syntax::{CreateIndex, Kind, Name};
@@ -145,6 +145,7 @@ impl Draft<'_> {
             complete_since: None,
             columns_used,
             comment: None,
+            computed_by: Semantics::of_new_values(),
         })
     }
 
@@ -188,6 +189,7 @@ impl Draft<'_> {
         let (index, transaction) = (&mut self.table.indexes[at], self.env.transaction());
         transaction.drop_tree(index.tree).await.or_sql()?;
         (index.tree, index.state) = (transaction.create_tree().await.or_sql()?, IndexState::Ready);
+        index.computed_by = Semantics::CURRENT;
         self.fill_index(at).await
     }
 
@@ -262,6 +264,7 @@ pub(super) async fn reindex_concurrently(env: &Env, kind: Kind, name: &Name) -> 
             name: draft.unused_name(&[], "ccnew").await?,
             kind: if model.is_unique() { IndexKind::Unique } else { IndexKind::Plain },
             complete_since: None,
+            computed_by: Semantics::CURRENT,
             ..model.clone()
         };
         let twin_oid = twin.oid;
@@ -277,6 +280,7 @@ pub(super) async fn reindex_concurrently(env: &Env, kind: Kind, name: &Name) -> 
             std::mem::swap(&mut own.tree, &mut twin.tree);
             std::mem::swap(&mut own.state, &mut twin.state);
             std::mem::swap(&mut own.complete_since, &mut twin.complete_since);
+            std::mem::swap(&mut own.computed_by, &mut twin.computed_by);
             // Nobody has added to such a tree, and it must not go on refusing new keys.
             if twin.state == IndexState::Doubted {
                 twin.state = IndexState::Announced;

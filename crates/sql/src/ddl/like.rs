@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::{
     Check, Column, ColumnDefault, Index, IndexKind, IndexPart, IndexState, Key, Privileges,
-    Relation, Table,
+    Relation, Semantics, Table,
 };
 use baton_syntax::{Like, SequenceOption};
 use baton_transactions::{TableLock, Wait};
@@ -44,7 +44,13 @@ impl Draft<'_> {
         let env = self.env;
         for (_, old) in model.table.live_columns() {
             let comment = model.comment(&old.comment);
-            let new = Column { default: None, missing: Value::Null, comment, ..old.clone() };
+            let new = Column {
+                default: None,
+                missing: Value::Null,
+                comment,
+                computed_by: Semantics::CURRENT,
+                ..old.clone()
+            };
             column::admit_type(env, &new).await?;
             column::push(&mut self.table.columns, new)?;
             let at = self.table.columns.len() - 1;
@@ -159,6 +165,7 @@ impl Draft<'_> {
             complete_since: None,
             columns_used: self.places_of(model, &old.columns_used)?,
             comment: model.comment(&old.comment),
+            computed_by: Semantics::CURRENT,
             ..old.clone()
         })
     }

@@ -4,14 +4,15 @@
 //! qualified nearly every name and spelled out nearly every time. What it missed is read in UTC,
 //! and looked for in `public` and in the schemas of the relations that the view was made from.
 
+mod checks;
+pub(crate) mod generated;
 mod indexes;
-mod rows;
 mod suspects;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_catalog::{ColumnDefault, Key, Relation, Revision, StoredSql, Table, View, Viewpoint};
+use baton_catalog::{ColumnDefault, Key, Relation, StoredSql, Table, Unchecked, View, Viewpoint};
 use baton_query::{Purpose, TableExpressions};
 use baton_syntax::format1;
 use baton_transactions::{TableLock, Wait};
@@ -37,26 +38,23 @@ pub(crate) async fn run(env: &Env, has_room: bool) -> Result<()> {
     if env.access.has_first_format().await? {
         env.access.change_directory(|_| Ok(())).await?;
     }
-    let revisions = env.access.unchecked_revisions().await?;
-    if revisions.is_empty() {
-        return Ok(());
-    }
+    let Some(unchecked) = env.access.unchecked().await? else { return Ok(()) };
     // An earlier upgrade may have left some unbound: it could not read them, or didn't look in `public`.
     Box::pin(bind_tables(env, &mut relations)).await?;
     Box::pin(bind_views(env, &relations)).await?;
-    Box::pin(mend_tables(env, &relations, &revisions, has_room)).await?;
+    Box::pin(mend_tables(env, &relations, unchecked, has_room)).await?;
     env.access.note_checked((!is_whole).then_some(&relations)).await
 }
 
 async fn mend_tables(
     env: &Env,
     relations: &[Relation],
-    revisions: &[Revision],
+    unchecked: Unchecked,
     has_room: bool,
 ) -> Result<()> {
     let checked = env.access.checked().await?;
     let is_due = |relation: &&Relation| {
-        matches!(relation, Relation::Table(it) if Suspects::of(it, revisions) != Suspects::default())
+        matches!(relation, Relation::Table(it) if Suspects::of(it, unchecked) != Suspects::default())
             && checked.as_ref().is_none_or(|checked| !checked.has(relation.oid))
     };
     let pauses = &mut [1, 2, 4].map(Duration::from_secs).into_iter();
@@ -77,7 +75,7 @@ async fn mend_tables(
             Err(error) => drop(require_fault_of_text(error)?),
         }
         // An update needs right indexes, and a check may read a generated column.
-        let Suspects { indexes, checks, has_generated } = Suspects::of(&table, revisions);
+        let Suspects { indexes, checks, has_generated } = Suspects::of(&table, unchecked);
         for at in indexes {
             draft.check_index(at, has_room, pauses).await?;
         }

@@ -4,6 +4,7 @@ mod peers;
 mod registry;
 mod statistics;
 mod turnstile;
+mod upgrade;
 mod waits;
 
 use std::net::SocketAddr;
@@ -32,7 +33,6 @@ use crate::runner::PlanCache;
 use crate::session::receive_errands;
 use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
 
-const LATE_CHECK_PERIOD: Duration = Duration::from_millis(200);
 /// How long a reset of the password waits for a transaction whose client may never end it.
 const RESET_WAIT: Duration = Duration::from_secs(10);
 /// How long a login waits for storage before it sends the client to another node.
@@ -277,38 +277,6 @@ impl Service {
         access.change_directory(initialize).await?;
         commit(&access).await
     }
-
-    /// Brings the definitions of an earlier version up to date. Nodes may race to do it.
-    async fn upgrade(self: &Arc<Self>, engine: &Arc<Engine>) -> Result<()> {
-        if !self.begin().needs_upgrade().await? {
-            return Ok(());
-        }
-        let attempt = async |has_room| {
-            let env = Session::unlisted(engine, self.clone());
-            env.begin();
-            env.start_statement().await?;
-            let upgraded = Box::pin(crate::ddl::upgrade::run(&env, has_room)).await;
-            upgraded.inspect_err(|_| env.transaction().rollback())?;
-            commit(&env.access).await
-        };
-        match attempt(true).await {
-            // Nobody can make room until a node serves.
-            Err(error) if error.state == SqlState::DISK_FULL => attempt(false).await,
-            outcome => outcome,
-        }
-    }
-}
-
-/// Repeats the upgrade whenever a statement has met a table that it had to pass over.
-async fn check_late_tables(engine: Arc<Engine>, service: Arc<Service>) {
-    loop {
-        baton_host::sleep(LATE_CHECK_PERIOD).await;
-        if service.catalog.has_met_unchecked()
-            && let Err(error) = Box::pin(service.upgrade(&engine)).await
-        {
-            tracing::warn!(cause = error.message, "the upgrade could not check a table");
-        }
-    }
 }
 
 async fn commit(access: &Access) -> Result<()> {
@@ -326,9 +294,7 @@ impl Attached {
         service.upgrade(&engine).await?;
         service.initialize(engine.config.first_password.as_deref()).await?;
         let life = service.life.clone();
-        if service.begin().guard_unchecked().await? {
-            life.spawn(check_late_tables(engine.clone(), service.clone()));
-        }
+        service.follow_up_upgrade(&engine).await?;
         for worker in baton_host::workers_for_clients() {
             let (engine, service) = (engine.clone(), service.clone());
             life.spawn_on(worker, || receive_errands(engine, service));

@@ -32,7 +32,7 @@ pub enum ServerError {
     #[error(
         "the folder has format {found}, and this release reads format {known}: use the release that wrote it"
     )]
-    Format { found: u32, known: u32 },
+    Format { found: u8, known: u8 },
     #[error(
         "this folder lacks writes that storage has confirmed, so it is an older copy: start on the \
          right folder, or give --accept-older once to go on without them"
@@ -59,8 +59,7 @@ pub enum ServerError {
     NotAMirror,
     #[error(
         "this mirror has not copied from the others since release 0.1.0, which kept no proof that one \
-         folder is a database by itself: bring back another mirror, or restore a backup, or run \
-         --sole-survivor with 0.1.0 before you upgrade"
+         folder is a database by itself: bring back another mirror, or restore a backup"
     )]
     Unchecked,
     #[error(transparent)]

@@ -11,7 +11,6 @@ use std::collections::BTreeMap;
 
 use baton_host::{Instant, now};
 use baton_model::{LifeId, Lsn, View};
-use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::agreement::Decree;
@@ -23,18 +22,23 @@ const MAX_HOLDS: usize = 8;
 const OWN: u64 = 0;
 
 /// Part of the control record, so a backup outlasts a restart.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Holds {
-    holds: BTreeMap<u64, Hold>,
+    pub holds: BTreeMap<u64, Hold>,
     /// The decided ends of logs. A decree forgets one at its retirement, and a copy may be longer.
     pub finals: Positions,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Hold {
-    wanted: Wanted,
-    #[serde(skip, default = "now")]
+#[derive(Clone, Debug)]
+pub struct Hold {
+    pub wanted: Wanted,
     renewed: Instant,
+}
+
+impl Hold {
+    pub fn new(wanted: Wanted) -> Self {
+        Self { wanted, renewed: now() }
+    }
 }
 
 impl Holds {
@@ -42,13 +46,13 @@ impl Holds {
         if self.holds.range(OWN + 1..).count() >= MAX_HOLDS && !self.holds.contains_key(&id) {
             return Err(Error::TooManyBackups(MAX_HOLDS));
         }
-        self.holds.insert(id, Hold { wanted, renewed: now() });
+        self.holds.insert(id, Hold::new(wanted));
         Ok(())
     }
 
     /// Sets the mirror's own hold, and says whether it had none.
     pub fn keep_unstored(&mut self, wanted: Wanted) -> bool {
-        let hold = Hold { wanted, renewed: now() };
+        let hold = Hold::new(wanted);
         !baton_host::planted!("mirrors-drop-logs-ahead-of-blocks")
             && self.holds.insert(OWN, hold).is_none()
     }

@@ -11,7 +11,6 @@ mod clock;
 mod connection;
 mod control;
 mod file;
-mod format_2;
 mod frame;
 mod greeting;
 mod health;

@@ -1,7 +1,7 @@
 //! Mends the indexes whose expressions may give other values than when an earlier release filled
 //! them.
 
-use baton_catalog::{IndexState, OrSqlError, Rows, Scan, Wanted};
+use baton_catalog::{IndexState, OrSqlError, Rows, Scan, Semantics, Wanted};
 use baton_query::TableExpressions;
 use baton_transactions::{Direction, Sight};
 use baton_values::{Result, SqlError, SqlState};
@@ -24,10 +24,12 @@ impl Draft<'_> {
     ) -> Result<()> {
         tracing::info!(index = self.table.indexes[at].name, "checking an earlier release's index");
         let mend = async |draft: &mut Self| {
-            let state = std::mem::replace(&mut draft.table.indexes[at].state, IndexState::Ready);
+            draft.table.indexes[at].state = IndexState::Ready;
             match draft.index_agrees(at).await? {
-                true if state == IndexState::Ready => Ok(()),
-                true => draft.save().await,
+                true => {
+                    draft.table.indexes[at].computed_by = Semantics::CURRENT;
+                    draft.save().await
+                }
                 false => draft.mend_index(at, has_room).await,
             }
         };

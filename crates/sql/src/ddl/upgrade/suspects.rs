@@ -1,8 +1,8 @@
 //! Which of a table's expressions may give other values than under an earlier release: see
-//! [`Revision`]. Any index's or generated column's may. Checking one reads its table before any node
+//! [`baton_catalog::Semantics`]. Any index's or generated column's may. Checking one reads its table before any node
 //! serves, so checks, on which no answer rests, are spared unless their text is known to have changed.
 
-use baton_catalog::{Index, IndexState, Meaning, Revision, StoredSql, Table};
+use baton_catalog::{Index, IndexState, Meaning, StoredSql, Table, Unchecked};
 use baton_values::Type;
 
 use crate::ddl::refill::may_read_whole_row;
@@ -16,14 +16,13 @@ pub(super) struct Suspects {
 }
 
 impl Suspects {
-    pub fn of(table: &Table, revisions: &[Revision]) -> Self {
-        let has = |revision| revisions.contains(&revision);
+    pub fn of(table: &Table, Unchecked { predates_0_5 }: Unchecked) -> Self {
         let is_suspect = |index: &Index, sql| {
             let text = Text::new(table, sql);
             match index.state {
                 IndexState::Ready => true,
                 // Release 0.3 set indexes aside in this state, in which writers trust their entries.
-                IndexState::Building if index.is_unique() && has(Revision::Leftovers) => {
+                IndexState::Building if index.is_unique() && predates_0_5 => {
                     text.may_have_other_entries() || text.compares_chars_or_rows()
                 }
                 _ => false,
@@ -31,15 +30,15 @@ impl Suspects {
         };
         let indexes = table
             .secondary_indexes()
+            .filter(|(_, index)| index.computed_by.is_outdated())
             .filter(|(_, index)| index.expressions().any(|sql| is_suspect(index, sql)));
-        let has_changed =
-            |sql| has(Revision::Leftovers) && Text::new(table, sql).may_mean_otherwise();
+        let has_changed = |sql| predates_0_5 && Text::new(table, sql).may_mean_otherwise();
         let checks = table.checks.iter().enumerate();
         let checks = checks.filter(|(_, it)| it.validated && has_changed(&it.expression));
         Self {
             indexes: indexes.map(|(at, _)| at).collect(),
             checks: checks.map(|(at, _)| at).collect(),
-            has_generated: table.live_columns().any(|(_, column)| column.is_generated()),
+            has_generated: table.live_columns().any(|(_, column)| column.may_be_stale()),
         }
     }
 }

@@ -4,36 +4,50 @@
 //! | --- | --- |
 //! | `c`, transaction ID | that ID, as a *stamp*: see [`Store::stamp`] |
 //! | `d` | the [`Directory`] |
-//! | `i` to `l` | nothing: each is there once the tables have been checked for one [`Revision`] |
+//! | `g`, OID | that OID, while an upgrade has yet to succeed with the table's generated values |
+//! | `i` to `l` | nothing: earlier releases left them, see `legacy` |
+//! | `m` | the [`Semantics`] for which the tables have been checked |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
 //! | `u` | nothing: it is there if those checks had to pass over definitions that couldn't be read |
-//! | `v` | the relations that they did check then, unless the release was before 0.5 |
+//! | `v` | the relations that they did check then |
 //! | `w`, transaction ID | its postponed changes of the directory, which it deletes before it commits |
 //! | `r`, OID | a [`crate::Relation`] |
 //! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
 //!
-//! OIDs in keys are big-endian. A value is the format's version in one byte, then postcard.
-//! Format 1 lacks the bindings of [`crate::StoredSql`]. The directory's record keeps that format
-//! until they have been made. It also lacks the last three lists of a [`crate::Table`].
+//! OIDs in keys are big-endian. A value is the format's version in one byte, then a message with
+//! numbered fields. A record of an earlier format is converted as it is read, and stays in that format
+//! until its definition changes.
+
+mod directory;
+mod legacy;
+mod relations;
 
 use std::ops::Bound;
 
+use baton_format::Stores;
+use baton_format::legacy::{Positional, Reader};
 use baton_model::Timestamp;
 use baton_transactions::{
     Approach, Change, Current, Direction, Error, Inserted, RowLock, Sight, Statement, Transaction,
     Tree, Wait,
 };
 use baton_values::{Oid, Result, SqlState, sql_error};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-use crate::{Directory, OrSqlError};
+use prost::Message;
 
-const FORMAT: u8 = 2;
+use crate::checked::Checked;
+use crate::postponed::Postponed;
+use crate::{DefaultPrivileges, Directory, OrSqlError, Relation, RoleChange, Semantics};
+
+pub(crate) use legacy::CHECKED_BY_0_5_KEY;
+
+const FORMAT: u8 = 3;
 
 pub(crate) const STAMP_PREFIX: u8 = b'c';
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
+pub(crate) const RETRY_PREFIX: u8 = b'g';
+pub(crate) const SEMANTICS_KEY: &[u8] = b"m";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
 pub(crate) const SETTINGS_KEY: &[u8] = b"s";
 pub(crate) const PASSED_OVER_KEY: &[u8] = b"u";
@@ -41,25 +55,35 @@ pub(crate) const CHECKED_KEY: &[u8] = b"v";
 pub(crate) const NAME_PREFIX: u8 = b'n';
 pub(crate) const RELATION_PREFIX: u8 = b'r';
 
-/// A release's change to what some expressions mean, and so to what their indexes must hold.
-#[derive(Clone, Copy, PartialEq, Eq)]
-#[repr(u8)]
-pub enum Revision {
-    /// Of some time zones, and of a table's whole row.
-    ZonesAndWholeRows = b'i',
-    /// Of the order of `"char"`s, and of a `CASE` that compares rows.
-    CharsAndCases = b'j',
-    /// No new meaning, but what the upgrades for those two passed over: generated columns, checks,
-    /// and the unique indexes that were not ready.
-    Leftovers = b'k',
-    /// Of anything else. Single functions and forms of input changed too, and no list of them is
-    /// known to be whole.
-    Unlisted = b'l',
+/// What the root tree can hold.
+pub(crate) trait Record: Sized {
+    type Stored: Message + Default + Positional + Stores<Self>;
 }
 
-impl Revision {
-    pub(crate) const ALL: [Self; 4] =
-        [Self::ZonesAndWholeRows, Self::CharsAndCases, Self::Leftovers, Self::Unlisted];
+macro_rules! records {
+    ($($live:ty => $stored:ty,)+) => {$(
+        impl Record for $live {
+            type Stored = $stored;
+        }
+    )+};
+}
+
+records! {
+    () => (),
+    Oid => u32,
+    u64 => u64,
+    Semantics => u32,
+    Checked => directory::StoredChecked,
+    Directory => directory::StoredDirectory,
+    directory::Settings => directory::StoredSettings,
+    Vec<DefaultPrivileges> => directory::StoredDefaults,
+    Postponed => directory::StoredPostponed,
+    Vec<RoleChange> => directory::StoredRoleChanges,
+    Relation => relations::StoredRelation,
+}
+
+pub(crate) fn retry_key(table: Oid) -> Vec<u8> {
+    [&[RETRY_PREFIX], &table.to_be_bytes()[..]].concat()
 }
 
 pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {
@@ -86,15 +110,12 @@ impl Store {
     }
 
     /// A record with the time of its commit, unless it has none yet.
-    pub async fn get_dated<T: DeserializeOwned>(
-        &self,
-        key: &[u8],
-    ) -> Result<Option<(T, Option<Timestamp>)>> {
+    pub async fn get_dated<T: Record>(&self, key: &[u8]) -> Result<Option<(T, Option<Timestamp>)>> {
         let row = self.statement.get(self.tree, key, Sight::Latest).await.or_sql()?;
         row.map(|row| Ok((decode(&row.value)?, row.committed))).transpose()
     }
 
-    pub async fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+    pub async fn get<T: Record>(&self, key: &[u8]) -> Result<Option<T>> {
         Ok(self.get_dated(key).await?.map(|(record, _)| record))
     }
 
@@ -110,14 +131,14 @@ impl Store {
         Some([b"w", &xid.0.to_be_bytes()[..]].concat())
     }
 
-    /// Whether there is a record under this key that an earlier format wrote.
-    pub async fn is_outdated(&self, key: &[u8]) -> Result<bool> {
-        let row = self.statement.get(self.tree, key, Sight::Latest).await.or_sql()?;
-        Ok(row.is_some_and(|row| row.value.first().is_some_and(|format| *format < FORMAT)))
+    /// Whether the directory's record is still that of release 0.1.
+    pub async fn has_first_format(&self) -> Result<bool> {
+        let row = self.statement.get(self.tree, DIRECTORY_KEY, Sight::Latest).await.or_sql()?;
+        Ok(row.is_some_and(|row| row.value.first() == Some(&legacy::FIRST_FORMAT)))
     }
 
     /// Every record whose key starts with `prefix`, in key order.
-    pub async fn list<T: DeserializeOwned>(&self, prefix: u8, sight: Sight) -> Result<Vec<T>> {
+    pub async fn list<T: Record>(&self, prefix: u8, sight: Sight) -> Result<Vec<T>> {
         let mut records = Vec::new();
         self.list_into(&mut records, prefix, Direction::Forward, sight).await?;
         Ok(records)
@@ -125,7 +146,7 @@ impl Store {
 
     /// Those records of [`Store::list`] that lie before the first damage or behind the last. Any of
     /// them may come twice.
-    pub async fn list_around_damage<T: DeserializeOwned>(&self, prefix: u8) -> Result<Vec<T>> {
+    pub async fn list_around_damage<T: Record>(&self, prefix: u8) -> Result<Vec<T>> {
         let mut records = Vec::new();
         for direction in [Direction::Forward, Direction::Backward] {
             unless_damaged(self.list_into(&mut records, prefix, direction, Sight::Latest).await)?;
@@ -133,7 +154,7 @@ impl Store {
         Ok(records)
     }
 
-    async fn list_into<T: DeserializeOwned>(
+    async fn list_into<T: Record>(
         &self,
         records: &mut Vec<T>,
         prefix: u8,
@@ -172,12 +193,12 @@ impl Store {
     }
 
     /// False if the key is taken. Waits for a rival that is taking it.
-    pub async fn insert(&self, key: &[u8], record: &impl Serialize) -> Result<bool> {
+    pub async fn insert(&self, key: &[u8], record: &impl Record) -> Result<bool> {
         let inserted = self.statement.insert(self.tree, key, &encode(record)).await.or_sql()?;
         Ok(inserted == Inserted::Done)
     }
 
-    pub async fn put(&self, key: &[u8], record: &impl Serialize) -> Result<()> {
+    pub async fn put(&self, key: &[u8], record: &impl Record) -> Result<()> {
         self.statement.put(self.tree, key, &encode(record)).await.or_sql()
     }
 
@@ -194,24 +215,23 @@ pub(crate) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
 }
 
 /// How many bytes a record takes.
-pub(crate) fn size(record: &impl Serialize) -> usize {
-    let counted = postcard::serialize_with_flavor(record, postcard::ser_flavors::Size::default());
-    counted.expect("a definition always encodes")
+pub(crate) fn size<T: Record>(record: &T) -> usize {
+    T::Stored::store(record).encoded_len()
 }
 
-fn encode(record: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(record, vec![FORMAT]).expect("a definition always encodes")
+fn encode<T: Record>(record: &T) -> Vec<u8> {
+    let mut bytes = vec![FORMAT];
+    baton_format::encode::<T::Stored, T>(record, &mut bytes);
+    bytes
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let read = |record: &[u8]| {
-        postcard::from_bytes(record)
-            .map_err(|cause| sql_error!(DATA_CORRUPTED, "a catalog record is malformed: {cause}"))
-    };
+fn decode<T: Record>(bytes: &[u8]) -> Result<T> {
+    let malformed = |cause| sql_error!(DATA_CORRUPTED, "a catalog record is malformed: {cause}");
     match bytes.split_first() {
-        // An empty list is a zero, and other records ignore what follows them.
-        Some((1, record)) => read(&[record, &[0; 3]].concat()),
-        Some((&FORMAT, record)) => read(record),
+        Some((&FORMAT, record)) => baton_format::decode::<T::Stored, T>(record).map_err(malformed),
+        Some((legacy::FIRST_FORMAT..=legacy::LAST_FORMAT, record)) => {
+            T::Stored::read(&mut Reader(record)).and_then(Stores::load).map_err(malformed)
+        }
         Some((format, _)) => Err(sql_error!(
             FEATURE_NOT_SUPPORTED,
             "the catalog has format {format}, and this program reads only formats up to {FORMAT}"

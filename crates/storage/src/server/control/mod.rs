@@ -6,6 +6,9 @@
 //! Two files that are rolled back together would still agree. So a third file holds the number of the
 //! last save, and so does each group of the journal. A record that is older than either is refused.
 
+mod legacy;
+mod messages;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
@@ -14,12 +17,10 @@ use baton_host::disk::{ALIGNMENT, AlignedBuffer};
 use baton_host::planted;
 use baton_model::{BlockId, LifeId, Lsn};
 use futures::future::join;
-use serde::{Deserialize, Serialize};
 
 use super::ServerError;
 use super::blocks::Root;
 use super::file::{File, sync_folder};
-use super::format_2;
 use super::frame::{self, Flaw, Stamp};
 use super::health::Health;
 use super::holds::Holds;
@@ -30,13 +31,14 @@ use crate::hold::Positions;
 use crate::origin::Origin;
 use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS};
+use messages::StoredRecord;
 
-/// The format of the whole folder.
-const FORMAT: u32 = 6;
+/// The format of the whole folder. The record begins with it, in one byte.
+const FORMAT: u8 = 7;
 /// Written ahead of need, so that a full disk cannot stop a change of view.
 const RESERVED: u64 = 128 << 10;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Record {
     pub history: History,
     /// The folder had got at least this far. `control` numbers this record.
@@ -75,7 +77,7 @@ pub struct Record {
     pub awaited_blocks: BTreeSet<BlockId>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct LogStarts {
     /// No append that is still wanted lies before this position in the journal.
     pub journal: u64,
@@ -132,7 +134,8 @@ impl Record {
     }
 
     pub fn seal(&self, run: u32) -> AlignedBuffer {
-        let payload = postcard::to_stdvec(&(FORMAT, self)).expect("a record can be encoded");
+        let mut payload = vec![FORMAT];
+        baton_format::encode::<StoredRecord, _>(self, &mut payload);
         frame::seal(Stamp { run, place: self.progress.control }, &payload)
     }
 }
@@ -200,46 +203,13 @@ impl ControlFiles {
 }
 
 fn decode(path: &Path, payload: &[u8]) -> Result<Record, ServerError> {
-    let damaged = |error| ServerError::damaged(path, error);
-    match postcard::take_from_bytes(payload).map_err(damaged)? {
-        (FORMAT, record) => postcard::from_bytes(record).map_err(damaged),
-        (5, record) => upgrade_format_5(record).map_err(damaged),
-        (4, record) => upgrade_format_4(record).map_err(damaged),
-        (3, record) => upgrade_format_3(record).map_err(damaged),
-        (2, record) => postcard::from_bytes(record).map(format_2::Record::upgrade).map_err(damaged),
-        (found, _) => Err(ServerError::Format { found, known: FORMAT }),
-    }
-}
-
-/// Format 5 ends before `moved_from`.
-fn upgrade_format_5(record: &[u8]) -> postcard::Result<Record> {
-    let blank = <(Vec<String>, BTreeSet<BlockId>)>::default();
-    postcard::from_bytes(&postcard::to_extend(&blank, record.to_vec())?)
-}
-
-/// Format 4 ends before `arriving_at`.
-fn upgrade_format_4(record: &[u8]) -> postcard::Result<Record> {
-    upgrade_format_5(&postcard::to_extend(&None::<String>, record.to_vec())?)
-}
-
-/// Format 3 is the same, but for the fields from `origin` on.
-fn upgrade_format_3(record: &[u8]) -> postcard::Result<Record> {
-    let blank = <(Option<Origin>, Witnesses, Incarnation, Positions, bool, Restarts)>::default();
-    let record = upgrade_format_4(&postcard::to_extend(&blank, record.to_vec())?)?;
-    Ok(Record { witnesses: record.cursors, rebuilt_in: record.place.restored_in, ..record })
+    let record = match payload.split_first().expect("no frame is empty") {
+        (&FORMAT, record) => baton_format::decode::<StoredRecord, _>(record),
+        (&format, record) if legacy::FORMATS.contains(&format) => legacy::read(format, record),
+        (&found, _) => return Err(ServerError::Format { found, known: FORMAT }),
+    };
+    record.map_err(|error| ServerError::damaged(path, error))
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_record_of_format_5_is_read() {
-        let arriving_at = Some("elsewhere:6433".to_owned());
-        let record = baton_simhost::run(1, async { Record::new(8192, 1 << 20) });
-        let payload = postcard::to_stdvec(&(5u32, Record { arriving_at, ..record })).unwrap();
-        // The two lists that it lacks take a byte each while they are empty.
-        let read = decode(Path::new("control.0"), &payload[..payload.len() - 2]).unwrap();
-        assert_eq!((read.block_size, read.arriving_at.as_deref()), (8192, Some("elsewhere:6433")));
-    }
-}
+mod tests;

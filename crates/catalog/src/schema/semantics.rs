@@ -1,0 +1,26 @@
+//! The version of SQL's rules.
+
+/// A version of the rules by which expressions get their values. Each index and generated column
+/// records the one that computed what it stores, so that an upgrade knows which of them to check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Semantics(pub(crate) u32);
+
+impl Semantics {
+    /// Those of any release up to 0.6, which recorded none.
+    pub const UNRECORDED: Self = Self(0);
+    /// A release raises this if an immutable function, an operator, a cast or a type's input may give
+    /// another result than before.
+    pub const CURRENT: Self = Self(1);
+
+    /// What a new index or column records.
+    pub fn of_new_values() -> Self {
+        if baton_host::planted!("stale-indexes") {
+            return Self::UNRECORDED;
+        }
+        Self::CURRENT
+    }
+
+    pub fn is_outdated(self) -> bool {
+        self < Self::CURRENT
+    }
+}

@@ -1,0 +1,184 @@
+//! The messages that store the records other than relations. `baton_format` has the rules for
+//! changing them.
+
+use std::collections::BTreeMap;
+
+use baton_format::{Malformed, Stores, message, oneof};
+use baton_values::{EnumType, Oid, Text};
+
+use crate::checked::Checked;
+use crate::postponed::Postponed;
+use crate::{
+    Acl, DefaultPrivileges, DefaultScope, Directory, Enum, Privileges, Role, RoleChange, Schema,
+    ScramVerifier,
+};
+
+pub type Settings = BTreeMap<DefaultScope, Vec<(String, String)>>;
+
+/// Its settings have a record of their own, which doesn't count towards this one's limit.
+#[derive(Clone, prost::Message)]
+pub struct StoredDirectory {
+    #[prost(message, repeated, tag = 1)]
+    pub schemas: Vec<StoredSchema>,
+    #[prost(message, repeated, tag = 2)]
+    pub enums: Vec<StoredEnum>,
+    #[prost(message, repeated, tag = 3)]
+    pub roles: Vec<StoredRole>,
+}
+
+impl Stores<Directory> for StoredDirectory {
+    fn store(Directory { schemas, enums, roles, settings: _ }: &Directory) -> Self {
+        let (schemas, enums) = (Stores::store(schemas), Stores::store(enums));
+        Self { schemas, enums, roles: Stores::store(roles) }
+    }
+
+    fn load(self) -> Result<Directory, Malformed> {
+        let (schemas, enums, roles) =
+            (self.schemas.load()?, self.enums.load()?, self.roles.load()?);
+        Ok(Directory { schemas, enums, roles, settings: Settings::new() })
+    }
+}
+
+#[derive(Clone, prost::Message)]
+pub struct StoredLabel {
+    #[prost(sint64, tag = 1)]
+    pub position: i64,
+    #[prost(string, tag = 2)]
+    pub label: String,
+}
+
+impl Stores<(i64, Text)> for StoredLabel {
+    fn store((position, label): &(i64, Text)) -> Self {
+        Self { position: *position, label: label.to_string() }
+    }
+
+    fn load(self) -> Result<(i64, Text), Malformed> {
+        Ok((self.position, self.label.into()))
+    }
+}
+
+impl Stores<Privileges> for u32 {
+    fn store(privileges: &Privileges) -> Self {
+        privileges.bits().into()
+    }
+
+    fn load(self) -> Result<Privileges, Malformed> {
+        let known = self.try_into().ok().and_then(Privileges::from_bits);
+        known.ok_or_else(|| Malformed::new("an unknown privilege"))
+    }
+}
+
+message! {
+    StoredSchema for Schema {
+        #[prost(uint32, tag = 1)] oid: u32,
+        #[prost(string, tag = 2)] name: String,
+        #[prost(uint32, tag = 3)] owner: u32,
+        #[prost(message, required, tag = 4)] acl: StoredAcl,
+        #[prost(string, optional, tag = 5)] comment: Option<String>,
+    }
+    StoredEnum for Enum {
+        #[prost(uint32, tag = 1)] oid: u32,
+        #[prost(uint32, tag = 2)] schema: u32,
+        #[prost(uint32, tag = 3)] owner: u32,
+        #[prost(message, required, tag = 4)] definition: StoredEnumType,
+        #[prost(string, optional, tag = 5)] comment: Option<String>,
+    }
+    StoredEnumType for EnumType {
+        #[prost(string, tag = 1)] name: String,
+        #[prost(message, repeated, tag = 2)] labels: Vec<StoredLabel>,
+    }
+    StoredRole for Role {
+        #[prost(uint32, tag = 1)] oid: u32,
+        #[prost(string, tag = 2)] name: String,
+        #[prost(bool, tag = 3)] superuser: bool,
+        #[prost(bool, tag = 4)] login: bool,
+        #[prost(bool, tag = 5)] inherit: bool,
+        #[prost(message, optional, tag = 6)] password: Option<StoredVerifier>,
+        #[prost(uint32, repeated, tag = 7)] member_of: Vec<u32>,
+    }
+    StoredVerifier for ScramVerifier {
+        #[prost(uint32, tag = 1)] iterations: u32,
+        #[prost(bytes, tag = 2)] salt: Vec<u8>,
+        #[prost(bytes, tag = 3)] stored_key: Vec<u8>,
+        #[prost(bytes, tag = 4)] server_key: Vec<u8>,
+    }
+    StoredAcl for Acl [Acl(grants)] {
+        #[prost(message, repeated, tag = 1)] grants: Vec<StoredGrant>,
+    }
+    StoredGrant for (Oid, Privileges) [(grantee, privileges)] {
+        #[prost(uint32, tag = 1)] grantee: u32,
+        #[prost(uint32, tag = 2)] privileges: u32,
+    }
+
+    StoredDefaults for Vec<DefaultPrivileges> [defaults] {
+        #[prost(message, repeated, tag = 1)] defaults: Vec<StoredDefault>,
+    }
+    StoredDefault for DefaultPrivileges {
+        #[prost(uint32, tag = 1)] oid: u32,
+        #[prost(uint32, tag = 2)] creator: u32,
+        #[prost(uint32, optional, tag = 3)] schema: Option<u32>,
+        #[prost(bool, tag = 4)] sequences: bool,
+        #[prost(message, required, tag = 5)] acl: StoredAcl,
+    }
+
+    StoredSettings for Settings [scopes] {
+        #[prost(message, repeated, tag = 1)] scopes: Vec<StoredScopedSettings>,
+    }
+    StoredScopedSettings for (DefaultScope, Vec<(String, String)>) [(scope, settings)] {
+        #[prost(message, required, tag = 1)] scope: StoredScope,
+        #[prost(message, repeated, tag = 2)] settings: Vec<StoredSetting>,
+    }
+    StoredScope for DefaultScope {
+        #[prost(uint32, optional, tag = 1)] role: Option<u32>,
+        #[prost(bool, tag = 2)] in_database: bool,
+    }
+    StoredSetting for (String, String) [(name, value)] {
+        #[prost(string, tag = 1)] name: String,
+        #[prost(string, tag = 2)] value: String,
+    }
+
+    StoredChecked for Checked {
+        #[prost(uint32, tag = 1)] first_new: u32,
+        #[prost(uint32, repeated, tag = 2)] older: Vec<u32>,
+    }
+
+    StoredPostponed for Postponed {
+        #[prost(message, required, tag = 1)] roles: StoredRoleChanges,
+        #[prost(message, repeated, tag = 2)] enums: Vec<StoredEnumChange>,
+        #[prost(message, repeated, tag = 3)] schemas: Vec<StoredSchemaChange>,
+    }
+    StoredRoleChanges for Vec<RoleChange> [changes] {
+        #[prost(message, repeated, tag = 1)] changes: Vec<StoredRoleChange>,
+    }
+    StoredEnumChange for (Oid, Option<Enum>) [(oid, new)] {
+        #[prost(uint32, tag = 1)] oid: u32,
+        #[prost(message, optional, tag = 2)] new: Option<StoredEnum>,
+    }
+    StoredSchemaChange for (Oid, Option<Schema>) [(oid, new)] {
+        #[prost(uint32, tag = 1)] oid: u32,
+        #[prost(message, optional, tag = 2)] new: Option<StoredSchema>,
+    }
+    StoredSettingChange for (String, Option<String>) [(name, value)] {
+        #[prost(string, tag = 1)] name: String,
+        #[prost(string, optional, tag = 2)] value: Option<String>,
+    }
+}
+
+oneof! {
+    StoredRoleChange in role_change for RoleChange {
+        1 => Password [RoleChange::Password(role, verifier)] {
+            #[prost(uint32, tag = 1)] role: u32,
+            #[prost(message, optional, tag = 2)] verifier: Option<StoredVerifier>,
+        }
+        2 => Settings [RoleChange::Settings(scope, changes)] {
+            #[prost(message, required, tag = 1)] scope: StoredScope,
+            #[prost(message, repeated, tag = 2)] changes: Vec<StoredSettingChange>,
+        }
+        3 => Defaults [RoleChange::DefaultPrivileges { blank, grantees, privileges, revoke }] {
+            #[prost(message, required, tag = 1)] blank: StoredDefault,
+            #[prost(uint32, repeated, tag = 2)] grantees: Vec<u32>,
+            #[prost(uint32, tag = 3)] privileges: u32,
+            #[prost(bool, tag = 4)] revoke: bool,
+        }
+    }
+}

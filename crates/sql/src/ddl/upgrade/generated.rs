@@ -1,0 +1,163 @@
+//! Brings generated columns into line with what their expressions mean now. A dump holds none of their
+//! values, so loading it would otherwise give other ones.
+//!
+//! The upgrade tries first, before any node serves. If it fails for a cause that may pass, it lists the
+//! table, and the oldest member goes on trying beside the clients. If a constraint refuses a new value,
+//! or a row refers to an old one, only the owner can decide, and `baton check` names the rows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use baton_catalog::{Index, Relation, Semantics, Table};
+use baton_transactions::{TableLock, Wait};
+use baton_values::{Oid, Result, SqlError, SqlState, Value, quote_ident, sql_error, to_text};
+
+use super::{Pauses, may_pass};
+use crate::ddl::{Draft, Env};
+use crate::environment::Environment;
+
+/// For each column, the check names this many rows, and shows this many characters of each value.
+const ROWS_NAMED: usize = 100;
+const CHARACTERS_SHOWN: usize = 64;
+
+/// Whether another try could succeed though no row has been changed.
+fn is_worth_retrying(error: &SqlError) -> bool {
+    may_pass(error) || error.state == SqlState::DISK_FULL
+}
+
+/// Tries again with a listed table, beside its writers, and leaves the transaction for the caller to
+/// commit. The table stays listed if this fails.
+pub(crate) async fn retry(env: &Env, oid: Oid) -> Result<()> {
+    // The first lock keeps the definition as it is, and the second is the one that writers take.
+    env.access.by_oid(oid, TableLock::ShareUpdateExclusive, Wait::Block).await?;
+    if let Some(Relation::Table(table)) =
+        env.access.by_oid(oid, TableLock::RowExclusive, Wait::Block).await?
+        && table.columns.iter().any(|column| column.may_be_stale())
+    {
+        let mut draft = Draft::of(env, &table);
+        match draft.attempt(async |draft| draft.regenerate(true).await).await? {
+            Err(error) if is_worth_retrying(&error) => return Err(error),
+            outcome => draft.report_regenerated(outcome),
+        }
+    }
+    env.access.set_retry(oid, false).await
+}
+
+impl Draft<'_> {
+    pub(super) async fn mend_generated(
+        &mut self,
+        has_room: bool,
+        pauses: &mut Pauses,
+    ) -> Result<()> {
+        match self.persist(pauses, async |draft| draft.regenerate(has_room).await).await? {
+            Err(error) if error.state == SqlState::DISK_FULL && has_room => Err(error),
+            Err(error) if is_worth_retrying(&error) => {
+                tracing::warn!(
+                    table = self.table.name,
+                    cause = error.message,
+                    "generated values may be out of date, and will be tried again while the nodes serve"
+                );
+                self.env.access.set_retry(self.table.oid, true).await
+            }
+            outcome => {
+                self.report_regenerated(outcome);
+                Ok(())
+            }
+        }
+    }
+
+    /// Says how many rows it has updated. Any other writer computes all of a row's generated values anew,
+    /// so no row can become stale behind the scan.
+    async fn regenerate(&mut self, has_room: bool) -> Result<u64> {
+        let (env, table) = (self.env, self.snapshot());
+        // Nothing looks for the children of a parent whose triggers are disabled.
+        let may_update = |column| match has_room {
+            true if table.is_key_column(column) && !table.disabled_as_parent.is_empty() => {
+                Err(sql_error!(DEPENDENT_OBJECTS_STILL_EXIST, "a foreign key may refer to it"))
+            }
+            true => Ok(()),
+            false => Err(sql_error!(DISK_FULL, "the disk has no room to update it")),
+        };
+        // Deferred checks would wait in memory, one for each row.
+        env.deferred.set(&**env, None, false).await?;
+        let rows = baton_query::regenerate(&**env, &table, env.statement(), may_update).await?;
+        self.table.columns.iter_mut().for_each(|column| column.computed_by = Semantics::CURRENT);
+        self.save().await.map(|()| rows)
+    }
+
+    fn report_regenerated(&self, outcome: Result<u64>) {
+        let table = &self.table.name;
+        match outcome {
+            Ok(0) => {}
+            Ok(rows) => {
+                tracing::warn!(
+                    table,
+                    rows,
+                    "generated values were out of date, and were computed anew"
+                )
+            }
+            Err(error) => tracing::warn!(
+                table,
+                cause = error.message,
+                "a generated column differs from its expression: `baton check` names the rows. Remove \
+                 the cause, and update them with SET column = DEFAULT"
+            ),
+        }
+    }
+}
+
+/// For `baton check`: describes each generated column that differs from its expression in some rows.
+pub(crate) async fn describe_stale(env: &Environment, table: &Arc<Table>) -> Result<Vec<String>> {
+    if !table.columns.iter().any(|column| column.is_generated()) {
+        return Ok(Vec::new());
+    }
+    let mut stale = BTreeMap::<usize, (u64, Vec<String>)>::new();
+    let note = |column, row: &[Value]| {
+        let (count, names) = stale.entry(column).or_default();
+        *count += 1;
+        if names.len() < ROWS_NAMED {
+            names.push(name_row(env, table, row));
+        }
+    };
+    match baton_query::find_stale(env, table, env.statement(), note).await {
+        Err(error) if !is_worth_retrying(&error) => {
+            let (table, cause) = (&table.name, &error.message);
+            return Ok(vec![format!(
+                "the generated columns of table {table} can't be checked: {cause}"
+            )]);
+        }
+        outcome => outcome?,
+    }
+    let describe = |(column, (count, names)): (usize, (u64, Vec<String>))| {
+        let rows = match count {
+            1 => "1 row".to_owned(),
+            _ if count == names.len() as u64 => format!("{count} rows"),
+            _ => format!("{count} rows, starting with"),
+        };
+        format!(
+            "generated column {} of table {} differs from its expression in {rows}: {}",
+            table.columns[column].name,
+            table.name,
+            names.join(", ")
+        )
+    };
+    Ok(stale.into_iter().map(describe).collect())
+}
+
+/// As `(a, b)=(1, 2)`, by the primary key, or else by all columns.
+fn name_row(env: &Environment, table: &Table, row: &[Value]) -> String {
+    let key = table.primary_key().and_then(Index::key_columns);
+    let columns = key.unwrap_or_else(|| table.live_columns().map(|(at, _)| at).collect());
+    let spell = |&at: &usize| {
+        let column = &table.columns[at];
+        let text =
+            if row[at].is_null() { "null".into() } else { to_text(env, column.ty, &row[at]) };
+        // A line break in a value would split the report's line.
+        let shown =
+            text.chars().take(CHARACTERS_SHOWN).map(|c| if c.is_control() { ' ' } else { c });
+        let rest = if text.chars().nth(CHARACTERS_SHOWN).is_some() { "..." } else { "" };
+        (quote_ident(&column.name), shown.chain(rest.chars()).collect::<String>())
+    };
+    let (names, values): (Vec<_>, Vec<_>) = columns.iter().map(spell).unzip();
+    format!("({})=({})", names.join(", "), values.join(", "))
+}
