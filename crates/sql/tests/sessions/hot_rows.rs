@@ -20,12 +20,14 @@ struct Load {
     has_own_row: bool,
     /// A client on one more node keeps updating another row of a hot account's leaf.
     has_neighbour: bool,
+    /// Which of several simulated runs this is.
+    run: u64,
 }
 
 impl Load {
     /// The longest time from when a payment was due until it committed, and the neighbour's longest.
     fn longest_waits(self, node_count: u16) -> (Duration, Duration) {
-        baton_simhost::run(1, async move {
+        baton_simhost::run(1 + self.run, async move {
             let (cluster, mut nodes) = (Cluster::new(), Vec::new());
             for id in 1..=node_count + u16::from(self.has_neighbour) {
                 nodes.push(cluster.start_node(id).await);
@@ -93,8 +95,11 @@ fn a_load_that_one_node_serves_does_not_crawl_on_eight() {
 #[test]
 #[should_panic(expected = "on eight nodes, a payment waited")]
 fn a_load_of_slow_holders_does_not_crawl_on_eight_nodes() {
-    Load { per_second: 25, thinking: Duration::from_millis(20), ..Load::default() }
-        .does_not_crawl();
+    // A collapse needs bad luck to begin, so one run that escapes it shows nothing.
+    for run in 0..8 {
+        Load { per_second: 25, thinking: Duration::from_millis(20), run, ..Load::default() }
+            .does_not_crawl();
+    }
 }
 
 /// Expected to fail: a rival that holds a row takes the leaf at once, and then logs a claim.
@@ -108,7 +113,7 @@ fn a_load_whose_waiters_hold_rows_does_not_crawl_on_eight_nodes() {
 fn holders_that_keep_a_leaf_starve_no_writer_of_its_other_rows() {
     for (nodes, millis, has_own_row) in [(1, 10, false), (8, 10, false), (8, 0, true)] {
         let thinking = Duration::from_millis(millis);
-        let load = Load { per_second: 45, thinking, has_own_row, has_neighbour: true };
+        let load = Load { per_second: 45, thinking, has_own_row, has_neighbour: true, run: 0 };
         let (_, waited) = load.longest_waits(nodes);
         assert!(waited < Duration::from_secs(1), "the neighbour waited {waited:?}");
     }
