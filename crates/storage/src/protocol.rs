@@ -135,6 +135,8 @@ pub struct Report {
     pub holdings: Holdings,
     /// It has the blocks that were written by this many former members.
     pub departed: u32,
+    /// It holds all that the other two had confirmed together before these incarnations of them.
+    pub covered: Seats,
     pub witness: Witness,
     pub history: History,
     /// What it has seen of each of the others.

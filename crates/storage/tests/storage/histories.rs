@@ -136,6 +136,32 @@ fn members_cannot_vouch_for_what_a_former_member_was_told() {
 }
 
 #[test]
+fn a_set_that_serves_after_a_cold_start_outlives_a_mirror_though_the_third_has_not_caught_up() {
+    let story = || async {
+        let (Set([a, b, c]), storage) = Set::start().await;
+        let former = admit(&storage).await;
+        // It will have much to copy.
+        b.machine.kill();
+        for block in 1..2000 {
+            former.write_blocks(vec![page(block, 7)]).await.unwrap();
+        }
+        let life = storage.roster().view.last_life;
+        drop((former, storage));
+        [a.machine, c.machine].into_iter().for_each(Machine::cut_power);
+        b.machine.disk().set_write_rate("/data/blocks".as_ref(), Some(200_000));
+        [&a, &b, &c].into_iter().for_each(Rig::restart);
+        let storage = c.connect().await;
+        evict(&storage, life).await;
+        let member = admit(&storage).await;
+        assert!(matches!(states(&storage).await[1], MirrorState::CatchingUp { .. }));
+        a.machine.kill();
+        assert_eq!(timeout(A_WHILE, member.read_block(BlockId(1))).await, Ok(Ok(page(1, 7))));
+    };
+    assert!((0..6).all(|seed| passes(seed, None, story())));
+    assert!(!(0..6).all(|seed| passes(seed, Some("mirrors-cover-nobody"), story())));
+}
+
+#[test]
 fn after_a_mirror_is_abandoned_the_other_two_restart_without_it() {
     baton_simhost::run(3, async {
         let (Set([a, b, c]), storage) = Set::start().await;

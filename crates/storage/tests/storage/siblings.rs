@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use baton_host::timeout;
 use baton_model::BlockId;
+use baton_simhost::Delay;
 use baton_storage::MirrorState::{Forked, InSync};
 use baton_storage::{ConnectError, Storage};
 
@@ -82,6 +83,18 @@ fn a_folder_of_the_one_stays_out_of_the_other() {
         let storage = a.connect().await;
         assert_eq!(states(&storage).await, [InSync, InSync, Forked]);
         assert_eq!(admit(&storage).await.read_block(BlockId(1)).await, Ok(page(1, 2)));
+    });
+}
+
+#[test]
+fn a_folder_of_the_one_stays_out_of_the_other_though_its_own_set_answers_sooner() {
+    tell(async |Set([a, b, c]), other| {
+        let far = Delay::micros(20_000, 20_000);
+        [&a, &b].into_iter().for_each(|rig| rig.machine.link_to(c.machine).set_delay(far));
+        c.restart_on(other.0[2].machine.disk().image());
+        pause(5000).await;
+        assert_eq!(states(&a.connect().await).await, [InSync, InSync, Forked]);
+        assert_eq!(states(&other.0[0].connect().await).await, [InSync; 3]);
     });
 }
 

@@ -85,6 +85,7 @@ impl Service {
     /// seat of its set, the operator has moved it there. Otherwise the whole set has been moved or
     /// copied, and it takes a new identity, which the original and its nodes refuse.
     pub(super) async fn find_set(self: &Arc<Self>) -> Result<(), Obstacle> {
+        let seen = self.link.witnesses();
         let survey = self.ask_around(self.link.seeds.clone(), |_| false).await;
         let ours = self.record.lock().place.database;
         let find = |wanted: &dyn Fn(&Report) -> bool| survey.iter().find(|(_, one)| wanted(one));
@@ -92,7 +93,12 @@ impl Service {
         let goes_first = |(address, report): &(String, Report)| {
             report.database == ours && *address < self.mirroring.address
         };
-        if find(&|one| one.database == ours && one.seat.is_some() && !one.is_displaced).is_some() {
+        let is_kin = |one: &Report| one.database == ours && one.seat.is_some() && !one.is_displaced;
+        if find(&is_kin).is_some() {
+            // They judge it before it asks at its saved addresses, where another set of this ID may
+            // answer first.
+            let judges = survey.iter().map(|(_, one)| one).filter(|one| is_kin(one) && one.votes);
+            self.find_rivals(&Vec::from_iter(judges), &seen);
             tracing::info!("this mirror has moved");
         } else if let Some((_, first)) = find(&|one| one.database != ours && has_moved_along(one)) {
             self.rename(first.database, first.moved_together.clone());

@@ -99,6 +99,7 @@ impl Service {
 
     pub(super) fn unseat(&self) {
         self.mirroring.unseatings.fetch_add(1, SeqCst);
+        self.forget_covers();
         self.step_down();
     }
 
@@ -240,6 +241,9 @@ impl Service {
                 // Until an epoch's cut, the logs that a mirror holds back may be all there is.
                 let due = (!self.awaits_cut()).then(|| self.due_to_be_copied());
                 self.copy_from(&helpers).await;
+                if helpers.len() > 1 && survey.iter().any(|(_, report)| !report.votes) {
+                    self.cover(&helpers).await;
+                }
                 if !survey.iter().any(|(_, report)| report.votes) {
                     if due.is_some() {
                         self.await_consistency(&helpers).await;
@@ -313,7 +317,7 @@ impl Service {
             return std::future::pending().await;
         }
         let departed_in = |survey: &Survey| {
-            survey.iter().map(|(_, report)| report.departed).max().unwrap_or_default()
+            survey.iter().map(|(_, report)| self.departed_for(report)).max().unwrap_or_default()
         };
         let (departed, is_needed) = (Cell::new(departed_in(first)), Cell::new(!has_all));
         let (helpers, began) = (helpers_among(others, first), now());
@@ -381,8 +385,11 @@ impl Service {
         }
         self.hear_of(&seats).await;
         // The set may have grown meanwhile, or a rival may have claimed the seat.
-        let is_settled = seats.incarnation(seat) == incarnation;
-        if is_settled { Ok(()) } else { Err(Obstacle::NotNext) }
+        if seats.incarnation(seat) != incarnation {
+            return Err(Obstacle::NotNext);
+        }
+        self.mirroring.vouchers.lock().claims.push(incarnation);
+        Ok(())
     }
 
     /// Starts to take writes, having noted for good if the folder must be rebuilt.
