@@ -241,3 +241,52 @@ fn a_listing_that_is_cut_short_is_asked_for_again() {
     output(bucket.offer_to(&mut backup(&cluster, "s3://ledger/monday")));
     output(bucket.offer_to(&mut baton("restore --verify-only --from s3://ledger/monday")));
 }
+
+#[test]
+fn a_read_that_paused_is_sent_again() {
+    let (cluster, bucket) = (Cluster::start(1), Bucket::start());
+    output(bucket.offer_to(&mut backup(&cluster, "s3://ledger/monday")));
+    bucket.refuse_reads("RequestTimeout");
+    output(bucket.offer_to(&mut baton("restore --verify-only --from s3://ledger/monday")));
+}
+
+#[test]
+fn a_backup_in_the_clear_never_goes_to_a_proxy() {
+    let (cluster, bucket, proxy) = (Cluster::start(1), Bucket::start(), Bucket::start());
+    for (variable, host) in [("http_proxy", "127.0.0.1"), ("ALL_PROXY", "localhost")] {
+        let mut command = backup(&cluster, format!("s3://ledger/{variable}"));
+        bucket.offer_to(&mut command).env_remove("NO_PROXY").env_remove("no_proxy");
+        command.env("AWS_ENDPOINT_URL", bucket.endpoint.replace("127.0.0.1", host));
+        output(command.env(variable, &proxy.endpoint));
+    }
+    assert_eq!(proxy.requests(), 0);
+}
+
+#[test]
+fn the_endpoint_for_s3_goes_before_the_general_one_and_the_default_region_counts() {
+    let (cluster, bucket, general) = (Cluster::start(1), Bucket::start(), Bucket::start());
+    let mut command = backup(&cluster, "s3://ledger/monday");
+    general.offer_to(&mut command).env("AWS_ENDPOINT_URL_S3", &bucket.endpoint);
+    output(command.env_remove("AWS_REGION").env("AWS_DEFAULT_REGION", "eu-north-1"));
+    assert_eq!(general.requests(), 0);
+    assert!(bucket.last_authorization().contains("/eu-north-1/s3/"));
+}
+
+#[test]
+fn a_new_folder_of_a_bucket_and_a_new_disk_are_empty_places() {
+    let (cluster, bucket, disk) = (Cluster::start(1), Bucket::start(), TempDir::new().unwrap());
+    bucket.mark_folder("monday");
+    let to_bucket = || {
+        let mut command = backup(&cluster, "s3://ledger/monday");
+        bucket.offer_to(&mut command);
+        command
+    };
+    output(&mut to_bucket());
+    assert_advises(&mut to_bucket(), "is not empty");
+
+    fs::create_dir(disk.path().join("lost+found")).unwrap();
+    fs::write(disk.path().join("lost+found/inode"), "").unwrap();
+    output(&mut backup(&cluster, disk.path()));
+    fs::remove_file(disk.path().join("manifest.json")).unwrap();
+    assert_advises(&mut backup(&cluster, disk.path()), "is not empty");
+}

@@ -24,11 +24,13 @@ struct State {
     cuts_listings: bool,
     has_cut: bool,
     refusals: Vec<&'static str>,
+    read_refusals: BTreeMap<String, &'static str>,
+    authorization: String,
 }
 
 /// Its name is `ledger`.
 pub struct Bucket {
-    endpoint: String,
+    pub endpoint: String,
     state: Arc<Mutex<State>>,
     puts: Arc<Gate>,
 }
@@ -90,6 +92,21 @@ impl Bucket {
         self.state.lock().refusals.extend(codes);
     }
 
+    /// Answers the next read of each object with this code, as a bad request.
+    pub fn refuse_reads(&self, code: &'static str) {
+        let state = &mut *self.state.lock();
+        state.read_refusals.extend(state.objects.keys().map(|name| (name.clone(), code)));
+    }
+
+    /// Adds the empty object with which a console shows a new folder.
+    pub fn mark_folder(&self, name: &str) {
+        self.state.lock().objects.insert(format!("{name}/"), Vec::new());
+    }
+
+    pub fn last_authorization(&self) -> String {
+        self.state.lock().authorization.clone()
+    }
+
     pub fn puts(&self) -> usize {
         self.puts.arrivals.load(SeqCst)
     }
@@ -145,6 +162,7 @@ fn failure(status: u16, code: &str) -> Response {
 impl State {
     fn answer(&mut self, Request { method, target, headers, body }: Request) -> Response {
         self.requests += 1;
+        self.authorization.clone_from(&headers["authorization"]);
         let (path, query) = target.split_once('?').unwrap_or((&target, ""));
         if !headers["authorization"].contains(&format!("Credential={KEY_ID}/")) {
             return failure(403, "InvalidAccessKeyId");
@@ -153,7 +171,10 @@ impl State {
         }
         match (method.as_str(), path.strip_prefix("/ledger/")) {
             ("GET", _) if path == "/ledger" => self.list(query),
-            ("GET", Some(name)) => self.get(name, headers.get("range")),
+            ("GET", Some(name)) => match self.read_refusals.remove(name) {
+                Some(code) => failure(400, code),
+                None => self.get(name, headers.get("range")),
+            },
             ("PUT", Some(name)) => {
                 if let Some(code) = self.refusals.pop() {
                     return failure(400, code);

@@ -17,6 +17,7 @@ use url::{Host, Url};
 
 use crate::{Error, Result, Store};
 
+const EVERY_HOST: &str = "*,0.0.0.0/0,::/0";
 const MAX_REQUESTS: usize = 64;
 /// Enough for the largest object at half a megabyte a second.
 const REQUEST_TIME: Duration = Duration::from_secs(300);
@@ -106,7 +107,7 @@ impl Location {
     }
 }
 
-fn bucket(name: &str, client: ClientOptions) -> Result<AmazonS3Builder> {
+fn bucket(name: &str, mut client: ClientOptions) -> Result<AmazonS3Builder> {
     let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
     let credentials = variable("AWS_ACCESS_KEY_ID").zip(variable("AWS_SECRET_ACCESS_KEY"));
     let (key, secret) = credentials.ok_or(Error::NoCredentials)?;
@@ -114,7 +115,6 @@ fn bucket(name: &str, client: ClientOptions) -> Result<AmazonS3Builder> {
     #[allow(deprecated, reason = "the other provider needs more than a C compiler")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     let mut builder = AmazonS3Builder::new()
-        .with_client_options(client)
         // The store then refuses an upload that was damaged on its way. Object Lock requires it.
         .with_checksum_algorithm(Checksum::SHA256)
         .with_bucket_name(name)
@@ -123,13 +123,22 @@ fn bucket(name: &str, client: ClientOptions) -> Result<AmazonS3Builder> {
     if let Some(token) = variable("AWS_SESSION_TOKEN") {
         builder = builder.with_token(token);
     }
-    if let Some(region) = variable("AWS_REGION") {
+    if let Some(region) = variable("AWS_REGION").or_else(|| variable("AWS_DEFAULT_REGION")) {
         builder = builder.with_region(region);
     }
-    if let Some(endpoint) = variable("AWS_ENDPOINT_URL") {
-        builder = builder.with_allow_http(is_plain(&endpoint)?).with_endpoint(endpoint);
+    if let Some(endpoint) = variable("AWS_ENDPOINT_URL_S3").or_else(|| variable("AWS_ENDPOINT_URL"))
+    {
+        if is_plain(&endpoint)? {
+            // A proxy from the environment would read everything. The library ignores those only
+            // once it has been given one, so it gets the store itself, which no host is to use.
+            client = client
+                .with_allow_http(true)
+                .with_proxy_url(&endpoint)
+                .with_proxy_excludes(EVERY_HOST);
+        }
+        builder = builder.with_endpoint(endpoint);
     }
-    Ok(builder)
+    Ok(builder.with_client_options(client))
 }
 
 /// Whether the endpoint does without TLS, which only one on this machine may.

@@ -13,7 +13,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use crate::location::{FIRST_OUTAGE, OUTAGE};
 use crate::{Error, Result};
 
-/// What a store answers when an upload has paused, been damaged or been delayed on its way. It gives
+/// What a store answers when a request has paused, been damaged or been delayed on its way. It gives
 /// these the status of a bad request, so `object_store` does not retry them.
 const SPOILED: [&str; 5] = [
     "RequestTimeout",
@@ -46,9 +46,20 @@ impl Store {
         self.place.clone()
     }
 
+    /// A console marks a new folder with an object that has no name of its own, and a new disk has a
+    /// `lost+found` that only root may read. Neither counts.
     pub(crate) async fn is_empty(&self) -> Result<bool> {
-        let first = || async { self.probe.list(None).next().await.transpose() };
-        Ok(self.persist(FIRST_OUTAGE, first).await?.is_none())
+        let top = self.persist(FIRST_OUTAGE, || self.probe.list_with_delimiter(None)).await?;
+        if top.objects.iter().any(|object| !object.location.as_ref().is_empty()) {
+            return Ok(false);
+        }
+        for folder in top.common_prefixes.iter().filter(|it| it.filename() != Some("lost+found")) {
+            let first = || async { self.probe.list(Some(folder)).next().await.transpose() };
+            if self.persist(FIRST_OUTAGE, first).await?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The length of each object under `prefix`, by its name.
@@ -91,15 +102,19 @@ impl Store {
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        match async { self.probe.get(&name.into()).await?.bytes().await }.await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            result => result.map(Some).map_err(|error| self.failed(error)),
-        }
+        let name = Path::from(name);
+        let object = || async {
+            match async { self.probe.get(&name).await?.bytes().await }.await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        self.persist(FIRST_OUTAGE, object).await
     }
 
     pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        let bytes = self.objects.get_range(&Path::from(name), range.clone()).await;
-        let bytes = bytes.map_err(|error| self.failed(error))?;
+        let path = Path::from(name);
+        let bytes = self.persist(OUTAGE, || self.objects.get_range(&path, range.clone())).await?;
         let is_whole = bytes.len() as u64 == range.end - range.start;
         is_whole.then_some(bytes).ok_or_else(|| Error::damaged(format!("{name} ends early")))
     }
