@@ -1,6 +1,6 @@
-//! How the allocator takes its memory under `ulimit -d`.
+//! How the allocator takes its memory under `ulimit -d` or `ulimit -v`.
 //!
-//! That limit counts whatever is mapped for writing, used or not. mimalloc maps *arenas* of 1 GiB, or
+//! The first counts whatever is mapped for writing, used or not. mimalloc maps *arenas* of 1 GiB, or
 //! of 128 MiB if that fails, and the first can leave no room for the threads' stacks. No arena has
 //! less than 64 MiB, and each 32 MiB of one serves a single range of sizes. So a small heap would run
 //! out with a third of its limit unused.
@@ -21,7 +21,15 @@ const LEAST_ARENA_KIB: c_long = 64 << 10;
 static BEFORE_MAIN: extern "C" fn() = configure;
 
 extern "C" fn configure() {
-    let (option, value) = match getrlimit(Resource::Data).current {
+    if getrlimit(Resource::As).current.is_some() {
+        // glibc would reserve 64 MiB for each thread that calls it, though it serves almost nothing.
+        // SAFETY: no other thread has been started yet.
+        #[cfg(target_env = "gnu")]
+        unsafe {
+            libc::mallopt(libc::M_ARENA_MAX, 1)
+        };
+    }
+    let (option, value) = match super::data_limit() {
         None => return,
         Some(_) if grow_by_pages() => (EAGER_COMMIT, 0),
         Some(_) => (ARENA_KIB, LEAST_ARENA_KIB),
@@ -32,5 +40,5 @@ extern "C" fn configure() {
 
 /// Whether arenas are made writable only as they are used. They then have no huge pages.
 pub fn grow_by_pages() -> bool {
-    getrlimit(Resource::Data).current.is_some_and(|limit| limit < 1 << 30)
+    super::data_limit().is_some_and(|limit| limit < 1 << 30)
 }

@@ -82,6 +82,17 @@ const WORKER: Need = Need { resident: 7 << 20, stacks: 8 << 20 };
 /// What the allocator may have taken, and be unable to use for the next block.
 const SLACK: u64 = 32 << 20;
 
+/// What `ulimit -v` counts and `ulimit -d` does not: the program, and the unused ends of arenas.
+const UNUSED_ADDRESSES: u64 = 512 << 20;
+/// A smaller heap makes its arenas writable as it goes, and so reserves far more than it uses.
+const LEAST_ADDRESS_SPACE: u64 = UNUSED_ADDRESSES + (1 << 30);
+
+/// What the process may map for writing, by `ulimit -d` and `ulimit -v`.
+fn data_limit() -> Option<u64> {
+    let addresses = getrlimit(Resource::As).current.map(|all| all.saturating_sub(UNUSED_ADDRESSES));
+    getrlimit(Resource::Data).current.into_iter().chain(addresses).min()
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Need {
     pub resident: u64,
@@ -113,6 +124,14 @@ pub fn workers_for(cores: usize, cache_bytes: u64) -> usize {
 /// Most servers that are within the allocator's slack of `ulimit -d` would work. So they give up a
 /// part of their cache, and are not refused.
 pub fn fit_cache(cache_bytes: u64, workers: usize, extra: Need) -> Result<u64> {
+    let address_space = getrlimit(Resource::As).current.unwrap_or(u64::MAX);
+    ensure!(
+        address_space >= LEAST_ADDRESS_SPACE,
+        "`ulimit -v` or LimitAS allows {} MiB of address space, and a server needs at least {} MiB; \
+         limit its memory with `ulimit -d` or MemoryMax instead",
+        address_space >> 20,
+        LEAST_ADDRESS_SPACE >> 20
+    );
     let limits = Limits::own();
     limits.require_room(cache_bytes, workers, extra)?;
     let limit = limits.data.unwrap_or(u64::MAX);
@@ -125,7 +144,7 @@ pub fn fit_cache(cache_bytes: u64, workers: usize, extra: Need) -> Result<u64> {
 }
 
 struct Limits {
-    /// `ulimit -d`.
+    /// As in [`data_limit`].
     data: Option<u64>,
     cgroup: Option<u64>,
     /// With its swap.
@@ -136,7 +155,7 @@ impl Limits {
     fn own() -> Self {
         let info = rustix::system::sysinfo();
         let machine = (info.totalram + info.totalswap) * u64::from(info.mem_unit);
-        Self { data: getrlimit(Resource::Data).current, cgroup: own_cgroup_limit(), machine }
+        Self { data: data_limit(), cgroup: own_cgroup_limit(), machine }
     }
 
     /// Refuses a cache and workers that the process could not fill and use without running out of memory.
@@ -144,8 +163,13 @@ impl Limits {
         let cache = cache_bytes.saturating_add(SLACK.min(cache_bytes / 8));
         let resident = cache.saturating_add(Need::of(workers, extra).resident);
         let mapped = resident.saturating_add(Need::of(workers, extra).stacks);
+        let is_by_data = self.data == getrlimit(Resource::Data).current;
         for (need, limit, limiter) in [
-            (mapped, self.data, "`ulimit -d` allows"),
+            (
+                mapped,
+                self.data,
+                if is_by_data { "`ulimit -d` allows" } else { "`ulimit -v` leaves" },
+            ),
             (resident, self.cgroup, "its container or cgroup allows"),
             (resident, Some(self.machine), "this machine has"),
         ] {
@@ -162,11 +186,11 @@ impl Limits {
     }
 }
 
-/// The memory that this process may use: the least of the machine's, its cgroups' and `ulimit -d`.
+/// The memory that this process may use: the least of the machine's, its cgroups' and its `ulimit`s.
 pub fn available() -> u64 {
     let info = rustix::system::sysinfo();
     let machine = info.totalram * u64::from(info.mem_unit);
-    let data = getrlimit(Resource::Data).current.map(|limit| limit.saturating_sub(STACK_BYTES));
+    let data = data_limit().map(|limit| limit.saturating_sub(STACK_BYTES));
     [own_cgroup_limit(), data].into_iter().flatten().fold(machine, u64::min)
 }
 
@@ -186,15 +210,17 @@ fn own_cgroup_limit() -> Option<u64> {
 fn cgroup_limit(mount: &Path, membership: &str) -> Option<u64> {
     let lowest = |line: &str| {
         let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
-        let (root, file) = match controllers {
-            "" => (mount.to_owned(), "memory.max"),
+        let (root, files): (_, &[&str]) = match controllers {
+            // Past the second, the kernel slows the process until the others evict it.
+            "" => (mount.to_owned(), &["memory.max", "memory.high"]),
             v1 if v1.split(',').any(|name| name == "memory") => {
-                (mount.join(v1), "memory.limit_in_bytes")
+                (mount.join(v1), &["memory.limit_in_bytes"])
             }
             _ => return None,
         };
         let limit = |group: &Path| {
-            std::fs::read_to_string(root.join(group).join(file)).ok()?.trim().parse().ok()
+            let read = |file| std::fs::read_to_string(root.join(group).join(file)).ok();
+            files.iter().filter_map(|file| read(file)?.trim().parse().ok()).min()
         };
         Path::new(path.trim_start_matches('/')).ancestors().filter_map(limit).min()
     };
@@ -302,6 +328,7 @@ mod tests {
         assert_eq!(limit(&files("500", "700"), unit), Some(500));
         assert_eq!(limit(&files("max", "max"), unit), None);
         assert_eq!(limit(&[("memory.max", "300")], "0::/\n"), Some(300));
+        assert_eq!(limit(&[("memory.max", "max"), ("memory.high", "200")], "0::/\n"), Some(200));
     }
 
     #[test]

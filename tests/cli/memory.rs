@@ -7,7 +7,9 @@ use std::time::Duration;
 use postgres::error::SqlState;
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, Process, baton, eventually, free_address, number, under_ulimit};
+use crate::harness::{
+    Cluster, Process, assert_advises, baton, eventually, free_address, number, under_ulimit,
+};
 
 const ROWS: i64 = 130_000;
 
@@ -146,6 +148,30 @@ fn a_cache_that_only_just_fits_is_made_smaller() {
     node.kill().unwrap();
     node.wait().unwrap();
     assert!(line.as_ref().is_some_and(|it| it.contains("the cache has only 58 MiB")), "{line:?}");
+}
+
+#[test]
+fn a_limit_on_address_space_is_counted_or_refused() {
+    let mut cluster = Cluster::plan(1);
+    cluster.start_storage();
+    let (storage, node) = (&cluster.storage, &mut cluster.nodes[0]);
+    let command = baton(&format!(
+        "node --id 0 --storage {storage} --sql {} --peer {} --http {} --silence-ms 5000 --threads 2",
+        node.sql, node.peer, node.http
+    ));
+    assert_advises(&mut under_ulimit("-v 550000", &command), "of address space");
+    node.process = Some(Process::start(&mut under_ulimit("-v 1600000", &command)));
+    cluster.await_health(0, 200);
+    std::thread::scope(|scope| {
+        for mut client in [(); 4].map(|()| cluster.connect(0)) {
+            scope.spawn(move || {
+                let sort = "SELECT count(*) FROM
+                    (SELECT repeat(n::text, 400) FROM generate_series(1, 3000000) n ORDER BY 1) s";
+                let error = client.batch_execute(sort).unwrap_err();
+                assert_eq!(error.code(), Some(&SqlState::OUT_OF_MEMORY));
+            });
+        }
+    });
 }
 
 /// The most MiB that this line of a storage server's status shows, while each node loads a table.

@@ -4,6 +4,7 @@ import ctypes
 import os
 import pwd
 import re
+import resource
 import runpy
 import select
 import signal
@@ -225,6 +226,24 @@ def test_haproxy_passes_a_cancel_on_while_no_node_is_ready(tmp_path: Path) -> No
                 db.execute("SET statement_timeout = '15s'; SELECT pg_sleep(20)")
         finally:
             os.kill(storage, signal.SIGCONT)
+
+
+def test_haproxy_has_room_for_a_cancel_beside_9000_clients(
+    bank: list[Node], tmp_path: Path
+) -> None:
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with (
+        haproxy(bank, bank, tmp_path) as front,
+        psycopg.connect(front.url(), autocommit=True) as db,
+        ExitStack() as others,
+    ):
+        # The proxy holds a silent client for 5 s before it chooses a node.
+        for _ in range(8999):
+            others.enter_context(socket.create_connection(("127.0.0.1", front.port)))
+        threading.Timer(0.3, db.cancel_safe).start()
+        with pytest.raises(psycopg.errors.QueryCanceled, match="user request"):
+            db.execute("SELECT pg_sleep(3)")
 
 
 def deafen(line: socket.socket) -> None:

@@ -12,6 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::NoServerSessionStorage;
+use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio_rustls::rustls::{self, ServerConfig};
 use tokio_rustls::server::TlsStream;
 
@@ -30,6 +31,8 @@ pub struct Certificate {
 pub enum TlsError {
     #[error("the TLS certificate is not in PEM form: {0}")]
     Certificate(pem::Error),
+    #[error("the TLS certificate is not an X.509 certificate")]
+    NotX509,
     #[error("the TLS key is not an unencrypted key in PEM form: {0}")]
     Key(pem::Error),
     #[error("the TLS certificate and key can't be used: {0}")]
@@ -65,10 +68,17 @@ impl Tls {
             reason = "ring lacks post-quantum key exchange, but builds with cc alone"
         )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
+        // rustls would compare the keys itself, but reads only certificates of version 3.
+        let key = provider.key_provider.load_private_key(key)?;
+        let certified = public_key_in(own).ok_or(TlsError::NotX509)?;
+        if key.public_key().is_some_and(|public| *public != certified) {
+            return Err(rustls::Error::from(rustls::InconsistentKeys::KeyMismatch).into());
+        }
+        let only = SingleCertAndKey::from(CertifiedKey::new(chain, key));
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(chain, key)?;
+            .with_cert_resolver(Arc::new(only));
         config.alpn_protocols = vec![b"postgresql".to_vec()];
         // PostgreSQL's clients never resume a session.
         config.session_storage = Arc::new(NoServerSessionStorage {});
@@ -114,6 +124,18 @@ pub fn end_point_of(certificate: &[u8]) -> Option<digest::Digest> {
     signature_hash(certificate).map(|hash| digest::digest(hash, certificate))
 }
 
+/// The `SubjectPublicKeyInfo` of a certificate of any version.
+fn public_key_in(certificate: &[u8]) -> Option<Vec<u8>> {
+    const VERSION_TAG: u8 = 0xA0;
+    let signed_part = fields_of(fields_of(certificate)?.first()?)?;
+    // The serial number, the algorithm, the issuer, the validity and the subject come before it.
+    signed_part.into_iter().skip_while(|field| field.starts_with(&[VERSION_TAG])).nth(5)
+}
+
+fn fields_of(sequence: &[u8]) -> Option<Vec<Vec<u8>>> {
+    yasna::parse_der(sequence, |it| it.collect_sequence_of(|field| field.read_der())).ok()
+}
+
 /// The hash that the certificate was signed with, if that was RSA or ECDSA over SHA-2.
 fn signature_hash(certificate: &[u8]) -> Option<&'static digest::Algorithm> {
     let algorithm = yasna::parse_der(certificate, |certificate| {
@@ -131,5 +153,32 @@ fn signature_hash(certificate: &[u8]) -> Option<&'static digest::Algorithm> {
         [1, 2, 840, 113549, 1, 1, 12] | [1, 2, 840, 10045, 4, 3, 3] => Some(&digest::SHA384),
         [1, 2, 840, 113549, 1, 1, 13] | [1, 2, 840, 10045, 4, 3, 4] => Some(&digest::SHA512),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sequence(fields: &[Vec<u8>]) -> Vec<u8> {
+        yasna::construct_der(|writer| {
+            writer.write_sequence(|all| fields.iter().for_each(|it| all.next().write_der(it)));
+        })
+    }
+
+    #[test]
+    fn a_certificate_of_version_1_serves_but_only_with_its_own_key() {
+        let [key, other] = [(); 2].map(|()| rcgen::KeyPair::generate().unwrap());
+        let made = rcgen::CertificateParams::new([]).unwrap().self_signed(&key).unwrap();
+        // Version 1 has neither the first field nor any extension. A server checks no signature.
+        let mut parts = fields_of(made.der()).unwrap();
+        parts[0] = sequence(&fields_of(&parts[0]).unwrap()[1..7]);
+        for certificate in [made.der().to_vec(), sequence(&parts)] {
+            let serves = |key: &rcgen::KeyPair| {
+                let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
+                Tls::new(vec![certificate.clone().into()], key).is_ok()
+            };
+            assert_eq!((serves(&key), serves(&other)), (true, false));
+        }
     }
 }

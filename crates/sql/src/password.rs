@@ -6,6 +6,8 @@ use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use baton_catalog::ScramVerifier;
 use ring::{digest, hmac, pbkdf2};
+use stringprep::tables;
+use unicode_normalization::UnicodeNormalization;
 
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 
@@ -16,7 +18,7 @@ pub(crate) async fn verifier(password: &str) -> ScramVerifier {
     }
     let mut salt = vec![0; 16];
     baton_host::fill_random(&mut salt);
-    let password = stringprep::saslprep(password).unwrap_or(password.into()).into_owned();
+    let password = prepare(password).unwrap_or_else(|| password.to_owned());
     baton_host::blocking(move || {
         let mut salted = [0; 32];
         let algorithm = pbkdf2::PBKDF2_HMAC_SHA256;
@@ -32,6 +34,31 @@ pub(crate) async fn verifier(password: &str) -> ScramVerifier {
     .await
 }
 
+/// SASLprep as PostgreSQL and libpq do it: they judge the characters before normalizing them, where
+/// RFC 4013 judges them after. A password that fails is used as it stands.
+fn prepare(password: &str) -> Option<String> {
+    const PROHIBITED: [fn(char) -> bool; 9] = [
+        tables::ascii_control_character,
+        tables::non_ascii_control_character,
+        tables::private_use,
+        tables::non_character_code_point,
+        tables::inappropriate_for_plain_text,
+        tables::inappropriate_for_canonical_representation,
+        tables::change_display_properties_or_deprecated,
+        tables::tagging_character,
+        tables::unassigned_code_point,
+    ];
+    let spaced =
+        password.chars().map(|c| if tables::non_ascii_space_character(c) { ' ' } else { c });
+    let mapped: String = spaced.filter(|&c| !tables::commonly_mapped_to_nothing(c)).collect();
+    let is_prohibited = mapped.contains(|c| PROHIBITED.iter().any(|class| class(c)));
+    let mixes_directions = mapped.contains(tables::bidi_r_or_al)
+        && (mapped.contains(tables::bidi_l)
+            || !mapped.starts_with(tables::bidi_r_or_al)
+            || !mapped.ends_with(tables::bidi_r_or_al));
+    (!mapped.is_empty() && !is_prohibited && !mixes_directions).then(|| mapped.nfkc().collect())
+}
+
 /// Reads `SCRAM-SHA-256$iterations:salt$stored key:server key`, which psql's `\password` sends.
 fn parse(text: &str) -> Option<ScramVerifier> {
     let (parameters, keys) = text.strip_prefix("SCRAM-SHA-256$")?.split_once('$')?;
@@ -44,4 +71,20 @@ fn parse(text: &str) -> Option<ScramVerifier> {
         stored_key: decode(stored)?.try_into().ok()?,
         server_key: decode(server)?.try_into().ok()?,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::prepare;
+
+    #[test]
+    fn characters_are_judged_before_they_are_normalized() {
+        assert_eq!(prepare("pay\u{a0}day\u{ad}\u{2168}").as_deref(), Some("pay dayIX"));
+        // This mixes directions only once it is normalized.
+        assert_eq!(prepare("a\u{2135}b").as_deref(), Some("a\u{5d0}b"));
+        // Two are newer than Unicode 3.2. The rest are deprecated, empty, and of two directions.
+        for kept in ["\u{32ff}5", "pay\u{1d43}day", "a\u{340}b", "\u{ad}", "a\u{5d0}\u{a0}"] {
+            assert_eq!(prepare(kept), None, "{kept:?}");
+        }
+    }
 }

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::io::{Errno, retry_on_intr};
 
 use crate::disk::{ALIGNMENT, Disk, File, FileOps, OpenOptions};
 
@@ -104,7 +105,7 @@ impl FileOps for OsFile {
     }
 
     fn allocate(&self, offset: u64, length: u64) -> io::Result<()> {
-        Ok(rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length)?)
+        reserve(|| rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length))
     }
 
     fn drop_cache(&self) -> io::Result<()> {
@@ -117,5 +118,30 @@ impl FileOps for OsFile {
             Err(TryLockError::WouldBlock) => Ok(false),
             Err(TryLockError::Error(error)) => Err(error),
         }
+    }
+}
+
+/// Calls `fallocate` until no signal interrupts it. Some file systems that lack it say `EINVAL`.
+fn reserve(allocate: impl FnMut() -> rustix::io::Result<()>) -> io::Result<()> {
+    match retry_on_intr(allocate) {
+        Err(Errno::INVAL) => Err(ErrorKind::Unsupported.into()),
+        result => Ok(result?),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reservation_outlasts_a_signal_and_tells_a_missing_call_from_a_full_disk() {
+        let after_a_signal = |result| {
+            let mut results = [Err(Errno::INTR), result].into_iter();
+            reserve(|| results.next().unwrap()).map_err(|error| error.kind())
+        };
+        assert_eq!(after_a_signal(Ok(())), Ok(()));
+        assert_eq!(after_a_signal(Err(Errno::INVAL)), Err(ErrorKind::Unsupported));
+        assert_eq!(after_a_signal(Err(Errno::OPNOTSUPP)), Err(ErrorKind::Unsupported));
+        assert_eq!(after_a_signal(Err(Errno::NOSPC)), Err(ErrorKind::StorageFull));
     }
 }

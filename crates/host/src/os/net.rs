@@ -1,7 +1,7 @@
 //! Real sockets. Each is watched by the event loop of the thread that last waited on it.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{self, Shutdown, SocketAddr};
+use std::net::{self, IpAddr, Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -248,10 +248,15 @@ pub fn bind_udp(address: SocketAddr) -> io::Result<Box<dyn Datagrams>> {
 impl Datagrams for OsDatagrams {
     fn send_to(&self, bytes: &[u8], to: SocketAddr) {
         // Datagrams to machines that are off wait seconds for ARP, and fill this socket's buffer
-        // meanwhile. A fresh socket has a buffer of its own.
+        // meanwhile. A fresh socket has a buffer of its own. It also reaches a peer that listens in
+        // the other family of addresses, as one may whose name has both.
         let _ = self.readable.socket.send_to(bytes, to).or_else(|_| {
-            let spare = net::UdpSocket::bind((self.local.ip(), 0))?;
-            spare.send_to(bytes, to)
+            let from = match (self.local.ip(), to) {
+                (IpAddr::V4(_), SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+                (IpAddr::V6(_), SocketAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+                (own, _) => own,
+            };
+            net::UdpSocket::bind((from, 0))?.send_to(bytes, to)
         });
     }
 
@@ -289,5 +294,16 @@ mod tests {
         });
         receiver.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
         assert_eq!(receiver.recv(&mut [0; 8]).unwrap(), 4);
+    }
+
+    #[test]
+    fn a_datagram_reaches_the_other_family_of_addresses() {
+        for (from, to) in [("127.0.0.1:0", "[::1]:0"), ("[::1]:0", "127.0.0.1:0")] {
+            let receiver = net::UdpSocket::bind(to).unwrap();
+            let (from, to) = (from.parse().unwrap(), receiver.local_addr().unwrap());
+            crate::run(1, async move { bind_udp(from).unwrap().send_to(b"beat", to) });
+            receiver.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
+            assert_eq!(receiver.recv(&mut [0; 8]).unwrap(), 4);
+        }
     }
 }
