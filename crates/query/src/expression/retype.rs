@@ -13,6 +13,9 @@ impl Expression {
     /// `change`. `now` is the same text bound afterwards, unless that failed.
     pub fn cast_to_keep(&self, now: Option<&Self>, column: usize, change: Cast) -> Option<Type> {
         let (column, now) = (Slot(column), now.map(|now| &now.0));
+        if let Some(ty) = padding_to_keep(&self.0, now, column, change) {
+            return Some(ty);
+        }
         if let Some(ty) = converted_to(&self.0, column, change.from) {
             let count = |expr| uses(expr, column).into_iter().filter(|used| *used == ty).count();
             return now.is_none_or(|now| count(now) < count(&self.0)).then_some(ty);
@@ -36,6 +39,51 @@ impl Expression {
         } else {
             change.from
         })
+    }
+}
+
+/// The cast that keeps a comparison from changing between `char`, which ignores trailing spaces,
+/// and `text`, which doesn't.
+fn padding_to_keep(before: &Expr, now: Option<&Expr>, column: Slot, change: Cast) -> Option<Type> {
+    let padded = |expr, counts: &dyn Fn(&Op, &[Expr]) -> bool| {
+        let mut count = 0;
+        Expr::any(expr, &mut |part| {
+            if let Kind::Apply(op @ (Op::Compare(_) | Op::Quantified { .. }), args) = &part.kind {
+                let is_own = args[0].ty == Type::Bpchar && part.reads(|slot| slot == column);
+                count += usize::from(is_own && counts(op, args));
+            }
+            false
+        });
+        count
+    };
+    match change.from {
+        Type::Varchar => {
+            let read_as = uses(before, column);
+            let is_lost = read_as.contains(&Type::Bpchar)
+                && now.is_none_or(|now| uses(now, column) != read_as);
+            is_lost.then_some(if read_as.contains(&Type::Text) {
+                Type::Varchar
+            } else {
+                Type::Bpchar
+            })
+        }
+        // The other operand was converted to `text`.
+        Type::Text => {
+            (padded(now?, &|_, _| true) > padded(before, &|_, _| true)).then_some(Type::Text)
+        }
+        // The other operand was converted to `char`, or is a list of that type, which a `varchar` yields to.
+        Type::Bpchar => {
+            let is_decided = |op: &Op, args: &[Expr]| {
+                let is_converted = |arg: &Expr| {
+                    matches!(arg.kind, Kind::Apply(Op::Cast(_), _))
+                        && arg.reads(|slot| slot != column)
+                };
+                args.iter().any(is_converted)
+                    || change.to == Type::Varchar && matches!(op, Op::Quantified { .. })
+            };
+            (padded(now?, &is_decided) < padded(before, &is_decided)).then_some(Type::Bpchar)
+        }
+        _ => None,
     }
 }
 

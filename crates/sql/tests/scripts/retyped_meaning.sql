@@ -93,3 +93,37 @@ CREATE TABLE padded (a varchar(4) CHECK (concat(a, 'x') = 'ax'));
 ALTER TABLE padded ALTER a TYPE char(4);
 INSERT INTO padded VALUES ('a');
 -- => ERROR:  23514
+
+-- A check or a partial index compares as it did before its column changed between char, varchar and text.
+-- Trailing spaces count in a comparison of text, and not in one of char.
+CREATE TABLE refund (state char(6) CHECK (state NOT IN ('void', 'held')));
+ALTER TABLE refund ALTER state TYPE varchar(10);
+INSERT INTO refund VALUES ('void  ');
+-- => ERROR:  23514
+SELECT count(*) FROM refund;
+-- => 0
+CREATE TABLE charge (reference int, state char(6));
+CREATE UNIQUE INDEX ON charge (reference) WHERE state IN ('open', 'paid');
+ALTER TABLE charge ALTER state TYPE varchar(10);
+INSERT INTO charge VALUES (1, 'paid');
+-- => INSERT 0 1
+INSERT INTO charge VALUES (1, 'paid  ');
+-- => ERROR:  23505
+SELECT count(*) FROM charge;
+-- => 1
+CREATE TABLE transfer (payer varchar(8), payee char(8), CHECK (payer <> payee));
+ALTER TABLE transfer ALTER payer TYPE text;
+INSERT INTO transfer VALUES ('ann ', 'ann');
+-- => ERROR:  23514
+SELECT count(*) FROM transfer;
+-- => 0
+CREATE TABLE mixed (payer varchar(8), payee char(8), CHECK (payer <> payee AND payer <> 'bob'));
+ALTER TABLE mixed ALTER payer TYPE text;
+INSERT INTO mixed VALUES ('ann ', 'ann');
+-- => ERROR:  23514
+INSERT INTO mixed VALUES ('bob ', 'ann');
+-- => INSERT 0 1
+CREATE TABLE spaced (payer text, payee varchar(8), CHECK (payer <> payee));
+ALTER TABLE spaced ALTER payer TYPE char(3);
+INSERT INTO spaced VALUES ('ann', 'ann ');
+-- => INSERT 0 1
