@@ -18,6 +18,7 @@ mod races;
 mod regress;
 mod scale;
 mod schedule;
+mod subqueries;
 mod suites;
 mod terminal;
 mod timing;
@@ -39,6 +40,8 @@ enum Command {
     Dumps(dumps::Options),
     /// Interleaves generated transactions, and compares who waits and what each one gets.
     Races(races::Options),
+    /// Nests subqueries that lock rows or draw from a sequence, and compares their runs and re-checks.
+    Subqueries(subqueries::Options),
     /// Runs Hermitage, PostgreSQL's isolation specs and sqllogictest from a folder.
     Suites(suites::Options),
     /// Runs PostgreSQL's regression SQL from a folder, on two empty databases.
@@ -62,6 +65,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Migrations(options) => migrations::run(&options).await,
         Command::Dumps(options) => dumps::run(&options).await,
         Command::Races(options) => races::run(&options).await,
+        Command::Subqueries(options) => subqueries::run(&options).await,
         Command::Suites(options) => suites::run(&options).await,
         Command::Regress(options) => regress::run(&options).await,
         Command::Fuzz(options) => fuzz::run(&options).await,
