@@ -1,12 +1,10 @@
 //! The items of FROM: tables, views, subqueries and functions.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use baton_catalog::{Column, Privileges, Relation, Sequence, Table, View};
 use baton_syntax::Name;
 use baton_syntax::ast::{self, CallForm, Span};
-use baton_transactions::TableLock;
 use baton_values::{FunctionKind, Oid, Result, Text, Type, function_kind, sql_error};
 
 use super::call::function_name;
@@ -15,7 +13,7 @@ use super::lock::ViewUse;
 use super::scope::{Item, Source};
 use super::{Binder, Bound, Output, Place, refuse};
 use crate::derived_name;
-use crate::plan::{Expr, Node, Op, Operator, Scan, Slot, TableSlots};
+use crate::plan::{Derived, Expr, Node, Operator, Scan, Slot, TableSlots};
 
 /// Gives the first columns the names that an alias lists.
 pub(super) fn rename(columns: &mut [Output], alias: Option<&ast::Alias>) -> Result<()> {
@@ -75,15 +73,10 @@ impl Binder<'_, '_> {
             }
             ast::Source::Subquery { lateral, query } => {
                 let first_visible = if *lateral { 0 } else { usize::MAX };
-                let mut bound = self.in_place(Place::Clause("FROM"), |binder| {
+                let bound = self.in_place(Place::Clause("FROM"), |binder| {
                     binder.seeing_from(first_visible, |binder| binder.query(query))
                 })?;
-                // A locking clause further out has to reach the tables.
-                if *lateral && query.tail.is_empty() && self.table_lock == TableLock::AccessShare {
-                    self.read_limited_sources_once(&mut bound)?;
-                }
-                let (node, item) = self.expose(bound, first)?;
-                (if *lateral { self.keep_lateral(node, first) } else { node }, item)
+                self.expose(bound, first)?
             }
             ast::Source::Joined(left, joins) => {
                 return self.nested(|binder| binder.joined(left, joins, alias));
@@ -180,6 +173,7 @@ impl Binder<'_, '_> {
     /// subquery fills, so that an outer join can set it to NULL.
     fn expose(&mut self, mut bound: Bound, first: usize) -> Result<(Node, Item)> {
         self.resolve_unknowns(&mut bound)?;
+        let is_merged = self.is_merged(&mut bound, first);
         let (mut values, depth) = (Vec::new(), self.levels.len());
         for Output { expr, .. } in &mut bound.columns {
             let own =
@@ -193,21 +187,9 @@ impl Binder<'_, '_> {
             let info = &mut self.slots[slot.0];
             (info.depth, info.source) = (depth, Source::Input);
         }
-        Ok((bound.node.extend(values), Item::new(None, bound.columns)))
-    }
-
-    /// A volatile subquery runs again for each row that it refers to, even if the planner finds that
-    /// nothing needs the reference's value. Its own slots start at `first`.
-    fn keep_lateral(&mut self, mut node: Node, first: usize) -> Node {
-        let mut outer = BTreeSet::new();
-        node.each_expr(&mut |expr| expr.each_slot(|slot| _ = outer.insert(slot)));
-        outer.retain(|slot| slot.0 < first && self.slots[slot.0].source == Source::Input);
-        if outer.is_empty() || !node.is_volatile() {
-            return node;
-        }
-        let outer = outer.into_iter().map(|slot| Expr::slot(slot, Type::Any)).collect();
-        let mark = self.new_slot(Source::Input);
-        node.extend(vec![(mark, Expr::apply(Op::Depend, outer, Type::Bool))])
+        let node = bound.node.extend(values);
+        let node = if is_merged { node } else { node.derived(Derived::default()) };
+        Ok((node, Item::new(None, bound.columns)))
     }
 
     fn function_item(
@@ -269,6 +251,7 @@ impl Binder<'_, '_> {
             ordinality.map(|slot| plain(&"ordinality".into(), Expr::slot(slot, Type::Int8))),
         );
         let is_scalar = columns.len() == 1 && record_source(&function).is_none();
-        Ok((node.extend(values), Item { is_scalar, ..Item::new(Some(function), columns) }))
+        let node = node.extend(values).derived(Derived { is_function: true, ..Derived::default() });
+        Ok((node, Item { is_scalar, ..Item::new(Some(function), columns) }))
     }
 }

@@ -70,13 +70,19 @@ impl Binder<'_, '_> {
 
     fn joins(&mut self, left: &ast::FromItem, joins: &[ast::Join]) -> Result<Node> {
         use ast::JoinKind::{Full, Left, Right};
+        let (start, enclosing) = (self.slots.len(), self.level().outer_join_start);
+        let last_outer = joins.iter().rposition(|join| matches!(join.kind, Left | Right | Full));
+        self.level().outer_join_start = if last_outer.is_some() { start } else { enclosing };
         let (first, mut left) = (self.level().items.len(), self.factor(left)?);
-        for ast::Join { kind, right, condition } in joins {
+        for (at, ast::Join { kind, right, condition }) in joins.iter().enumerate() {
             self.deepen(2)?;
             let kept =
                 Kept { left: matches!(kind, Left | Full), right: matches!(kind, Right | Full) };
             let middle = self.level().items.len();
             let mut right = self.factor(right)?;
+            if Some(at) == last_outer {
+                self.level().outer_join_start = enclosing;
+            }
             let end = self.level().items.len();
             let conditions = self.join_conditions(condition, kept, first, middle)?;
             if kept.right {

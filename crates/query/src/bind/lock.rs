@@ -104,11 +104,10 @@ impl Binder<'_, '_> {
                 descend(left, nullable || join.kind == JoinKind::Full)?;
                 descend(right, nullable || join.kind != JoinKind::Inner)?;
             }
-            // A subquery's limit counts the rows that it could lock.
-            (Operator::Limit(_), [input]) => {
+            // A subquery that is kept apart locks its own rows, and its limit counts those that it could lock.
+            (Operator::Derived(_) | Operator::Limit(_) | Operator::With { .. }, [.., input]) => {
                 *input = self.lock_above(input.take(), clauses, nullable)?
             }
-            (Operator::With { .. }, [.., body]) => descend(body, nullable)?,
             (Operator::Combine(combine), inputs)
                 if combine.kind == CombineKind::Union && combine.all =>
             {
@@ -123,11 +122,7 @@ impl Binder<'_, '_> {
                 | Operator::Combine(_),
                 inputs,
             ) => {
-                let mut hidden = Vec::new();
-                for input in inputs {
-                    self.find_targets(input, clauses, nullable, &mut hidden)?;
-                }
-                if !hidden.is_empty() {
+                if inputs.iter().any(|input| has_target(input, clauses)) {
                     return Err(SqlError::unsupported(
                         "FOR UPDATE on rows that are grouped or combined",
                     ));
@@ -136,5 +131,14 @@ impl Binder<'_, '_> {
             (_, inputs) => inputs.iter_mut().try_for_each(|input| descend(input, nullable))?,
         }
         Ok(())
+    }
+}
+
+/// Whether a clause applies to any table that the node's rows come from.
+fn has_target(node: &Node, clauses: &[Clause]) -> bool {
+    match (&node.operator, &node.inputs[..]) {
+        (Operator::Scan(scan), _) => clauses.iter().any(|it| it.slots.contains(&scan.row.first.0)),
+        (Operator::With { .. }, [.., body]) => has_target(body, clauses),
+        (_, inputs) => inputs.iter().any(|input| has_target(input, clauses)),
     }
 }

@@ -17,6 +17,7 @@ mod json;
 mod literal;
 mod lock;
 mod lookups;
+mod merging;
 mod order;
 mod query;
 mod rules;
@@ -77,8 +78,8 @@ pub(crate) struct Binder<'a, 'e> {
     takes_rows_apart: bool,
     /// The first column of each subquery that has been bound, by the address of its tree.
     subquery_names: BTreeMap<*const ast::Query, Text>,
-    /// [`Binder::reach_of_from`] for the last `SELECT` that was bound.
-    from_reach: usize,
+    /// Of the last `SELECT` that was bound.
+    last_search: select::Search,
 }
 
 /// A bound query. The columns are computed from the frame after `node` emits a row.
@@ -122,7 +123,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             stored: None,
             takes_rows_apart: false,
             subquery_names: BTreeMap::new(),
-            from_reach: 0,
+            last_search: select::Search::default(),
         }
     }
 

@@ -19,6 +19,13 @@ pub(super) struct SlotInfo {
     pub named: bool,
 }
 
+impl SlotInfo {
+    /// Whether a subquery that reads it is correlated.
+    pub fn is_of_row(self) -> bool {
+        self.source != Source::Other
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Source {
     /// Something in FROM.
@@ -67,6 +74,8 @@ pub(super) struct Level {
     pub first_visible: usize,
     /// A new item may share its name with those before this one, as it may within an aliased join.
     pub first_rival: usize,
+    /// The first slot of the innermost outer join around the item that is being bound, or zero.
+    pub outer_join_start: usize,
     pub ctes: Vec<VisibleCte>,
     /// It starts text from the schema, such as a view, which sees nothing of the levels outside.
     pub is_stored_text: bool,

@@ -5,7 +5,6 @@ use baton_syntax::ast::{self, Tail};
 use baton_values::{Result, Text, sql_error};
 
 use super::order::Targets;
-use super::scope::Source;
 use super::{Binder, Bound, MAX_COLUMNS, Output, Place, refuse};
 use crate::column_name::bound_name;
 use crate::derived_name;
@@ -24,6 +23,14 @@ pub(super) struct Calls {
     pub used_windows: Vec<Text>,
 }
 
+/// What decides whether PostgreSQL can make a join of an `EXISTS`.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Search {
+    /// See [`Binder::reach_of_from`].
+    pub from_reach: usize,
+    pub has_volatile_where: bool,
+}
+
 impl Binder<'_, '_> {
     pub(super) fn select(&mut self, select: &ast::Select, tail: &Tail) -> Result<Bound> {
         let ast::Select { distinct, targets, into, from, condition, group_by, having, windows } =
@@ -35,7 +42,15 @@ impl Binder<'_, '_> {
         let from_reach = self.reach_of_from(&mut node);
         self.name_windows(windows)?;
         let mut targets = self.targets(targets)?;
-        let mut node = node.filter(self.conditions(condition.as_ref(), Place::Clause("WHERE"))?);
+        let conditions = self.conditions(condition.as_ref(), Place::Clause("WHERE"))?;
+        let has_volatile_where = conditions.iter().any(|it| it.calls_volatile(&self.subqueries));
+        // Whether a subquery is merged depends on the conditions that share a `WHERE` with a join to another.
+        let has_subquery =
+            matches!(&node.operator, Operator::Filter(inner) if inner.iter().any(Expr::may_wait));
+        let mut node = match has_subquery && !conditions.is_empty() {
+            true => node.then(Operator::Filter(conditions)),
+            false => node.filter(conditions),
+        };
         let mut group_conditions = self.conditions(having.as_ref(), Place::Having)?;
         let mut order = self.order_by(&tail.order, &mut targets)?;
         let keys = self.group_by(group_by, &mut targets)?;
@@ -82,7 +97,7 @@ impl Binder<'_, '_> {
             node = node.then(Operator::Window(window));
         }
         let bound = self.finish(node, sets, targets, order, distinct, tail);
-        self.from_reach = from_reach;
+        self.last_search = Search { from_reach, has_volatile_where };
         bound
     }
 
@@ -93,7 +108,7 @@ impl Binder<'_, '_> {
         let mut note = |expr: &Expr| {
             expr.each_slot(|slot| {
                 let slot = &self.slots[slot.0];
-                if slot.depth < self.levels.len() && slot.source != Source::Other {
+                if slot.depth < self.levels.len() && slot.is_of_row() {
                     reach = reach.max(slot.depth);
                 }
             });

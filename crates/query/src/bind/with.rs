@@ -33,6 +33,13 @@ pub(super) struct Definition {
     query: Node,
 }
 
+impl Definition {
+    pub(super) fn each_expr(&mut self, visit: &mut dyn FnMut(&mut Expr)) {
+        self.query.each_expr(visit);
+        self.cte.outputs.iter_mut().for_each(visit);
+    }
+}
+
 impl Binder<'_, '_> {
     /// Binds `body` with the queries of `with` in sight. `is_top` if it is the whole statement.
     pub(super) fn with(

@@ -312,7 +312,6 @@ impl<'v> Inputs<'v> {
                         .collect(),
                 )
             }
-            Op::Depend => Value::Null,
             Op::Subscript => {
                 subscript(&*self.borrow(&args[0], progress)?, &self.eval(&args[1], progress)?)
             }

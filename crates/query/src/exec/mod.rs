@@ -18,6 +18,7 @@ mod insert;
 mod join;
 mod labels;
 mod link;
+mod materialize;
 mod memory;
 mod moving;
 mod pending;
@@ -87,6 +88,7 @@ pub(crate) struct Run<'a> {
     /// The value of each `Op::FixedSet`, once it has been computed.
     sets: Vec<OnceCell<Value>>,
     auto_indexes: auto_index::AutoIndexes,
+    materialized: materialize::Materialized,
     computed: computed::ComputedTables,
     relay: Relay,
     steps: Cell<u32>,
@@ -123,6 +125,7 @@ impl<'a> Run<'a> {
             changes_old_rows: false,
             sets: Vec::new(),
             auto_indexes: auto_index::AutoIndexes::default(),
+            materialized: materialize::Materialized::default(),
             computed: computed::ComputedTables::default(),
             relay: Relay::default(),
             steps: Cell::new(0),
@@ -213,6 +216,16 @@ impl<'a> Cx<'a> {
                 self.with(*generation, ctes, inputs).boxed_local()
             }
             Operator::CteScan(scan) => self.cte_scan(scan).boxed_local(),
+            Operator::Derived(derived) => match derived.run {
+                Some(run) => self.numbered_run(&inputs[0], run, wanted).boxed_local(),
+                None if self.run.measurements.is_none() => {
+                    return self.open_for(&inputs[0], wanted);
+                }
+                None => self.extend(&inputs[0], &[], wanted).boxed_local(),
+            },
+            Operator::Materialize(materialize) => {
+                self.materialize(&inputs[0], materialize).boxed_local()
+            }
             Operator::Lock(targets) => self.lock(targets, inputs).boxed_local(),
             Operator::Insert(insert) => self.insert(&inputs[0], insert).boxed_local(),
             Operator::Change(change) if change.by_key => {

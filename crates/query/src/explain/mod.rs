@@ -81,7 +81,8 @@ impl Printer<'_> {
     fn node(&mut self, top: &Node, indent: Option<usize>) {
         // Filters and computed values are shown with the operator that they follow.
         let (mut node, mut filters, mut is_direct) = (top, Vec::new(), false);
-        while let Operator::Filter(_) | Operator::Extend(_) = &node.operator {
+        while let Operator::Filter(_) | Operator::Extend(_) | Operator::Derived(_) = &node.operator
+        {
             if let Operator::Filter(conditions) = &node.operator {
                 filters.splice(0..0, conditions);
             }
@@ -133,7 +134,11 @@ impl Printer<'_> {
             |verb: &str, row: &TableSlots| format!("{verb} on {}", quote_ident(&row.table.name));
         let mut details = Vec::new();
         let title = match &node.operator {
-            Operator::Current(_) | Operator::Filter(_) | Operator::Extend(_) => "Result".to_owned(),
+            Operator::Current(_)
+            | Operator::Filter(_)
+            | Operator::Extend(_)
+            | Operator::Derived(_) => "Result".to_owned(),
+            Operator::Materialize(_) => "Materialize".to_owned(),
             Operator::Scan(scan) => {
                 let alias = scan
                     .alias

@@ -151,7 +151,6 @@ impl<'a> Names<'a> {
             Op::Array => format!("ARRAY[{}]", self.list(args, ", ")),
             Op::Field(at) => format!("({}).f{}", arg(0), at + 1),
             Op::FieldOfEach(at) => format!("({})[:].f{}", arg(0), at + 1),
-            Op::Depend => call("LATERAL"),
             Op::Subscript => format!("{}[{}]", arg(0), arg(1)),
             Op::Slice { .. } => call("SLICE"),
             Op::FixedSet(_) => self.expr(&args[0]),

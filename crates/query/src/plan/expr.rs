@@ -102,8 +102,6 @@ pub enum Op {
     Field(usize),
     /// The array of one field of each record in an array.
     FieldOfEach(usize),
-    /// NULL. It counts as volatile, so the planner keeps it, and with it a dependence on its arguments.
-    Depend,
     Subscript,
     /// The array, and then whichever bounds are given.
     Slice {
@@ -297,20 +295,36 @@ impl Expr {
 
     pub fn volatility(&self) -> Volatility {
         spend(1);
-        let own = match &self.kind {
+        self.args().iter().map(Expr::volatility).fold(self.own_volatility(), Ord::max)
+    }
+
+    fn own_volatility(&self) -> Volatility {
+        match &self.kind {
             Kind::Apply(Op::Call(function), _) => function.volatility,
             Kind::Apply(Op::Session(function), _) => function.volatility,
             Kind::Apply(Op::Cast(cast), _) => cast.volatility(),
-            Kind::Apply(Op::NextValue(..) | Op::Depend, _) => Volatility::Volatile,
+            Kind::Apply(Op::NextValue(..), _) => Volatility::Volatile,
             Kind::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
             Kind::Subquery(_) => Volatility::Stable,
             _ => Volatility::Immutable,
-        };
-        self.args().iter().map(Expr::volatility).fold(own, Ord::max)
+        }
+    }
+
+    /// Whether its text has a volatile function, even in a subquery that runs once.
+    pub fn calls_volatile(&self, subqueries: &[super::Subquery]) -> bool {
+        self.any(&mut |part| match &part.kind {
+            Kind::Subquery(used) => subqueries[used.id.0].calls_volatile,
+            _ => part.own_volatility() == Volatility::Volatile,
+        })
     }
 
     pub fn is_volatile(&self) -> bool {
         self.volatility() == Volatility::Volatile
+    }
+
+    /// Whether constants and parameters alone decide its value.
+    pub fn is_fixed(&self) -> bool {
+        !(self.reads(|_| true) || self.may_wait() || self.is_volatile())
     }
 
     /// Whether computing it may have to wait for a subquery or the session.

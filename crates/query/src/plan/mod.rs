@@ -71,6 +71,8 @@ pub struct Subquery {
     /// It is a plain `EXISTS`, or the right side of an `IN` or an `ANY`. The first pass narrows that
     /// to those written as a whole condition, which are all that PostgreSQL may make joins of.
     pub may_join: bool,
+    /// See [`Expr::calls_volatile`].
+    pub calls_volatile: bool,
 }
 
 /// How a subquery's rows become one value.

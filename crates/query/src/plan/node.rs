@@ -1,5 +1,7 @@
 //! Operators, and the walks over a tree of them.
 
+use std::collections::BTreeSet;
+
 use baton_catalog::Relation;
 use baton_values::meter::spend;
 use baton_values::{Type, Value};
@@ -62,6 +64,8 @@ pub enum Operator {
         ctes: Vec<Cte>,
     },
     CteScan(CteScan),
+    Derived(Box<Derived>),
+    Materialize(Box<Materialize>),
     /// `FOR UPDATE` and its kin. The second input is the re-check: see `planner::recheck`.
     Lock(Vec<LockTarget>),
     Insert(Box<Insert>),
@@ -105,6 +109,10 @@ impl Node {
         if values.is_empty() { self } else { self.then(Operator::Extend(values)) }
     }
 
+    pub fn derived(self, derived: Derived) -> Self {
+        self.then(Operator::Derived(Box::new(derived)))
+    }
+
     pub fn join(self, kind: JoinKind, right: Node, conditions: Vec<Expr>) -> Self {
         Self::new(Operator::Join(Join { kind, conditions, hash_keys: None }), [self, right])
     }
@@ -143,6 +151,22 @@ impl Node {
         }
     }
 
+    /// Whether it has a row just if its last filter passes one, unless a `LIMIT $1` turns out to be zero.
+    pub fn is_search(&self) -> bool {
+        let passes = match &self.operator {
+            Operator::Filter(_) => return true,
+            Operator::With { .. } => true,
+            Operator::Limit(limit)
+                if let Some(count) = &limit.count
+                    && count.as_constant().is_none() =>
+            {
+                limit.offset.is_none() && count.is_fixed()
+            }
+            other => other.leaves_a_row(),
+        };
+        passes && self.inputs[self.inputs.len() - 1].is_search()
+    }
+
     /// Whether `test` holds for this node or any below it.
     pub fn any(&self, test: &mut impl FnMut(&Node) -> bool) -> bool {
         spend(1);
@@ -159,6 +183,26 @@ impl Node {
                 found
             }
         })
+    }
+
+    /// All the slots that it [defines](Self::defines).
+    pub fn written_slots(&self) -> BTreeSet<Slot> {
+        let mut slots = BTreeSet::new();
+        self.any(&mut |node| {
+            match &node.operator {
+                Operator::Scan(scan) => slots.extend(scan.row.all().inspect(|_| spend(1))),
+                other => other.each_own_slot(&mut |slot| _ = slots.insert(slot)),
+            }
+            false
+        });
+        slots
+    }
+
+    /// The slots that it reads and doesn't define.
+    pub fn outer_slots(&mut self) -> Vec<Slot> {
+        let mut read = BTreeSet::new();
+        self.each_expr(&mut |expr| expr.each_slot(|slot| _ = read.insert(slot)));
+        read.difference(&self.written_slots()).copied().collect()
     }
 
     /// Whether `expr` depends on this node's rows.
@@ -196,11 +240,14 @@ impl Node {
 
     /// Whether running it twice may differ from running it once.
     pub fn is_volatile(&mut self) -> bool {
-        let mut volatile = self.any(&mut |node| {
-            matches!(node.operator, Operator::Lock(_) | Operator::Insert(_) | Operator::Change(_))
-        });
-        self.each_expr(&mut |expr| volatile |= expr.is_volatile());
-        volatile
+        spend(1);
+        let mut volatile = match &self.operator {
+            Operator::Materialize(_) => return false,
+            Operator::Derived(derived) => derived.pushdown_below.is_some(),
+            other => matches!(other, Operator::Lock(_) | Operator::Insert(_) | Operator::Change(_)),
+        };
+        self.operator.each_expr(&mut |expr| volatile = volatile || expr.is_volatile());
+        volatile || self.inputs.iter_mut().any(Node::is_volatile)
     }
 }
 
@@ -247,6 +294,7 @@ impl Operator {
             }
             Operator::Window(window) => firsts(&window.calls, visit),
             Operator::With { generation, .. } => visit(*generation),
+            Operator::Derived(derived) => derived.run.into_iter().for_each(visit),
             Operator::Insert(insert) => insert.rules.row.all().chain(insert.xmax).for_each(visit),
             Operator::Change(change) => {
                 change.rules.row.all().for_each(visit);
@@ -258,6 +306,7 @@ impl Operator {
             | Operator::Sort(_)
             | Operator::Distinct { .. }
             | Operator::Limit(_)
+            | Operator::Materialize(_)
             | Operator::Lock(_) => {}
         }
     }
@@ -298,6 +347,8 @@ impl Operator {
                 ctes.iter_mut().flat_map(|cte| &mut cte.outputs).for_each(visit);
             }
             Operator::CteScan(scan) => visit(&mut scan.generation),
+            Operator::Derived(derived) => derived.named.iter_mut().for_each(visit),
+            Operator::Materialize(materialize) => materialize.run.iter_mut().for_each(visit),
             Operator::Insert(insert) => insert.each_expr(visit),
             Operator::Change(change) => {
                 change.assignments.iter_mut().flatten().for_each(|(_, expr)| visit(expr));

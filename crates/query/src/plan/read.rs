@@ -230,6 +230,31 @@ pub struct Limit {
     pub ties: Vec<Expr>,
 }
 
+/// An item of `FROM` that PostgreSQL keeps apart from the query around it: a function, or a
+/// subquery that does more than join, filter and compute pure values. See `planner::rescan`.
+#[derive(Clone, Debug, Default)]
+pub struct Derived {
+    pub is_function: bool,
+    /// If it is volatile, the outer slots that its text names, which keep it dependent on their rows.
+    pub named: Vec<Expr>,
+    /// Set if it is volatile. A condition may then move into it only if the outer slots that the
+    /// condition reads come before this one, and so stay the same while its query runs.
+    pub pushdown_below: Option<Slot>,
+    /// Gets a new number each time it starts. It is NULL if an outer join made up the row.
+    pub run: Option<Slot>,
+}
+
+/// Reads its whole input once, and gives the same rows each time from then on.
+#[derive(Clone, Debug)]
+pub struct Materialize {
+    /// The copies that the planner makes of a tree share their rows by this.
+    pub id: usize,
+    /// It reads the input again when this [`Derived::run`] has changed.
+    pub run: Option<Expr>,
+    /// See [`Derived::pushdown_below`].
+    pub pushdown_below: Slot,
+}
+
 /// UNION, INTERSECT or EXCEPT.
 #[derive(Clone, Debug)]
 pub struct Combine {

@@ -4,6 +4,7 @@
 
 use baton_values::Comparison;
 
+use super::equality::implied_equalities;
 use super::estimate::{Estimate, OPEN_RANGE_SHARE, TABLE_ROWS, estimate};
 use super::push::narrows_lock;
 use super::term::rejects_null;
@@ -195,32 +196,9 @@ fn narrowing_locks(conditions: &[Expr], nodes: &[&Node]) -> Vec<Expr> {
     if locking.is_empty() {
         return Vec::new();
     }
-    let mut equal = Vec::new();
-    for condition in conditions.iter().filter(|it| narrows_lock(it)) {
-        if let (Kind::Apply(Op::Compare(Comparison::Eq), _), [a, b]) =
-            (&condition.kind, condition.args())
-        {
-            equal.extend([(a, b), (b, a)]);
-        }
-    }
     let is_fixed = |value: &Expr| !nodes.iter().any(|node| node.feeds(value));
-    let mut known: Vec<_> = equal.extract_if(.., |(_, value)| is_fixed(value)).collect();
-    let (given, mut next) = (known.len(), 0);
-    while let Some(&(term, value)) = known.get(next) {
-        for (_, other) in equal.extract_if(.., |(one, _)| one.same_as(term)) {
-            if !known.iter().any(|(term, _)| term.same_as(other)) {
-                known.push((other, value));
-            }
-        }
-        next += 1;
-    }
-    let narrowing =
-        known[given..].iter().filter(|(term, _)| locking.iter().any(|it| it.feeds(term)));
-    narrowing
-        .map(|&(term, value)| {
-            Expr::test(Op::Compare(Comparison::Eq), [term.clone(), value.clone()])
-        })
-        .collect()
+    let is_locked = |term: &Expr| locking.iter().any(|node| node.feeds(term));
+    implied_equalities(conditions.iter().filter(|it| narrows_lock(it)), is_fixed, is_locked)
 }
 
 /// Collects the inputs and conditions of the inner joins at the top of `node`. A left join counts

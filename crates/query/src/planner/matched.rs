@@ -57,15 +57,13 @@ impl Planner<'_> {
         else {
             return None;
         };
-        let mut node = node;
-        while node.operator.leaves_a_row() {
-            node = &node.inputs[0];
-        }
+        // The row has passed this condition, so a `LIMIT $1` makes no difference to it.
+        let node = if let Operator::Limit(_) = node.operator { &node.inputs[0] } else { node };
         let Operator::Filter(conditions) = &node.operator else { return None };
         let mut source = node.inputs[0].clone();
         let mut is_tied = false;
         source.each_expr(&mut |expr| is_tied |= outer.feeds(expr));
-        (outer.feeds(exists) && !is_tied && !used.volatile).then(|| (source, conditions.clone()))
+        (outer.feeds(exists) && !is_tied).then(|| (source, conditions.clone()))
     }
 
     /// Narrows `value IN (subquery)` or `value op ANY (subquery)`, if the subquery stands alone.

@@ -4,11 +4,13 @@
 //! Where sizes would decide, the planner takes the choice whose worst case is mild: an index
 //! wherever one applies, and otherwise a hash join, which finds its smaller input as it runs.
 //!
-//! The first pass (`prune`) folds constants and drops what nothing reads. The second moves
-//! conditions down to the scans, and picks their indexes (`path`) and the joins (`join`).
+//! The first pass (`rescan`) settles how often each volatile subquery runs. The second (`prune`)
+//! folds constants and drops what nothing reads. The third moves conditions down to the scans, and
+//! picks their indexes (`path`) and the joins (`join`).
 
 mod batch;
 mod correlated;
+mod equality;
 mod estimate;
 mod exists;
 mod fold;
@@ -20,6 +22,7 @@ mod path;
 mod prune;
 mod push;
 mod recheck;
+mod rescan;
 mod term;
 
 use baton_values::{Context, Result};
@@ -54,6 +57,7 @@ struct Planner<'a> {
 
 /// Fails if a constant can't be computed.
 pub(crate) fn plan(context: &dyn Context, plan: &mut Plan) -> Result<()> {
+    rescan::decide_rescans(plan)?;
     prune::prune(context, plan)?;
     batch::allow_batches(plan);
     let Plan { root, subqueries, joined, earlier, slots, .. } = plan;
@@ -96,15 +100,13 @@ impl Planner<'_> {
             }
             Operator::Scan(_) => return self.plan_scan(node, conditions, goal),
             Operator::Join(_) => return self.plan_join(node, conditions, goal),
-            Operator::Lock(targets) => {
-                let keys: Vec<_> = targets.iter().map(|target| target.row.key()).collect();
+            Operator::Lock(_) => {
                 let narrowing = conditions.extract_if(.., |it| push::narrows_lock(it)).collect();
                 node.inputs[0] = node.inputs[0].take().filter(narrowing);
-                node.inputs.push(self.keep_matches(recheck::recheck(&node.inputs[0], &keys)));
+                node.inputs.push(self.keep_matches(recheck::recheck(&node.inputs[0])));
             }
-            Operator::Change(change) => {
-                let recheck = recheck::recheck(&node.inputs[0], &[change.old.key()]);
-                node.inputs.push(self.keep_matches(recheck));
+            Operator::Change(_) => {
+                node.inputs.push(self.keep_matches(recheck::recheck(&node.inputs[0])))
             }
             Operator::Aggregate { keys, calls, .. } if keys.is_empty() => {
                 if let Some(extremes) = group::extremes(&node.inputs[0], calls) {

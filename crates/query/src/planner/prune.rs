@@ -1,4 +1,4 @@
-//! The first pass: folds constants, puts CTEs that are read once in their readers' places, and
+//! Folds constants, puts CTEs that are read once in their readers' places, and
 //! drops the columns, values and subqueries that nothing reads.
 //!
 //! A slot is read only above, or to the right of, the operator that writes it. So one walk from
@@ -14,19 +14,15 @@ struct Pruner<'a> {
     context: &'a dyn Context,
     is_read: Vec<bool>,
     is_used: Vec<bool>,
-    /// Whether each subquery was written as a whole condition. Folding makes more of them so.
-    is_condition: Vec<bool>,
     inlined: Vec<(Cte, Node)>,
 }
 
 pub(super) fn prune(context: &dyn Context, plan: &mut Plan) -> Result<()> {
     let (is_read, is_used) = (vec![false; plan.slots], vec![false; plan.subqueries.len()]);
-    let is_condition = is_used.clone();
-    let mut pruner = Pruner { context, is_read, is_used, is_condition, inlined: Vec::new() };
+    let mut pruner = Pruner { context, is_read, is_used, inlined: Vec::new() };
     plan.outputs.iter_mut().try_for_each(|output| pruner.expr(output))?;
     pruner.node(&mut plan.root)?;
     for (at, subquery) in plan.subqueries.iter_mut().enumerate().rev() {
-        subquery.may_join &= pruner.is_condition[at];
         if pruner.is_used[at] {
             pruner.expr(&mut subquery.output)?;
             pruner.node(&mut subquery.node)?;
@@ -52,27 +48,8 @@ impl Pruner<'_> {
         Ok(())
     }
 
-    fn note_condition(&mut self, condition: &Expr) {
-        let subquery = match &condition.kind {
-            Kind::Apply(Op::And, terms) => {
-                return terms.iter().for_each(|term| self.note_condition(term));
-            }
-            Kind::Apply(Op::Not, negated) => &negated[0],
-            Kind::Apply(Op::InSet { .. } | Op::Quantified { all: false }, args) => &args[1],
-            _ => condition,
-        };
-        if let Kind::Subquery(used) = &subquery.kind {
-            self.is_condition[used.id.0] = true;
-        }
-    }
-
     fn node(&mut self, node: &mut Node) -> Result<()> {
         while self.simplify(node)? {}
-        if let Operator::Filter(conditions) | Operator::Join(Join { conditions, .. }) =
-            &node.operator
-        {
-            conditions.iter().for_each(|condition| self.note_condition(condition));
-        }
         let mut folded = Ok(());
         node.operator.each_expr(&mut |expr| {
             if folded.is_ok() {

@@ -54,7 +54,10 @@ fn below(node: &Node, expr: &Expr) -> Option<Expr> {
         let is_key = |slot| keys.iter().any(|key| key.as_slot() == Some(slot));
         !expr.reads(|slot| !is_key(slot) && node.defines(slot))
     };
+    let is_constant_below = |first: Slot| !expr.reads(|slot| slot >= first && !node.defines(slot));
     let passes = match &node.operator {
+        Operator::Derived(derived) => derived.pushdown_below.is_none_or(is_constant_below),
+        Operator::Materialize(materialize) => is_constant_below(materialize.pushdown_below),
         Operator::Extend(values) => return in_terms_of(expr, |slot| value_of(values, slot)),
         Operator::Aggregate { keys, calls, .. } => {
             let reads_call = expr.reads(|slot| calls.iter().any(|call| call.0 == slot));
@@ -108,7 +111,10 @@ pub(super) fn goal_below(node: &Node, goal: &Goal, is_unfiltered: bool) -> Goal 
         Operator::Lock(_) | Operator::Distinct { sorted: true, .. } => {
             Goal { is_limited, ..Goal::default() }
         }
-        Operator::Extend(_) | Operator::With { .. } | Operator::Distinct { sorted: false, .. } => {
+        Operator::Extend(_)
+        | Operator::With { .. }
+        | Operator::Derived(_)
+        | Operator::Distinct { sorted: false, .. } => {
             Goal { order: order_below(node, &goal.order), is_limited, ..*goal }
         }
         _ => Goal::default(),

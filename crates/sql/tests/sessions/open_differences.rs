@@ -34,14 +34,6 @@ fn a_generated_column_may_have_a_cast_that_depends_on_the_zone() {
 
 #[test]
 #[should_panic(expected = "it still differs")]
-fn an_exists_searches_a_volatile_from_that_is_larger_than_an_array() {
-    let sql = "SELECT id FROM t WHERE EXISTS (SELECT FROM (SELECT repeat('x', 1000000) || n AS text, random()
-        FROM generate_series(1, 80) n) s WHERE length(s.text) > t.id)";
-    check("CREATE TABLE t AS SELECT 1 AS id", sql, "1, SELECT 1");
-}
-
-#[test]
-#[should_panic(expected = "it still differs")]
 fn a_rollback_to_a_savepoint_takes_no_time_however_much_it_undoes() {
     baton_simhost::run(1, async {
         let cluster = Cluster::new();

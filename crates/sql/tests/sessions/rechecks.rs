@@ -1,6 +1,7 @@
 //! Read committed's re-check: what a statement does with a row that changed while it waited.
 
 mod foreign_keys;
+mod laterals;
 mod moved_rows;
 mod subqueries;
 mod taken_keys;

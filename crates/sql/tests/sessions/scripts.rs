@@ -153,6 +153,7 @@ scripts!(
     query_index_scans,
     query_joins,
     query_repeated,
+    query_rescans,
     query_subqueries,
     query_windows,
     query_writes,

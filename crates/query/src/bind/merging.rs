@@ -1,0 +1,98 @@
+//! Tells the subqueries in `FROM` that PostgreSQL merges into the query around them from those
+//! that it keeps apart. That shows in how often a volatile one runs, and in what a re-check computes.
+
+use super::{Binder, Bound};
+use crate::plan::{Expr, JoinKind, Kind, Node, Op, Operator, Slot, Subquery};
+
+impl Binder<'_, '_> {
+    /// For a subquery that has just been bound, whose slots start at `first`.
+    pub(super) fn is_merged(&mut self, Bound { node, columns }: &mut Bound, first: usize) -> bool {
+        let calls_volatile = |expr: &Expr| expr.calls_volatile(&self.subqueries);
+        let mut source = &*node;
+        while let Operator::Filter(_) = source.operator {
+            source = &source.inputs[0];
+        }
+        let is_plain = match &source.operator {
+            Operator::Values { rows, .. } => {
+                matches!(&rows[..], [row] if !row.iter().any(calls_volatile))
+            }
+            Operator::Current(_)
+            | Operator::Scan(_)
+            | Operator::Virtual { .. }
+            | Operator::CteScan(_)
+            | Operator::Derived(_)
+            | Operator::Extend(_)
+            | Operator::Join(_) => true,
+            _ => false,
+        };
+        if !is_plain || columns.iter().any(|column| calls_volatile(&column.expr)) {
+            return false;
+        }
+        // A lateral reference that crosses an outer join keeps it apart too.
+        let join_start = self.level().outer_join_start;
+        let references = References { binder: self, first, join_start };
+        !(columns.iter().any(|column| column.expr.reads(|slot| references.leaves_join(slot)))
+            || references.cross_outer_join(node, false))
+    }
+}
+
+/// The references of a lateral subquery to the items before it.
+struct References<'b, 'a, 'e> {
+    binder: &'b Binder<'a, 'e>,
+    /// The first slot of the subquery, and that of the outer join around it.
+    first: usize,
+    join_start: usize,
+}
+
+impl References<'_, '_, '_> {
+    fn is_lateral(&self, slot: Slot) -> bool {
+        let info = self.binder.slots[slot.0];
+        slot.0 < self.first && info.depth == self.binder.levels.len() && info.is_of_row()
+    }
+
+    fn leaves_join(&self, slot: Slot) -> bool {
+        slot.0 < self.join_start && self.is_lateral(slot)
+    }
+
+    /// Whether one leaves the outer join around the subquery, or is tested within one of its own.
+    fn cross_outer_join(&self, node: &mut Node, mut is_within: bool) -> bool {
+        let conditions = match &node.operator {
+            Operator::Derived(_) => return false,
+            Operator::Join(join) => {
+                is_within |= join.kind != JoinKind::Inner;
+                &join.conditions[..]
+            }
+            Operator::Filter(conditions) => conditions,
+            _ => &[],
+        };
+        is_within |= conditions.iter().any(|condition| self.is_semi_join(condition));
+        let mut crosses =
+            is_within && conditions.iter().any(|it| it.reads(|slot| self.is_lateral(slot)));
+        node.operator.each_expr(&mut |expr| crosses |= expr.reads(|slot| self.leaves_join(slot)));
+        let mut inputs = node.inputs.iter_mut();
+        crosses || inputs.any(|input| crate::with_stack(|| self.cross_outer_join(input, is_within)))
+    }
+
+    /// Whether PostgreSQL makes a join of an `EXISTS` or an `IN`. That counts as an outer join here.
+    fn is_semi_join(&self, condition: &Expr) -> bool {
+        let (subquery, member) = match &condition.kind {
+            Kind::Apply(Op::Not, negated) => (&negated[0], None),
+            Kind::Apply(Op::InSet { .. } | Op::Quantified { all: false }, args) => {
+                (&args[1], Some(&args[0]))
+            }
+            _ => (condition, None),
+        };
+        let Kind::Subquery(used) = &subquery.kind else { return false };
+        let Subquery { may_join, node, .. } = &self.binder.subqueries[used.id.0];
+        let reads_own_row = |expr: &Expr| {
+            expr.reads(|slot| slot.0 >= self.first && self.binder.slots[slot.0].is_of_row())
+        };
+        *may_join
+            && match member {
+                Some(member) => {
+                    reads_own_row(member) && !member.is_volatile() && !reads_own_row(subquery)
+                }
+                None => reads_own_row(subquery) && !matches!(node.operator, Operator::With { .. }),
+            }
+    }
+}

@@ -1,0 +1,121 @@
+-- How often a subquery that locks rows or is volatile runs.
+
+-- An EXISTS, or a LATERAL that only filters, reads a locking FROM once. A batch of 3 deletes 3 rows.
+CREATE TABLE jobs (id int PRIMARY KEY, queue int);
+INSERT INTO jobs SELECT g, g % 3 FROM generate_series(1, 30) g;
+-- => INSERT 0 30
+CREATE TABLE queues (id int PRIMARY KEY);
+INSERT INTO queues VALUES (0), (1), (2);
+-- => INSERT 0 3
+-- Control: a constant LIMIT.
+BEGIN;
+DELETE FROM jobs WHERE EXISTS (SELECT 1 FROM (SELECT id FROM jobs ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED) b WHERE b.id = jobs.id LIMIT 1);
+-- => DELETE 3
+SELECT 'constant', count(*) FROM jobs;
+-- => constant|27
+ROLLBACK;
+-- The same LIMIT as a parameter.
+PREPARE take(int) AS
+DELETE FROM jobs WHERE EXISTS (SELECT 1 FROM (SELECT id FROM jobs ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED) b WHERE b.id = jobs.id LIMIT $1);
+BEGIN;
+EXECUTE take(1);
+-- => DELETE 3
+SELECT 'parameter', count(*) FROM jobs;
+-- => parameter|27
+ROLLBACK;
+-- A WITH beside the batch.
+BEGIN;
+DELETE FROM jobs WHERE EXISTS (WITH live AS (SELECT id FROM queues)
+  SELECT 1 FROM (SELECT * FROM jobs ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED) b JOIN live ON live.id = b.queue WHERE b.id = jobs.id);
+-- => DELETE 3
+SELECT 'with', count(*) FROM jobs;
+-- => with|27
+ROLLBACK;
+-- A LATERAL whose filter reads the clock.
+BEGIN;
+DELETE FROM jobs USING queues q, LATERAL (SELECT b.id FROM (SELECT * FROM jobs ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED) b
+  WHERE b.queue = q.id AND clock_timestamp() > '2000-01-01') l WHERE l.id = jobs.id;
+-- => DELETE 3
+SELECT 'clock', count(*) FROM jobs;
+-- => clock|27
+ROLLBACK;
+
+-- A LATERAL subquery that names the outer row is run for each row, so each gets its own random pick, UUID or sequence value.
+CREATE TABLE users (id int PRIMARY KEY);
+INSERT INTO users SELECT generate_series(1, 200);
+-- => INSERT 0 200
+CREATE TABLE letters (c text PRIMARY KEY);
+INSERT INTO letters SELECT chr(g) FROM generate_series(65, 122) g;
+-- => INSERT 0 58
+CREATE TABLE plans (id int PRIMARY KEY, price int);
+INSERT INTO plans SELECT g, g FROM generate_series(1, 1000) g;
+-- => INSERT 0 1000
+CREATE SEQUENCE invoice;
+-- A random code for each user.
+CREATE TABLE codes AS SELECT x.* FROM users u,
+  LATERAL (SELECT u.id, string_agg(c, '') code FROM (SELECT c FROM letters ORDER BY random() LIMIT 12) l) x;
+-- => SELECT 200
+SELECT count(*), count(DISTINCT code) FROM codes;
+-- => 200|200
+-- A token and an invoice number for each user's cheapest plan.
+SELECT count(DISTINCT x.id), count(DISTINCT token) FROM users u,
+  LATERAL (SELECT * FROM (SELECT u.id, gen_random_uuid() token FROM plans ORDER BY price LIMIT 1) p) x;
+-- => 200|200
+SELECT count(DISTINCT x.id), count(DISTINCT number) FROM users u,
+  LATERAL (SELECT * FROM (SELECT u.id, nextval('invoice') number FROM plans ORDER BY price LIMIT 1) p) x;
+-- => 200|200
+-- A random plan for each user, with its price.
+SELECT count(DISTINCT x.id), count(DISTINCT price) > 100 FROM users u,
+  LATERAL (SELECT p.id, price FROM (SELECT u.id, plans.id pick FROM plans ORDER BY random() LIMIT 1) p JOIN plans ON plans.id = pick) x;
+-- => 200|t
+-- Control: the same with the LIMIT outermost.
+SELECT count(DISTINCT x.id), count(DISTINCT token) FROM users u,
+  LATERAL (SELECT u.id, gen_random_uuid() token FROM plans ORDER BY price LIMIT 1) x;
+-- => 200|200
+
+-- An EXISTS that is no join is hashed if only equalities tie it to the row, and otherwise runs for each.
+BEGIN;
+DELETE FROM jobs WHERE id = 0 OR EXISTS (SELECT FROM (SELECT id FROM jobs ORDER BY id LIMIT 3 FOR UPDATE) b WHERE b.id = jobs.id);
+-- => DELETE 3
+ROLLBACK;
+BEGIN;
+DELETE FROM jobs WHERE id = 0 OR EXISTS (SELECT FROM (SELECT id FROM jobs ORDER BY id LIMIT 3 FOR UPDATE) b WHERE b.id >= jobs.id);
+-- => DELETE 30
+ROLLBACK;
+BEGIN;
+DELETE FROM jobs WHERE EXISTS (SELECT FROM (SELECT id FROM jobs ORDER BY id LIMIT 3 FOR UPDATE) b WHERE b.id = jobs.id AND random() < 2);
+-- => DELETE 30
+ROLLBACK;
+BEGIN;
+EXECUTE take(0);
+-- => DELETE 0
+ROLLBACK;
+-- A join to an EXISTS takes a batch for each row that the batch names, and not for each outer row.
+BEGIN;
+DELETE FROM jobs WHERE EXISTS (SELECT FROM queues q, LATERAL (SELECT id FROM jobs WHERE queue = q.id ORDER BY id LIMIT 1 FOR UPDATE) b WHERE b.id = jobs.id);
+-- => DELETE 3
+ROLLBACK;
+-- What is read once is read again when the query around it runs again.
+SELECT count(*), count(DISTINCT d) FROM users u, LATERAL (SELECT u.id, d FROM queues q,
+  LATERAL (SELECT q.id, d FROM (SELECT nextval('invoice') d) s) l OFFSET 0) x;
+-- => 600|200
+-- A function in FROM, a subquery in an expression and a WITH query run again only for a row that they name.
+SELECT count(DISTINCT d) FROM users u, LATERAL (SELECT u.id, d FROM nextval('invoice') d OFFSET 0) x;
+-- => 1
+SELECT count(DISTINCT d) FROM users u, LATERAL (SELECT d FROM queues q,
+  LATERAL (SELECT q.id, d FROM abs(nextval('invoice') + 0 * u.id) d OFFSET 0) l OFFSET 0) x;
+-- => 200
+SELECT count(DISTINCT d) FROM users u, LATERAL (SELECT (SELECT nextval('invoice') + 0 * u.id) d FROM queues) x;
+-- => 200
+SELECT count(DISTINCT d) FROM users u, LATERAL (SELECT d FROM queues q,
+  LATERAL (WITH w AS (SELECT nextval('invoice') + 0 * u.id d) SELECT q.id, d FROM w) l OFFSET 0) x;
+-- => 200
+-- A locking clause can't reach the rows of an aggregate, however they are nested.
+SELECT * FROM (SELECT count(*) FROM (SELECT * FROM jobs LIMIT 1) j) c FOR UPDATE;
+-- => ERROR:  0A000
+-- The rows that are kept may be larger than an array.
+SELECT id FROM queues WHERE EXISTS (SELECT FROM (SELECT repeat('x', 1000000) || n AS text, random()
+  FROM generate_series(1, 80) n) s WHERE length(s.text) > queues.id) ORDER BY id;
+-- => 0
+-- => 1
+-- => 2
