@@ -51,8 +51,13 @@ impl Folder {
     pub fn password(&self) -> Result<Option<String>> {
         match self.known(options::PASSWORD, "password") {
             None if is_storage_folder(&self.database()) => Ok(None),
-            _ => self.credential(options::PASSWORD, "password", 12).map(Some),
+            _ => self.new_password().map(Some),
         }
+    }
+
+    /// The password to give a database that is being made here.
+    pub fn new_password(&self) -> Result<String> {
+        self.credential(options::PASSWORD, "password", 12)
     }
 
     /// Creates the folder if need be, and holds it until the returned file is closed.

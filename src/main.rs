@@ -49,6 +49,8 @@ enum Command {
     PageKey(options::SecretSource),
     /// Run the Ferrowing payments workload against any PostgreSQL-protocol server
     Bench(Box<baton_bench::Options>),
+    /// Make a new database that holds the benchmark's rows, far faster than SQL can load them
+    Generate(commands::generate::Options),
 }
 
 fn main() -> ExitCode {
@@ -73,6 +75,7 @@ fn main() -> ExitCode {
             source.secret().and_then(|secret| commands::say(baton_node::page_key(&secret)))
         }
         Command::Bench(options) => baton_bench::run(*options),
+        Command::Generate(options) => commands::generate::run(&options),
     };
     machine::finish_log();
     match result {

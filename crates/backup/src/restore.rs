@@ -4,9 +4,7 @@
 //! transaction is committed there exactly if its commit record came before the cut (rule 19).
 
 use std::cell::Cell;
-use std::collections::VecDeque;
 use std::path::Path;
-use std::sync::Arc;
 
 use baton_host::{blocking, spawn_task};
 use baton_model::{BlockId, Page};
@@ -17,7 +15,7 @@ use crate::changes::Merge;
 use crate::{Error, Manifest, Progress, Result, Store, frame, manifest};
 
 const READS_IN_FLIGHT: usize = 8;
-const WRITES_IN_FLIGHT: usize = 4;
+const WRITES_IN_FLIGHT: usize = 5;
 const WRITE_BLOCKS: usize = 1024;
 
 /// A finished backup whose objects are all there.
@@ -57,34 +55,17 @@ impl Backup {
         let Manifest { block_size, last_life, clock, .. } = self.manifest;
         let last_life =
             last_life.skip_for_restore(baton_host::random_u64()).ok_or(Error::OutOfLives)?;
-        let dir = dir.to_owned();
-        let seed = Arc::new(blocking(move || Seed::create(dir, block_size)).await?);
-
-        let mut writes = VecDeque::new();
-        let write = async |pages: Vec<Page>| {
-            let seed = seed.clone();
-            writes.push_back(blocking(move || seed.write(&pages)));
-            if writes.len() > WRITES_IN_FLIGHT {
-                writes.pop_front().expect("writes are in flight").await?;
-            }
-            Ok(())
-        };
-        let rebuilt = self.rebuild(progress, write).await;
-        let written: Result<(), _> = futures::future::join_all(writes).await.into_iter().collect();
-        let count = match rebuilt.and_then(|count| Ok(written.map(|()| count)?)) {
-            Ok(count) => count,
-            Err(error) => {
-                // The first error says more, and the folder is refused either way.
-                let _ = blocking(move || seed.discard()).await;
-                return Err(error);
-            }
-        };
-        blocking(move || seed.finish(last_life, clock)).await?;
-        Ok(count)
+        let mut seed = Seed::create(dir.to_owned(), block_size, WRITES_IN_FLIGHT).await?;
+        let write = async |pages: Vec<Page>| Ok(seed.write(move || pages).await?);
+        if let Err(error) = self.rebuild(progress, write).await {
+            seed.discard().await;
+            return Err(error);
+        }
+        Ok(seed.finish(last_life, clock).await?)
     }
 
     /// Gives `output` every block as it was at the cut, in order.
-    async fn rebuild(
+    pub async fn rebuild(
         &self,
         progress: Progress<'_>,
         mut output: impl AsyncFnMut(Vec<Page>) -> Result<()>,

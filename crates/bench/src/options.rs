@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand, ValueEnum};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::team::Share;
 
@@ -44,7 +44,7 @@ impl Options {
     }
 }
 
-#[derive(Args, Clone, Copy, Debug)]
+#[derive(Args, Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Size {
     /// How many accounts, and how many shipments, there are at first
     #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(i64).range(100..=100_000_000_000))]

@@ -27,6 +27,6 @@ pub use plans::Dependencies;
 pub use postponed::RoleChange;
 pub use schema::*;
 pub use table::{
-    Conflict, Edit, IndexExpressions, KeyRange, LockedRow, Modified, Refused, RowKey, Rows, Scan,
-    TreeBuilder, Wanted, key_prefix,
+    Conflict, Edit, EntryEncoder, IndexExpressions, KeyRange, LockedRow, Modified, Refused, RowKey,
+    Rows, Scan, TreeBuilder, Wanted, key_prefix,
 };

@@ -11,15 +11,21 @@ use crate::ddl::upgrade::generated;
 use crate::environment::Environment;
 use crate::{Engine, Session};
 
-/// Describes each table whose keys or indexes disagree with its rows. Writers go on meanwhile.
-pub async fn check_indexes(engine: &Arc<Engine>) -> Result<Vec<String>> {
+/// The database's tables, views and sequences, as last committed.
+pub async fn relations(engine: &Arc<Engine>) -> Result<Arc<[Relation]>> {
     let env = Session::internal(engine).await?;
     env.begin();
     env.start_statement().await?;
-    let relations = env.access.all_relations(Sight::Latest).await?;
+    let relations = env.access.all_relations(Sight::Latest).await;
     env.end();
+    relations
+}
+
+/// Describes each table whose keys or indexes disagree with its rows. Writers go on meanwhile.
+pub async fn check_indexes(engine: &Arc<Engine>) -> Result<Vec<String>> {
+    let env = Session::internal(engine).await?;
     let mut problems = Vec::new();
-    for relation in relations.iter() {
+    for relation in relations(engine).await?.iter() {
         let mut attempts = 0;
         problems.extend(loop {
             env.begin();

@@ -21,7 +21,7 @@ mod system;
 pub use baton_catalog::ScramVerifier;
 use baton_syntax::DATABASE;
 pub use baton_values::SqlError;
-pub use check::check_indexes;
+pub use check::{check_indexes, relations};
 pub use client::{
     Bind, CancelKey, Client, Disconnected, Field, Format, Formats, Reply, Request,
     TransactionStatus,

@@ -62,5 +62,5 @@ pub use statement::Statement;
 pub use statistics::Statistics;
 pub use terms::*;
 pub use transaction::{Savepoint, Transaction};
-pub use trees::Loader;
+pub use trees::{Loader, encode_loaded_row};
 pub use xid::Xid;

@@ -126,6 +126,16 @@ impl Transaction {
     }
 }
 
+/// A version that every snapshot sees.
+fn loaded(body: Body<'_>) -> Version<'_> {
+    Version { kind: Kind::Insert, author: Author::Stamp(Timestamp(0)), step: Step(0), body }
+}
+
+/// Appends the cell of a short row that has always been there, for a database that is made offline.
+pub fn encode_loaded_row(value: &[u8], cell: &mut Vec<u8>) {
+    loaded(Body::Whole(value.into())).encode(cell);
+}
+
 /// How much of a load is gathered before it goes into leaves.
 const RUN_BYTES: usize = 64 << 10;
 
@@ -160,9 +170,7 @@ impl Loader {
             len if len <= max_inline(forest.limits()) => Body::Whole(value.into()),
             _ => Body::Overflow(Box::pin(transaction.put_overflow(tree, key, value)).await?),
         };
-        let author = Author::Stamp(Timestamp(0));
-        let version = Version { kind: Kind::Insert, author, step: Step(0), body };
-        self.run.push(key, |cell| version.encode(cell));
+        self.run.push(key, |cell| loaded(body).encode(cell));
         if self.run.size() >= RUN_BYTES {
             Box::pin(self.flush()).await?;
         }

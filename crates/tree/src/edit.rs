@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use baton_cache::BlockMut;
-use baton_model::{BlockId, Timestamp};
+use baton_model::{BlockId, Page, Timestamp, Version};
 use smallvec::{SmallVec, smallvec};
 
 use crate::TreeId;
@@ -27,6 +27,42 @@ pub struct Full;
 pub trait Entries<'e>: IntoIterator<Item = (&'e [u8], &'e [u8]), IntoIter: Clone> {}
 impl<'e, T: IntoIterator<Item = (&'e [u8], &'e [u8]), IntoIter: Clone>> Entries<'e> for T {}
 
+/// Where a node can be built: a pinned block, or a page of a database that is not running.
+pub trait Buffer {
+    fn size(&self) -> usize;
+    /// Before the change that is being made.
+    fn version(&self) -> Version;
+    fn put(&mut self, at: usize, bytes: &[u8]);
+}
+
+impl Buffer for BlockMut {
+    fn size(&self) -> usize {
+        self.len()
+    }
+
+    fn version(&self) -> Version {
+        Self::version(self)
+    }
+
+    fn put(&mut self, at: usize, bytes: &[u8]) {
+        Self::put(self, at, bytes);
+    }
+}
+
+impl Buffer for Page {
+    fn size(&self) -> usize {
+        self.body().len()
+    }
+
+    fn version(&self) -> Version {
+        self.version
+    }
+
+    fn put(&mut self, at: usize, bytes: &[u8]) {
+        self.body_mut()[at..][..bytes.len()].copy_from_slice(bytes);
+    }
+}
+
 /// Everything about a new node but its entries.
 pub struct Frame<'k> {
     pub tree: TreeId,
@@ -44,15 +80,15 @@ impl Frame<'_> {
     }
 
     /// Makes `block` a node with these entries, which must fit.
-    pub fn build<'e>(&self, block: &mut BlockMut, entries: impl Entries<'e>) {
+    pub fn build<'e>(&self, block: &mut impl Buffer, entries: impl Entries<'e>) {
         let stored = |(index, (key, value))| {
             (if index == 0 && self.level > 0 { &[][..] } else { key }, value)
         };
         let fences = [self.low, self.right.map_or(&[], |(_, high)| high)].map(|key| (key, &[][..]));
         let cells = fences.into_iter().chain(entries.into_iter().enumerate().map(stored));
         let (slots, len) = measure(cells.clone());
-        assert!(slot_at(slots) + len <= block.len(), "a new node overflows");
-        let (mut header, heap) = ([0; SLOTS], block.len() - len);
+        assert!(slot_at(slots) + len <= block.size(), "a new node overflows");
+        let (mut header, heap) = ([0; SLOTS], block.size() - len);
         header[0] = Kind::Node as u8;
         header[LEVEL] = self.level;
         header[COUNTS..TREE].copy_from_slice(&counts(slots, heap, 0));
@@ -203,7 +239,12 @@ fn measure<'e>(entries: impl Entries<'e>) -> (usize, usize) {
 }
 
 /// Writes cells that end up starting at `heap`, the last of them lowest, and their slots.
-fn put_cells<'e>(block: &mut BlockMut, first_slot: usize, heap: usize, entries: impl Entries<'e>) {
+fn put_cells<'e>(
+    block: &mut impl Buffer,
+    first_slot: usize,
+    heap: usize,
+    entries: impl Entries<'e>,
+) {
     let entries = entries.into_iter();
     let (count, len) = measure(entries.clone());
     let mut image: SmallVec<[u8; 256]> = smallvec![0; 2 * count + len];

@@ -13,7 +13,7 @@
 //! pool block, which is how the checker knows that it has seen the lists at one moment.
 
 use std::collections::VecDeque;
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 
 use baton_cache::{BlockMut, Cache, CacheError, Mode};
 use baton_model::{BlockId, HashSet, Slot};
@@ -58,6 +58,15 @@ impl Pool<BlockMut> {
         Kind::Pool.mark(block);
         block.put(HIGH_WATER, &FIRST_ALLOCATED.to_le_bytes());
         block.put(POOL_FORMAT, &FORMAT.to_le_bytes());
+    }
+}
+
+impl Pool<&mut [u8]> {
+    /// Hands out blocks that have never been used, in a database that is not running.
+    pub fn take_unused(&mut self, count: u64) -> Range<u64> {
+        let first = get_u64(self.0, HIGH_WATER);
+        self.0[HIGH_WATER..][..8].copy_from_slice(&(first + count).to_le_bytes());
+        first..first + count
     }
 }
 

@@ -313,6 +313,6 @@ fn cut_in_half<'k>(node: &'k Node<BlockMut>, key: &'k [u8]) -> (usize, &'k [u8])
 }
 
 /// The shortest prefix of `right` that is above `left`.
-fn shortest_fence<'k>(left: &[u8], right: &'k [u8]) -> &'k [u8] {
+pub fn shortest_fence<'k>(left: &[u8], right: &'k [u8]) -> &'k [u8] {
     &right[..=common(left.iter(), right.iter())]
 }

@@ -9,6 +9,7 @@ mod build;
 mod bulk;
 mod layout;
 mod long;
+mod offline;
 mod scan;
 mod verify;
 mod write;
@@ -22,6 +23,7 @@ use smallvec::SmallVec;
 pub use build::TreeBuilder;
 pub use bulk::Refused;
 pub use layout::key_prefix;
+pub use offline::EntryEncoder;
 pub use scan::{KeyRange, Scan};
 pub use write::{Conflict, Edit, Modified};
 

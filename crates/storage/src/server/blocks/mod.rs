@@ -36,7 +36,7 @@ use memory::Memory;
 use reader::Reader;
 use staging::{Batch, SLOTS, Staging};
 use table::UNKNOWN;
-pub use table::{Root, Table, Tally};
+pub use table::{FirstTable, Root, Table, Tally};
 use writer::Staged;
 
 /// Past this many queued requests, the server stops reading writes.

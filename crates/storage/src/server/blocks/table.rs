@@ -7,6 +7,8 @@
 //! The table could be lost in the same ways as a block. So it has a *digest*, a sum over all of its
 //! entries, and the control record and every batch say what that must be.
 
+mod first;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::server::ServerError;
 use crate::server::file::{File, sync_folder};
 use crate::server::frame::{self, Stamp};
+pub use first::FirstTable;
 
 pub const FILE: &str = "versions";
 /// The entry of a block that was already damaged when the table was first made.
