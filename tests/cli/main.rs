@@ -7,6 +7,7 @@ mod bucket;
 mod day_to_day;
 mod errors;
 mod formats;
+mod generate;
 mod generated;
 mod harness;
 mod huge_rows;

@@ -68,7 +68,7 @@ impl Template {
         let tables = tables.collect();
         node.leave().await;
 
-        let store = Location::Folder(folder.path().join("backup")).open()?;
+        let store = Location::Folder(folder.path().join("backup")).create()?;
         let storage = Storage::connect(&address, &secret).await?;
         baton_backup::take(&storage, &store, Sizes::default(), &|_, _| {}).await?;
         let (backup, mut pages) = (Backup::open(store).await?, BTreeMap::new());
