@@ -30,7 +30,7 @@ pub fn run(Options { dir, size }: &Options) -> Result<()> {
         let seed = Seed::create(dir.clone(), BLOCK_SIZE, 2 * baton_host::cores()).await?;
         let template = Template::create(*size, folder.new_password()?).await?;
         let bar = Bar::new("generating");
-        Generator::new(template).write(seed, |done, total| bar.show(done, total)).await
+        Generator::new(template)?.write(seed, |done, total| bar.show(done, total)).await
     })?;
     let (seconds, Size { accounts, history }) = (started.elapsed().as_secs_f64(), size);
     say(format_args!("generated {} in {seconds:.1} s, in {}", HumanBytes(bytes), dir.display()))?;

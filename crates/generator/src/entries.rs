@@ -1,13 +1,13 @@
 //! The n-th entry of each of the benchmark's trees.
 
+use std::sync::Arc;
+
 use baton_bench::Size;
 use baton_bench::rows::{BEGINNING, HistoryEntry};
 use baton_catalog::{EntryEncoder, Table};
 use baton_transactions::encode_loaded_row;
 use baton_tree::{Arrival, SortedEntries, Tree};
 use baton_values::Value;
-
-use crate::Template;
 
 /// What one tree holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,15 +25,16 @@ impl Contents {
         if self == Self::LedgerByPayer { Arrival::Random } else { Arrival::Ascending }
     }
 
-    pub fn entries(self, template: &Template) -> Entries<'_> {
-        let table = template.table(match self {
+    pub fn entries(self, tables: &[Arc<Table>], size: Size) -> Entries<'_> {
+        let name = match self {
             Self::Accounts => "accounts",
             Self::Shipments => "shipments",
             Self::Ledger | Self::LedgerByPayer => "ledger",
-        });
+        };
+        let table = tables.iter().find(|table| table.name == name).expect("the schema has it");
         let by_payer = table.secondary_indexes().find(|(_, index)| index.name == "ledger_by_payer");
         let index = (self == Self::LedgerByPayer).then(|| by_payer.expect("the schema has it").0);
-        let (encoder, size) = (EntryEncoder::new(table, index), template.size);
+        let encoder = EntryEncoder::new(table, index);
         Entries { contents: self, size, table, index, encoder, row: Vec::new(), cell: Vec::new() }
     }
 }

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
+use baton_catalog::Table;
 use baton_model::{BlockId, Page};
 use baton_storage::Seed;
 use baton_tree::PackedTree;
@@ -26,20 +27,22 @@ pub const EXTENT: u64 = 1024;
 pub struct Generator {
     /// Its pool has given the trees their blocks.
     template: Template,
+    tables: Vec<Arc<Table>>,
     trees: Vec<(Contents, PackedTree)>,
 }
 
 impl Generator {
-    pub fn new(mut template: Template) -> Self {
+    pub fn new(mut template: Template) -> Result<Self> {
+        let tables = template.tables()?;
         let mut pool = template.pages[&BlockId(0)].clone();
         let plan = |contents: Contents| {
-            let entries = contents.entries(&template);
+            let entries = contents.entries(&tables, template.size);
             let root = &template.pages[&entries.tree().root];
             (contents, PackedTree::plan(root, &mut pool, &entries, contents.arrival()))
         };
         let trees = Vec::from(Contents::ALL.map(plan));
         template.pages.insert(pool.id, pool);
-        Self { template, trees }
+        Ok(Self { template, tables, trees })
     }
 
     /// The numbers of the extents that hold blocks, in order. The template's are far apart.
@@ -58,7 +61,7 @@ impl Generator {
         let of_template = self.template.pages.range(BlockId(ids.start)..BlockId(ids.end));
         let mut pages = BTreeMap::from_iter(of_template.map(|(&id, page)| (id, page.clone())));
         for (contents, tree) in &self.trees {
-            let mut entries = contents.entries(&self.template);
+            let mut entries = contents.entries(&self.tables, self.template.size);
             for id in ids.clone().map(BlockId).filter(|&id| tree.has(id)) {
                 let mut page = Page::blank(id, BLOCK_SIZE);
                 tree.build(&mut page, &mut entries);

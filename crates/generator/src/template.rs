@@ -5,6 +5,7 @@
 //! of how roles, definitions and sequences are stored.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ pub struct Template {
     pub(crate) pages: BTreeMap<BlockId, Page>,
     pub(crate) last_life: LifeId,
     pub(crate) clock: Timestamp,
-    tables: Vec<Table>,
+    relations: Vec<Vec<u8>>,
 }
 
 impl Template {
@@ -61,11 +62,7 @@ impl Template {
         node.engine().connect("baton", None, None, &[]).await?.serve(&mut script).await;
         script.error.map_or(Ok(()), Err).context("cannot create the tables")?;
         let relations = baton_sql::relations(node.engine()).await?;
-        let tables = relations.iter().filter_map(|relation| match relation {
-            Relation::Table(table) => Some(Table::clone(table)),
-            _ => None,
-        });
-        let tables = tables.collect();
+        let relations = relations.iter().map(Relation::to_bytes).collect();
         node.leave().await;
 
         let store = Location::Folder(folder.path().join("backup")).create()?;
@@ -78,11 +75,17 @@ impl Template {
         };
         backup.rebuild(&|_, _| {}, keep).await?;
         let (last_life, clock) = (backup.manifest.last_life, backup.manifest.clock);
-        Ok(Self { size, pages, last_life, clock, tables })
+        Ok(Self { size, pages, last_life, clock, relations })
     }
 
-    pub(crate) fn table(&self, name: &str) -> &Table {
-        self.tables.iter().find(|table| table.name == name).expect("the schema has the table")
+    pub(crate) fn tables(&self) -> Result<Vec<Arc<Table>>> {
+        let mut tables = Vec::new();
+        for bytes in &self.relations {
+            if let Relation::Table(table) = Relation::from_bytes(bytes)? {
+                tables.push(table);
+            }
+        }
+        Ok(tables)
     }
 }
 

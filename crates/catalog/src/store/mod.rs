@@ -219,6 +219,17 @@ pub(crate) fn size<T: Record>(record: &T) -> usize {
     T::Stored::store(record).encoded_len()
 }
 
+impl crate::Relation {
+    /// Its stored form, in which it can also be handed to another process.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        decode(bytes)
+    }
+}
+
 fn encode<T: Record>(record: &T) -> Vec<u8> {
     let mut bytes = vec![FORMAT];
     baton_format::encode::<T::Stored, T>(record, &mut bytes);
