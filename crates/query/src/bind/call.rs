@@ -3,8 +3,8 @@
 use baton_syntax::Name;
 use baton_syntax::ast::{self, Call, CallForm};
 use baton_values::{
-    Function, FunctionKind, NO_TYPMOD, Result, SetFunction, Signature, SqlError, SqlState, Text,
-    Type, function_kind, parse_type, resolve_overload, sql_error,
+    Cast, CastContext, Function, FunctionKind, NO_TYPMOD, Result, SetFunction, Signature, SqlError,
+    SqlState, Text, Type, function_kind, parse_type, resolve_overload, sql_error,
 };
 
 use super::coerce::types_of;
@@ -25,6 +25,9 @@ pub(super) fn function_name(name: &Name) -> Result<&str> {
 
 impl Binder<'_, '_> {
     pub(super) fn function(&mut self, call: &Call) -> Result<Expr> {
+        if let Some(ty) = self.called_enum(call) {
+            return self.cast_to_enum(call, &ty);
+        }
         let name = function_name(&call.name)?;
         refuse([(!call.within_group.is_empty() && call.over.is_some(), "WITHIN GROUP with OVER")])?;
         match (call.form, &call.over) {
@@ -36,6 +39,33 @@ impl Binder<'_, '_> {
                 _ => self.plain_call(name, call),
             },
         }
+    }
+
+    /// The enum that a call names, if it has the form of a cast and no function has that name.
+    fn called_enum(&self, call: &Call) -> Option<ast::TypeName> {
+        let is_function =
+            |name| function_kind(name).is_some() || !self.env.functions(name).is_empty();
+        let is_plain =
+            call.form == CallForm::Plain && call.over.is_none() && !call.has_aggregate_clause();
+        if !is_plain
+            || call.args.len() != 1
+            || !call.arg_names.is_empty()
+            || function_name(&call.name).is_ok_and(is_function)
+        {
+            return None;
+        }
+        let base = ast::BaseType::Named(call.name.clone(), call.span);
+        let ty = ast::TypeName { base, modifiers: Vec::new(), is_array: false };
+        matches!(self.type_as_recorded(&ty), Ok((Type::Enum(_), _))).then_some(ty)
+    }
+
+    fn cast_to_enum(&mut self, call: &Call, ty: &ast::TypeName) -> Result<Expr> {
+        let (value, (to, _)) = (self.expr(&call.args[0])?, self.type_as_recorded(ty)?);
+        if value.ty != to && Cast::find(value.ty, to, CastContext::Explicit).is_none() {
+            return self.scalar_or_cast(function_name(&call.name)?, vec![value]);
+        }
+        let target = self.written_type(ty)?;
+        self.cast(value, target)
     }
 
     pub(super) fn arguments(&mut self, call: &Call) -> Result<Vec<Expr>> {
@@ -108,9 +138,12 @@ impl Binder<'_, '_> {
 
     /// A call, or failing that a cast that is written as one: `int4(x)`.
     fn scalar_or_cast(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
-        if args.len() == 1
-            && function_kind(name).is_none()
+        // A type that shares its name with a function, as `text` does, still takes an enum's label.
+        if let [arg] = &args[..]
             && let Some(ty) = Type::BUILT_IN.iter().find(|ty| ty.name() == name)
+            && (function_kind(name).is_none()
+                || matches!(arg.ty, Type::Enum(_))
+                    && Cast::find(arg.ty, *ty, CastContext::Explicit).is_some())
         {
             return self.cast(args.swap_remove(0), (*ty, NO_TYPMOD));
         }

@@ -414,7 +414,7 @@ impl Binder<'_, '_> {
         Ok(resolved)
     }
 
-    fn type_as_recorded(&self, written: &ast::TypeName) -> Result<(Type, Typmod)> {
+    pub(super) fn type_as_recorded(&self, written: &ast::TypeName) -> Result<(Type, Typmod)> {
         let recorded = match (&self.stored, &written.base) {
             (Some(stored), BaseType::Named(_, name))
                 if let Some(Meaning::Enum(oid)) = stored.recorded(name.bytes().start) =>

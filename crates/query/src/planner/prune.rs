@@ -90,6 +90,20 @@ impl Pruner<'_> {
                     return Ok(true);
                 }
             }
+            Operator::Aggregate { calls, .. } => {
+                calls.retain_mut(|(slot, call)| {
+                    self.is_read[slot.0] || call.exprs().any(|it| it.is_volatile())
+                });
+            }
+            Operator::Window(window) => {
+                if !window.exprs().any(|expr| expr.is_volatile()) {
+                    window.calls.retain(|(slot, _)| self.is_read[slot.0]);
+                }
+                if window.calls.is_empty() {
+                    *node = node.inputs.swap_remove(0);
+                    return Ok(true);
+                }
+            }
             Operator::With { ctes, .. } => {
                 for at in (0..ctes.len()).rev() {
                     if ctes[at].inline {

@@ -5,7 +5,9 @@ use baton_query::{Expression, Purpose};
 use baton_syntax::ast::{Expr, TypeName};
 use baton_syntax::{ColumnChange, SequenceOption, TableChange};
 use baton_transactions::TableLock;
-use baton_values::{Cast, Oid, Result, SqlError, SqlState, Type, Typmod, Value, sql_error};
+use baton_values::{
+    Cast, CastContext, Oid, Result, SqlError, SqlState, Type, Typmod, Value, sql_error,
+};
 
 use super::column::{admit_type, column_type, require_collatable, require_identity_type};
 use super::constraint::{check_key_types, children};
@@ -112,8 +114,11 @@ impl Draft<'_> {
                 require_identity_type(ty)?;
                 self.alter_sequence(sequence, &[SequenceOption::Type(retype.written.clone())]).await
             }
-            Some(ColumnDefault::Sequence { .. }) if !ty.is_integer() => {
-                Err(SqlError::unsupported(format_args!("a serial column of type {ty}")))
+            Some(ColumnDefault::Sequence { .. })
+                if Cast::find(Type::Int8, ty, CastContext::Assignment).is_none() =>
+            {
+                let mismatch = sql_error!(DATATYPE_MISMATCH, "a sequence gives bigint");
+                Err(cannot_cast(mismatch, "default for column", before, ty))
             }
             _ => Ok(()),
         }

@@ -220,3 +220,26 @@ CREATE TABLE t (LIKE t);
 SELECT *, (SELECT count(a) FROM t) FROM f;
 -- => 1|NULL|0
 DROP SCHEMA front CASCADE;
+
+-- An aggregate or a window call that nothing reads is not computed, unless it is volatile.
+CREATE TABLE sale (shop int, cents int, items int);
+INSERT INTO sale VALUES (1, 500, 0);
+-- => INSERT 0 1
+CREATE VIEW takings AS SELECT shop, sum(cents) AS total, avg(cents / items) AS each FROM sale GROUP BY shop;
+SELECT shop, total FROM takings;
+-- => 1|500
+SELECT count(*) FROM takings;
+-- => 1
+SELECT shop FROM takings WHERE each > 0;
+-- => ERROR:  22012
+SELECT count(*) FROM (SELECT sum(cents / items) FROM sale WHERE shop = 2) s;
+-- => 1
+SELECT shop FROM (SELECT shop, sum(cents / items) OVER () FROM sale) s;
+-- => 1
+CREATE SEQUENCE unread_draws;
+SELECT count(*) FROM (SELECT sum(nextval('unread_draws')) FROM sale) s;
+-- => 1
+SELECT count(*) FROM (SELECT sum(nextval('unread_draws')) OVER () FROM sale) s;
+-- => 1
+SELECT currval('unread_draws');
+-- => 2

@@ -127,3 +127,24 @@ CREATE TABLE spaced (payer text, payee varchar(8), CHECK (payer <> payee));
 ALTER TABLE spaced ALTER payer TYPE char(3);
 INSERT INTO spaced VALUES ('ann', 'ann ');
 -- => INSERT 0 1
+
+-- A serial column can become any type that its sequence's values can be assigned to.
+CREATE TABLE numbered (id serial PRIMARY KEY, fee serial, amount int);
+INSERT INTO numbered (amount) VALUES (5);
+-- => INSERT 0 1
+ALTER TABLE numbered ALTER id TYPE varchar(64), ALTER fee TYPE numeric(20, 2);
+INSERT INTO numbered (amount) VALUES (6), (7);
+-- => INSERT 0 2
+COPY numbered (amount) FROM STDIN;
+8
+\.
+-- => COPY 1
+SELECT id, pg_typeof(id), fee, amount FROM numbered ORDER BY amount;
+-- => 1|character varying|1.00|5
+-- => 2|character varying|2.00|6
+-- => 3|character varying|3.00|7
+-- => 4|character varying|4.00|8
+SELECT column_default FROM information_schema.columns WHERE table_name = 'numbered' AND column_name = 'id';
+-- => nextval('numbered_id_seq'::regclass)
+ALTER TABLE numbered ALTER id TYPE uuid USING NULL;
+-- => ERROR:  42804

@@ -152,3 +152,23 @@ DROP SEQUENCE counter CASCADE;
 INSERT INTO numbered DEFAULT VALUES RETURNING n;
 -- => NULL
 -- => INSERT 0 1
+
+-- A cast to an enum may be written as a call, and then follows the enum's name.
+CREATE TYPE "Review" AS ENUM ('open', 'done');
+CREATE TABLE reviewed (id int, review "Review" DEFAULT "Review"('open'));
+CREATE VIEW is_reviewed AS SELECT review = public."Review"('done'::text) AS done FROM reviewed;
+SELECT "Review"('done'::text), text('open'::"Review"), "Review"("Review"('open'));
+-- => done|open|open
+SELECT "Review"(1);
+-- => ERROR:  42883
+SELECT "Review"('lost');
+-- => ERROR:  22P02
+ALTER TYPE "Review" RENAME TO review_state;
+ALTER TYPE review_state RENAME VALUE 'open' TO 'new';
+INSERT INTO reviewed VALUES (1) RETURNING review;
+-- => new
+-- => INSERT 0 1
+TABLE is_reviewed;
+-- => f
+SELECT "Review"('done');
+-- => ERROR:  42883

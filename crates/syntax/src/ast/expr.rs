@@ -188,7 +188,7 @@ pub struct Call {
     pub within_group: Vec<SortItem>,
     pub filter: Option<Expr>,
     pub over: Option<Over>,
-    /// It is set only in a special form that has parentheses.
+    /// All of a special form that has parentheses, or the name of a plain call in an expression.
     pub span: Span,
 }
 

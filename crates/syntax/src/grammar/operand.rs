@@ -101,7 +101,11 @@ impl Parser<'_> {
         let name = Name::from_parts(&parts.iter().map(|part| &part.name).collect::<Vec<_>>())?;
         let after = self.after_parens(0).unwrap_or(0);
         if self.peek(after).kind != Kind::String {
-            return self.call(name, true);
+            let mut call = self.call(name, true)?;
+            if let Expr::Call(call) = &mut call {
+                call.span = parts[0].span.through(parts[parts.len() - 1].span);
+            }
+            return Ok(call);
         }
         let base = BaseType::Named(name, self.span_since(start));
         let ty = TypeName { base, modifiers: self.type_modifiers()?, is_array: false };
