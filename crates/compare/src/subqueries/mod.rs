@@ -85,14 +85,15 @@ fn waiting(nest: &mut Nest, depth: usize) -> String {
             )
         }
         _ => {
-            let accounts = nest.pick(&[
-                "account",
-                "account",
-                "(TABLE account)",
-                "(TABLE account ORDER BY id)",
+            // A sorted subquery locks its own rows, which an inner join may or may not get to read.
+            let (accounts, join) = nest.pick(&[
+                ("account", "JOIN"),
+                ("account", "LEFT JOIN"),
+                ("(TABLE account)", "JOIN"),
+                ("(TABLE account ORDER BY id)", "LEFT JOIN"),
             ]);
-            let scope = Scope { must_name: false, ..Scope::for_each_row_of("a") };
-            let (join, query) = (nest.pick(&["JOIN", "LEFT JOIN"]), nest.query(depth, &scope));
+            let query =
+                nest.query(depth, &Scope { must_name: false, ..Scope::for_each_row_of("a") });
             let on = nest.pick(&["true", "true", "s.team = a.team", "s.val < a.val"]);
             let guard = nest.pick(&[
                 "true",

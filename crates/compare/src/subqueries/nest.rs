@@ -317,15 +317,18 @@ impl Nest {
         let rows = format!("({}) {alias} WHERE {}", self.query(depth, &scope), reading(alias));
         let key = if self.shows_runs { "job" } else { self.pick(&["job", "team"]) };
         let search = format!("SELECT FROM {rows} AND {alias}.{key} = {table}.{key}");
-        let once = [
+        let mut once = vec![
             format!("EXISTS ({search})"),
             format!("NOT EXISTS ({search})"),
             format!("EXISTS ({search} ORDER BY {alias}.id LIMIT 1)"),
             format!("EXISTS ({search} LIMIT $1)"),
-            format!("EXISTS (WITH other AS (TABLE team) {search})"),
-            format!("({table}.job = 99 OR EXISTS ({search}))"),
             format!("{table}.{key} IN (SELECT {key} FROM {rows})"),
         ];
+        // PostgreSQL hashes these, unless many joins make it expect more rows than it has memory for.
+        if depth < 3 || !self.shows_runs {
+            once.push(format!("EXISTS (WITH other AS (TABLE team) {search})"));
+            once.push(format!("({table}.job = 99 OR EXISTS ({search}))"));
+        }
         let each_time = [
             format!("EXISTS ({search} OFFSET 0)"),
             format!("EXISTS ({search} AND {CLOCK})"),
