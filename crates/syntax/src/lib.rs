@@ -5,6 +5,7 @@
 //! what Baton carries out, so a clause can't be accepted and then forgotten. One that PostgreSQL
 //! has and Baton lacks fails with `0A000` and its name as soon as it is recognized, and what
 //! PostgreSQL can't parse fails with `42601`. Both errors say where in the text they arose.
+//! [`code`] and [`plpgsql`] read users' routines and triggers, which [`parse`] still refuses.
 
 pub mod ast;
 pub mod format1;
@@ -13,6 +14,7 @@ mod lexer;
 mod limits;
 mod name;
 mod parser;
+pub mod plpgsql;
 mod shown;
 mod statement;
 
@@ -27,6 +29,11 @@ pub use statement::*;
 /// Reads every statement of a client's text, leaving out empty ones.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     Parser::new(sql)?.statements()
+}
+
+/// Reads one statement that defines or runs users' code.
+pub fn code(sql: &str) -> Result<code::Code> {
+    Parser::new(sql)?.whole(|this| this.code()?.ok_or_else(|| this.unexpected()))
 }
 
 /// Reads one expression, such as a stored default.

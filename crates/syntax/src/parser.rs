@@ -48,6 +48,18 @@ impl<'s> Parser<'s> {
         &self.tokens[(self.at + ahead).min(self.tokens.len() - 1)]
     }
 
+    pub fn source(&self) -> &'s str {
+        self.sql
+    }
+
+    /// How far ahead the token is that follows the dotted name which begins `ahead`.
+    pub fn after_dotted(&self, mut ahead: usize) -> usize {
+        while self.is_ahead(ahead + 1, ".") {
+            ahead += 2;
+        }
+        ahead + 1
+    }
+
     pub fn place(&self) -> usize {
         self.at
     }

@@ -19,11 +19,7 @@ fn special(name: &str, args: Vec<Expr>) -> Result<Expr> {
 impl Parser<'_> {
     /// Whether a call that [`Self::bare_call`] can read comes next.
     pub(crate) fn at_call(&self) -> bool {
-        let mut ahead = 0;
-        while self.is_ahead(ahead + 1, ".") {
-            ahead += 2;
-        }
-        self.is_label(0) && self.is_ahead(ahead + 1, "(")
+        self.is_label(0) && self.is_ahead(self.after_dotted(0), "(")
             || self.at_keyword_function()
             || self.at("COLLATION FOR")
     }

@@ -147,7 +147,7 @@ impl Parser<'_> {
     }
 
     /// Any fields and subscripts that come next.
-    pub(super) fn path(&mut self) -> Result<Vec<Access>> {
+    pub(crate) fn path(&mut self) -> Result<Vec<Access>> {
         let mut path = Vec::new();
         while self.peek(0).kind == Kind::Symbol {
             if self.take(".") {

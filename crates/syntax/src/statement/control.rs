@@ -113,23 +113,22 @@ impl Parser<'_> {
     pub(super) fn control(&mut self) -> Result<Option<Control>> {
         self.refuse(&["COMMIT PREPARED", "ROLLBACK PREPARED"])?;
         let noise = |this: &mut Self| this.take("WORK") || this.take("TRANSACTION");
-        let chain = |this: &mut Self| !this.take("AND NO CHAIN") && this.take("AND CHAIN");
         Ok(Some(if self.take("BEGIN") {
             noise(self);
             Control::Begin { tag: "BEGIN", modes: self.modes()? }
         } else if self.take("COMMIT") || self.take("END") {
             noise(self);
-            Control::Commit { chain: chain(self) }
+            Control::Commit { chain: self.chain() }
         } else if self.take("START TRANSACTION") {
             Control::Begin { tag: "START TRANSACTION", modes: self.modes()? }
         } else if self.take("ABORT") {
             noise(self);
-            Control::Rollback { chain: chain(self) }
+            Control::Rollback { chain: self.chain() }
         } else if self.take("ROLLBACK") {
             noise(self);
             match self.after("TO", Self::savepoint)? {
                 Some(name) => Control::RollbackTo(name),
-                None => Control::Rollback { chain: chain(self) },
+                None => Control::Rollback { chain: self.chain() },
             }
         } else if self.take("SAVEPOINT") {
             Control::Savepoint(self.identifier()?)
@@ -138,6 +137,10 @@ impl Parser<'_> {
         } else {
             return Ok(None);
         }))
+    }
+
+    pub(crate) fn chain(&mut self) -> bool {
+        !self.take("AND NO CHAIN") && self.take("AND CHAIN")
     }
 
     fn savepoint(&mut self) -> Result<String> {
@@ -217,7 +220,7 @@ impl Parser<'_> {
         spelled_out.map_or_else(|| self.setting_name(), |name| Ok(name.to_owned()))
     }
 
-    fn setting_name(&mut self) -> Result<String> {
+    pub(super) fn setting_name(&mut self) -> Result<String> {
         let mut name = self.identifier()?;
         while let Some(part) = self.after(".", Self::ident)? {
             name.extend([".", &part]);

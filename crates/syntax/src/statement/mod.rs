@@ -1,5 +1,6 @@
 //! Whole statements. Each kind is told by its first words, and has a reader of its own.
 
+pub mod code;
 mod control;
 mod copy;
 mod explain;
@@ -8,8 +9,9 @@ mod role;
 mod schema;
 mod table;
 
-use baton_values::Result;
+use baton_values::{Result, SqlError};
 
+pub use code::DeclaredType;
 pub use control::{Command, Control, Declare, Fetch, Movement, SettingScope};
 pub use copy::{Copy, CopyOption, CopySource};
 pub use explain::Explain;
@@ -101,17 +103,18 @@ impl Parser<'_> {
         if let Some(command) = self.command()? {
             return Ok(Statement::Command(Box::new(command)));
         }
+        let start = self.peek(0).span.bytes().start;
+        if let Some(code) = self.code()? {
+            self.expect_end()?;
+            return Err(lexer::placed(SqlError::unsupported(code.name()), self.source(), start));
+        }
         if let Some(ddl) = self.ddl()? {
             return Ok(Statement::Ddl(Box::new(ddl)));
         }
         self.refuse(&[
-            "CALL",
             "CLUSTER",
-            "DO",
             "IMPORT FOREIGN SCHEMA",
-            "LISTEN",
             "LOAD",
-            "NOTIFY",
             "REASSIGN OWNED",
             "REFRESH MATERIALIZED VIEW",
             "SECURITY LABEL",

@@ -182,13 +182,13 @@ impl Parser<'_> {
 
     /// The kind of object that `verb` is about.
     fn kind(&mut self, verb: &str) -> Result<Kind> {
-        const OTHERS: &str = "ACCESS METHOD,AGGREGATE,CAST,COLLATION,CONSTRAINT TRIGGER,CONSTRAINT,\
-            CONVERSION,DATABASE,DEFAULT CONVERSION,DOMAIN,EVENT TRIGGER,EXTENSION,\
-            FOREIGN DATA WRAPPER,FOREIGN TABLE,FUNCTION,LANGUAGE,LARGE OBJECT,MATERIALIZED VIEW,\
-            OPERATOR CLASS,OPERATOR FAMILY,OPERATOR,OWNED,POLICY,PROCEDURAL LANGUAGE,PROCEDURE,\
-            PUBLICATION,RECURSIVE VIEW,ROUTINE,RULE,SERVER,STATISTICS,SUBSCRIPTION,SYSTEM,\
+        const OTHERS: &str = "ACCESS METHOD,AGGREGATE,CAST,COLLATION,CONSTRAINT,\
+            CONVERSION,DATABASE,DEFAULT CONVERSION,EVENT TRIGGER,EXTENSION,\
+            FOREIGN DATA WRAPPER,FOREIGN TABLE,LANGUAGE,LARGE OBJECT,MATERIALIZED VIEW,\
+            OPERATOR CLASS,OPERATOR FAMILY,OPERATOR,OWNED,POLICY,PROCEDURAL LANGUAGE,\
+            PUBLICATION,RECURSIVE VIEW,RULE,SERVER,STATISTICS,SUBSCRIPTION,SYSTEM,\
             TABLESPACE,TEXT SEARCH CONFIGURATION,TEXT SEARCH DICTIONARY,TEXT SEARCH PARSER,\
-            TEXT SEARCH TEMPLATE,TRANSFORM,TRIGGER,TRUSTED,ASSERTION,USER MAPPING FOR,\
+            TEXT SEARCH TEMPLATE,TRANSFORM,TRUSTED,ASSERTION,USER MAPPING FOR,\
             USER MAPPING IF";
         if let Some(other) = OTHERS.split(',').find(|other| self.at(other)) {
             let other = other.trim_end_matches(" FOR").trim_end_matches(" IF");
@@ -524,9 +524,13 @@ impl Parser<'_> {
                 CommentTarget::Object(kind, self.object_name(kind)?)
             }
         };
+        Ok(Ddl::Comment { target, text: self.comment_text()? })
+    }
+
+    pub(super) fn comment_text(&mut self) -> Result<Option<String>> {
         self.expect("IS")?;
         let text = (!self.take("NULL")).then(|| self.string()).transpose()?;
-        Ok(Ddl::Comment { target, text: text.filter(|text| !text.is_empty()) })
+        Ok(text.filter(|text| !text.is_empty()))
     }
 
     fn reindex(&mut self) -> Result<Ddl> {

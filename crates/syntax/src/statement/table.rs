@@ -315,7 +315,7 @@ impl Parser<'_> {
     }
 
     /// What ends a constraint: when it is checked, and whether it says `NOT VALID`.
-    fn attributes(&mut self) -> Result<(Deferral, bool)> {
+    pub(super) fn attributes(&mut self) -> Result<(Deferral, bool)> {
         let (mut deferrable, mut deferred, mut not_valid) = (None, false, false);
         loop {
             if let Some(said) = self.choose(&[("DEFERRABLE", true), ("NOT DEFERRABLE", false)]) {

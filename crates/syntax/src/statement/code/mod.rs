@@ -1,0 +1,197 @@
+//! The statements that define and run users' code: routines, triggers, domains, composite types and
+//! notifications.
+//!
+//! Nothing carries them out yet. [`crate::parse`] reads each in full, so that a malformed one gets
+//! `42601`, and then refuses it by its command tag.
+
+mod routine;
+mod trigger;
+mod types;
+
+use baton_values::Result;
+
+pub use routine::{
+    Argument, ArgumentMode, Body, CreateRoutine, Returns, RoutineKind, RoutineOption, Signature,
+    Volatility,
+};
+pub use trigger::{CreateTrigger, Event, Timing};
+pub use types::{CreateDomain, DeclaredType, DomainChange, DomainCheck, Field};
+
+use super::Alteration;
+use crate::Name;
+use crate::ast::Expr;
+use crate::parser::Parser;
+
+#[derive(Debug)]
+pub enum Code {
+    CreateRoutine(CreateRoutine),
+    AlterRoutine(Signature, Vec<RoutineOption>),
+    CreateTrigger(CreateTrigger),
+    CreateDomain(CreateDomain),
+    AlterDomain(Name, DomainChange),
+    CreateComposite {
+        name: Name,
+        fields: Vec<Field>,
+    },
+    /// A new name, schema or owner.
+    Alter(Object, Alteration),
+    Drop {
+        objects: Vec<Object>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    Comment(Object, Option<String>),
+    Do {
+        language: Option<String>,
+        body: String,
+    },
+    Call(Expr),
+    Listen(String),
+    Notify {
+        channel: String,
+        payload: String,
+    },
+}
+
+#[derive(Debug)]
+pub enum Object {
+    Routine(Signature),
+    Trigger { name: String, table: Name },
+    Domain(Name),
+}
+
+impl Object {
+    fn word(&self) -> &'static str {
+        match self {
+            Object::Routine(signature) => signature.kind.word(),
+            Object::Trigger { .. } => "TRIGGER",
+            Object::Domain(_) => "DOMAIN",
+        }
+    }
+}
+
+impl Code {
+    /// What the statement is called.
+    pub fn name(&self) -> String {
+        let (verb, noun) = match self {
+            Code::CreateRoutine(create) => ("CREATE", create.kind.word()),
+            Code::AlterRoutine(signature, _) => ("ALTER", signature.kind.word()),
+            Code::CreateTrigger(_) => ("CREATE", "TRIGGER"),
+            Code::CreateDomain(_) => ("CREATE", "DOMAIN"),
+            Code::AlterDomain(..) => ("ALTER", "DOMAIN"),
+            Code::CreateComposite { .. } => ("CREATE TYPE", "AS (...)"),
+            Code::Alter(object, _) => ("ALTER", object.word()),
+            Code::Drop { objects, .. } => ("DROP", objects[0].word()),
+            Code::Comment(object, _) => ("COMMENT ON", object.word()),
+            Code::Do { .. } => return "DO".to_owned(),
+            Code::Call(_) => return "CALL".to_owned(),
+            Code::Listen(_) => return "LISTEN".to_owned(),
+            Code::Notify { .. } => return "NOTIFY".to_owned(),
+        };
+        format!("{verb} {noun}")
+    }
+}
+
+impl Parser<'_> {
+    /// Takes nothing unless one of these statements comes next.
+    pub(crate) fn code(&mut self) -> Result<Option<Code>> {
+        let names_object = |this: &Self, ahead| {
+            let word = this.peek(ahead).bare();
+            matches!(word, "function" | "procedure" | "routine" | "trigger" | "domain")
+        };
+        let noun = if self.at("CREATE OR REPLACE") { 3 } else { 1 };
+        let read: fn(&mut Self) -> Result<Code> = match self.peek(0).bare() {
+            "create" if names_object(self, noun) || self.is_ahead(noun, "CONSTRAINT TRIGGER") => {
+                Self::create_code
+            }
+            "create" if self.at_composite() => Self::create_composite,
+            "alter" if names_object(self, 1) => Self::alter_code,
+            "drop" if names_object(self, 1) => Self::drop_code,
+            "comment" if self.is_ahead(1, "ON") && names_object(self, 2) => Self::comment_on_code,
+            "do" => Self::anonymous_block,
+            "call" => Self::call_statement,
+            "listen" => |this| this.identifier().map(Code::Listen),
+            "notify" => |this| {
+                let channel = this.identifier()?;
+                let payload = this.after(",", Self::string)?.unwrap_or_default();
+                Ok(Code::Notify { channel, payload })
+            },
+            _ => return Ok(None),
+        };
+        self.skip();
+        self.nested(read).map(Some)
+    }
+
+    fn create_code(&mut self) -> Result<Code> {
+        let replace = self.take("OR REPLACE");
+        if !replace && self.take("DOMAIN") {
+            self.create_domain().map(Code::CreateDomain)
+        } else if let Some(kind) = self.choose(&RoutineKind::WORDS[..2]) {
+            self.create_routine(kind, replace).map(Code::CreateRoutine)
+        } else {
+            self.create_trigger(replace).map(Code::CreateTrigger)
+        }
+    }
+
+    /// The object that follows its kind's `word`.
+    fn object(&mut self, word: &str) -> Result<Object> {
+        match RoutineKind::WORDS.iter().find(|(known, _)| known.eq_ignore_ascii_case(word)) {
+            Some(&(_, kind)) => self.signature(kind).map(Object::Routine),
+            None if word == "domain" => self.name().map(Object::Domain),
+            None => {
+                let name = self.identifier()?;
+                self.expect("ON")?;
+                Ok(Object::Trigger { name, table: self.name()? })
+            }
+        }
+    }
+
+    fn alter_code(&mut self) -> Result<Code> {
+        let word = self.word()?;
+        let object = self.object(&word)?;
+        let has_schema = !matches!(object, Object::Trigger { .. });
+        let alteration = if self.take("RENAME TO") {
+            Alteration::Rename(self.identifier()?)
+        } else if has_schema && self.take_before_name("SET SCHEMA") {
+            Alteration::SetSchema(self.identifier()?)
+        } else if has_schema && self.take("OWNER TO") {
+            Alteration::SetOwner(self.role()?)
+        } else {
+            self.refuse(&["DEPENDS ON EXTENSION", "NO DEPENDS ON EXTENSION"])?;
+            return match object {
+                Object::Routine(signature) => self.alter_routine(signature),
+                Object::Domain(name) => Ok(Code::AlterDomain(name, self.domain_change()?)),
+                Object::Trigger { .. } => Err(self.unexpected()),
+            };
+        };
+        Ok(Code::Alter(object, alteration))
+    }
+
+    fn drop_code(&mut self) -> Result<Code> {
+        let (word, if_exists) = (self.word()?, self.take("IF EXISTS"));
+        let objects = match word.as_str() {
+            "trigger" => vec![self.object(&word)?],
+            _ => self.list(|this| this.object(&word))?,
+        };
+        Ok(Code::Drop { objects, if_exists, cascade: self.cascade() })
+    }
+
+    fn comment_on_code(&mut self) -> Result<Code> {
+        self.expect("ON")?;
+        let word = self.word()?;
+        Ok(Code::Comment(self.object(&word)?, self.comment_text()?))
+    }
+
+    fn anonymous_block(&mut self) -> Result<Code> {
+        let mut language = self.after("LANGUAGE", Self::language)?;
+        let body = self.string()?;
+        if language.is_none() {
+            language = self.after("LANGUAGE", Self::language)?;
+        }
+        Ok(Code::Do { language, body })
+    }
+
+    fn call_statement(&mut self) -> Result<Code> {
+        if self.at_call() { self.bare_call().map(Code::Call) } else { Err(self.unexpected()) }
+    }
+}
