@@ -88,7 +88,10 @@ async fn write_next_door(node: &Node) -> Duration {
 
 #[test]
 fn a_load_that_one_node_serves_does_not_crawl_on_eight() {
-    Load { per_second: 45, ..Load::default() }.does_not_crawl();
+    // A collapse needs bad luck to begin, so one run that escapes it shows little.
+    for run in 0..8 {
+        Load { per_second: 45, run, ..Load::default() }.does_not_crawl();
+    }
 }
 
 /// Expected to fail: the holder loses its leaf after 16 ms, and its rivals then log claims.

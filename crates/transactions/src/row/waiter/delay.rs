@@ -34,6 +34,7 @@ pub struct Delay {
     pub setbacks: u32,
     /// Its first visit found that another node had just committed a change to the row.
     was_beaten: bool,
+    is_first_visit: bool,
     has_stood_back: bool,
 }
 
@@ -46,6 +47,7 @@ impl Delay {
             since: None,
             setbacks: 0,
             was_beaten: false,
+            is_first_visit: true,
             has_stood_back: false,
         }
     }
@@ -59,15 +61,18 @@ impl Delay {
     }
 
     pub fn note_visit(&mut self, cell: &Cell<'_>) {
-        if self.since.is_none() {
+        self.is_first_visit = self.since.is_none();
+        if self.is_first_visit {
             self.was_beaten = cell.versions.iter().find_map(Version::stamp) > Some(self.began);
         }
     }
 
     /// Whether to wait without a claim for those who have claimed a free row. Claims are logged, so
     /// they cost each turn a flush, and while every newcomer left one they would never run out.
+    /// That goes too for one that comes right behind its own node's commit, with the leaf still here.
     pub fn stands_back(&mut self) -> bool {
-        self.was_beaten && !std::mem::replace(&mut self.has_stood_back, true)
+        (self.was_beaten || self.is_first_visit)
+            && !std::mem::replace(&mut self.has_stood_back, true)
     }
 }
 
