@@ -6,6 +6,7 @@ use baton_values::meter::metered;
 use baton_values::{Oid, Result, SqlError, Text, Type, Typmod};
 
 use crate::bind::{self, Binder, Lookups};
+use crate::exec::holds;
 use crate::plan::{Operator, Plan};
 use crate::{Environment, explain, planner};
 
@@ -42,6 +43,10 @@ pub struct Prepared {
     pub(crate) locks_rows: bool,
     /// Whether it reads rows at a snapshot. A plain `INSERT` and a change by key don't.
     pub(crate) reads_rows: bool,
+    /// See [`holds::is_for_one_row`].
+    pub(crate) is_for_one_row: bool,
+    /// See [`holds::bare_count`].
+    pub(crate) bare_count: Option<u64>,
     names_relations: bool,
     /// An error in a constant, such as `1/0`. As in PostgreSQL, it is raised by running the
     /// statement, even if no row is read, and not by preparing it.
@@ -86,6 +91,8 @@ pub(crate) async fn prepare_with(
         Some(_) => (Command::Explain, Some(vec![explain::column()])),
         None => (command, columns),
     };
+    let is_for_one_row = explain.is_none() && holds::is_for_one_row(&plan);
+    let bare_count = holds::bare_count(&plan).filter(|_| columns.is_none());
     Ok(Prepared {
         command,
         parameters,
@@ -96,6 +103,8 @@ pub(crate) async fn prepare_with(
         changes_rows,
         locks_rows,
         reads_rows,
+        is_for_one_row,
+        bare_count,
         names_relations,
         failure,
     })

@@ -1,4 +1,4 @@
-//! One client's state across its transactions: interruptions, and what its replies must wait for.
+//! One client's state across its transactions, and what interrupts it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -13,12 +13,13 @@ use std::time::Duration;
 use baton_host::Instant;
 use tokio::sync::oneshot;
 
-use crate::commit::pipeline::{Dependency, Snapshot};
+use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::Writer;
 use crate::database::NodeState;
 use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
 use crate::locks::table_cells::TableCells;
+use crate::replies::Debts;
 use crate::sequences::cached::ComingRange;
 use crate::session::{ConnectionHandle, Session, SessionId};
 use crate::{AdvisoryKey, AdvisoryMode, Database, Error, Isolation, Result, Transaction, Xid};
@@ -37,14 +38,6 @@ impl Default for Timeouts {
     fn default() -> Self {
         Self { lock: None, deadlock: Duration::from_secs(1) }
     }
-}
-
-/// Whether a storage round trip has shown that this life was a member after the request began.
-#[derive(Clone, Copy, Default)]
-struct Proof {
-    obtained: bool,
-    /// Data has been read that no such round trip vouches for (rule 17).
-    owed: bool,
 }
 
 /// One client's state. Clones share it, and dropping the last releases its advisory locks.
@@ -72,9 +65,9 @@ pub struct State {
     deadline: Cell<Option<Instant>>,
     /// The work that is being polled is stopped by nothing but an eviction.
     is_shielded: Cell<bool>,
-    proof: Cell<Proof>,
-    dependency: Cell<Dependency>,
-    operations: Cell<u32>,
+    pub debts: Debts,
+    /// How many operations it has run since its worker's other tasks had a turn.
+    pub operations: Cell<u32>,
 }
 
 impl State {
@@ -98,6 +91,7 @@ impl Connection {
     pub(crate) fn new(database: Database) -> Self {
         Self(Rc::new(State {
             session: database.0.sessions.open(SessionId(database.0.unique_number())),
+            debts: Debts::new(database.0.pipeline.rounds.next()),
             database,
             timeouts: Cell::default(),
             advisory: RefCell::default(),
@@ -111,8 +105,6 @@ impl Connection {
             setting: RefCell::default(),
             deadline: Cell::new(None),
             is_shielded: Cell::new(false),
-            proof: Cell::default(),
-            dependency: Cell::default(),
             operations: Cell::new(0),
         }))
     }
@@ -133,6 +125,7 @@ impl Connection {
     /// A connection has one transaction at a time. Beginning one costs no I/O.
     pub fn begin(&self, isolation: Isolation) -> Transaction {
         self.require_new_proof();
+        self.open_block();
         Transaction::new(self.clone(), isolation)
     }
 
@@ -170,59 +163,8 @@ impl Connection {
         ConnectionHandle(self.0.session.clone())
     }
 
-    /// Call this before any reply that shows data or an error about data, even after a rollback
-    /// (rules 17 and 18). It returns at once if a snapshot or a commit has done the job, and only
-    /// an eviction interrupts it.
-    pub async fn confirm(&self) -> Result<()> {
-        // The client may now think for a long time, and others should not wait for it.
-        self.0.leaves.borrow_mut().finish();
-        self.0.operations.set(0);
-        let node = self.node();
-        if self.0.proof.get().owed && !baton_host::planted!("rule-17-reply-without-round-trip") {
-            node.life.until_ended(node.pipeline.snapshot()).await??;
-            self.note_round_trip();
-        }
-        let dependency = self.0.dependency.get();
-        if dependency != Dependency::default()
-            && !baton_host::planted!("rule-18-reply-before-durable")
-        {
-            node.life.until_ended(node.pipeline.settle(dependency)).await?;
-            self.0.dependency.take();
-        }
-        Ok(())
-    }
-
-    pub(crate) fn require_new_proof(&self) {
-        self.0.proof.update(|proof| Proof { obtained: false, ..proof });
-    }
-
-    pub(crate) fn note_data(&self) {
-        self.0.proof.update(|proof| Proof { owed: !proof.obtained, ..proof });
-    }
-
-    fn note_round_trip(&self) {
-        self.0.proof.set(Proof { obtained: true, owed: false });
-    }
-
-    /// A durable commit is a round trip, and follows in the log all that the connection has seen.
-    pub(crate) fn note_commit(&self) {
-        self.note_round_trip();
-        self.0.dependency.take();
-        self.0.operations.set(0);
-    }
-
-    #[inline]
-    pub(crate) fn depend_on(&self, seen: Dependency) {
-        self.0.dependency.update(|so_far| Dependency {
-            at: so_far.at.max(seen.at),
-            ticket: so_far.ticket.max(seen.ticket),
-        });
-    }
-
     pub(crate) async fn take_snapshot(&self) -> Result<Arc<Snapshot>> {
-        let snapshot = self.interruptible(self.node().pipeline.snapshot()).await??;
-        self.note_round_trip();
-        Ok(snapshot)
+        self.interruptible(self.node().pipeline.snapshot()).await?
     }
 
     /// Fails after a cancel, the statement timeout or an eviction. Cheap enough for inner loops.

@@ -134,6 +134,13 @@ impl<'a> Rows<'a> {
         Ok(Some(row))
     }
 
+    /// The rows that an update by this statement could have built on instead, if commits that are
+    /// not durable yet were lost. `None` if they are not at hand.
+    pub fn possible_bases(&self, key: &[u8]) -> Option<Vec<Vec<Value>>> {
+        let values = self.statement.transaction().possible_bases(self.table.tree, key)?;
+        values.iter().map(|value| layout::decode(self.table, value, Wanted::ALL).ok()).collect()
+    }
+
     /// The keys of the last `count` rows before a key, from the highest down, in their latest state.
     pub async fn keys_before(&self, before: Option<&RowKey>, count: usize) -> Result<Vec<RowKey>> {
         let to = before.map_or(Bound::Unbounded, |key| Bound::Excluded(key.to_vec()));

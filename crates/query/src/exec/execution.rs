@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::OrSqlError;
-use baton_transactions::Statement;
+use baton_transactions::{Isolation, Statement};
 use baton_values::{Result, Value};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -32,6 +32,8 @@ struct Outlet {
     /// The row, on its way out, and then its emptied vector on the way back.
     row: Cell<Vec<Value>>,
     count: Cell<u64>,
+    is_in_block: Cell<bool>,
+    is_bare: Cell<bool>,
 }
 
 impl Execution {
@@ -49,7 +51,19 @@ impl Execution {
             if let Some(failure) = &prepared.failure {
                 return Err(failure.clone());
             }
+            let transaction = statement.transaction();
+            let is_for_one_row = prepared.is_for_one_row
+                && transaction.isolation() == Isolation::ReadCommitted
+                && !statement.has_snapshot();
+            let connection = transaction.connection();
+            let replies_first = shared.is_in_block.get() && !connection.commits_before_replying();
+            let may_be_bare = replies_first && prepared.bare_count.is_some();
+            // A statement that starts with a snapshot makes its call anyway.
+            if replies_first && (!prepared.reads_rows || is_for_one_row) {
+                connection.start_confirming(may_be_bare);
+            }
             let mut run = Run::new(&*env, &prepared.plan, parameters, statement);
+            (run.is_for_one_row, run.may_be_bare) = (is_for_one_row, may_be_bare);
             match prepared.explain {
                 None => shared.produce(&run, &prepared, prepared.columns.is_some()).await,
                 Some(options) => {
@@ -59,6 +73,16 @@ impl Execution {
             }
         };
         Self { producer: Some(producer.boxed_local()), outlet, row: Vec::new() }
+    }
+
+    /// Says that the statement is in a transaction block, so that its reply may go before the commit.
+    pub fn run_in_block(&self) {
+        self.outlet.is_in_block.set(true);
+    }
+
+    /// Whether it has ended with a tag that tells only of its block's own write (rule 17).
+    pub fn has_bare_tag(&self) -> bool {
+        self.outlet.is_bare.get()
     }
 
     /// The next row of the result. A statement that changes rows runs to its end, with all its
@@ -86,7 +110,7 @@ impl Outlet {
     async fn produce(&self, run: &Run<'_>, prepared: &Prepared, sends_rows: bool) -> Result<()> {
         let (cx, plan) = (run.context(), &prepared.plan);
         // What commits while the statement waits before its first read must not show in that read.
-        if prepared.reads_rows {
+        if prepared.reads_rows && !run.is_for_one_row {
             cx.statement().snapshot().await.or_sql()?;
         }
         let (mut rows, mut held, mut memory) =
@@ -105,6 +129,13 @@ impl Outlet {
         }
         if !run.references.is_empty() {
             Box::pin(cx.settle_references()).await?;
+        }
+        if run.may_be_bare {
+            if !run.is_independent.get() {
+                cx.statement().transaction().connection().depend_on_postponed();
+            }
+            let is_whole = prepared.bare_count == Some(self.count.get());
+            self.is_bare.set(is_whole || baton_host::planted!("rule-17-count-of-zero-is-bare"));
         }
         for row in held {
             self.send(row).await;

@@ -14,6 +14,7 @@ mod cte;
 mod eval;
 mod execution;
 mod foreign;
+pub(crate) mod holds;
 mod insert;
 mod join;
 mod labels;
@@ -101,6 +102,12 @@ pub(crate) struct Run<'a> {
     /// How many times a `With` or a round of a recursive query has started.
     starts: Cell<i64>,
     measurements: Option<Measurements>,
+    /// It is for one row, and has taken no snapshot ahead of that.
+    is_for_one_row: bool,
+    /// Its tag may be sent as a bare one, ahead of its transaction's commit.
+    may_be_bare: bool,
+    /// It has made sure that no postponed commit has had a say in its tag.
+    is_independent: Cell<bool>,
 }
 
 /// What an operator runs in.
@@ -134,6 +141,9 @@ impl<'a> Run<'a> {
             overdraft: Cell::new(0),
             starts: Cell::new(0),
             measurements: None,
+            is_for_one_row: false,
+            may_be_bare: false,
+            is_independent: Cell::new(false),
         }
     }
 
@@ -143,6 +153,8 @@ impl<'a> Run<'a> {
         parameters: Vec<Value>,
         statement: Statement,
     ) -> Self {
+        let is_plain_insert =
+            matches!(&plan.root.operator, Operator::Insert(insert) if insert.on_conflict.is_none());
         Self {
             statement: Some(statement),
             parameters,
@@ -151,8 +163,10 @@ impl<'a> Run<'a> {
             frame: RefCell::new(vec![Value::Null; plan.slots]),
             results: RefCell::new(plan.subqueries.iter().map(|_| None).collect()),
             writes_in_with: matches!(&plan.root.operator, Operator::With { ctes, .. } if ctes.iter().any(|cte| cte.writes)),
-            changes_old_rows: !matches!(&plan.root.operator, Operator::Insert(insert) if insert.on_conflict.is_none()),
+            changes_old_rows: !is_plain_insert,
             sets: vec![OnceCell::new(); plan.sets],
+            // A plain insert needs only keys, which no postponing update has changed.
+            is_independent: Cell::new(is_plain_insert),
             ..Self::bare(env)
         }
     }
@@ -225,6 +239,9 @@ impl<'a> Cx<'a> {
             },
             Operator::Materialize(materialize) => {
                 self.materialize(&inputs[0], materialize).boxed_local()
+            }
+            Operator::Lock(targets) if self.run.is_for_one_row => {
+                self.lock_by_key(&targets[0], &inputs[0]).boxed_local()
             }
             Operator::Lock(targets) => self.lock(targets, inputs).boxed_local(),
             Operator::Insert(insert) => self.insert(&inputs[0], insert).boxed_local(),

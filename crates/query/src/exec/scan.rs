@@ -38,8 +38,11 @@ impl<'a> Cx<'a> {
     pub(super) async fn look_up(self, scan: &'a Scan) -> Result<()> {
         let Some(key) = self.named_key(scan).await? else { return Ok(()) };
         let rows = Rows::new(&scan.row.table, self.statement());
-        let Some(mut row) = rows.get(&key, Sight::Snapshot, wanted_columns(scan).collect()).await?
-        else {
+        let is_held = || self.statement().transaction().holds_row(scan.row.table.tree, &key);
+        let is_latest = self.run.is_for_one_row && is_held()
+            || baton_host::planted!("rule-20-any-row-read-without-snapshot");
+        let sight = if is_latest { Sight::Latest } else { Sight::Snapshot };
+        let Some(mut row) = rows.get(&key, sight, wanted_columns(scan).collect()).await? else {
             return Ok(());
         };
         self.learn_labels(&scan.row.table, &row).await?;

@@ -71,6 +71,19 @@ impl<'a> Cx<'a> {
         Ok(())
     }
 
+    /// Locks the one row of a key in one visit to its leaf, with no snapshot (rule 20).
+    pub(super) async fn lock_by_key(self, target: &'a LockTarget, input: &'a Node) -> Result<()> {
+        let (scan, _) = input.as_lookup().expect("the plan is for one row");
+        let Some(key) = self.named_key(scan).await? else { return Ok(()) };
+        let LockTarget { row, lock, wait } = target;
+        let approach = Approach { sight: Sight::ByKey, lock: *lock, wait: *wait };
+        let rows = Rows::new(&row.table, self.statement());
+        let Some(locked) = rows.lock(&key, approach).await? else { return Ok(()) };
+        self.learn_labels(&row.table, &locked.row).await?;
+        self.load_locked(row, locked);
+        self.emit().await
+    }
+
     /// Changes the one row of a key in one visit to its leaf, with no snapshot at read committed.
     pub(super) async fn change_by_key(self, change: &'a Change, input: &'a Node) -> Result<()> {
         let (scan, conditions) = input.as_lookup().expect("the planner found a look-up");
@@ -83,6 +96,8 @@ impl<'a> Cx<'a> {
             let failed = outcomes.find(|outcome| !matches!(outcome, Ok(Value::Bool(true))));
             Ok(failed.transpose()?.is_none())
         };
+        let connection = self.statement().transaction().connection();
+        let seen_before = connection.seen();
         // A row that fails the other conditions is not waited for, and is no cause for `40001`.
         if !conditions.is_empty() {
             let seen = Box::pin(self.unlocked_version(&writer, change, &key)).await?;
@@ -90,7 +105,7 @@ impl<'a> Cx<'a> {
                 return Ok(());
             }
         }
-        let modify = writer.modify(&key, Sight::ByKey, weakest_lock(change), |old, _| {
+        let decide = |old: &[Value]| {
             if !passes(old)? {
                 return Ok(Edit::Lock);
             }
@@ -100,8 +115,19 @@ impl<'a> Cx<'a> {
                 new[*column] = self.eval_now(value)?;
             }
             Ok(Edit::Update(new))
-        });
-        writer.emit(modify.await?).await
+        };
+        let modified =
+            writer.modify(&key, Sight::ByKey, weakest_lock(change), |old, _| decide(old)).await?;
+        if self.run.may_be_bare
+            && matches!(modified, Modified::Updated { .. })
+            && connection.has_unsettled()
+            && writer.would_update_any_base(&key, decide)
+        {
+            baton_host::rare!("tag-ahead-of-the-commit-under-it");
+            connection.postpone_since(seen_before);
+            self.run.is_independent.set(true);
+        }
+        writer.emit(modified).await
     }
 
     /// The row as a snapshot taken now would show it.

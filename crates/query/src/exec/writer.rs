@@ -6,7 +6,7 @@ use baton_transactions::{Approach, RowLock, Sight, Wait};
 use baton_values::{Result, SqlError, Value, sql_error, to_text};
 
 use super::{Cx, eval_immutable};
-use crate::plan::Rules;
+use crate::plan::{Rules, identical};
 use crate::{Environment, TableExpressions};
 
 pub(super) struct Writer<'a> {
@@ -197,6 +197,29 @@ impl<'a> Writer<'a> {
             }
             return Ok(modified);
         }
+    }
+
+    /// Whether the update that was just made would have succeeded too, and touched nothing but its
+    /// row, on each version that a crash could leave in place of the one that it built on. Its tag
+    /// then says nothing about which of them are durable (rule 18).
+    pub fn would_update_any_base(
+        &self,
+        key: &[u8],
+        decide: impl Fn(&[Value]) -> Result<Edit>,
+    ) -> bool {
+        let table = self.table;
+        let succeeds_alone = |old: &Vec<Value>| {
+            if !self.cx.knows_labels(table, old) {
+                return false;
+            }
+            let Ok(Edit::Update(mut new)) = decide(old) else { return false };
+            let indexed = table.indexes.iter().flat_map(|index| &index.columns_used);
+            let referring = table.foreign_keys.iter().flat_map(|key| &key.columns);
+            self.complete(&mut new).is_ok()
+                && indexed.chain(referring).all(|&at| identical(&old[at], &new[at]))
+        };
+        !self.rules.checks.iter().any(|(_, check)| check.may_wait())
+            && self.rows.possible_bases(key).is_some_and(|bases| bases.iter().all(succeeds_alone))
     }
 
     /// Emits the row that was written or deleted, if one was, for RETURNING and the count.

@@ -8,6 +8,7 @@ mod disasters;
 mod disk;
 mod errands;
 mod eviction;
+mod holds;
 mod mending;
 mod mirrors;
 mod outcomes;

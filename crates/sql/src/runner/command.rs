@@ -224,7 +224,7 @@ impl Runner {
             params.push(bound.await?.eval(&**env, &[]).await?);
         }
         let plan = prepared.plan(env).await?;
-        self.run_plan(caller, plan, params, env.statement()).await
+        self.run_plan(caller, plan, Call { params, ..Call::default() }, env.statement()).await
     }
 
     /// It commits at once, so that no later error brings the settings back.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
 use baton_query::{Command, Execution};
-use baton_syntax::{Ddl, Query, Statement};
+use baton_syntax::{Control, Ddl, Query, Statement};
 use baton_transactions as transactions;
 use baton_values::{Result, Text, Value, sql_error};
 use futures::FutureExt;
@@ -27,6 +27,8 @@ pub(crate) struct Call<'p> {
 pub(crate) enum Ran {
     /// With its command tag.
     Completed(Text),
+    /// With a tag that tells only of its block's own work, and so has less to wait for (rule 17).
+    Bare(Text),
     Suspended(Box<Execution>, Arc<Plan>),
 }
 
@@ -41,6 +43,13 @@ impl Ran {
         let mut tag = Text::from(tag);
         write!(tag, " {count}").expect("a string takes any text");
         Ran::Completed(tag)
+    }
+
+    fn bare_if(self, is_bare: bool) -> Self {
+        match self {
+            Ran::Completed(tag) if is_bare => Ran::Bare(tag),
+            other => other,
+        }
     }
 }
 
@@ -70,7 +79,8 @@ impl Runner {
         let ran = match statement {
             Statement::Control(control) => {
                 self.forget_last_read();
-                self.block.control(caller, control).await?.into()
+                let is_begin = matches!(control, Control::Begin { .. });
+                Ran::from(self.block.control(caller, control).await?).bare_if(is_begin)
             }
             Statement::Query(query) => {
                 let (plan, statement) = match call.prepared.and_then(|it| self.follow_last_read(it))
@@ -87,7 +97,7 @@ impl Runner {
                 if !plan.prepared.writes() {
                     env.last_read.replace(Some(statement.clone()));
                 }
-                self.run_plan(caller, plan, call.params, statement).await?
+                self.run_plan(caller, plan, call, statement).await?
             }
             Statement::Command(command) => Box::pin(self.command(caller, command, call)).await?,
             Statement::Copy(statement) => {
@@ -204,7 +214,7 @@ impl Runner {
         &self,
         caller: &mut impl Caller,
         plan: Arc<Plan>,
-        params: Vec<Value>,
+        call: Call<'_>,
         statement: transactions::Statement,
     ) -> Outcome<Ran> {
         // Its first rows may read no table, and the client must not see what commits before it
@@ -212,7 +222,11 @@ impl Runner {
         if caller.rows_wanted().is_some() && plan.prepared.is_plain_select() {
             statement.snapshot().await.or_sql()?;
         }
-        let execution = plan.start(&self.env, params, statement).await?;
+        let execution = plan.start(&self.env, call.params, statement).await?;
+        // Among several statements, a `COMMIT` is likely to come before any reply.
+        if self.block.status() == TransactionStatus::InTransaction && !call.among_several {
+            execution.run_in_block();
+        }
         if let Some(columns) = plan.prepared.columns() {
             caller.begin_rows(columns, None);
         }
@@ -247,13 +261,14 @@ impl Runner {
             }
         }
         self.env.require_labels()?;
-        Ok(match plan.prepared.command() {
+        let ran = match plan.prepared.command() {
             Command::Select => Ran::counted("SELECT", sent),
             Command::Insert => Ran::counted("INSERT 0", execution.count()),
             Command::Update => Ran::counted("UPDATE", execution.count()),
             Command::Delete => Ran::counted("DELETE", execution.count()),
             Command::Explain => "EXPLAIN".into(),
-        })
+        };
+        Ok(ran.bare_if(execution.has_bare_tag()))
     }
 }
 

@@ -145,6 +145,11 @@ impl Runner {
         self.env.with_grace(self.env.connection.confirm()).await.flatten().or_sql()
     }
 
+    /// The same for replies that are all [`Ran::Bare`].
+    pub async fn confirm_bare_tags(&self) -> Result<()> {
+        self.env.with_grace(self.env.connection.confirm_bare_tags()).await.flatten().or_sql()
+    }
+
     pub fn undo(&self, name: Box<[u8]>, undo: Undo) {
         let portals = &self.block.portals;
         match undo {

@@ -180,6 +180,7 @@ impl Block {
                     let message = "there is already a transaction in progress";
                     env.notice(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}"));
                 }
+                env.connection.open_block();
                 if !modes.is_empty() {
                     let before = env.session.modes();
                     let mut settings = env.session.settings.borrow_mut();
@@ -252,6 +253,12 @@ impl Block {
                 return Err(stop);
             }
         } else {
+            // An evicted node must not let a block end as if its bare tags had been true.
+            if self.env.connection.has_postponed()
+                && !baton_host::planted!("rule-17-rollback-unconfirmed")
+            {
+                caller.expect_data();
+            }
             self.roll_back();
             caller.confirm().await?;
             self.status.set(Idle);

@@ -5,7 +5,7 @@ use baton_syntax::{Control, Statement};
 use baton_values::{Result, SqlError, Type, sql_error};
 
 use super::Conversation;
-use super::output::{Sink, describe_columns};
+use super::output::Sink;
 use super::parameters::{check_formats, decode, decode_in_turns, is_long};
 use crate::runner::{
     Call, Caller, Outcome, Portal, Prepared, Progress, Ran, Runner, Source, Undo, cannot_be_run,
@@ -121,18 +121,18 @@ impl Conversation<'_> {
         }
         let (plan, formats) = portals.cursor(name).ok_or_else(|| no_portal(name))?;
         let columns = plan.prepared.columns().unwrap_or_default();
-        describe_columns(self.link.client, Some(columns), &formats);
+        self.link.describe(Some(columns), &formats);
         Ok(())
     }
 
     fn describe(&mut self, statement: &Prepared, formats: &[Format]) -> Result<()> {
         match (statement.source.statement.as_deref(), statement.last_plan()) {
             (Some(Statement::Query(_)), Some(plan)) => {
-                describe_columns(self.link.client, plan.prepared.columns(), formats);
+                self.link.describe(plan.prepared.columns(), formats);
             }
             _ => {
                 let columns = self.result_columns(statement)?;
-                describe_columns(self.link.client, columns.as_deref(), formats);
+                self.link.describe(columns.as_deref(), formats);
             }
         }
         Ok(())

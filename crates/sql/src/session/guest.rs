@@ -184,7 +184,9 @@ impl<'r> Guest<'r> {
             }
             let statement = prepared.source.statement.as_deref().ok_or_else(|| unfit("nothing"))?;
             let ran = runner.run(self, statement, Call::prepared(&prepared, params)).await?;
-            let Ran::Completed(tag) = ran else { unreachable!("a guest takes every row") };
+            let (Ran::Completed(tag) | Ran::Bare(tag)) = ran else {
+                unreachable!("a guest takes every row")
+            };
             if !step.fits(&prepared) {
                 baton_host::rare!("errand: its statement has changed shape");
                 return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "a stale plan").into());

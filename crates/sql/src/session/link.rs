@@ -123,6 +123,12 @@ impl<'c> Link<'c> {
     /// Sends a statement's last reply, and says what is left of it.
     pub(super) fn complete(&mut self, ran: Ran) -> Progress {
         let left = match ran {
+            Ran::Bare(tag) => {
+                self.send_notices();
+                self.replies.note_bare_tag();
+                self.reply(Reply::CommandComplete(&tag));
+                return Progress::Finished;
+            }
             Ran::Completed(tag) if self.sink.overflow.is_empty() => {
                 self.complete_with(Reply::CommandComplete(&tag));
                 return Progress::Finished;
@@ -140,6 +146,34 @@ impl<'c> Link<'c> {
         self.send_notices();
         self.replies.note_completion();
         self.reply(last);
+    }
+
+    /// Answers a `Describe`.
+    pub(super) fn describe(&mut self, columns: Option<&[Column]>, formats: &[Format]) {
+        if columns.is_some() {
+            self.replies.withheld.note_description();
+        }
+        describe_columns(self.client, columns, formats);
+    }
+
+    /// Confirms the replies of an exchange that has ended without an error.
+    pub(super) async fn confirm_exchange(&mut self) -> Result<()> {
+        if !self.replies.withheld.has_only_bare_tags() {
+            return self.confirm().await;
+        }
+        let confirmed = self.runner.confirm_bare_tags().await;
+        self.keep_or_take_back(confirmed)
+    }
+
+    fn keep_or_take_back(&mut self, confirmed: Result<()>) -> Result<()> {
+        match confirmed {
+            Ok(()) => self.replies.withheld.note_confirmed(),
+            Err(_) => {
+                baton_host::rare!("sql: replies taken back");
+                self.take_back_unconfirmed();
+            }
+        }
+        confirmed
     }
 
     /// Commits an implicit transaction. If that fails, its last statement's replies are taken back.
@@ -261,14 +295,7 @@ impl Caller for Link<'_> {
             return Ok(());
         }
         let confirmed = self.runner.confirm().await;
-        match confirmed {
-            Ok(()) => self.replies.withheld.note_confirmed(),
-            Err(_) => {
-                baton_host::rare!("sql: replies taken back");
-                self.take_back_unconfirmed();
-            }
-        }
-        confirmed
+        self.keep_or_take_back(confirmed)
     }
 
     fn note_undo(&mut self, name: &[u8], undo: Undo) {

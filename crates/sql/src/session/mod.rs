@@ -202,7 +202,7 @@ impl Conversation<'_> {
         if self.runner.block.status() == TransactionStatus::Idle {
             self.link.commit_implicit().await?;
         }
-        Ok(self.link.confirm().await?)
+        Ok(self.link.confirm_exchange().await?)
     }
 
     async fn ready(&mut self) -> Outcome {

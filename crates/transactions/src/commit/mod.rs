@@ -5,5 +5,6 @@ pub mod horizon;
 pub mod knowledge;
 pub mod outcomes;
 pub mod pipeline;
+pub mod rounds;
 pub mod status;
 pub mod writers;

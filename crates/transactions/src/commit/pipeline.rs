@@ -30,6 +30,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::outcomes::{Recorder, Verdict};
+use crate::commit::rounds::{Round, Rounds};
 use crate::commit::writers::{Phase, Writer};
 use crate::database::NodeState;
 use crate::spans::Writes;
@@ -61,6 +62,13 @@ pub struct Dependency {
     pub ticket: Ticket,
 }
 
+impl Dependency {
+    #[inline]
+    pub fn and(self, other: Self) -> Self {
+        Self { at: self.at.max(other.at), ticket: self.ticket.max(other.ticket) }
+    }
+}
+
 struct Commit {
     writer: Arc<Writer>,
     /// Known from the start if the transaction was certified.
@@ -77,12 +85,17 @@ struct Batch {
     /// Each gets a timestamp of its own, as does the transaction if it is being certified.
     certifications: Vec<(Arc<Writer>, oneshot::Sender<Timestamp>)>,
     snapshots: Vec<oneshot::Sender<Arc<Snapshot>>>,
+    /// A reply waits for its round, even if nobody needs a timestamp.
+    is_requested: bool,
+    /// Set as it is taken, if it needs a tick.
+    round: Option<Round>,
 }
 
 impl Batch {
     fn timestamps_needed(&self) -> usize {
         let untimed = self.commits.iter().filter(|commit| commit.at.is_none()).count();
-        untimed + self.certifications.len() + usize::from(!self.snapshots.is_empty())
+        let needed = untimed + self.certifications.len() + usize::from(!self.snapshots.is_empty());
+        needed.max(usize::from(self.is_requested))
     }
 }
 
@@ -120,6 +133,7 @@ pub struct Pipeline {
     work: Notify,
     flushes: Watched<VecDeque<Flush>>,
     durable: Watched<Ticket>,
+    pub rounds: Rounds,
 }
 
 impl Pipeline {
@@ -140,6 +154,23 @@ impl Pipeline {
         }
         let snapshot = self.enqueue(|batch, sender| batch.snapshots.push(sender));
         Cause::Tick.during(snapshot).await.map_err(|_| Error::Evicted)
+    }
+
+    /// Makes sure that the round will be started, if it has not been.
+    pub fn request_round(&self, round: Round) {
+        if round < self.rounds.next() {
+            return;
+        }
+        let mut queue = self.queue.lock();
+        if round == self.rounds.next() && !std::mem::replace(&mut queue.batch.is_requested, true) {
+            self.work.notify_one();
+        }
+    }
+
+    /// Waits until storage has answered the round (rule 17).
+    pub async fn await_round(&self, round: Round) {
+        self.request_round(round);
+        Cause::Tick.during(self.rounds.until_answered(round)).await;
     }
 
     /// The highest timestamp that this node has heard of, which the horizon won't pass while the
@@ -165,11 +196,21 @@ impl Pipeline {
         Cause::Tick.during(at).await.map_err(|_| Error::Evicted)
     }
 
-    /// Waits until all that a reply depends on is durable (rule 18).
-    pub async fn settle(&self, dependency: Dependency) {
+    /// The last commit that may have to become durable for all of the dependency to be.
+    fn last_ticket(&self, dependency: Dependency) -> Ticket {
         let shown = |batch: &&Unflushed| batch.lowest <= dependency.at;
         let stamped = self.queue.lock().unflushed.iter().rfind(shown).map(|batch| batch.last);
-        let ticket = dependency.ticket.max(stamped.unwrap_or_default());
+        dependency.ticket.max(stamped.unwrap_or_default())
+    }
+
+    pub fn is_settled(&self, dependency: Dependency) -> bool {
+        let ticket = self.last_ticket(dependency);
+        ticket == Ticket(0) || *self.durable.lock() >= ticket
+    }
+
+    /// Waits until all that a reply depends on is durable (rule 18).
+    pub async fn settle(&self, dependency: Dependency) {
+        let ticket = self.last_ticket(dependency);
         if ticket > Ticket(0) {
             let flushed = self.durable.until(|durable| (*durable >= ticket).then_some(()));
             Cause::Commit.during(flushed).await;
@@ -194,11 +235,11 @@ impl Pipeline {
     /// Takes the next batch, or `None` if nothing waits.
     fn take_batch(&self) -> Option<(Batch, Ticket)> {
         let mut queue = self.queue.lock();
-        let Batch { commits, certifications, snapshots } = &queue.batch;
-        let idle = commits.is_empty() && certifications.is_empty() && snapshots.is_empty();
-        if idle {
+        let needs_tick = queue.batch.timestamps_needed() > 0;
+        if !needs_tick && queue.batch.commits.is_empty() {
             return None;
         }
+        queue.batch.round = needs_tick.then(|| self.rounds.start());
         let floor = queue.latest;
         queue.floors.push_back(floor);
         Some((std::mem::take(&mut queue.batch), queue.issued))
@@ -273,6 +314,7 @@ impl NodeState {
                 continue;
             };
             let mut fresh = fresh?;
+            batch.round.inspect(|&round| self.pipeline.rounds.answer(round));
             // Mirrors order only ticks that don't overlap, and timestamps must rise in queue order.
             if fresh.clone().next().is_some_and(|lowest| Some(lowest) <= highest)
                 && !baton_host::planted!("mirrors-ticks-out-of-order")
@@ -297,7 +339,7 @@ impl NodeState {
         mut fresh: Ticks,
         recorder: &mut Recorder<'_>,
     ) -> Result<()> {
-        let Batch { mut commits, certifications, snapshots } = batch;
+        let Batch { mut commits, certifications, snapshots, .. } = batch;
         let mut next = || fresh.next().expect("a timestamp for each");
 
         let mut timed =

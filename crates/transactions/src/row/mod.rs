@@ -5,6 +5,7 @@ pub mod cell;
 pub mod decision;
 mod fields;
 pub mod fit;
+mod held;
 pub mod history;
 pub mod identity;
 mod large;

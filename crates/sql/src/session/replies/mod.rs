@@ -15,6 +15,7 @@
 mod model;
 mod withheld;
 
+use withheld::Shown;
 pub(super) use withheld::{Position, Retraction, Withheld};
 
 use crate::TransactionStatus::{self, Failed, Idle};
@@ -142,7 +143,16 @@ impl<U> Replies<U> {
 
     /// A statement gets its last reply.
     pub fn note_completion(&mut self) {
-        self.withheld.note_completion();
+        self.complete(Shown::Data);
+    }
+
+    /// The same, if that reply is a bare tag and the statement has no other.
+    pub fn note_bare_tag(&mut self) {
+        self.complete(Shown::BareTags);
+    }
+
+    fn complete(&mut self, shown: Shown) {
+        self.withheld.note_completion(shown);
         if self.last_commit == LastCommit::Untold {
             self.last_commit = LastCommit::Told;
         }

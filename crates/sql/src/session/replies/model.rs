@@ -19,6 +19,8 @@ const MAX_REQUESTS: usize = 4;
 enum Request {
     Read,
     Write,
+    /// A write that returns no row, and so has a bare tag if it is in a block.
+    BareWrite,
     /// A statement that moves a held cursor, which only an undo entry can put back.
     Fetch,
     /// A statement that takes a session-level advisory lock, which nothing can put back.
@@ -59,6 +61,7 @@ enum Flaw {
     IgnoresVerdict,
     ForgetsDataAfterFlush,
     AlwaysSaysWhy,
+    TrustsBareTagsMidway,
 }
 
 /// Gives each way of taking one step its turn, like an odometer.
@@ -164,6 +167,21 @@ impl Step<'_> {
         Ok(())
     }
 
+    /// Bare tags need no round trip of their own, and nor does the `Parse` that comes with one.
+    fn confirm_exchange(&mut self) -> Outcome {
+        if !self.state.replies.withheld.has_only_bare_tags() || self.either() {
+            return self.confirm();
+        }
+        let State { buffer, record, replies, .. } = &mut self.state;
+        let is_bare =
+            |at: usize| matches!(record.requests[at], Request::BareWrite | Request::Parse);
+        for (reply, is_unconfirmed) in buffer {
+            *is_unconfirmed &= !matches!(*reply, Reply::Done(at) if is_bare(at));
+        }
+        replies.withheld.note_confirmed();
+        Ok(())
+    }
+
     fn take_back_unconfirmed(&mut self) {
         let now = self.position();
         let retraction = self.state.replies.withheld.take_back_unconfirmed(now);
@@ -190,6 +208,9 @@ impl Step<'_> {
     }
 
     fn flush(&mut self) -> Outcome {
+        if self.flaw == Some(Flaw::TrustsBareTagsMidway) {
+            self.confirm_exchange()?;
+        }
         self.confirm()?;
         self.state.replies.withheld.note_flush();
         self.send();
@@ -238,8 +259,11 @@ impl Step<'_> {
             self.confirm()?;
         }
         self.expect_data();
-        self.reply(Reply::Row, true);
-        if self.either() {
+        let has_rows = request != Request::BareWrite;
+        if has_rows {
+            self.reply(Reply::Row, true);
+        }
+        if has_rows && self.either() {
             self.flush()?;
             if self.flaw != Some(Flaw::ForgetsDataAfterFlush) {
                 self.expect_data();
@@ -249,7 +273,7 @@ impl Step<'_> {
             return Err(Stop::Error { is_trouble: false });
         }
         match request {
-            Request::Write => self.state.has_written = true,
+            Request::Write | Request::BareWrite => self.state.has_written = true,
             Request::Fetch => self.note_lasting(),
             Request::Lock => self.state.record.locked |= 1 << self.number(),
             _ => {}
@@ -278,7 +302,12 @@ impl Step<'_> {
             }
             _ => self.query(request)?,
         }
-        self.state.replies.note_completion();
+        match (request, self.state.status) {
+            (Request::Begin | Request::BareWrite, InTransaction) => {
+                self.state.replies.note_bare_tag()
+            }
+            _ => self.state.replies.note_completion(),
+        }
         self.reply(
             Reply::Done(self.number()),
             !matches!(request, Request::Begin | Request::Commit),
@@ -301,7 +330,7 @@ impl Step<'_> {
             committed?;
             self.fail_behind_commit()?;
         }
-        self.confirm()
+        self.confirm_exchange()
     }
 
     fn handle(&mut self, request: Request) -> Outcome {
@@ -357,7 +386,8 @@ impl Step<'_> {
     /// Serves one request, unless the session ends first.
     fn serve(&mut self) -> Outcome {
         use Request::*;
-        let requests = [Sync, Read, Write, Fetch, Lock, Begin, Commit, Parse, ClosePortal, Flush];
+        let requests =
+            [Sync, Read, Write, BareWrite, Fetch, Lock, Begin, Commit, Parse, ClosePortal, Flush];
         let is_full = self.state.record.requests.len() == MAX_REQUESTS;
         let request = match self.choices.one_of(if is_full { 3 } else { 2 + requests.len() }) {
             0 => return Err(Stop::End(Ending::Eviction)),
@@ -496,6 +526,7 @@ fn the_judge_notices_each_flaw() {
             Flaw::IgnoresVerdict,
             Flaw::ForgetsDataAfterFlush,
             Flaw::AlwaysSaysWhy,
+            Flaw::TrustsBareTagsMidway,
         ] {
             let (violation, _) = explore(Some(flaw)).expect_err(&format!("{flaw:?}"));
             println!("{flaw:?}: {violation}");

@@ -34,6 +34,16 @@ struct Unconfirmed {
     status: TransactionStatus,
     /// Whether a statement has got its last reply since.
     has_completion: bool,
+    shown: Shown,
+}
+
+/// The most that the unconfirmed replies are known to show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Shown {
+    /// No statement has ended, so they may be of any kind.
+    Unknown,
+    BareTags,
+    Data,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -93,7 +103,8 @@ impl<U> Withheld<U> {
     pub fn expect_data(&mut self, at: Position, status: TransactionStatus) {
         if self.unconfirmed.is_none() {
             let mark = self.mark(at);
-            self.unconfirmed = Some(Unconfirmed { mark, status, has_completion: false });
+            let (has_completion, shown) = (false, Shown::Unknown);
+            self.unconfirmed = Some(Unconfirmed { mark, status, has_completion, shown });
         }
     }
 
@@ -104,10 +115,23 @@ impl<U> Withheld<U> {
         }
     }
 
-    pub(super) fn note_completion(&mut self) {
+    pub(super) fn note_completion(&mut self, shown: Shown) {
         if let Some(unconfirmed) = &mut self.unconfirmed {
-            unconfirmed.has_completion = true;
+            (unconfirmed.has_completion, unconfirmed.shown) = (true, unconfirmed.shown.max(shown));
         }
+    }
+
+    /// A reply describes a result's columns.
+    pub fn note_description(&mut self) {
+        if let Some(unconfirmed) = &mut self.unconfirmed {
+            unconfirmed.shown = Shown::Data;
+        }
+    }
+
+    /// Ask only at the end of an exchange without an error. At any other time, a statement may have
+    /// said something and not completed.
+    pub fn has_only_bare_tags(&self) -> bool {
+        self.unconfirmed.as_ref().is_some_and(|it| it.shown == Shown::BareTags)
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -121,7 +145,7 @@ impl<U> Withheld<U> {
 
     /// The round trip has failed, or the session ends without one.
     pub fn take_back_unconfirmed(&mut self, now: Position) -> Option<Retraction<U>> {
-        let Unconfirmed { mark, status, has_completion } = self.unconfirmed.take()?;
+        let Unconfirmed { mark, status, has_completion, .. } = self.unconfirmed.take()?;
         // A block stays even if its `BEGIN` is taken back, or what the client has already sent
         // behind the next `Sync` would commit without the rest.
         let block = Some(status).filter(|&status| status != TransactionStatus::Idle);
