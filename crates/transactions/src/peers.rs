@@ -23,9 +23,10 @@ use crate::sequences::ordered;
 use crate::session::SessionId;
 use crate::{Error, Result, Sequence, Xid};
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
-    Status(Xid, Inquiry),
+    /// What has become of these transactions of yours?
+    Status(Vec<Xid>, Inquiry),
     /// What is this party waiting for?
     WaitsFor(Party),
     Behind(Party),
@@ -47,7 +48,7 @@ pub enum Question {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
-    Status(Report),
+    Status(Vec<Report>),
     WaitsFor(Option<Edge>),
     Behind(Option<SessionId>),
     Users(Vec<User>),
@@ -110,7 +111,9 @@ impl NodeState {
 
     /// Asks every member, this one included, and waits until each has answered or been fenced.
     pub async fn ask_all(&self, question: Question) -> Result<()> {
-        try_join_all(self.life.view().lives().map(|life| self.ask(life, question))).await.map(drop)
+        try_join_all(self.life.view().lives().map(|life| self.ask(life, question.clone())))
+            .await
+            .map(drop)
     }
 
     /// Sends another life a message that it answers under `number`.
@@ -135,7 +138,9 @@ impl NodeState {
 
     async fn answer(&self, from: LifeId, question: Question) -> Result<Answer> {
         Ok(match question {
-            Question::Status(xid, inquiry) => Answer::Status(self.report(xid, inquiry).await?),
+            Question::Status(xids, inquiry) => Answer::Status(
+                try_join_all(xids.iter().map(|&xid| self.report(xid, inquiry))).await?,
+            ),
             Question::Behind(party) => Answer::Behind(self.session_behind(party)),
             Question::WaitsFor(party) => Answer::WaitsFor(self.edge_from(party)),
             Question::Users(table, mode) => Answer::Users(self.users(table, mode)),

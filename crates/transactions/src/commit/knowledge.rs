@@ -3,7 +3,7 @@
 //! A pinned leaf can't wait for an answer, so an operation looks up what it can without waiting,
 //! lets go, learns the rest, and comes back.
 
-use baton_model::{HashMap, Timestamp};
+use baton_model::{HashMap, HashSet, Timestamp};
 use futures::future::try_join_all;
 
 use crate::commit::outcomes::Verdict;
@@ -120,11 +120,13 @@ impl Knowledge {
             .map(|(&xid, _)| xid)
     }
 
-    /// Finds out about all of those at once.
+    /// Finds out about all of those at once, with one question to each of their lives.
     pub async fn learn(&mut self, node: &NodeState) -> Result<()> {
-        let inquiry = Inquiry::AsOf(self.as_of);
-        let ask = async |xid| Ok::<_, crate::Error>((xid, node.inquire(xid, inquiry).await?));
-        for (xid, report) in try_join_all(self.unknown().map(ask)).await? {
+        let (inquiry, mut unknown) = (Inquiry::AsOf(self.as_of), Vec::from_iter(self.unknown()));
+        unknown.sort_unstable();
+        let by_life = unknown.chunk_by(|a, b| a.life() == b.life());
+        let reports = try_join_all(by_life.map(|xids| node.inquire_all(xids, inquiry))).await?;
+        for (&xid, report) in unknown.iter().zip(reports.into_iter().flatten()) {
             self.note(xid, report.into());
         }
         Ok(())
@@ -137,6 +139,12 @@ impl Knowledge {
 
     pub fn forget(&mut self, xid: Xid) {
         self.known.remove(&xid);
+    }
+
+    /// Leaves the unknown transactions that are not `needed` out of the next [`Self::learn`].
+    pub fn ask_only(&mut self, needed: impl Iterator<Item = Xid>) {
+        let needed: HashSet<_> = needed.collect();
+        self.known.retain(|xid, standing| *standing != Standing::Unknown || needed.contains(xid));
     }
 
     /// Forgets what is free to look up again and may have changed.

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use baton_model::Timestamp;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::outcomes::Verdict;
@@ -69,21 +70,31 @@ impl Inquiry {
 
 impl NodeState {
     pub async fn inquire(&self, xid: Xid, inquiry: Inquiry) -> Result<Report> {
-        let report = match self.ask(xid.life(), Question::Status(xid, inquiry)).await? {
-            Some(Answer::Status(report)) => report,
+        Ok(self.inquire_all(&[xid], inquiry).await?[0])
+    }
+
+    /// Asks about some transactions of one life, in one message.
+    pub async fn inquire_all(&self, xids: &[Xid], inquiry: Inquiry) -> Result<Vec<Report>> {
+        let question = Question::Status(xids.to_vec(), inquiry);
+        let reports = match self.ask(xids[0].life(), question).await? {
+            Some(Answer::Status(reports)) => reports,
             Some(other) => unreachable!("asked for a status, and got {other:?}"),
-            None if baton_host::planted!("rule-19-dead-means-aborted") => {
-                Report::Ended(Verdict::Aborted)
-            }
-            None => {
-                baton_host::rare!("outcome-read-from-dead-life");
-                Report::Ended(self.read_outcome(xid).await?)
-            }
+            None => try_join_all(xids.iter().map(|&xid| self.report_for_dead(xid))).await?,
         };
-        if let Report::Ended(verdict) = report {
-            self.writers.remember(xid, verdict);
+        for (&xid, &report) in xids.iter().zip(&reports) {
+            if let Report::Ended(verdict) = report {
+                self.writers.remember(xid, verdict);
+            }
         }
-        Ok(report)
+        Ok(reports)
+    }
+
+    async fn report_for_dead(&self, xid: Xid) -> Result<Report> {
+        if baton_host::planted!("rule-19-dead-means-aborted") {
+            return Ok(Report::Ended(Verdict::Aborted));
+        }
+        baton_host::rare!("outcome-read-from-dead-life");
+        Ok(Report::Ended(self.read_outcome(xid).await?))
     }
 
     /// The owner's side of [`Self::inquire`].

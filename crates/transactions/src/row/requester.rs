@@ -42,6 +42,14 @@ impl<'a> Requester<'a> {
         self.knowledge.look(self.node, self.transaction.xid_if_assigned(), xid)
     }
 
+    /// Keeps its next questions to those whose answers could matter. A sharer that it does not
+    /// conflict with is no concern of its, and a popular row has new ones at every visit.
+    pub fn ignore_sharers(&mut self, cell: &Cell<'_>) {
+        let matters = |it: &&Locker| it.waiting || it.mode.conflicts_with(self.request.mode);
+        let lockers = cell.lockers.iter().filter(matters).map(|locker| locker.xid);
+        self.knowledge.ask_only(cell.writers().chain(lockers));
+    }
+
     /// The lock that it wants. This gives the transaction an ID if it has none.
     pub fn locker(&self) -> Result<Locker> {
         let (xid, step) =

@@ -76,6 +76,7 @@ impl<'a> Waiter<'a> {
             }
         }
         who.leaves().keep(who.request.tree, leaf);
+        who.ignore_sharers(&cell);
         Ok(Next::Learn)
     }
 
@@ -211,7 +212,10 @@ impl<'a> Waiter<'a> {
                     Obstacle::Rival(rival)
                 })
             }
-            _ => decline_to_wait(who, rival)?,
+            _ => {
+                who.ignore_sharers(cell);
+                decline_to_wait(who, rival)?
+            }
         };
         Ok(Some(next))
     }
