@@ -15,6 +15,7 @@ use crate::commit::pipeline::Pipeline;
 use crate::commit::writers::Writers;
 use crate::errands::Errands;
 use crate::locks::gate::Gates;
+use crate::locks::groups::Groups;
 use crate::locks::table_cells::StrongLocks;
 use crate::observe::RowHeat;
 use crate::peers::Asked;
@@ -62,6 +63,8 @@ pub struct Config {
     pub cached_verdicts: usize,
     /// Key ranges that a transaction or the sweeper tracks before it merges neighbours.
     pub max_spans: usize,
+    /// Lock groups that a node has at one time. Further sharers each take a place in their cell.
+    pub max_lock_groups: usize,
     /// Values in overflow that the sweeper keeps track of. The vacuum finds any more.
     pub max_values_to_free: usize,
     /// The most values that a node draws from a sequence at once.
@@ -88,6 +91,7 @@ impl Default for Config {
             spare_blocks: 64,
             cached_verdicts: 1 << 16,
             max_spans: 1 << 14,
+            max_lock_groups: 1 << 14,
             max_values_to_free: 1 << 18,
             max_sequence_range: 1 << 16,
             range_for_own_leaves: 256,
@@ -107,6 +111,7 @@ impl Config {
             spare_blocks: 4,
             cached_verdicts: 64,
             max_spans: 8,
+            max_lock_groups: 8,
             max_values_to_free: 32,
             max_sequence_range: 8,
             range_for_own_leaves: 4,
@@ -130,6 +135,7 @@ pub struct NodeState {
     pub counters: Statistics<Counter>,
     pub errands: Errands,
     pub gates: Gates,
+    pub groups: Groups,
     pub history: History,
     pub horizon: Horizon,
     pub pipeline: Pipeline,
@@ -216,6 +222,7 @@ impl Database {
             counters: Statistics::default(),
             errands: Errands::default(),
             gates: Gates::default(),
+            groups: Groups::default(),
             history: History::default(),
             horizon: Horizon::default(),
             pipeline: Pipeline::default(),
@@ -262,6 +269,7 @@ impl Database {
         node.keep_running(async |node| node.finish_commits().await);
         node.keep_running(async |node| node.place_leaves().await);
         node.keep_running(async |node| node.sweep().await);
+        node.keep_running(async |node| node.end_idle_groups().await);
         node.keep_running(async |node| node.vacuum_when_asked().await);
         // A first tick gives the horizon somewhere to move to, even if no client comes.
         node.life.until_ended(node.pipeline.snapshot()).await??;

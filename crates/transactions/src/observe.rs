@@ -17,6 +17,7 @@ use crate::locks::deadlock::Party;
 use crate::locks::mode::{Mode, Modes};
 use crate::peers::{Answer, Question};
 use crate::row::cell::Cell;
+use crate::session::SessionId;
 use crate::{AdvisoryKey, Connection, ConnectionHandle, Database, Result, Transaction, Xid};
 
 const SAMPLE: u64 = 16;
@@ -191,9 +192,15 @@ impl Connection {
 }
 
 impl Database {
-    /// This life's transactions that have an ID and have not ended, each with its connection.
+    /// This life's transactions that have an ID and have not ended, each with its connection. A group
+    /// that holds an advisory lock is listed with each of its members' connections.
     pub fn open_transactions(&self) -> Vec<(Xid, u64)> {
-        self.0.writers.all().iter().map(|writer| (writer.xid, writer.session.0)).collect()
+        let writers = self.0.writers.all().into_iter().filter(|it| it.session != SessionId::NONE);
+        let mut open = Vec::from_iter(writers.map(|writer| (writer.xid, writer.session.0)));
+        for group in self.0.groups.all().iter().filter(|group| group.row.tree == ADVISORY_LOCKS) {
+            open.extend(group.sessions().into_iter().map(|session| (group.xid(), session.0)));
+        }
+        open
     }
 
     /// The rows and index entries that this life's transactions lock most, hottest first.

@@ -18,6 +18,11 @@ use crate::watched::Watched;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub u64);
 
+impl SessionId {
+    /// For a holder that belongs to no session.
+    pub const NONE: Self = Self(0);
+}
+
 pub struct Session {
     pub id: SessionId,
     pub user: AtomicU32,

@@ -13,6 +13,7 @@ use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::{Phase, Writer};
 use crate::database::{NodeState, system};
 use crate::locks::advisory::{AdvisoryKey, AdvisoryMode, Held};
+use crate::locks::groups::Group;
 use crate::row::cell::{self, Step};
 use crate::row::moves::Moves;
 use crate::row::own::{Boundaries, Shelf};
@@ -52,6 +53,8 @@ pub struct State {
     pub trees: RefCell<Vec<Tree>>,
     pub loaded: RefCell<Vec<Tree>>,
     dropped_sequences: RefCell<Vec<(Step, u64)>>,
+    /// The lock groups that it has joined, in the order of their steps.
+    groups: RefCell<Vec<(Step, Arc<Group>)>>,
     /// The advisory locks that it took before it wrote, each with a number of its connection's.
     pub advisory: RefCell<BTreeMap<(AdvisoryKey, AdvisoryMode), (u64, Held)>>,
 }
@@ -138,6 +141,7 @@ impl Transaction {
             trees: RefCell::default(),
             loaded: RefCell::default(),
             dropped_sequences: RefCell::default(),
+            groups: RefCell::default(),
             advisory: RefCell::default(),
         }))
     }
@@ -319,6 +323,10 @@ impl Transaction {
         writes.spans.add(span, self.node().config.max_spans);
     }
 
+    pub(crate) fn note_joined(&self, group: Arc<Group>) {
+        self.0.groups.borrow_mut().push((self.0.boundaries.borrow().current(), group));
+    }
+
     /// The sequence's state is removed if this transaction commits.
     pub async fn drop_sequence(&self, id: u64) -> Result<()> {
         self.writer()?;
@@ -354,6 +362,9 @@ impl Transaction {
         if !baton_host::planted!("rule-22-savepoint-keeps-intents") {
             Box::pin(self.connection().shielded(self.restore_from_shelf(step))).await?;
             self.node().life.until_ended(Box::pin(self.remove_intents(writer.xid, step))).await??;
+        }
+        while let Some((_, group)) = self.0.groups.borrow_mut().pop_if(|it| it.0 >= step) {
+            group.leave(writer);
         }
         self.0.moves.borrow_mut().roll_back(step);
         self.keep_fresh_reads_since(step);

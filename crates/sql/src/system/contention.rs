@@ -64,7 +64,7 @@ async fn holders(env: &Environment) -> Result<Vec<Holder>> {
     let mut holder = |session: Activity| {
         let seen = session.locks.as_ref()?;
         let xids = xids.remove(&seen.connection).unwrap_or_default();
-        let strong = xids.iter().filter_map(|xid| stored.remove(xid)).flatten();
+        let strong = xids.iter().filter_map(|xid| stored.get(xid)).flatten().cloned();
         // A strong lock is in its cell before its owner has outwaited the table's users.
         let is_held = |lock: &Lock| seen.wait.as_ref().is_none_or(|it| it.lock != *lock);
         let held = seen.weak.iter().cloned().chain(strong).filter(is_held).collect();

@@ -60,7 +60,7 @@ impl Standing {
 impl From<Report> for Standing {
     fn from(report: Report) -> Self {
         match report {
-            Report::Open { .. } => Self::Open,
+            Report::Open { .. } | Report::Group { .. } => Self::Open,
             Report::Ended(Verdict::Committed(at)) => Self::Committed(at),
             Report::Ended(Verdict::CommittedBy(bound)) => Self::CommittedBy(bound),
             Report::Ended(Verdict::Aborted) => Self::Aborted,

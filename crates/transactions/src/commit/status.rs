@@ -42,8 +42,16 @@ pub enum Inquiry {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
-    Open { releases: u64, is_dashing: bool },
+    Open {
+        releases: u64,
+        is_dashing: bool,
+    },
     Ended(Verdict),
+    /// For [`Inquiry::Release`]: it is a lock group. Wait for this member, and then ask again.
+    Group {
+        member: Xid,
+        releases: u64,
+    },
 }
 
 impl Inquiry {
@@ -101,6 +109,9 @@ impl NodeState {
     pub async fn report(&self, xid: Xid, inquiry: Inquiry) -> Result<Report> {
         if !self.writers.has_issued(xid) {
             return Err(Error::FutureXid(xid));
+        }
+        if let Some(group) = self.group(xid) {
+            return Ok(self.report_on_group(&group, inquiry));
         }
         if let Some(writer) = self.writers.get(xid) {
             // To call it aborted would void its lock, since the asker's node remembers that.
@@ -173,7 +184,7 @@ impl Connection {
         Ok(match report {
             // It only holds a lock, and will never commit.
             Report::Open { .. } if matches!(inquiry, Inquiry::Decide(_)) => Status::Aborted,
-            Report::Open { .. } => Status::InProgress,
+            Report::Open { .. } | Report::Group { .. } => Status::InProgress,
             Report::Ended(Verdict::Aborted) => Status::Aborted,
             Report::Ended(_) => Status::Committed,
         })

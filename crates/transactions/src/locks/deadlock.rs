@@ -103,7 +103,7 @@ impl Drop for Waiting<'_> {
 impl NodeState {
     /// Waits until a transaction has let go, or its count of releases is not `seen`.
     pub async fn released(&self, xid: Xid, seen: u64) -> Result<Report> {
-        let Some(writer) = self.writers.get(xid) else {
+        let Some(writer) = self.writers.get(xid).filter(|_| self.group(xid).is_none()) else {
             return self.inquire(xid, Inquiry::Release(seen)).await;
         };
         let done = |now: &mut Progress| {
@@ -267,8 +267,14 @@ impl Connection {
         }
         let released = node.released(xid, seen);
         let report = self.wait_for(Party::Transaction(xid, seen), since, released).await?;
-        if let Report::Open { releases, .. } = report {
-            awaited.0 = Some((xid, releases));
+        match report {
+            Report::Open { releases, .. } => awaited.0 = Some((xid, releases)),
+            Report::Group { member, releases } => {
+                baton_host::rare!("waiter-outwaits-a-groups-member");
+                let released = node.released(member, releases);
+                self.wait_for(Party::Transaction(member, releases), since, released).await?;
+            }
+            Report::Ended(_) => {}
         }
         Ok(report)
     }

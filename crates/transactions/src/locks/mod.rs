@@ -6,6 +6,7 @@
 pub mod advisory;
 pub mod deadlock;
 pub mod gate;
+pub mod groups;
 pub mod mode;
 pub mod table_cells;
 pub mod tables;

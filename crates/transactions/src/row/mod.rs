@@ -16,6 +16,7 @@ pub mod recipe;
 pub mod request;
 mod requester;
 pub mod scan;
+mod sharing;
 pub mod tidy;
 mod trace;
 mod visit;

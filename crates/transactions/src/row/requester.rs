@@ -56,15 +56,4 @@ impl<'a> Requester<'a> {
             (self.transaction.xid()?, self.transaction.0.boundaries.borrow().current());
         Ok(Locker::holder(xid, step, self.request.mode))
     }
-
-    /// Whether a locker is this transaction, or holds an advisory or table lock for its connection.
-    pub fn is_friend(&self, xid: Xid) -> bool {
-        Some(xid) == self.transaction.xid_if_assigned()
-            || !self.request.is_for_row()
-                && self.node.writers.get(xid).is_some_and(|it| it.session == self.session())
-    }
-
-    pub fn has_a_lock(&self, cell: &Cell<'_>) -> bool {
-        cell.locks().any(|(xid, _)| self.is_friend(xid))
-    }
 }

@@ -127,10 +127,15 @@ impl Attempt<'_> {
         let (transaction, locker) = (self.requester.transaction, self.requester.locker()?);
         let Request { tree, key, expects, .. } = self.requester.request;
         self.waiter.leave_cell(&mut cell, locker.xid);
-        let joins = matches!(edit, Edit::Lock) && !self.requester.has_a_lock(&cell);
+        let is_lock = matches!(edit, Edit::Lock);
+        let (is_newcomer, lockers) =
+            (is_lock && !self.requester.has_a_lock(&cell), cell.lockers.len());
+        let is_grouped = is_lock && self.requester.lock_in_group(&mut cell)?;
+        let joins = is_newcomer && (!is_grouped || cell.lockers.len() > lockers);
         let mut shelved = None;
         match edit {
             Edit::Later | Edit::Leave => unreachable!("nothing is applied"),
+            Edit::Lock if is_grouped => {}
             Edit::Lock => cell.add_lock(locker),
             Edit::Write(kind, value) => {
                 transaction.0.has_changed_rows.set(true);
@@ -156,11 +161,14 @@ impl Attempt<'_> {
         }
         let ends_row = cell.versions.first().is_some_and(|new| !new.kind.is_live());
         let has_overflow = cell.versions.iter().skip(1).any(Version::is_big);
-        transaction.note_write(tree, key, leaf, ends_row || has_overflow);
         let is_insert = expects == Expects::NoRow;
         transaction.0.has_locked.update(|has| has || !is_insert);
         self.waiter.finish(&self.requester, leaf, &cell);
-        self.requester.leaves().note_write(tree, key, leaf, is_insert);
+        // A member of a group leaves nothing in the leaf for its commit to clear away.
+        if !is_grouped {
+            transaction.note_write(tree, key, leaf, ends_row || has_overflow);
+            self.requester.leaves().note_write(tree, key, leaf, is_insert);
+        }
         Ok(Next::Done(Found::Row(())))
     }
 }

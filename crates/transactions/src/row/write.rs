@@ -59,8 +59,15 @@ impl Transaction {
     ) -> Result<Found<()>, E> {
         let (node, connection) = (self.node(), self.connection());
         self.sample_lock(request.tree, request.key);
+        let mut requester = Requester::new(self, request);
+        if requester.may_lock_from_copy() {
+            connection.pace().await?;
+            if Box::pin(requester.lock_from_copy(&mut decide)).await? {
+                return Ok(Found::Row(()));
+            }
+        }
         let mut attempt = Attempt {
-            requester: Requester::new(self, request),
+            requester,
             waiter: Waiter::new(node),
             values: LargeValues::new(self, request.tree),
             unread_rekeys: None,

@@ -23,7 +23,7 @@ async fn fill(clients: &[Client]) -> usize {
 
 #[test]
 fn whichever_sharer_lets_go_makes_room_for_the_next() {
-    near_and_far(async |cluster| {
+    near_and_far_ungrouped(async |cluster| {
         let clients: [_; 40] = cluster.clients(ReadCommitted).await;
         let count = fill(&clients).await;
         let waiting = share(&clients[count], Wait::Block).blocks().await;
@@ -35,7 +35,7 @@ fn whichever_sharer_lets_go_makes_room_for_the_next() {
 
 #[test]
 fn a_deadlock_with_the_sharers_that_fill_a_cell_is_found() {
-    near_and_far(async |cluster| {
+    near_and_far_ungrouped(async |cluster| {
         let clients: [_; 40] = cluster.clients(ReadCommitted).await;
         let count = fill(&clients).await;
         assert!(clients[count].add(2, 1).await.is_ok());
@@ -52,13 +52,22 @@ fn a_deadlock_with_the_sharers_that_fill_a_cell_is_found() {
     });
 }
 
-/// Expected to fail: each sharer takes room in the lock's one cell.
 #[test]
-#[should_panic(expected = "sharers were turned away")]
 fn any_number_of_sessions_share_an_advisory_lock() {
     near_and_far(async |cluster| {
         let clients: [_; 40] = cluster.clients(ReadCommitted).await;
         assert_eq!(fill(&clients).await, clients.len(), "sharers were turned away");
+        let exclusive = async |connection: Connection| {
+            connection
+                .advisory_lock(AdvisoryKey::One(5), AdvisoryMode::Exclusive, Wait::Block)
+                .await
+        };
+        let mut upgrading = clients[20].call(exclusive);
+        for client in clients[..20].iter().chain(&clients[21..]) {
+            upgrading = upgrading.blocks().await;
+            client.call(async |connection| connection.advisory_unlock_all()).await;
+        }
+        assert_eq!(upgrading.await, Ok(true));
     });
 }
 
@@ -66,7 +75,8 @@ fn any_number_of_sessions_share_an_advisory_lock() {
 fn sharers_that_fill_a_cell_can_each_change_a_part_of_its_big_row() {
     baton_simhost::run(1, async {
         let bed = baton_testbed::Cluster::new(2048, baton_cache::Config::default());
-        let cluster = Cluster::start_on(bed, 2, Config::tiny()).await;
+        let cluster =
+            Cluster::start_on(bed, 2, Config { max_lock_groups: 0, ..Config::tiny() }).await;
         let clients: [_; 120] = cluster.clients(ReadCommitted).await;
         let mut value = Vec::from_iter((0..1000u32).flat_map(u32::to_le_bytes));
         let put = async |client: &Client, value: &[u8]| {

@@ -307,6 +307,16 @@ pub fn near_and_far(story: impl AsyncFn(Cluster) + Copy + 'static) {
     }
 }
 
+/// The same on nodes that have no room for lock groups, so that each sharer takes a place in its cell.
+pub fn near_and_far_ungrouped(story: impl AsyncFn(Cluster) + Copy + 'static) {
+    for (seed, nodes) in [(1, 1), (2, 3), (3, 3)] {
+        let config =
+            Config { max_values_to_free: usize::MAX, max_lock_groups: 0, ..Config::tiny() };
+        let start = Cluster::start_with(nodes, baton_cache::Config::default(), config);
+        baton_simhost::run(seed, async move { story(start.await).await });
+    }
+}
+
 /// Tells a story on three nodes, and then checks that it fails with each of these bugs planted.
 pub fn catches(bugs: &[&str], story: impl AsyncFn(Cluster) + Copy + 'static) {
     let tell = |seed, bug: Option<&str>| {

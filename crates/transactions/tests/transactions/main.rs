@@ -5,6 +5,7 @@ mod faults;
 mod full_cells;
 mod harness;
 mod isolation;
+mod lock_groups;
 mod model;
 mod row_locks;
 mod sequences;

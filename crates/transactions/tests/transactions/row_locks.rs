@@ -83,7 +83,7 @@ fn a_holder_upgrades_past_the_queue() {
 
 #[test]
 fn more_sharers_than_a_cell_holds_take_turns() {
-    near_and_far(async |cluster| {
+    near_and_far_ungrouped(async |cluster| {
         let clients: [_; 40] = cluster.clients(ReadCommitted).await;
         let share = async |client: &Client| {
             assert_eq!(client.lock(1, KeyShare, Wait::Block).await, locked(10));
@@ -97,7 +97,7 @@ fn more_sharers_than_a_cell_holds_take_turns() {
 
 #[test]
 fn sharers_that_fill_a_cell_can_each_update_its_row() {
-    near_and_far(async |cluster| {
+    near_and_far_ungrouped(async |cluster| {
         let clients: [_; 40] = cluster.clients(ReadCommitted).await;
         let pay = async |client: &Client| {
             assert!(matches!(client.lock(1, KeyShare, Wait::Block).await, Ok(Found::Row(_))));
@@ -416,7 +416,8 @@ fn a_dead_nodes_locks_are_void() {
 fn a_cell_that_is_full_of_a_dead_nodes_lockers_has_room() {
     baton_simhost::run(1, async {
         let bed = baton_testbed::Cluster::new(BLOCK_SIZE, baton_cache::Config::default());
-        let cluster = Cluster::start_on(bed, 3, Config::default()).await;
+        let config = Config { max_lock_groups: 0, ..Config::default() };
+        let cluster = Cluster::start_on(bed, 3, config).await;
         let [first, _, late] = cluster.clients(ReadCommitted).await;
         assert!(matches!(first.lock(1, Share, Wait::Block).await, Ok(Found::Row(_))));
         let mut doomed = Vec::new();

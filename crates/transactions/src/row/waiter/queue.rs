@@ -33,10 +33,8 @@ const MAX_EXPRESS: usize = 4;
 
 /// Whether a claim of this node's is for an advisory or table lock that its session holds.
 fn is_upgrade(who: &Requester<'_>, cell: &Cell<'_>, claim: Xid) -> bool {
-    let session_of = |xid| who.node.writers.get(xid).map(|writer| writer.session);
     !who.request.is_for_row()
-        && session_of(claim)
-            .is_some_and(|it| cell.locks().any(|(xid, _)| session_of(xid) == Some(it)))
+        && who.node.writers.get(claim).is_some_and(|it| who.is_held_by(cell, it.session))
 }
 
 fn takes_turns(who: &Requester<'_>) -> bool {
@@ -140,8 +138,7 @@ impl<'a> Waiter<'a> {
         if who.request.wait != Wait::Block {
             overrides = overrides.union(Modes::BACKFILL);
         }
-        let mut holders = cell.holders(|xid| who.look(xid));
-        holders.retain(|&mut (xid, _)| !who.is_friend(xid));
+        let holders = who.others_locks(cell);
         let holder =
             holders.iter().find(|&&(_, held)| mode.conflicts_with(held) && !overrides.has(held));
         let (blocks, is_for_row) = (who.request.wait == Wait::Block, who.request.is_for_row());

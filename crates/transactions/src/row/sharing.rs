@@ -1,0 +1,145 @@
+//! How a write takes a shared lock through a [`Group`], and sees through the groups in its cell.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::commit::knowledge::Standing;
+use crate::commit::writers::Writer;
+use crate::locks::groups::Group;
+use crate::locks::mode::Mode;
+use crate::row::cell::{Body, Cell, Locker};
+use crate::row::decision::{Decision, Finding, Live};
+use crate::row::request::{Base, Edit, Expects, Request};
+use crate::row::requester::Requester;
+use crate::session::SessionId;
+use crate::{Error, Result, RowLock, Wait, Xid};
+
+fn can_be_grouped(mode: Mode) -> bool {
+    mode == RowLock::KeyShare.into() || mode == RowLock::Share.into()
+}
+
+impl Requester<'_> {
+    /// The group behind a lock, if it is one of this node's.
+    fn group_behind(&self, (xid, mode): (Xid, Mode)) -> Option<Arc<Group>> {
+        can_be_grouped(mode).then(|| self.node.group(xid))?
+    }
+
+    /// Whether a lock is this transaction's, or an advisory or table lock of its connection's.
+    fn is_friend(&self, holder: &Writer) -> bool {
+        Some(holder.xid) == self.transaction.xid_if_assigned()
+            || !self.request.is_for_row() && holder.session == self.session()
+    }
+
+    /// Whether any transaction of a session's on this node holds a lock in the cell.
+    pub fn is_held_by(&self, cell: &Cell<'_>, session: SessionId) -> bool {
+        cell.locks().any(|lock| match self.group_behind(lock) {
+            Some(group) => group.has(session, |_| true),
+            None => self.node.writers.get(lock.0).is_some_and(|it| it.session == session),
+        })
+    }
+
+    pub fn has_a_lock(&self, cell: &Cell<'_>) -> bool {
+        if self.request.is_for_row() {
+            cell.locks().any(|lock| self.is_own(lock))
+        } else {
+            self.is_held_by(cell, self.session())
+        }
+    }
+
+    fn is_own(&self, lock: (Xid, Mode)) -> bool {
+        self.transaction.xid_if_assigned().is_some_and(|own| {
+            let is_member = |group: Arc<Group>| group.has(self.session(), |xid| xid == own);
+            lock.0 == own || self.group_behind(lock).is_some_and(is_member)
+        })
+    }
+
+    /// The locks that others hold or may hold, with each of this node's groups shown as one member.
+    pub fn others_locks(&mut self, cell: &Cell<'_>) -> SmallVec<[(Xid, Mode); 3]> {
+        let mut holders = cell.holders(|xid| self.look(xid));
+        let Request { mode, wait, .. } = self.request;
+        holders.retain_mut(|(xid, held)| {
+            let Some(group) = self.group_behind((*xid, *held)) else {
+                return self.request.is_for_row()
+                    || !self.node.writers.get(*xid).is_some_and(|it| self.is_friend(&it));
+            };
+            let (conflicts, waits) = (mode.conflicts_with(*held), wait == Wait::Block);
+            let member = group.holder_against(|it| self.is_friend(it), conflicts, waits);
+            member.inspect(|&member| *xid = member).is_some()
+        });
+        holders
+    }
+
+    /// Joins one of the cell's groups for the request's mode, unless it has that lock already.
+    fn join_group(&self, cell: &Cell<'_>) -> Result<bool> {
+        let (mode, writer) = (self.request.mode, self.transaction.writer()?);
+        let locks = || cell.locks().filter(|&(_, held)| held == mode);
+        if locks().any(|lock| self.is_own(lock)) {
+            return Ok(true);
+        }
+        let group = locks().filter_map(|lock| self.group_behind(lock)).find(|it| it.join(writer));
+        Ok(group.map(|group| self.transaction.note_joined(group)).is_some())
+    }
+
+    /// Takes the lock through a group if the row has other sharers, and says whether it has. A new
+    /// group is added to the cell.
+    pub fn lock_in_group(&self, cell: &mut Cell<'_>) -> Result<bool> {
+        let (Request { tree, key, mode, .. }, locker) = (self.request, self.locker()?);
+        let is_covered = |(xid, held): (Xid, Mode)| xid == locker.xid && held.covers(mode);
+        if !can_be_grouped(mode)
+            || cell.locks().any(is_covered)
+            || cell.locks().all(|(_, held)| held != mode)
+        {
+            return Ok(false);
+        } else if self.join_group(cell)? {
+            return Ok(true);
+        }
+        let founded = self.node.found_group((tree, key), mode, self.transaction.writer()?);
+        let Some(group) = founded else { return Ok(false) };
+        cell.add_lock(Locker { xid: group.xid(), ..locker });
+        self.transaction.note_joined(group);
+        Ok(true)
+    }
+
+    /// Whether [`Self::lock_from_copy`] is worth a try. An advisory lock's newcomers must see its
+    /// waiters, who may not have closed the group yet.
+    pub fn may_lock_from_copy(&self) -> bool {
+        let Request { tree, key, mode, expects, .. } = self.request;
+        can_be_grouped(mode)
+            && expects == Expects::Row
+            && self.node.groups.is_likely(tree, key, mode)
+    }
+
+    /// Takes a shared lock with no more than a read of the leaf, which every node can then keep.
+    /// False if the row is being changed, or for any other reason needs an ordinary visit.
+    ///
+    /// The copy may be out of date by the time of the join. But the group is in the copy and is still
+    /// open, so nothing that conflicts with the lock has happened to the row since.
+    pub async fn lock_from_copy<'v, E: From<Error>>(
+        &mut self,
+        decide: &mut impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
+    ) -> Result<bool, E> {
+        let (transaction, connection) = (self.transaction, self.connection());
+        let request @ Request { tree, key, snapshot, .. } = self.request;
+        connection.note_data();
+        let reading = self.node.forest().read(tree, key);
+        let leaf = connection.interruptible(reading).await?.map_err(Error::from)?;
+        transaction.check_running()?;
+        let cell = Cell::parse(leaf.get(key).unwrap_or_default())?;
+        if cell.writers().next().is_some()
+            || snapshot.is_some_and(|at| transaction.lacks_past(tree, leaf.pruned(), at))
+        {
+            return Ok(false);
+        }
+        let mut decision = Decision::new(&request, transaction.isolation(), |_| Standing::Unknown);
+        let (Ok(Finding::Proceed(Some(Live { index, origin, changed }))), None) =
+            (decision.find(&cell), decision.unread_rekeys)
+        else {
+            return Ok(false);
+        };
+        let Body::Whole(value) = &cell.versions[index].body else { return Ok(false) };
+        connection.depend_on(decision.dependency);
+        let edit = decide(Some(Base { value, origin, changed, is_repeat: false }))?;
+        Ok(matches!(edit, Edit::Lock) && self.join_group(&cell)?)
+    }
+}
