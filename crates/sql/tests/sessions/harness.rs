@@ -51,6 +51,10 @@ impl Cluster {
 
     /// A node that joins again whenever its life ends.
     pub async fn start_node(&self, id: u16) -> Node {
+        self.start_node_with(id, baton_transactions::Config::default()).await
+    }
+
+    pub async fn start_node_with(&self, id: u16, config: baton_transactions::Config) -> Node {
         let (machine, storage) = (Machine::new(&format!("node {id}")), self.0.storage_address());
         machine.start(2, pending());
         let node = machine.call(async move {
@@ -58,12 +62,12 @@ impl Cluster {
             let node = Node { machine, engine, life: Arc::default(), storage: storage.clone() };
             let peer = machine.address(7000).to_string();
             let membership = baton_testbed::membership(id, &storage, &peer).await;
-            let mut life = node.live(&membership).await;
+            let mut life = node.live(&membership, &config).await;
             let again = node.clone();
             baton_host::spawn(async move {
                 loop {
                     life.ended().await;
-                    life = again.live(&membership).await;
+                    life = again.live(&membership, &config).await;
                 }
             });
             node
@@ -73,10 +77,14 @@ impl Cluster {
 }
 
 impl Node {
-    async fn live(&self, membership: &Membership) -> Arc<Life> {
+    async fn live(
+        &self,
+        membership: &Membership,
+        config: &baton_transactions::Config,
+    ) -> Arc<Life> {
         let life = membership.join().await;
         let cache = Cache::start(&life, baton_cache::Config::default());
-        let database = Database::start(&life, &cache, baton_transactions::Config::default());
+        let database = Database::start(&life, &cache, config.clone());
         let attached = self.engine.attach(&life, &cache, &database);
         life.start();
         *self.life.lock() = Some((life.clone(), database.clone()));

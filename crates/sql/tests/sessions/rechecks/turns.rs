@@ -384,9 +384,24 @@ fn a_transaction_that_a_question_aborts_loses_its_table_locks_while_its_client_d
 }
 
 #[test]
-fn a_try_does_not_wait_for_room_among_a_rows_lockers() {
+fn each_of_a_thousand_sharers_of_an_advisory_lock_is_listed() {
     baton_simhost::run(1, async {
         let (node, mut sessions) = (Cluster::new().start_node(1).await, Vec::new());
+        for _ in 0..1000 {
+            let session = sessions.push_mut(node.connect().await);
+            assert_eq!(session.ask("SELECT pg_try_advisory_lock_shared(7)").await, "t, SELECT 1");
+        }
+        sessions[500].run("SELECT pg_advisory_unlock_shared(7)").await;
+        let listed = "SELECT count(*), count(DISTINCT pid) FROM pg_locks WHERE objid = 7";
+        assert_eq!(sessions[0].ask(listed).await, "999|999, SELECT 1");
+    });
+}
+
+#[test]
+fn a_try_does_not_wait_for_room_among_a_rows_lockers() {
+    baton_simhost::run(1, async {
+        let ungrouped = baton_transactions::Config { max_lock_groups: 0, ..Default::default() };
+        let (node, mut sessions) = (Cluster::new().start_node_with(1, ungrouped).await, Vec::new());
         let mut answer = String::new();
         while !answer.ends_with("f, SELECT 1") {
             let session = sessions.push_mut(node.connect().await);
