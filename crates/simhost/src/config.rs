@@ -50,12 +50,19 @@ impl Config {
 pub struct Delay {
     least: u64,
     most: u64,
+    /// What takes the place of `most` now and then.
+    rare_most: u64,
 }
 
 impl Delay {
     pub const fn micros(least: u64, most: u64) -> Self {
         assert!(least <= most);
-        Self { least: least * 1000, most: most * 1000 }
+        Self { least: least * 1000, most: most * 1000, rare_most: most * 10_000 }
+    }
+
+    /// One that is never longer, for a story in which a longer one would rightly evict a node.
+    pub const fn exactly_micros(micros: u64) -> Self {
+        Self { rare_most: micros * 1000, ..Self::micros(micros, micros) }
     }
 
     pub const fn mean(self) -> Duration {
@@ -63,7 +70,7 @@ impl Delay {
     }
 
     pub(crate) fn draw(self, rng: &mut Rng) -> Duration {
-        let most = if rng.u8(..) < 4 { self.most * 10 } else { self.most };
+        let most = if rng.u8(..) < 4 { self.rare_most } else { self.most };
         Duration::from_nanos(rng.u64(self.least..=most))
     }
 }

@@ -138,7 +138,7 @@ fn a_borrower_that_hears_late_of_the_coordinators_death_draws_in_order() {
         draw(&c, ORDERED, 20).await.unwrap();
         // This brings the stored state to the successor, which then needs nothing from the borrower.
         draw(&b, Sequence { id: 2, ..SERIAL }, 1).await.unwrap();
-        let slow = baton_simhost::Delay::micros(100_000, 100_000);
+        let slow = baton_simhost::Delay::exactly_micros(100_000);
         cluster.bed.storage.link_to(c.machine).set_delay(slow);
         cluster.nodes[0].machine.kill();
         let earlier = draw(&b, ORDERED, 1).await.unwrap();
