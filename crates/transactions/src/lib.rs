@@ -46,6 +46,7 @@ pub use connection::{Connection, Timeouts};
 pub use database::{Config, Database};
 pub use errands::Delivery;
 pub use errands::home::Errand;
+pub use errands::hub_share::Load;
 pub use errands::origin::OutcomeUnknown;
 pub use errands::routing::Route;
 pub use error::{CommitError, Error, Result};

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::commit::status::{Inquiry, Report};
 use crate::database::NodeState;
-use crate::errands::placement::{Placed, Samples};
+use crate::errands::placement::{Plan, Samples};
 use crate::errands::{Delivery, Dispatch};
 use crate::locks::deadlock::{Edge, Party};
 use crate::locks::mode::Mode;
@@ -66,7 +66,7 @@ pub enum Message {
     Cancel(u64),
     Answer(u64, Result<Answer>),
     Samples(Samples),
-    Plan(Vec<Placed>),
+    Plan(Plan),
     Horizon {
         oldest: Timestamp,
         latest: Timestamp,

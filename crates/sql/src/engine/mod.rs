@@ -106,6 +106,8 @@ impl Engine {
         cache: &Cache,
         database: &Database,
     ) -> Attached {
+        let waits = self.waits.clone();
+        database.meter_load_with(move || waits.total().load());
         let service = Service {
             life: life.clone(),
             cache: cache.clone(),

@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use baton_model::waits::Cause;
+use baton_transactions::Load;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +67,19 @@ impl Waits {
             classes.iter().zip(least).map(move |(class, least)| (is_errand, least, class))
         });
         all.filter(|(.., class)| class.transactions > 0)
+    }
+
+    /// What the planner of homes goes by.
+    pub(crate) fn load(&self) -> Load {
+        let waited = |cause: Cause| {
+            Duration::from_micros(self.classes().map(|it| it.2.micros[cause as usize]).sum())
+        };
+        Load {
+            admission: waited(Cause::Admission),
+            blocks: waited(Cause::Block),
+            locks: waited(Cause::Lock),
+            storage: waited(Cause::Tick) + waited(Cause::Commit),
+        }
     }
 }
 

@@ -7,12 +7,14 @@
 //! without reading them.
 //!
 //! - `placement`: which leaves are contended, and where their homes are.
+//! - `hub_share`: how many of them one home takes.
 //! - `routing`: where each transaction runs.
 //! - `origin`: sending an errand, and learning what became of it.
 //! - `home`: receiving one, and answering.
 //! - `receipts`: the rows that tell of an errand's commit once either party is dead.
 
 pub mod home;
+pub mod hub_share;
 pub mod origin;
 pub mod placement;
 pub mod receipts;

@@ -11,16 +11,16 @@ use baton_model::{BlockId, HashMap, LifeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::hub_share::{HubShare, Load};
+
 /// Rates are averaged over about this many periods.
 const MEMORY: f32 = 16.0;
 const MAX_PLACED: usize = 1024;
 /// The hub takes leaves that are in company for this share of their writes. It is a share and not a
 /// rate, so that a cluster that slows down keeps the plan that will speed it up again.
 const SOCIABLE: f32 = 0.05;
-/// It is full once its leaves are in this share of all uses, since each of its errands costs its link
-/// a leaf each way (journal/placement.md).
-const HUB_SHARE: f32 = 0.15;
-/// Even then it takes a leaf that is in company this many times as often as makes a leaf contended.
+/// Even once it is full, it takes a leaf that is in company this many times as often as makes a leaf contended.
+/// A hub that has had to shrink asks for more in proportion.
 const INSEPARABLE: f32 = 20.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,16 @@ pub type LeafUses = SmallVec<[LeafUse; 4]>;
 pub struct Samples {
     pub weight: u32,
     pub transactions: Vec<LeafUses>,
+    /// That of all its transactions.
+    pub load: Load,
+}
+
+/// What the planner tells every member, and all that its successor needs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Plan {
+    /// The contended leaves, from the hottest down.
+    pub leaves: Vec<Placed>,
+    hub_share: HubShare,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,11 +100,14 @@ pub struct Planner {
     heat: HashMap<BlockId, Heat>,
     all_uses: f32,
     placed: HashMap<BlockId, Placed>,
+    hub_share: HubShare,
+    /// Those of this period.
+    loads: Vec<(LifeId, Load)>,
 }
 
 impl Planner {
     /// `inherited` is the last plan of the planner before it.
-    pub fn new(threshold: f32, period: Duration, inherited: &[Placed]) -> Self {
+    pub fn new(threshold: f32, period: Duration, inherited: &Plan) -> Self {
         let heat = |it: &Placed| {
             let in_company = if it.is_at_hub { it.rate } else { 0.0 };
             (it.leaf, Heat { writes: it.rate, in_company, ..Heat::default() })
@@ -102,9 +115,11 @@ impl Planner {
         Self {
             threshold,
             period,
-            heat: inherited.iter().map(heat).collect(),
+            heat: inherited.leaves.iter().map(heat).collect(),
             all_uses: 0.0,
-            placed: inherited.iter().map(|it| (it.leaf, *it)).collect(),
+            placed: inherited.leaves.iter().map(|it| (it.leaf, *it)).collect(),
+            hub_share: inherited.hub_share,
+            loads: Vec::new(),
         }
     }
 
@@ -113,6 +128,7 @@ impl Planner {
     }
 
     pub fn count(&mut self, member: LifeId, samples: &Samples) {
+        self.loads.push((member, samples.load));
         let rate = samples.weight as f32 / (MEMORY * self.period.as_secs_f32());
         for uses in &samples.transactions {
             let contended =
@@ -133,8 +149,10 @@ impl Planner {
         }
     }
 
-    /// Ends a period, and returns the contended leaves from the hottest down.
-    pub fn plan(&mut self, members: &[LifeId]) -> Vec<Placed> {
+    /// Ends a period.
+    pub fn plan(&mut self, members: &[LifeId]) -> Plan {
+        let (hub, loads) = (self.hub(members), std::mem::take(&mut self.loads));
+        self.hub_share.adjust(hub, &loads, self.period);
         let mut plan = self.choose_leaves(members);
         self.choose_homes(&mut plan, members);
         self.placed = plan.iter().map(|it| (it.leaf, *it)).collect();
@@ -147,7 +165,11 @@ impl Planner {
                 .for_each(|it| *it *= fade);
             *writes + *reads > forgotten
         });
-        plan
+        Plan { leaves: plan, hub_share: self.hub_share }
+    }
+
+    fn hub(&self, members: &[LifeId]) -> Option<LifeId> {
+        self.placed.values().find(|it| it.is_at_hub).map(|it| it.living_home(members))
     }
 
     /// A leaf that has passed a threshold must fall to half of it to change back.
@@ -163,15 +185,15 @@ impl Planner {
         hot.sort_unstable_by(|a, b| b.1.writes.total_cmp(&a.1.writes).then(a.0.cmp(b.0)));
         hot.truncate(MAX_PLACED);
 
-        let mut hub_room = self.all_uses * HUB_SHARE;
+        let hub_size = self.all_uses * self.hub_share.0;
+        let mut hub_room = hub_size;
         let place = |(&leaf, heat): (&BlockId, &Heat)| {
             let before = self.placed.get(&leaf);
             let was_at_hub = before.is_some_and(|it| it.is_at_hub);
-            let has_room =
-                hub_room > if was_at_hub { 0.0 } else { self.all_uses * HUB_SHARE / 8.0 };
+            let has_room = hub_room > if was_at_hub { 0.0 } else { hub_size / 8.0 };
             let needed = match has_room {
                 true => margin(was_at_hub) * SOCIABLE * heat.writes,
-                false => threshold(was_at_hub) * INSEPARABLE,
+                false => threshold(was_at_hub) * INSEPARABLE * self.hub_share.shrinkage(),
             };
             let is_at_hub = heat.in_company >= needed && heat.leader_by(0.5).is_none();
             hub_room -= if is_at_hub { heat.uses() } else { 0.0 };
@@ -187,9 +209,8 @@ impl Planner {
     }
 
     fn choose_homes(&self, plan: &mut [Placed], members: &[LifeId]) {
-        let was_at_hub = self.placed.values().find(|it| it.is_at_hub);
-        let hub = was_at_hub.map(|it| it.living_home(members));
-        let hub = hub.or_else(|| plan.iter().find(|it| it.is_at_hub).map(|it| it.home));
+        let hub =
+            self.hub(members).or_else(|| plan.iter().find(|it| it.is_at_hub).map(|it| it.home));
         let hub = hub.filter(|hub| members.contains(hub)).unwrap_or(members[0]);
 
         let mut loads = Vec::from_iter(members.iter().map(|&member| (member, 0.0)));
@@ -216,10 +237,10 @@ mod tests {
     const PERIOD: Duration = Duration::from_millis(250);
 
     /// Has each of `writers` send each transaction 80 times a second, until the rates have settled.
-    fn settle(planner: &mut Planner, writers: &[LifeId], transactions: &[&[u64]]) -> Vec<Placed> {
+    fn settle(planner: &mut Planner, writers: &[LifeId], transactions: &[&[u64]]) -> Plan {
         let write = |&leaf: &u64| LeafUse { leaf: BlockId(leaf), writes: true };
         let transactions = transactions.iter().map(|it| it.iter().map(write).collect()).collect();
-        let samples = Samples { weight: 20, transactions };
+        let samples = Samples { weight: 20, transactions, ..Samples::default() };
         let period = |_| {
             writers.iter().for_each(|&writer| planner.count(writer, &samples));
             planner.plan(&MEMBERS)
@@ -227,15 +248,19 @@ mod tests {
         Vec::from_iter((0..100).map(period)).pop().unwrap()
     }
 
-    fn homes(plan: &[Placed]) -> Vec<LifeId> {
-        let mut plan = plan.to_vec();
+    fn planner() -> Planner {
+        Planner::new(10.0, PERIOD, &Plan::default())
+    }
+
+    fn homes(plan: &Plan) -> Vec<LifeId> {
+        let mut plan = plan.leaves.clone();
         plan.sort_by_key(|it| it.leaf);
         plan.iter().map(|it| it.home).collect()
     }
 
     #[test]
     fn leaves_that_are_written_together_share_a_home_and_the_rest_are_spread() {
-        let planner = &mut Planner::new(10.0, PERIOD, &[]);
+        let planner = &mut planner();
         let homes = homes(&settle(planner, &MEMBERS, &[&[1, 2], &[1, 2], &[3], &[4], &[5]]));
         assert_eq!(homes[0], homes[1]);
         assert!(!homes[2..].contains(&homes[0]) && homes[2] != homes[3], "{homes:?}");
@@ -243,24 +268,24 @@ mod tests {
 
     #[test]
     fn a_leaf_that_one_member_writes_needs_no_home() {
-        assert_eq!(settle(&mut Planner::new(10.0, PERIOD, &[]), &MEMBERS[2..3], &[&[1]]), []);
+        assert_eq!(settle(&mut planner(), &MEMBERS[2..3], &[&[1]]).leaves, []);
     }
 
     #[test]
     fn a_leaf_that_cools_is_forgotten() {
-        let planner = &mut Planner::new(10.0, PERIOD, &[]);
-        assert_eq!(settle(planner, &MEMBERS, &[&[1]]).len(), 1);
-        assert_eq!(settle(planner, &MEMBERS, &[]), []);
+        let planner = &mut planner();
+        assert_eq!(settle(planner, &MEMBERS, &[&[1]]).leaves.len(), 1);
+        assert_eq!(settle(planner, &MEMBERS, &[]).leaves, []);
         assert!(planner.is_idle());
     }
 
     #[test]
     fn a_new_planner_keeps_the_homes_and_a_dead_hub_has_one_successor() {
         let work: &[&[u64]] = &[&[1, 2], &[2, 3], &[4], &[5]];
-        let plan = settle(&mut Planner::new(10.0, PERIOD, &[]), &MEMBERS, work);
+        let plan = settle(&mut planner(), &MEMBERS, work);
         assert_eq!(homes(&Planner::new(10.0, PERIOD, &plan).plan(&MEMBERS)), homes(&plan));
 
-        let hub = Vec::from_iter(plan.iter().filter(|it| it.is_at_hub));
+        let hub = Vec::from_iter(plan.leaves.iter().filter(|it| it.is_at_hub));
         let survivors = Vec::from_iter(MEMBERS.into_iter().filter(|&it| it != hub[0].home));
         let successor = hub[0].living_home(&survivors);
         assert!(hub.len() == 3 && survivors.contains(&successor));

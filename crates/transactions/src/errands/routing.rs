@@ -6,13 +6,14 @@
 //! An index on the time has all inserts meet in its last leaf, which is a new one every moment. So
 //! that *edge* counts as one leaf, under the address of its tree's root.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use baton_model::{BlockId, HashMap, LifeId};
 use baton_tree::Tree;
 use parking_lot::Mutex;
 
-use super::placement::{LeafUse, LeafUses, Placed, Planner, Samples};
+use super::hub_share::Load;
+use super::placement::{LeafUse, LeafUses, Placed, Plan, Planner, Samples};
 use crate::database::NodeState;
 use crate::peers::Message;
 use crate::{Database, Result};
@@ -27,8 +28,10 @@ pub struct Routing {
     /// One for each worker, so that they share no mutex.
     samplers: Box<[Mutex<Sampler>]>,
     /// The last plan, and the samples that have come for the next.
-    plan: Mutex<Vec<Placed>>,
+    plan: Mutex<Plan>,
     arrivals: Mutex<Vec<(LifeId, Samples)>>,
+    /// Gives the waits of all this node's transactions so far.
+    load_meter: OnceLock<Box<dyn Fn() -> Load + Send + Sync>>,
 }
 
 #[derive(Default)]
@@ -45,7 +48,8 @@ struct Sampler {
 impl Default for Routing {
     fn default() -> Self {
         let samplers = (0..baton_host::workers()).map(|_| Mutex::default()).collect();
-        Self { samplers, plan: Mutex::default(), arrivals: Mutex::default() }
+        let (plan, arrivals, load_meter) = Default::default();
+        Self { samplers, plan, arrivals, load_meter }
     }
 }
 
@@ -54,9 +58,9 @@ impl Routing {
         self.samplers[baton_host::worker()].lock()
     }
 
-    pub fn adopt(&self, plan: Vec<Placed>) {
+    pub fn adopt(&self, plan: Plan) {
         let ranks: Arc<Ranks> =
-            Arc::new(plan.iter().enumerate().map(|it| (it.1.leaf, (it.0, *it.1))).collect());
+            Arc::new(plan.leaves.iter().enumerate().map(|it| (it.1.leaf, (it.0, *it.1))).collect());
         self.samplers.iter().for_each(|sampler| sampler.lock().ranks = ranks.clone());
         *self.plan.lock() = plan;
     }
@@ -66,7 +70,7 @@ impl Routing {
     }
 
     /// Takes this period's samples, and sets the next period's share by how many there were.
-    fn take_samples(&self) -> Samples {
+    fn take_samples(&self, load: Load) -> Samples {
         let (mut transactions, mut seen) = (Vec::new(), 0);
         for sampler in &self.samplers {
             let sampler = &mut *sampler.lock();
@@ -75,7 +79,11 @@ impl Routing {
         }
         self.samplers.iter().for_each(|sampler| sampler.lock().to_skip = seen / SAMPLES as u32);
         let weight = (seen as f32 / transactions.len().max(1) as f32).round() as u32;
-        Samples { weight, transactions }
+        Samples { weight, transactions, load }
+    }
+
+    fn load_so_far(&self) -> Load {
+        self.load_meter.get().map(|meter| meter()).unwrap_or_default()
     }
 }
 
@@ -87,6 +95,12 @@ pub struct Route<'d> {
 }
 
 impl Database {
+    /// Says where to read the waits of all this node's transactions so far. Without that, the hub
+    /// keeps its largest size.
+    pub fn meter_load_with(&self, meter: impl Fn() -> Load + Send + Sync + 'static) {
+        self.0.errands.routing.load_meter.get_or_init(|| Box::new(meter));
+    }
+
     /// `None` if the next transaction is to run here whatever its leaves are.
     pub fn route(&self) -> Option<Route<'_>> {
         let sampler = &mut *self.0.errands.routing.sampler();
@@ -151,10 +165,11 @@ impl NodeState {
     /// Sends samples, and plans while this is the oldest member, until the life ends.
     pub async fn place_leaves(&self) -> Result<()> {
         let (routing, config) = (&self.errands.routing, &self.config);
-        let (mut planner, mut told) = (None, None);
+        let (mut planner, mut told, mut reported) = (None, None, routing.load_so_far());
         loop {
             baton_host::sleep(config.placement_period).await;
-            let (view, samples) = (self.life.view(), routing.take_samples());
+            let earlier = std::mem::replace(&mut reported, routing.load_so_far());
+            let (view, samples) = (self.life.view(), routing.take_samples(reported.since(earlier)));
             let members = Vec::from_iter(view.lives());
             if members[0] != self.id {
                 if !samples.transactions.is_empty() {
@@ -170,11 +185,11 @@ impl NodeState {
                 planner.count(from, &samples);
                 baton_host::yield_now().await;
             }
-            if planner.is_idle() && routing.plan.lock().is_empty() {
+            let (was_idle, plan) = (planner.is_idle(), planner.plan(&members));
+            if was_idle && routing.plan.lock().leaves.is_empty() {
                 continue;
             }
-            let plan = planner.plan(&members);
-            let homes = plan.iter().map(|it| (it.leaf, it.home, it.attracts_readers));
+            let homes = plan.leaves.iter().map(|it| (it.leaf, it.home, it.attracts_readers));
             let news = Some((view.number, Vec::from_iter(homes)));
             if std::mem::replace(&mut told, news) != told {
                 let message = Message::Plan(plan.clone());
