@@ -13,6 +13,6 @@ a session kept an advisory lock that it had not been told of, a `PREPARE` took i
 Before, a failed round trip ended any session that merely held one. A held cursor also goes back if `40001` stops a long `FETCH` midway.
 Letting such replies stand, as PostgreSQL does, was set aside: some drivers would take them for the success of the commit.
 
-**Test.** sql `failed_commits`.
+**Test.** sql `failed_commits`, and `endings::a_held_cursor_goes_back_if_its_transaction_is_aborted_during_a_long_fetch`.
 
 **Cost.** None.

@@ -35,6 +35,24 @@ pub struct ErrorFields {
     pub constraint: Option<String>,
     /// The function of PostgreSQL's that would raise the error, where drivers go by that.
     pub routine: Option<String>,
+    /// A user has chosen it, so its state says nothing about this node.
+    is_raised: bool,
+}
+
+/// What lies behind an error. A session goes by this and never by the SQLSTATE, which a user may choose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorCause {
+    /// The statement, its data or its user.
+    Statement,
+    Unsupported,
+    /// A stated limit, or a lack of memory.
+    Refusal,
+    /// The transaction could not be serialized, and may be tried again.
+    Conflict,
+    /// The node's life has ended.
+    Eviction,
+    /// Any other timeout, intervention, shortage or failed I/O.
+    Trouble,
 }
 
 macro_rules! setters {
@@ -62,7 +80,32 @@ impl SqlError {
             column: None,
             constraint: None,
             routine: None,
+            is_raised: false,
         }))
+    }
+
+    /// An error that a user has asked for.
+    pub fn raised(state: SqlState, message: impl Into<String>) -> Self {
+        let mut error = Self::new(state, message);
+        error.is_raised = true;
+        error
+    }
+
+    pub fn cause(&self) -> ErrorCause {
+        match self.state {
+            _ if self.is_raised => ErrorCause::Statement,
+            SqlState::FEATURE_NOT_SUPPORTED => ErrorCause::Unsupported,
+            SqlState::PROGRAM_LIMIT_EXCEEDED | SqlState::OUT_OF_MEMORY => ErrorCause::Refusal,
+            SqlState::SERIALIZATION_FAILURE => ErrorCause::Conflict,
+            SqlState::ADMIN_SHUTDOWN => ErrorCause::Eviction,
+            state if state.is_trouble_of_cluster() => ErrorCause::Trouble,
+            _ => ErrorCause::Statement,
+        }
+    }
+
+    /// Whether it really [tells of trouble in the cluster](SqlState::is_trouble_of_cluster).
+    pub fn is_trouble_of_cluster(&self) -> bool {
+        !self.is_raised && self.state.is_trouble_of_cluster()
     }
 
     /// `0A000`, with the message "`feature` is not supported".
@@ -119,4 +162,30 @@ pub(crate) fn out_of_range(ty: impl fmt::Display) -> SqlError {
 /// [`out_of_range`] for dates, times and intervals, which has another SQLSTATE.
 pub(crate) fn time_out_of_range(what: &str) -> SqlError {
     sql_error!(DATETIME_FIELD_OVERFLOW, "{what} out of range")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_error_that_a_user_raises_passes_for_one_of_the_node() {
+        for code in ["57P01", "40001", "0A000", "54000", "53200", "57014"] {
+            let state = SqlState::from_code(code).unwrap();
+            assert_ne!(SqlError::new(state, "").cause(), ErrorCause::Statement, "{code}");
+            let raised = SqlError::raised(state, "");
+            assert_eq!(
+                (raised.cause(), raised.is_trouble_of_cluster()),
+                (ErrorCause::Statement, false)
+            );
+        }
+    }
+
+    #[test]
+    fn a_state_is_any_five_digits_or_capitals() {
+        assert_eq!(SqlState::from_code("PAY01").unwrap().code(), "PAY01");
+        for bad in ["pay01", "PAY0", "PAY012", "PAYé"] {
+            assert_eq!(SqlState::from_code(bad), None);
+        }
+    }
 }

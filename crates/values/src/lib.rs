@@ -35,7 +35,7 @@ pub use codec::key::{SortOrder, encode_key};
 pub use codec::row::{decode_row, decode_whole_row, encode_row};
 pub use codec::text::{check_utf8, parse_literal, parse_text, to_text, write_text};
 pub use context::{Context, EnumType, NoSession};
-pub use error::{ErrorFields, Result, SqlError};
+pub use error::{ErrorCause, ErrorFields, Result, SqlError};
 pub use function::{
     Accumulator, Aggregate, BuiltIn, Comparison, Function, FunctionKind, LOCAL_TIME_BOUND,
     RECORD_FIELD, Rows, SET_ELEMENT, SetFunction, Volatility, function_kind,

@@ -14,8 +14,8 @@ use baton_syntax::{Copy, CopySource, Name, Query};
 use baton_transactions::TableLock;
 use baton_values::meter::metered;
 use baton_values::{
-    CastContext, Context, Result, SqlError, Type, Value, apply_typmod, check_utf8, parse_binary,
-    parse_literal, quote_ident, sql_error,
+    CastContext, Context, Result, SqlError, SqlState, Type, Value, apply_typmod, check_utf8,
+    parse_binary, parse_literal, quote_ident, sql_error,
 };
 use bytes::Bytes;
 
@@ -194,11 +194,10 @@ impl Import<'_> {
             let last = match client.next_request().await? {
                 Request::CopyData(data) => decoder.feed(&data).map(|()| false),
                 Request::CopyDone => Ok(true),
-                Request::CopyFail(why) => Err(sql_error!(
-                    QUERY_CANCELED,
-                    "COPY from stdin failed: {}",
-                    why.escape_ascii()
-                )),
+                Request::CopyFail(why) => {
+                    let message = format!("COPY from stdin failed: {}", why.escape_ascii());
+                    Err(SqlError::raised(SqlState::QUERY_CANCELED, message))
+                }
                 Request::Sync | Request::Flush => continue,
                 Request::Invalid(error) | Request::InvalidQuery(error) => {
                     return Err(Stop::Fatal(error));

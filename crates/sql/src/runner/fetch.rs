@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
 use baton_syntax::{Declare, Fetch, Movement};
-use baton_values::{Result, SqlError, SqlState, Value, sql_error};
+use baton_values::{ErrorCause, Result, SqlError, Value, sql_error};
 
 use super::cursor::Cursor;
 use super::{Caller, Outcome, Plan, Runner, Stop, Undo};
@@ -70,7 +70,7 @@ impl Runner {
         match (&moved, cursor.is_held()) {
             (Ok(_), true) => caller.note_undo(name, Undo::CursorPosition(start)),
             (Ok(_), false) => caller.note_undo(name, Undo::Read),
-            (Err(Stop::Error(error)), true) if error.state == SqlState::SERIALIZATION_FAILURE => {
+            (Err(Stop::Error(error)), true) if error.cause() == ErrorCause::Conflict => {
                 cursor.return_to(start);
             }
             (Err(_), _) => cursor.fail(),

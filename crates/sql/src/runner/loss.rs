@@ -3,7 +3,7 @@
 //! Drivers swallow the failure of a clean-up or a savepoint, and go on as if it had worked. So the
 //! block remembers the error, and gives it again to whatever would let the transaction go on.
 
-use baton_values::{SqlError, SqlState};
+use baton_values::{ErrorCause, SqlError};
 
 /// What a driver sends a statement for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -29,10 +29,9 @@ pub(super) struct Loss {
 impl Loss {
     /// The client is told that this error has failed its block.
     pub fn note_error(&mut self, purpose: Purpose, error: &SqlError) {
-        let is_refusal =
-            [SqlState::PROGRAM_LIMIT_EXCEEDED, SqlState::OUT_OF_MEMORY].contains(&error.state);
+        let is_refusal = error.cause() == ErrorCause::Refusal;
         match purpose {
-            Purpose::CleanUp if is_refusal || error.state.is_trouble_of_cluster() => {
+            Purpose::CleanUp if is_refusal || error.is_trouble_of_cluster() => {
                 self.has_failed_clean_up = true;
             }
             // A driver may answer that with a rollback to an older savepoint of the same name.

@@ -28,7 +28,7 @@ use baton_catalog::OrSqlError;
 use baton_query::Column;
 use baton_syntax::Copy;
 use baton_transactions::Error;
-use baton_values::{Result, SqlError, SqlState, Value, sql_error};
+use baton_values::{ErrorCause, Result, SqlError, Value, sql_error};
 
 use cursor::Cursor;
 pub(crate) use execute::{Call, Ran};
@@ -174,8 +174,7 @@ impl Environment {
 
     /// Storage can refuse a life a moment before the life knows that it has ended.
     pub fn check_eviction(&self, error: &SqlError) -> Outcome {
-        if error.state == SqlState::ADMIN_SHUTDOWN && !baton_host::planted!("rule-5-session-stays")
-        {
+        if error.cause() == ErrorCause::Eviction && !baton_host::planted!("rule-5-session-stays") {
             return Err(Stop::Evicted);
         }
         self.require_life()

@@ -13,7 +13,7 @@ use baton_model::waits::Cause;
 use baton_query::Column;
 use baton_syntax::Copy;
 use baton_transactions::Errand;
-use baton_values::{Result, SqlError, SqlState, Value};
+use baton_values::{ErrorCause, Result, SqlError, SqlState, Value};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tokio::sync::Semaphore;
@@ -121,7 +121,7 @@ async fn run(env: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand) 
             runner.block.roll_back();
             env.local.notices.take();
             let will_recur = match stop {
-                Stop::Error(error) => error.state == SqlState::FEATURE_NOT_SUPPORTED,
+                Stop::Error(error) => error.cause() == ErrorCause::Unsupported,
                 Stop::Fatal(_) | Stop::Close => true,
                 Stop::Evicted => false,
             };

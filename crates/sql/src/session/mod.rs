@@ -249,7 +249,7 @@ impl Conversation<'_> {
             block.fail();
         }
         env.check_eviction(&error)?;
-        match self.link.replies.fail(error.state.is_trouble_of_cluster(), block.status()) {
+        match self.link.replies.fail(error.is_trouble_of_cluster(), block.status()) {
             Verdict::Report(purpose) => {
                 block.note_error(purpose, &error);
                 self.link.send_notices();

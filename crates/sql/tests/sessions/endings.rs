@@ -290,3 +290,19 @@ fn a_chain_takes_the_modes_that_its_rollback_leaves() {
         }
     });
 }
+
+#[test]
+fn a_held_cursor_goes_back_if_its_transaction_is_aborted_during_a_long_fetch() {
+    with_two(1, async |_, reader, other| {
+        reader.run("CREATE TABLE t (k int)").await;
+        reader.run("DECLARE held CURSOR WITH HOLD FOR SELECT generate_series(1, 2000)").await;
+        reader.run("BEGIN; INSERT INTO t VALUES (1)").await;
+        let id = value(reader, "SELECT pg_current_xact_id()").await;
+        reader.set_reading(false);
+        reader.start_waiting("FETCH ALL held").await;
+        assert_eq!(value(other, &format!("SELECT baton_outcome('{id}')")).await, "aborted");
+        reader.set_reading(true);
+        assert!(reader.answer().await.ends_with(", ERROR:  40001"));
+        assert_eq!(reader.ask("ROLLBACK; FETCH held").await, "ROLLBACK, 1, FETCH 1");
+    });
+}

@@ -216,7 +216,7 @@ fn a_login_is_checked_and_its_options_become_defaults() {
         let node = Cluster::new().start_node(1).await;
         node.connect().await.run("CREATE ROLE no_login").await;
         let refusal = async |given: &[(&str, &str)]| {
-            node.connect_with(given).await.err().unwrap().state.code()
+            node.connect_with(given).await.err().unwrap().state.to_string()
         };
         assert_eq!(refusal(&[("user", "no_login"), ("database", "baton")]).await, "28000");
         assert_eq!(refusal(&[("user", "baton"), ("database", "other")]).await, "3D000");
