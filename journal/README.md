@@ -35,6 +35,8 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Our own codec for the PostgreSQL protocol](protocol.md)
 - [The planner and the executor](queries.md)
 - [Holding replies back](replies.md)
+- [Splitting the session](session-split.md)
+- [Signing TLS handshakes on other threads](tls-handshakes.md)
 - [Scaling out over a slow network](scale-out.md)
 - [Sequences in time order](sequences.md)
 - [How the cluster is simulated](simulator.md)

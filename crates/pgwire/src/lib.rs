@@ -11,6 +11,7 @@ mod admission;
 mod connection;
 mod decode;
 mod encode;
+mod handshake;
 mod login;
 mod scram;
 mod tls;

@@ -12,6 +12,7 @@ use crate::admission::Pass;
 use crate::connection::Connection;
 use crate::decode::{self, Body, Opening, violation};
 use crate::encode::{self, Authentication};
+use crate::handshake::Handshakes;
 use crate::scram;
 
 /// The prefix of startup parameters that ask for extensions of the protocol.
@@ -23,6 +24,7 @@ pub struct Login {
     config: Config,
     /// Makes up verifiers for users who don't exist.
     decoy_key: hmac::Key,
+    handshakes: Handshakes,
 }
 
 /// Why a connection gets no session.
@@ -51,7 +53,7 @@ impl From<SqlError> for NoSession {
 impl Login {
     pub fn new(engine: Arc<Engine>, config: Config) -> Self {
         let decoy_key = hmac::Key::new(hmac::HMAC_SHA256, config.decoy_key.as_bytes());
-        Self { engine, config, decoy_key }
+        Self { engine, config, decoy_key, handshakes: Handshakes::new() }
     }
 
     pub async fn run(&self, socket: TcpStream, pass: &mut Pass) -> Option<(Connection, Session)> {
@@ -93,8 +95,8 @@ impl Login {
                         (true, self.config.tls.as_ref().map(|tls| tls.current()));
                     answer(connection, if tls.is_some() { b'S' } else { b'N' }).await?;
                     if let Some(tls) = &tls {
-                        let stream = tls.accept(socket.clone()).await.map_err(|_| Disconnected)?;
-                        *connection = Connection::new(stream);
+                        let stream = self.handshakes.accept(tls.config.clone(), socket.clone());
+                        *connection = Connection::new(stream.await.map_err(|_| Disconnected)?);
                     }
                 }
                 Opening::Gss | Opening::Tls => Err(violation("encryption was asked for twice"))?,

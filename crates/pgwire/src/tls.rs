@@ -23,7 +23,7 @@ pub struct Tls(Arc<RwLock<Certificate>>);
 /// A certificate and its key.
 #[derive(Clone, Debug)]
 pub struct Certificate {
-    config: Arc<ServerConfig>,
+    pub(crate) config: Arc<ServerConfig>,
     end_point: Option<digest::Digest>,
 }
 
@@ -106,6 +106,7 @@ impl Certificate {
         self
     }
 
+    /// It signs on this thread, and so is for a port that has a thread of its own.
     pub async fn accept<S>(&self, socket: S) -> io::Result<TlsStream<S>>
     where
         S: AsyncRead + AsyncWrite + Unpin,
