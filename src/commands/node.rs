@@ -39,6 +39,10 @@ pub struct Options {
     #[arg(long, value_name = "MS", default_value_t = 250)]
     #[arg(value_parser = clap::value_parser!(u64).range(60..=60_000))]
     silence_ms: u64,
+    /// How long open transactions get to finish when the node is stopped
+    #[arg(long, value_name = "SECONDS", default_value_t = baton_node::DRAIN_SECONDS)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    drain_seconds: u64,
     /// Require TLS of clients even though --sql is a loopback address
     #[arg(long)]
     tls: bool,
@@ -98,6 +102,7 @@ fn configure(options: Options) -> Result<Config> {
 
     let mut config = Config::new(membership);
     config.http = options.http;
+    config.drain_time = Duration::from_secs(options.drain_seconds);
     config.first_password = options::variable(options::PASSWORD);
     config.clients.tls = tls;
     config.clients.allow_plain = options.allow_plain;

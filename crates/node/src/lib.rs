@@ -12,5 +12,5 @@ mod operator;
 mod ports;
 
 pub use http::page_key;
-pub use node::{Config, Node, Parts, StartError};
+pub use node::{Config, DRAIN_SECONDS, Node, Parts, StartError};
 pub use operator::{Findings, OperatorError, Unfinished, check, mend, reset_password};

@@ -17,9 +17,10 @@ use parking_lot::Mutex;
 use crate::cluster::Changes;
 use crate::{http, operator, ports};
 
-/// How long a leaving node waits for open transactions, and then for its dirty blocks to be stored.
-/// What is left after that is recovered as after a crash.
-const DRAIN_TIME: Duration = Duration::from_secs(5);
+/// The default of [`Config::drain_time`].
+pub const DRAIN_SECONDS: u64 = 2;
+/// How long a leaving node waits for its dirty blocks to be stored. What is left after that is
+/// recovered as after a crash.
 const CHECKPOINT_TIME: Duration = Duration::from_secs(3);
 
 /// The SQLSTATE with which each layer refuses a stored format.
@@ -35,12 +36,23 @@ pub struct Config {
 
     pub transactions: baton_transactions::Config,
     pub clients: baton_pgwire::Config,
+    /// How long open transactions get to finish when the node leaves.
+    pub drain_time: Duration,
 }
 
 impl Config {
     pub fn new(membership: baton_membership::Config) -> Self {
         let (cache, transactions, clients) = Default::default();
-        Self { membership, http: None, first_password: None, cache, transactions, clients }
+        let drain_time = Duration::from_secs(DRAIN_SECONDS);
+        Self {
+            membership,
+            http: None,
+            first_password: None,
+            cache,
+            transactions,
+            clients,
+            drain_time,
+        }
     }
 }
 
@@ -120,6 +132,7 @@ impl State {
 pub struct Node {
     state: Arc<State>,
     living: Task<StartError>,
+    drain_time: Duration,
     _ports: Vec<Task<()>>,
 }
 
@@ -148,7 +161,7 @@ impl Node {
         state.membership.get_or_init(|| membership);
         tasks.push(baton_host::spawn_task(operator::serve(state.clone())));
         let living = baton_host::spawn_task(live(state.clone(), config.cache, config.transactions));
-        Ok(Self { state, living, _ports: tasks })
+        Ok(Self { state, living, drain_time: config.drain_time, _ports: tasks })
     }
 
     pub fn engine(&self) -> &Arc<Engine> {
@@ -170,8 +183,8 @@ impl Node {
     pub async fn leave(self) {
         drop(self.living);
         let Some(parts) = self.state.current() else { return };
-        if timeout(DRAIN_TIME, self.state.engine.drain()).await.is_err() {
-            tracing::warn!("some transactions did not finish in time, and will be aborted");
+        if !self.state.engine.drain(self.drain_time).await {
+            tracing::warn!("some transactions did not finish in time, and were aborted");
         }
         if !matches!(timeout(CHECKPOINT_TIME, parts.cache.checkpoint()).await, Ok(Ok(()))) {
             tracing::info!("some blocks are not stored yet, and will be recovered from the log");

@@ -37,8 +37,8 @@ use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
 const RESET_WAIT: Duration = Duration::from_secs(10);
 /// How long a login waits for storage before it sends the client to another node.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(3);
-/// How long open transactions get to finish when the node leaves.
-const DRAIN_GRACE: Duration = Duration::from_secs(2);
+/// How long a leaving node waits for the sessions that it has told to end.
+const TERMINATION_TIME: Duration = Duration::from_secs(2);
 /// What all statements of a node together may hold for sorts, joins and groups.
 const QUERY_MEMORY: usize = 1 << 30;
 
@@ -132,16 +132,17 @@ impl Engine {
         self.waits.total()
     }
 
-    /// Admits no more sessions, and ends each one between two transactions, or else after
-    /// a short grace. A commit that is under way gets its answer.
-    pub async fn drain(&self) {
+    /// Admits no more sessions, and ends each one between two transactions, or else after `grace`.
+    /// A commit that is under way gets its answer. Says whether all ended within the grace.
+    pub async fn drain(&self, grace: Duration) -> bool {
         self.draining.store(true, Ordering::Relaxed);
-        for signal in [Signal::Drain, Signal::Terminate] {
-            self.sessions.signal_all(signal);
-            if baton_host::timeout(DRAIN_GRACE, self.sessions.emptied()).await.is_ok() {
-                return;
-            }
+        self.sessions.signal_all(Signal::Drain);
+        let in_time = baton_host::timeout(grace, self.sessions.emptied()).await.is_ok();
+        if !in_time {
+            self.sessions.signal_all(Signal::Terminate);
+            let _ = baton_host::timeout(TERMINATION_TIME, self.sessions.emptied()).await;
         }
+        in_time
     }
 
     /// What to check a login against. `None` if there is no such role or it has no password.

@@ -4,13 +4,19 @@
 //! ignores their failure, and lends the session out as it stands, or reports it as the failure of
 //! the call before, which may have committed.
 
-use baton_syntax::ast::{Body, Expr, Select};
+use baton_syntax::ast::{Body, Expr, Query, Select};
 use baton_syntax::{Command, Control, Statement};
 
 use crate::runner::Purpose;
 
 /// A longer text is not taken for a reset, even before it is parsed.
 pub(super) const LONGEST_RESET: usize = 4096;
+
+/// The functions with which a pool resets a session.
+const RESETS: [&str; 2] = ["pg_advisory_unlock_all", "set_config"];
+/// The same, and those with which an application ends a call. Any other function may do real work.
+const CLEAN_UPS: [&str; 4] =
+    [RESETS[0], RESETS[1], "pg_advisory_unlock", "pg_advisory_unlock_shared"];
 
 pub(super) fn purpose_of(statement: &Statement) -> Purpose {
     use Command::{Close, Deallocate};
@@ -40,30 +46,44 @@ pub(super) fn may_reset(statement: &Statement) -> bool {
                 | Deallocate(_)
                 | Vacuous(_)
         ),
-        Statement::Query(_) => select_from_nothing(statement).is_some(),
+        Statement::Query(_) => plain_select(statement).is_some_and(|select| {
+            select.targets.iter().all(|it| is_given(&it.expr) || calls(&it.expr, &CLEAN_UPS))
+        }),
         Statement::Copy(_) | Statement::Ddl(_) => false,
     }
 }
 
 /// Whether it does nothing else, and so can't be slow by its own doing.
 pub(super) fn only_resets(statement: &Statement) -> bool {
-    let is_given = |arg: &Expr| matches!(arg, Expr::Literal(_) | Expr::Parameter(_));
-    let resets = |expr: &Expr| {
-        matches!(expr, Expr::Call(call) if call.args.iter().all(is_given)
-            && matches!(&*call.name.name, "pg_advisory_unlock_all" | "set_config"))
-    };
-    match select_from_nothing(statement) {
-        Some(select) => {
-            select.condition.is_none() && select.targets.iter().all(|it| resets(&it.expr))
-        }
+    match plain_select(statement) {
+        Some(select) => select.targets.iter().all(|it| calls(&it.expr, &RESETS)),
         None => may_reset(statement),
     }
 }
 
-fn select_from_nothing(statement: &Statement) -> Option<&Select> {
-    let Statement::Query(query) = statement else { return None };
-    match &query.tree.body {
-        Body::Select(select) if query.tree.with.is_none() && select.from.is_empty() => Some(select),
-        _ => None,
+fn is_given(expr: &Expr) -> bool {
+    match expr {
+        Expr::Literal(_) | Expr::Parameter(_) => true,
+        Expr::Cast(value, _) | Expr::Nested(value) => is_given(value),
+        _ => false,
     }
+}
+
+/// Whether it calls one of these built-in functions, with arguments that need no work.
+fn calls(expr: &Expr, functions: &[&str]) -> bool {
+    matches!(expr, Expr::Call(call) if functions.contains(&&*call.name.name)
+        && call.name.qualifier().is_none_or(|schema| schema == "pg_catalog")
+        && call.args.iter().all(is_given))
+}
+
+/// One that computes nothing but its targets.
+fn plain_select(statement: &Statement) -> Option<&Select> {
+    let Statement::Query(query) = statement else { return None };
+    let Query { with: None, body: Body::Select(select), tail } = &query.tree else { return None };
+    let is_plain = select.from.is_empty()
+        && select.group_by.is_empty()
+        && select.windows.is_empty()
+        && (&select.distinct, &select.condition, &select.having) == (&None, &None, &None)
+        && tail.is_empty();
+    is_plain.then_some(select)
 }

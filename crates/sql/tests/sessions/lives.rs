@@ -181,7 +181,8 @@ fn a_drain_lets_an_open_transaction_commit() {
         let (mut idle, mut busy) = (nodes[0].connect().await, nodes[0].connect().await);
         busy.run("BEGIN; UPDATE t SET v = 1").await;
         let engine = nodes[0].engine.clone();
-        let drained = nodes[0].machine.call(async move { engine.drain().await });
+        let drained =
+            nodes[0].machine.call(async move { engine.drain(Duration::from_secs(2)).await });
         let clients = async {
             assert_eq!(idle.answer().await, "FATAL:  57P01, <closed>");
             assert_eq!(busy.ask("COMMIT").await, "COMMIT");
@@ -200,7 +201,8 @@ fn a_drain_lets_the_rest_of_a_call_through_and_ends_its_refusal_with_ready_for_q
         let mut session = nodes[0].connect().await;
         session.run("BEGIN; UPDATE t SET v = 1").await;
         let engine = nodes[0].engine.clone();
-        let drained = nodes[0].machine.call(async move { engine.drain().await });
+        let drained =
+            nodes[0].machine.call(async move { engine.drain(Duration::from_secs(2)).await });
         let client = async {
             sleep(Duration::from_millis(100)).await;
             session.send(pipeline(&["COMMIT", "SELECT v FROM t"]));
@@ -218,11 +220,44 @@ fn a_drain_lets_the_rest_of_a_call_through_and_ends_its_refusal_with_ready_for_q
 }
 
 #[test]
+fn a_drain_waits_as_long_as_it_is_told_to() {
+    for (grace, answer) in [(2, "FATAL:  57P01, <closed>"), (6, "UPDATE 1, , SELECT 1")] {
+        with_nodes(async move |_, nodes| {
+            let (mut session, engine) = (nodes[0].connect().await, nodes[0].engine.clone());
+            session.start_waiting("UPDATE t SET v = 1; SELECT pg_sleep(5)").await;
+            let drain = async move { engine.drain(Duration::from_secs(grace)).await };
+            let (in_time, heard) = futures::join!(nodes[0].machine.call(drain), session.answer());
+            assert!(heard.ends_with(answer), "{heard}");
+            assert_eq!(in_time, Some(grace == 6));
+        });
+    }
+}
+
+/// A function may do anything, and a leaving node hangs up without an error on what it takes for a reset.
+#[test]
+fn a_drain_takes_no_call_of_any_other_function_for_a_reset() {
+    for work in ["nextval('s')", "(SELECT nextval('s'))", "1 WHERE nextval('s') > 0"] {
+        with_nodes(async move |_, nodes| {
+            let (mut session, engine) = (nodes[0].connect().await, nodes[0].engine.clone());
+            session.run("CREATE SEQUENCE s").await;
+            let drain = async move { engine.drain(Duration::from_secs(2)).await };
+            let client = async {
+                sleep(Duration::from_millis(100)).await;
+                session.run("SELECT 1; SELECT pg_catalog.pg_advisory_unlock(7::bigint)").await;
+                assert_eq!(session.ask(&format!("SELECT {work}")).await, "FATAL:  57P01");
+            };
+            futures::join!(nodes[0].machine.call(drain), client);
+        });
+    }
+}
+
+#[test]
 fn nothing_runs_behind_a_drains_refusal() {
     with_nodes(async |_, nodes| {
         let mut session = nodes[0].connect().await;
         let engine = nodes[0].engine.clone();
-        let drained = nodes[0].machine.call(async move { engine.drain().await });
+        let drained =
+            nodes[0].machine.call(async move { engine.drain(Duration::from_secs(2)).await });
         let client = async {
             sleep(Duration::from_millis(100)).await;
             session.send(pipeline(&["BEGIN", "UPDATE t SET v = v - 1"]));
