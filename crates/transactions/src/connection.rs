@@ -55,7 +55,7 @@ pub struct State {
     pub table_cells: RefCell<TableCells>,
     /// For encoding cells.
     pub buffer: RefCell<Vec<u8>>,
-    /// Numbers its waits and its uses of tables.
+    /// Numbers its requests, its waits and its uses of tables.
     pub serial: Cell<u64>,
     /// How many values the present request has drawn from ordered sequences.
     pub draws: Cell<u32>,
@@ -131,6 +131,7 @@ impl Connection {
 
     /// Call this as each client statement starts.
     pub fn start_request(&self, statement_timeout: Option<Duration>) {
+        self.next_serial();
         self.0.draws.set(0);
         self.0.deadline.set(statement_timeout.map(|limit| baton_host::now() + limit));
         self.require_new_proof();

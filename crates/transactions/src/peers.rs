@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::commit::status::{Inquiry, Report};
+use crate::commit::status::{Inquiry, Reports};
 use crate::database::NodeState;
 use crate::errands::placement::{Plan, Samples};
 use crate::errands::{Delivery, Dispatch};
@@ -48,7 +48,7 @@ pub enum Question {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
-    Status(Vec<Report>),
+    Status(Reports),
     WaitsFor(Option<Edge>),
     Behind(Option<SessionId>),
     Users(Vec<User>),
@@ -138,9 +138,7 @@ impl NodeState {
 
     async fn answer(&self, from: LifeId, question: Question) -> Result<Answer> {
         Ok(match question {
-            Question::Status(xids, inquiry) => Answer::Status(
-                try_join_all(xids.iter().map(|&xid| self.report(xid, inquiry))).await?,
-            ),
+            Question::Status(xids, inquiry) => Answer::Status(self.reports(&xids, inquiry).await?),
             Question::Behind(party) => Answer::Behind(self.session_behind(party)),
             Question::WaitsFor(party) => Answer::WaitsFor(self.edge_from(party)),
             Question::Users(table, mode) => Answer::Users(self.users(table, mode)),

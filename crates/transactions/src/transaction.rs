@@ -18,6 +18,7 @@ use crate::row::cell::{self, Step};
 use crate::row::moves::Moves;
 use crate::row::own::{Boundaries, Shelf};
 use crate::row::request::{Edit, Expects, Request};
+use crate::row::skipping::Skipping;
 use crate::row::tidy::Litter;
 use crate::spans::{Span, Spans, Writes};
 use crate::{CommitError, Connection, Direction, Error, Isolation, Result, RowLock, Sight, Xid};
@@ -44,6 +45,7 @@ pub struct State {
     pub boundaries: RefCell<Boundaries>,
     pub shelf: RefCell<Shelf>,
     pub moves: RefCell<Moves>,
+    pub skipping: RefCell<Skipping>,
     writes: RefCell<Writes>,
     logged: Tally,
     /// Kept at serializable only.
@@ -100,6 +102,7 @@ impl State {
             self.trees.take().into_iter().for_each(|tree| node.sweeper.check_tree(tree));
         }
         self.snapshot.take();
+        self.skipping.take();
         // A holder ends in the middle of its connection's real transaction, whose waits still count.
         if self.writer.get().is_none_or(|writer| !writer.is_holder) {
             connection.leaves.borrow_mut().forget_queues();
@@ -134,6 +137,7 @@ impl Transaction {
             boundaries: RefCell::default(),
             shelf: RefCell::default(),
             moves: RefCell::default(),
+            skipping: RefCell::default(),
             writes: RefCell::default(),
             logged: Tally::default(),
             reads: RefCell::default(),

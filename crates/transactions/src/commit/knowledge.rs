@@ -125,8 +125,8 @@ impl Knowledge {
         let (inquiry, mut unknown) = (Inquiry::AsOf(self.as_of), Vec::from_iter(self.unknown()));
         unknown.sort_unstable();
         let by_life = unknown.chunk_by(|a, b| a.life() == b.life());
-        let reports = try_join_all(by_life.map(|xids| node.inquire_all(xids, inquiry))).await?;
-        for (&xid, report) in unknown.iter().zip(reports.into_iter().flatten()) {
+        let answers = try_join_all(by_life.map(|xids| node.inquire_all(xids, inquiry))).await?;
+        for (&xid, report) in unknown.iter().zip(answers.into_iter().flat_map(|it| it.reports)) {
             self.note(xid, report.into());
         }
         Ok(())

@@ -31,6 +31,8 @@ pub enum Status {
 /// When the owner is to answer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Inquiry {
+    /// At once. A transaction counts as open until its commit is durable.
+    Now,
     /// Once it is known whether the transaction commits at or below this timestamp.
     AsOf(Timestamp),
     /// Once it has ended, or its count of releases differs from this.
@@ -54,6 +56,13 @@ pub enum Report {
     },
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reports {
+    pub reports: Vec<Report>,
+    /// Any transaction of that life with this serial number or a higher began after the question.
+    pub issued: u64,
+}
+
 impl Inquiry {
     fn answer(self, progress: Progress) -> Option<Report> {
         let open = Some(progress.as_open());
@@ -62,7 +71,7 @@ impl Inquiry {
             (_, Phase::Logged(at)) if baton_host::planted!("rule-18-answer-before-durable") => {
                 Some(Report::Ended(Verdict::Committed(at)))
             }
-            (Self::AsOf(_), Phase::Running) => open,
+            (Self::Now, _) | (Self::AsOf(_), Phase::Running) => open,
             (Self::AsOf(_), _) if baton_host::planted!("rule-20-committer-counts-as-running") => {
                 open
             }
@@ -78,23 +87,26 @@ impl Inquiry {
 
 impl NodeState {
     pub async fn inquire(&self, xid: Xid, inquiry: Inquiry) -> Result<Report> {
-        Ok(self.inquire_all(&[xid], inquiry).await?[0])
+        Ok(self.inquire_all(&[xid], inquiry).await?.reports[0])
     }
 
     /// Asks about some transactions of one life, in one message.
-    pub async fn inquire_all(&self, xids: &[Xid], inquiry: Inquiry) -> Result<Vec<Report>> {
+    pub async fn inquire_all(&self, xids: &[Xid], inquiry: Inquiry) -> Result<Reports> {
         let question = Question::Status(xids.to_vec(), inquiry);
-        let reports = match self.ask(xids[0].life(), question).await? {
-            Some(Answer::Status(reports)) => reports,
+        let answer = match self.ask(xids[0].life(), question).await? {
+            Some(Answer::Status(answer)) => answer,
             Some(other) => unreachable!("asked for a status, and got {other:?}"),
-            None => try_join_all(xids.iter().map(|&xid| self.report_for_dead(xid))).await?,
+            None => Reports {
+                reports: try_join_all(xids.iter().map(|&xid| self.report_for_dead(xid))).await?,
+                issued: u64::MAX,
+            },
         };
-        for (&xid, &report) in xids.iter().zip(&reports) {
+        for (&xid, &report) in xids.iter().zip(&answer.reports) {
             if let Report::Ended(verdict) = report {
                 self.writers.remember(xid, verdict);
             }
         }
-        Ok(reports)
+        Ok(answer)
     }
 
     async fn report_for_dead(&self, xid: Xid) -> Result<Report> {
@@ -105,8 +117,13 @@ impl NodeState {
         Ok(Report::Ended(self.read_outcome(xid).await?))
     }
 
-    /// The owner's side of [`Self::inquire`].
-    pub async fn report(&self, xid: Xid, inquiry: Inquiry) -> Result<Report> {
+    /// The owner's side of [`Self::inquire_all`].
+    pub async fn reports(&self, xids: &[Xid], inquiry: Inquiry) -> Result<Reports> {
+        let reports = try_join_all(xids.iter().map(|&xid| self.report(xid, inquiry))).await?;
+        Ok(Reports { reports, issued: self.writers.issued() })
+    }
+
+    async fn report(&self, xid: Xid, inquiry: Inquiry) -> Result<Report> {
         if !self.writers.has_issued(xid) {
             return Err(Error::FutureXid(xid));
         }

@@ -145,8 +145,13 @@ impl Writers {
         writer
     }
 
+    /// How many IDs this life has issued.
+    pub fn issued(&self) -> u64 {
+        *self.next_serial.lock()
+    }
+
     pub fn has_issued(&self, xid: Xid) -> bool {
-        xid.serial() < *self.next_serial.lock()
+        xid.serial() < self.issued()
     }
 
     pub fn get(&self, xid: Xid) -> Option<Arc<Writer>> {

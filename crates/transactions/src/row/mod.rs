@@ -17,6 +17,7 @@ pub mod request;
 mod requester;
 pub mod scan;
 mod sharing;
+pub mod skipping;
 pub mod tidy;
 mod trace;
 mod visit;

@@ -40,6 +40,11 @@ impl Attempt<'_> {
         let horizon = requester.node.horizon.get();
         let litter = cell.tidy(|xid| requester.look(xid), horizon);
         waiter.observe(requester, &cell);
+        if requester.skips_locked_rows()
+            && let Some(strangers) = requester.strangers_to_survey(leaf, &cell)?
+        {
+            return Ok(Next::Survey(strangers));
+        }
         if cell.writers().fold(false, |any, xid| any | (requester.look(xid) == Standing::Unknown)) {
             return Ok(waiter.meet_strangers(requester, leaf, cell, &litter)?);
         }

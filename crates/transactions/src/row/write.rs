@@ -29,6 +29,8 @@ pub enum Next {
     Trace(Vec<u8>),
     /// Find out about the transactions that were unknown.
     Learn,
+    /// The same for all those in the leaf, on behalf of a statement that skips locked rows.
+    Survey(Vec<Xid>),
     Wait(Obstacle),
     /// Wait until this local transaction has its timestamp, and can be stamped.
     AwaitRecord(Xid),
@@ -66,12 +68,13 @@ impl Transaction {
                 return Ok(Found::Row(()));
             }
         }
+        let skips = requester.skips_locked_rows();
         let mut attempt = Attempt {
+            leaf: if skips { requester.begin_skipping() } else { None },
             requester,
             waiter: Waiter::new(node),
             values: LargeValues::new(self, request.tree),
             unread_rekeys: None,
-            leaf: None,
         };
         loop {
             self.pace_writes(node.cache.body_size() / ROWS_PER_BLOCK).await?;
@@ -82,6 +85,9 @@ impl Transaction {
                 let next = attempt.visit(&mut leaf, &mut decide)?;
                 if matches!(next, Next::Wait(_)) {
                     attempt.requester.mark_row(&leaf)?;
+                } else if skips {
+                    let is_passed = !matches!(next, Next::Done(Found::Row(())));
+                    attempt.requester.keep_for_next_row(&leaf, is_passed);
                 }
                 next
             };
@@ -133,6 +139,7 @@ impl<'a> Attempt<'a> {
                 return connection.interruptible(self.requester.trace(&versions)).await?.map(Some);
             }
             Next::Learn => connection.interruptible(self.requester.knowledge.learn(node)).await??,
+            Next::Survey(strangers) => self.requester.survey(&strangers).await?,
             Next::Wait(obstacle) => self.waiter.wait(&mut self.requester, obstacle).await?,
             Next::AwaitRecord(xid) => {
                 baton_host::rare!("cell-full-of-queued-commits");

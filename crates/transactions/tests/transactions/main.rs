@@ -9,6 +9,7 @@ mod lock_groups;
 mod model;
 mod row_locks;
 mod sequences;
+mod skipping;
 mod space;
 mod table_locks;
 mod torture;
