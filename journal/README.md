@@ -20,6 +20,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Hot rows: send the work, and gather the rest](hot-rows.md)
 - [Showing the hottest rows and blocks](hot-spots.md)
 - [Huge pages, faulted in ahead](huge-pages.md)
+- [Levels, so that an upgrade needs no stop](levels.md)
 - [The lock protocol, and how it is rebuilt](lock-protocol.md)
 - [Long keys](long-keys.md)
 - [Bounding a log, and its recovery](long-logs.md)

@@ -43,6 +43,8 @@ enum Command {
     Evict(commands::evict::Options),
     /// Have two waiting mirrors go on without the third, and whatever only it holds
     Abandon(commands::abandon::Options),
+    /// End a rolling upgrade: use the new formats, after which no older release can join
+    Finalize(options::Target),
     /// Make BATON_PASSWORD the superuser's password, on a running cluster
     ResetPassword(options::Target),
     /// Print the key that opens the cluster page
@@ -70,6 +72,7 @@ fn main() -> ExitCode {
         Command::Restore(options) => commands::restore::run(&options),
         Command::Evict(options) => commands::evict::run(&options),
         Command::Abandon(options) => commands::abandon::run(&options),
+        Command::Finalize(target) => commands::finalize::run(&target),
         Command::ResetPassword(target) => commands::reset_password::run(&target),
         Command::PageKey(source) => {
             source.secret().and_then(|secret| commands::say(baton_node::page_key(&secret)))

@@ -4,6 +4,7 @@ pub mod abandon;
 pub mod backup;
 pub mod check;
 pub mod evict;
+pub mod finalize;
 pub mod generate;
 pub mod node;
 pub mod reset_password;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_model::{Member, View};
+use baton_model::{Level, Member, View};
 use baton_storage::{Mirror, MirrorState, Roster};
 use serde_json::json;
 
@@ -49,19 +49,20 @@ fn as_json(storage: &Storage, Roster { view, joiners }: &Roster, members: &[&Mem
     let nodes = members.iter().map(|member| {
         json!({
             "id": member.node, "sql": member.sql, "peer": member.peer, "life": member.life,
-            "buckets": buckets(view, member),
+            "buckets": buckets(view, member), "levels": member.levels,
         })
     });
     let joining = joiners.iter().map(|joiner| json!({ "id": joiner.node, "peer": joiner.peer }));
-    let mirrors = storage.mirrors.iter().map(|Mirror { address, state, disk_use, .. }| {
+    let mirrors = storage.mirrors.iter().map(|Mirror { address, state, disk_use, levels, .. }| {
         json!({
-            "addr": address, "state": state.to_string(), "percent": state.percent(),
+            "addr": address, "state": state.to_string(), "percent": state.percent(), "levels": levels,
             "block_bytes": disk_use.map(|used| used.block_bytes),
             "log_bytes": disk_use.map(|used| used.log_bytes),
         })
     });
     let status = json!({
         "view": view.number,
+        "level": view.level,
         "nodes": nodes.collect::<Vec<_>>(),
         "joining": joining.collect::<Vec<_>>(),
         "unretired": view.unretired,
@@ -99,6 +100,14 @@ fn as_table(storage: &Storage, Roster { view, joiners }: &Roster, members: &[&Me
     lines.extend(is_in(MirrorState::Forked).map(|Mirror { address, .. }| {
         format!("{address} holds writes that the others went on without: give it an empty folder")
     }));
+    let all =
+        members.iter().map(|it| it.levels).chain(storage.mirrors.iter().filter_map(|it| it.levels));
+    if view.level != Level::UNSET && all.map(|levels| levels.newest).max() > Some(view.level) {
+        lines.push(format!(
+            "the cluster is at level {}: run `baton finalize` once every process runs the new release",
+            view.level
+        ));
+    }
     if !storage.is_serving {
         lines.push("too few mirrors answer, so nothing commits and this view may be old".into());
     }

@@ -184,6 +184,7 @@ fn a_damaged_partial_or_newer_backup_is_refused_and_leaves_no_database() {
     refuses(&manifest, Some(&text.as_bytes()[..40]), "manifest.json cannot be read");
     refuses(&manifest, Some(&edited("\"clock\":", "\"clock\":1")), "fails its checksum");
     refuses(&manifest, Some(&edited("\"format\":4", "\"format\":5")), "has format 5");
+    refuses(&manifest, Some(&edited("\"level\":", "\"level\":9")), "this program is too old");
     let objects = Vec::from_iter(files(&place).into_iter().filter(|file| *file != manifest));
     for kind in ["blocks", "changes"] {
         let object = objects.iter().find(|file| file.parent().unwrap().ends_with(kind)).unwrap();

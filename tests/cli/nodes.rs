@@ -22,6 +22,9 @@ fn a_node_turns_clients_away_until_storage_is_there() {
     assert_eq!(status["nodes"][0]["sql"], cluster.nodes[0].sql);
     assert_eq!(status["storage"][0]["addr"], cluster.storage);
     assert_eq!(status["storage"][0]["state"], "in sync");
+    let newest = baton_model::Levels::SUPPORTED.newest;
+    assert_eq!([&status["level"], &status["nodes"][0]["levels"]["newest"]], [newest.0; 2]);
+    assert!(cluster.operate("finalize").contains(&format!("at level {newest} already")));
     assert!(cluster.operate("status").contains(&cluster.nodes[0].sql));
 }
 

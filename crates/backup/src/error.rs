@@ -32,6 +32,8 @@ pub enum Error {
     #[error("the database has used up its lives; move its data to a new one with pg_dump")]
     OutOfLives,
     #[error(transparent)]
+    WrongLevel(#[from] baton_model::WrongLevel),
+    #[error(transparent)]
     Storage(#[from] baton_storage::Error),
     #[error(transparent)]
     Folder(#[from] baton_storage::ServerError),

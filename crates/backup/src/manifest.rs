@@ -1,6 +1,6 @@
 //! `manifest.json`, which lists a backup's objects. It is written last, so only a whole backup has one.
 
-use baton_model::{LifeId, Timestamp, checksum};
+use baton_model::{Level, Levels, LifeId, Timestamp, checksum};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -21,6 +21,9 @@ pub struct Manifest {
     pub last_life: LifeId,
     /// Above every timestamp in the backup.
     pub clock: Timestamp,
+    /// The view's level after the cut. Backups of releases up to 0.6 have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub level: Option<Level>,
     /// The length of each object of blocks. The blocks are in order of ID throughout.
     pub blocks: Vec<u64>,
     /// The length of each object of changes. Each is in order of block, then version.
@@ -44,6 +47,10 @@ pub fn changes_name(id: &str, number: usize) -> String {
 }
 
 impl Manifest {
+    pub fn level(&self) -> Level {
+        self.level.unwrap_or(Level::FIRST)
+    }
+
     /// The room that the backup takes.
     pub fn bytes(&self) -> u64 {
         self.blocks.iter().chain(&self.changes).sum()
@@ -77,6 +84,13 @@ impl Manifest {
         if !(1..=FORMAT).contains(&format) {
             return Err(Error::Format { found: format, known: FORMAT });
         }
+        // A later level may have fields that this program would leave out of the checksum.
+        #[derive(Deserialize)]
+        struct AnyLevel {
+            level: Option<Level>,
+        }
+        let sealed: Sealed<AnyLevel> = serde_json::from_slice(bytes).map_err(unreadable)?;
+        Levels::SUPPORTED.require(sealed.backup.level.unwrap_or(Level::FIRST), "the backup")?;
         let sealed: Sealed<Self> = serde_json::from_slice(bytes).map_err(unreadable)?;
         if sealed.checksum != sealed.backup.checksum() {
             return Err(Error::damaged(format!("{NAME} fails its checksum")));

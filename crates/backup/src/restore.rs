@@ -61,7 +61,7 @@ impl Backup {
             seed.discard().await;
             return Err(error);
         }
-        Ok(seed.finish(last_life, clock).await?)
+        Ok(seed.finish(last_life, clock, self.manifest.level()).await?)
     }
 
     /// Gives `output` every block as it was at the cut, in order.

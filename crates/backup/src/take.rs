@@ -54,6 +54,10 @@ pub async fn take(
             continue;
         }
         let manifest = copied?;
+        // The level never falls, so nothing in the backup was written above this one.
+        let level = storage.view().await.level;
+        storage.levels().require(level, "the cluster")?;
+        let manifest = Manifest { level: Some(level), ..manifest };
         store.put(manifest::NAME, manifest.encode()).await?;
         return Ok(manifest);
     }
@@ -77,7 +81,7 @@ async fn copy_all(
     let taken_at = humantime::format_rfc3339_seconds(baton_host::wall_clock()).to_string();
     let (cut, changes) = tail.finish().await?;
     let (last_life, clock) = (cut.last_life, cut.clock);
-    Ok(Manifest { id, taken_at, block_size, last_life, clock, blocks, changes })
+    Ok(Manifest { id, taken_at, block_size, last_life, clock, level: None, blocks, changes })
 }
 
 /// The copy of the blocks.

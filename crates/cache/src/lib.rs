@@ -188,7 +188,7 @@ impl Cache {
     }
 
     fn receive(&self, from: LifeId, bytes: &[u8]) {
-        let envelope: Envelope = baton_wire::decode(bytes).expect("a member sends valid messages");
+        let Some(envelope) = self.0.life.decode::<Envelope>(from, bytes) else { return };
         self.0.counters.blocks_received.add(envelope.carried_block().is_some().into());
         self.latch(envelope.bucket, |shard| shard.bucket.receive(from, envelope));
     }

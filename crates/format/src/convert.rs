@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use baton_model::{BlockId, LifeId, Lsn, NodeId, Slot, Timestamp, ViewNumber};
+use baton_model::{BlockId, Level, LifeId, Lsn, NodeId, Slot, Timestamp, ViewNumber};
 
 use crate::{Malformed, Stores};
 
@@ -38,7 +38,7 @@ macro_rules! ids {
 }
 
 ids!(BlockId as u64, Lsn as u64, Timestamp as u64);
-ids!(LifeId as u32, NodeId as u32, Slot as u32, ViewNumber as u32);
+ids!(Level as u32, LifeId as u32, NodeId as u32, Slot as u32, ViewNumber as u32);
 
 impl Stores<usize> for u64 {
     fn store(live: &usize) -> Self {

@@ -10,7 +10,7 @@
 //! 2. A new field takes a new number. Older records lack it, and read as if it were zero or empty, so
 //!    that value must mean what those records meant.
 //! 3. A program that doesn't know a field drops it when it rewrites the record. So a new field, variant
-//!    or code is written only from a new level on.
+//!    or code is written only from a new [level](baton_model::Levels) on.
 //!
 //! [`legacy`] reads the records of releases up to 0.6 into the same messages.
 

@@ -83,6 +83,7 @@ impl Generator {
             }
             progress(done * extent_bytes, total);
         }
-        Ok(seed.finish(this.template.last_life, this.template.clock).await? * BLOCK_SIZE as u64)
+        let Template { last_life, clock, level, .. } = this.template;
+        Ok(seed.finish(last_life, clock, level).await? * BLOCK_SIZE as u64)
     }
 }

@@ -13,7 +13,7 @@ use anyhow::{Context as _, Result};
 use baton_backup::{Backup, Location, Sizes};
 use baton_bench::Size;
 use baton_catalog::{Relation, Table};
-use baton_model::{BlockId, LifeId, NodeId, Page, Timestamp};
+use baton_model::{BlockId, Level, LifeId, NodeId, Page, Timestamp};
 use baton_node::Node;
 use baton_sql::{Client, Disconnected, Reply, Request, SqlError};
 use baton_storage::{Server, ServerConfig, Storage};
@@ -30,6 +30,7 @@ pub struct Template {
     pub(crate) size: Size,
     pub(crate) pages: BTreeMap<BlockId, Page>,
     pub(crate) last_life: LifeId,
+    pub(crate) level: Level,
     pub(crate) clock: Timestamp,
     relations: Vec<Vec<u8>>,
 }
@@ -75,7 +76,7 @@ impl Template {
         };
         backup.rebuild(&|_, _| {}, keep).await?;
         let (last_life, clock) = (backup.manifest.last_life, backup.manifest.clock);
-        Ok(Self { size, pages, last_life, clock, relations })
+        Ok(Self { size, pages, last_life, clock, level: backup.manifest.level(), relations })
     }
 
     pub(crate) fn tables(&self) -> Result<Vec<Arc<Table>>> {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use baton_host::{Instant, now, planted, rare};
-use baton_model::HashMap;
+use baton_model::{HashMap, Levels};
 use baton_storage::{Roster, Storage};
 
 /// A process that has been evicted is listed again only when it asks to join, so it is remembered
@@ -23,6 +23,11 @@ pub(crate) struct Acquaintances {
 impl Acquaintances {
     pub fn new(storage: Storage) -> Self {
         Self { database: storage.database(), storage, heard: HashMap::default() }
+    }
+
+    /// What this process supports.
+    pub fn levels(&self) -> Levels {
+        self.storage.levels()
     }
 
     pub fn recognize(&mut self, database: u64, token: u64) -> bool {

@@ -1,5 +1,5 @@
-//! Heartbeats on the wire: one encrypted UDP datagram each, which begins with the protocol's version
-//! and the database's ID.
+//! Heartbeats on the wire: one encrypted UDP datagram each, which begins with the protocol's version,
+//! the sender's levels and the database's ID.
 
 use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
@@ -11,7 +11,7 @@ use baton_model::HashMap;
 use baton_wire::Secret;
 
 use crate::acquaintances::Acquaintances;
-use crate::port::PROTOCOL;
+use crate::port::VERSION;
 use crate::protocol::Heartbeat;
 
 /// Ample for the heartbeat of the largest cluster.
@@ -39,7 +39,8 @@ impl Datagrams {
     }
 
     pub fn send(&mut self, heartbeat: &Heartbeat, to: impl IntoIterator<Item = String>) {
-        let datagram = self.secret.seal(&(PROTOCOL.version, self.senders.database, heartbeat));
+        let datagram =
+            self.secret.seal(&(VERSION, self.senders.levels(), self.senders.database, heartbeat));
         for peer in to {
             if let Ok(address) = peer.parse() {
                 self.socket.send_to(&datagram, address);
@@ -68,10 +69,12 @@ impl Datagrams {
     }
 
     fn verify(&mut self, length: usize) -> Option<Heartbeat> {
-        let (version, database, heartbeat): (u32, _, Heartbeat) =
+        let (version, levels, database, heartbeat): (u32, _, _, Heartbeat) =
             self.secret.open(&mut self.buffer[..length])?;
-        (version == PROTOCOL.version && self.senders.recognize(database, heartbeat.opinion.token))
-            .then_some(heartbeat)
+        (version == VERSION
+            && self.senders.levels().meet(levels)
+            && self.senders.recognize(database, heartbeat.opinion.token))
+        .then_some(heartbeat)
     }
 
     /// The last known addresses of a host name. A slow name server never delays a heartbeat.

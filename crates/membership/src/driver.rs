@@ -34,7 +34,13 @@ pub(crate) async fn run(
 ) {
     let config = &shared.config;
     let (sql, peer) = (config.sql.clone(), config.peer.clone());
-    let me = Joiner { node: config.node, token: baton_host::random_u64(), sql, peer };
+    let me = Joiner {
+        node: config.node,
+        token: baton_host::random_u64(),
+        sql,
+        peer,
+        levels: config.levels,
+    };
     let mut machine = Machine::new(me, config, storage.roster());
     let started = baton_host::now();
     spawn(follow_roster(shared.clone(), storage.clone()));

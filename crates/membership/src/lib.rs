@@ -7,6 +7,7 @@
 mod acquaintances;
 mod datagrams;
 mod driver;
+mod finalize;
 mod life;
 mod link;
 mod membership;
@@ -19,6 +20,7 @@ mod unacked;
 mod watchdog;
 mod whereabouts;
 
+pub use finalize::{FinalizeError, Finalized, finalize};
 pub use life::{Channel, Life};
 pub use membership::{Config, Membership, StartError};
 pub use operator::{OverrideError, connect_operator, force_eviction};

@@ -16,7 +16,7 @@ use baton_host::{planted, rare};
 use baton_model::{Evicted, HashMap, LifeId, Member, NodeId, View, ViewNumber};
 use baton_storage::Session;
 use parking_lot::{Mutex, RwLock};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 use crate::EndReason;
@@ -102,7 +102,7 @@ impl Life {
     }
 
     /// Sets the handler of a channel. It gets the sender and the message, which
-    /// [`baton_wire::decode`] reads. It runs on the worker that read the message, and must not block.
+    /// [`Self::decode`] reads. It runs on the worker that read the message, and must not block.
     pub fn on_message(
         &self,
         channel: Channel,
@@ -112,6 +112,13 @@ impl Life {
             let earlier = handlers.messages[channel as usize].replace(Box::new(handler));
             assert!(earlier.is_none(), "{channel:?} has a handler already");
         });
+    }
+
+    /// Reads a member's message. If that fails, this life ends: the sender may be waiting for an answer,
+    /// and only a change of view tells it that none will come.
+    pub fn decode<'a, T: Deserialize<'a>>(&self, from: LifeId, bytes: &'a [u8]) -> Option<T> {
+        let end = |error: &_| self.end(format_args!("life {from} sent a bad message: {error}"));
+        baton_wire::decode(bytes).inspect_err(end).ok()
     }
 
     /// Adds a handler for the first view and later ones. It runs on the worker that started the

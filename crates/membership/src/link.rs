@@ -187,7 +187,8 @@ impl Keeper {
         let [from, to] = [self.life.member(), &self.peer].map(|end| (end.life, end.token));
         let purpose = Purpose::Link { from, to, received: self.delivered.get() };
         let secret = &self.life.shared().config.secret;
-        let (sender, mut receiver) = call(&self.peer.peer, secret, purpose).await?;
+        let (sender, mut receiver) =
+            call(&self.peer.peer, secret, self.life.member().levels, purpose).await?;
         Ok(Connection { received: receiver.recv().await?, sender, receiver })
     }
 
@@ -276,7 +277,12 @@ impl Keeper {
 
     fn deliver(&self, channel: u8, body: &[u8]) {
         let handler = self.handlers.get(usize::from(channel)).and_then(Option::as_ref);
-        let handler = handler.expect("every member handles the same channels");
+        let Some(handler) = handler else {
+            let from = self.peer.life;
+            return self
+                .life
+                .end(format_args!("life {from} sent on the unknown channel {channel}"));
+        };
         let is_cut = self.link.is_cut.lock();
         if !*is_cut && !self.life.is_ended() {
             handler(self.peer.life, body);

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use baton_host::{TcpListener, UdpSocket};
-use baton_model::{Member, NodeId, View};
+use baton_model::{Levels, Member, NodeId, View, WrongLevel};
 use baton_storage::{ConnectError, Storage};
 use baton_wire::{Receiver, Secret, Sender};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
@@ -29,6 +29,8 @@ pub struct Config {
     /// Where clients reach this node. Membership only publishes it.
     pub sql: String,
     pub secret: Secret,
+    /// Those of this program, unless a test plays another release.
+    pub levels: Levels,
     pub timing: Timing,
     /// How many buckets the database gets, if this process writes its first view.
     pub buckets: usize,
@@ -40,7 +42,17 @@ impl Config {
     pub fn new(node: NodeId, storage: &str, peer: &str, secret: Secret) -> Self {
         let (storage, peer) = (storage.into(), peer.into());
         let (sql, timing) = Default::default();
-        Self { node, storage, peer, sql, secret, timing, buckets: 4096, handover_locks: 128 << 10 }
+        Self {
+            node,
+            storage,
+            peer,
+            sql,
+            secret,
+            levels: Levels::SUPPORTED,
+            timing,
+            buckets: 4096,
+            handover_locks: 128 << 10,
+        }
     }
 }
 
@@ -136,6 +148,18 @@ impl Membership {
         }
     }
 
+    /// Waits until the view has a level that this process lacks, so that it will never be admitted again.
+    pub async fn outdated(&self) -> WrongLevel {
+        let mut views = self.shared.view.subscribe();
+        loop {
+            let level = views.borrow_and_update().level;
+            if let Err(error) = self.shared.config.levels.require(level, "the cluster") {
+                return error;
+            }
+            views.changed().await.expect("`self` holds the sender");
+        }
+    }
+
     /// The newest view that this process has seen, member or not.
     pub fn view(&self) -> Arc<View> {
         self.shared.view.borrow().clone()
@@ -191,7 +215,7 @@ async fn bind(peer: &mut String) -> Result<(TcpListener, UdpSocket), StartError>
 async fn connect_to_storage(config: &Config) -> Result<Storage, ConnectError> {
     let mut has_said = false;
     loop {
-        match Storage::connect(&config.storage, &config.secret).await {
+        match Storage::connect_supporting(&config.storage, &config.secret, config.levels).await {
             Err(error) if !error.is_permanent() => {
                 if !std::mem::replace(&mut has_said, true) {
                     tracing::info!(%error, "waiting for storage");

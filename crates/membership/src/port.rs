@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_host::{TcpListener, TcpStream};
-use baton_model::{LifeId, View};
+use baton_model::{Levels, LifeId, View};
 use baton_storage::{Fingerprint, Storage};
 use baton_wire::{HANDSHAKE_TIME, Lobby, Path, Protocol, Receiver, Secret, Sender, WireError};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,11 @@ use crate::membership::Shared;
 use crate::{Config, Life};
 
 /// Covers heartbeats, and every message of every channel.
-pub(crate) const PROTOCOL: Protocol = Protocol { name: "peer", version: 7 };
+pub(crate) const VERSION: u32 = 8;
+
+fn protocol(levels: Levels) -> Protocol {
+    Protocol { name: "peer", version: VERSION, levels }
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
@@ -30,21 +34,23 @@ pub(crate) enum Purpose {
 pub(crate) async fn call(
     peer: &str,
     secret: &Secret,
+    levels: Levels,
     purpose: Purpose,
 ) -> Result<(Sender, Receiver), WireError> {
-    let (sender, receiver) = baton_wire::connect(peer, secret, PROTOCOL).await?;
+    let (sender, receiver) = baton_wire::connect(peer, secret, protocol(levels)).await?;
     sender.send(&purpose);
     Ok((sender, receiver))
 }
 
 /// Whether a connection to `peer` can be made, and soon.
 pub(crate) async fn probe(peer: &str, config: &Config) -> bool {
-    let connect = baton_wire::connect(peer, &config.secret, PROTOCOL);
+    let connect = baton_wire::connect(peer, &config.secret, protocol(config.levels));
     matches!(baton_host::timeout(config.timing.give_up(), connect).await, Ok(Ok(_)))
 }
 
 pub(crate) async fn test_path(peer: &str, config: &Config) -> Path {
-    baton_wire::test_path(peer, &config.secret, PROTOCOL, config.timing.silence).await
+    baton_wire::test_path(peer, &config.secret, protocol(config.levels), config.timing.silence)
+        .await
 }
 
 pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>, storage: Storage) {
@@ -74,8 +80,9 @@ async fn has_same_storage(config: &Config, storage: &Storage, theirs: &Fingerpri
 }
 
 async fn greet(stream: TcpStream, shared: Arc<Shared>, storage: Storage) -> Result<(), WireError> {
+    let protocol = protocol(shared.config.levels.since(shared.view.borrow().level));
     let (sender, mut receiver) =
-        baton_wire::accept(stream, &shared.config.secret, PROTOCOL).await?;
+        baton_wire::accept(stream, &shared.config.secret, protocol).await?;
     match receiver.recv().await? {
         Purpose::Operator(theirs) => {
             let is_ours = has_same_storage(&shared.config, &storage, &theirs).await

@@ -43,6 +43,10 @@ number! {
     ViewNumber(u32)
 }
 number! {
+    /// Says which formats and messages the cluster writes. See [`crate::Levels`].
+    Level(u32)
+}
+number! {
     /// A group of blocks whose locks have one master.
     BucketId(u16)
 }

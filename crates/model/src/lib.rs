@@ -2,6 +2,7 @@
 
 pub mod heap;
 mod ids;
+mod level;
 mod maps;
 mod page;
 mod view;
@@ -9,7 +10,10 @@ pub mod waits;
 
 use serde::{Deserialize, Serialize};
 
-pub use ids::{BlockId, BucketId, LifeId, Lsn, NodeId, Slot, Timestamp, Version, ViewNumber};
+pub use ids::{
+    BlockId, BucketId, Level, LifeId, Lsn, NodeId, Slot, Timestamp, Version, ViewNumber,
+};
+pub use level::{Levels, WrongLevel};
 pub use maps::{BlockMap, HashMap, HashSet};
 pub use page::{BLOCK_HEADER, DamagedBlock, Page, checksum};
 pub use view::{Assignment, MAX_MEMBERS, Member, View};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, LifeId, NodeId, Slot, ViewNumber};
+use crate::{BucketId, Level, Levels, LifeId, NodeId, Slot, ViewNumber};
 
 /// Slots are bits in a `u64`.
 pub const MAX_MEMBERS: usize = 64;
@@ -18,6 +18,8 @@ pub struct Member {
     pub token: u64,
     pub sql: String,
     pub peer: String,
+    /// What its program supports.
+    pub levels: Levels,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub struct View {
     pub unretired: Vec<LifeId>,
     /// The last life admitted so far. Every life up to it that is not a member is fenced.
     pub last_life: LifeId,
+    /// What everyone writes at. Every member supports it.
+    pub level: Level,
 }
 
 impl View {

@@ -137,7 +137,7 @@ pub(crate) async fn describe(state: &State) -> Value {
         })
     };
     let (nodes, mirrors) = join(join_all(view.members.iter().map(describe)), state.mirrors()).await;
-    let storage = mirrors.iter().map(|Mirror { address, state, disk_use, uptime }| {
+    let storage = mirrors.iter().map(|Mirror { address, state, disk_use, uptime, .. }| {
         json!({
             "address": address, "state": state.to_string(), "percent": state.percent(),
             "disk_use": disk_use, "uptime_s": uptime.map(|time| time.as_secs()),

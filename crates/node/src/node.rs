@@ -1,6 +1,7 @@
 //! Starts a node, and gives it one life after another.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use baton_sql::Engine;
 use baton_storage::Mirror;
 use baton_transactions::Database;
 use baton_wire::Secret;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use crate::cluster::Changes;
@@ -62,6 +64,8 @@ pub enum StartError {
     Listen { flag: &'static str, address: String, cause: std::io::Error },
     #[error("{0}: run the release of Baton that wrote it")]
     Format(String),
+    #[error(transparent)]
+    WrongLevel(#[from] baton_model::WrongLevel),
     #[error(transparent)]
     Membership(#[from] baton_membership::StartError),
 }
@@ -200,7 +204,10 @@ async fn live(
 ) -> StartError {
     let membership = state.membership();
     loop {
-        let life = membership.join().await;
+        let life = match select(pin!(membership.join()), pin!(membership.outdated())).await {
+            Either::Left((life, _)) => life,
+            Either::Right((error, _)) => return error.into(),
+        };
         let cache = Cache::start(&life, cache.clone());
         let database = Database::start(&life, &cache, transactions.clone());
         let attachment = state.engine.attach(&life, &cache, &database);

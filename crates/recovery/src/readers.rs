@@ -35,7 +35,16 @@ mod tests {
     fn view(members: impl IntoIterator<Item = u32>, dead: impl IntoIterator<Item = u32>) -> View {
         let member = |life| {
             let (life, admitted, (sql, peer)) = (LifeId(life), ViewNumber(1), Default::default());
-            Member { life, node: NodeId(0), slot: Slot(0), admitted, token: 0, sql, peer }
+            Member {
+                life,
+                node: NodeId(0),
+                slot: Slot(0),
+                admitted,
+                token: 0,
+                sql,
+                peer,
+                levels: baton_model::Levels::SUPPORTED,
+            }
         };
         let members = members.into_iter().map(member).collect();
         View { members, unretired: dead.into_iter().map(LifeId).collect(), ..View::default() }

@@ -135,8 +135,10 @@ async fn set_members(storage: &Storage, count: u32) {
         token: 0,
         sql: String::new(),
         peer: String::new(),
+        levels: baton_model::Levels::SUPPORTED,
     };
     let view = View {
+        level: baton_model::Level::FIRST,
         number,
         members: (1..=count).map(member).collect(),
         buckets: Vec::new(),

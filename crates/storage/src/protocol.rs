@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{BlockId, LifeId, Lsn, Page, Version, View, ViewNumber};
+use baton_model::{BlockId, Levels, LifeId, Lsn, Page, Version, View, ViewNumber};
 use baton_wire::Protocol;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,9 @@ use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
 use crate::{Contact, DiskUse, Error, Frontier, Joiner, MirrorState};
 
-pub const PROTOCOL: Protocol = Protocol { name: "storage", version: 6 };
+pub fn protocol(levels: Levels) -> Protocol {
+    Protocol { name: "storage", version: 7, levels }
+}
 
 /// The most bytes that one append may hold.
 pub const MAX_APPEND: usize = 16 << 20;
@@ -153,6 +155,8 @@ pub struct Report {
     pub state: MirrorState,
     pub disk_use: DiskUse,
     pub uptime: Duration,
+    /// What its program supports.
+    pub levels: Levels,
 }
 
 /// The server's first message on a connection that stays open.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{LifeId, NodeId, View};
+use baton_model::{Levels, LifeId, NodeId, View};
 use serde::{Deserialize, Serialize};
 
 /// A process that asks to be admitted.
@@ -14,6 +14,7 @@ pub struct Joiner {
     pub token: u64,
     pub sql: String,
     pub peer: String,
+    pub levels: Levels,
 }
 
 impl Joiner {

@@ -11,6 +11,7 @@ pub struct Mirror {
     /// Unknown while it is unreachable.
     pub disk_use: Option<DiskUse>,
     pub uptime: Option<std::time::Duration>,
+    pub levels: Option<baton_model::Levels>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

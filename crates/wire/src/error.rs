@@ -19,6 +19,8 @@ pub enum WireError {
          version {ours}: run the same release of Baton on both"
     )]
     WrongVersion { protocol: &'static str, ours: u32, theirs: u32 },
+    #[error(transparent)]
+    WrongLevel(#[from] baton_model::WrongLevel),
     #[error("a message was damaged: {0}")]
     Damaged(String),
 }
@@ -26,6 +28,12 @@ pub enum WireError {
 impl WireError {
     /// Whether trying again is pointless until an operator has acted.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, Self::WrongSecret | Self::WrongProtocol { .. } | Self::WrongVersion { .. })
+        matches!(
+            self,
+            Self::WrongSecret
+                | Self::WrongProtocol { .. }
+                | Self::WrongVersion { .. }
+                | Self::WrongLevel(_)
+        )
     }
 }

@@ -1,5 +1,5 @@
 //! A frame is the message's length (4 bytes, little-endian), the message, and a trailer that guards
-//! both: a CRC-32C, or an AES-256-GCM tag whose nonce is the frame's number in its direction.
+//! both: a CRC-32C, or an AES-256-GCM tag ([`crate::cipher`]).
 //!
 //! Clients decide how long some messages are, so no length is an error. A message that is too long for
 //! one frame is cut into several, and the highest bit of the length marks all but the last of them.
@@ -8,10 +8,11 @@
 //! from the lengths how alike the two are.
 
 use baton_model::checksum;
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use ring::aead::AES_256_GCM;
 use serde::{Deserialize, Serialize};
 
 use crate::WireError;
+use crate::cipher::Cipher;
 
 /// The most bytes of a message that one frame holds.
 pub const MAX_FRAME: usize = 64 << 20;
@@ -52,13 +53,12 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, WireError> {
 /// Guards the frames of one direction of one connection.
 pub(crate) enum Guard {
     Checksum,
-    Cipher { key: Box<LessSafeKey>, frames: u64 },
+    Cipher(Box<Cipher>),
 }
 
 impl Guard {
     pub fn cipher(key: &[u8; 32]) -> Self {
-        let key = UnboundKey::new(&AES_256_GCM, key).expect("the key has 256 bits");
-        Self::Cipher { key: Box::new(LessSafeKey::new(key)), frames: 0 }
+        Self::Cipher(Box::new(Cipher::new(key)))
     }
 
     /// Appends the frames of the message that `write` appends.
@@ -84,9 +84,9 @@ impl Guard {
         header.copy_from_slice(&length.to_le_bytes());
         match self {
             Self::Checksum => out.extend(checksum(&out[start..]).to_le_bytes()),
-            Self::Cipher { key, frames } => {
-                let tag = key.seal_in_place_separate_tag(nonce(frames), Aad::from(header), message);
-                out.extend_from_slice(tag.expect("a frame is within AES-GCM's limit").as_ref());
+            Self::Cipher(cipher) => {
+                let tag = cipher.seal(header, message);
+                out.extend_from_slice(tag.as_ref());
             }
         }
     }
@@ -104,9 +104,9 @@ impl Guard {
         let end = frame.len() - self.trailer();
         let is_intact = match self {
             Self::Checksum => frame[end..] == checksum(&frame[..end]).to_le_bytes(),
-            Self::Cipher { key, frames } => {
+            Self::Cipher(cipher) => {
                 let (header, rest) = frame.split_at_mut(HEADER);
-                key.open_in_place(nonce(frames), Aad::from(header), rest).is_ok()
+                cipher.open(header, rest)
             }
         };
         match is_intact {
@@ -118,7 +118,7 @@ impl Guard {
     fn trailer(&self) -> usize {
         match self {
             Self::Checksum => size_of::<u32>(),
-            Self::Cipher { .. } => AES_256_GCM.tag_len(),
+            Self::Cipher(_) => AES_256_GCM.tag_len(),
         }
     }
 }
@@ -126,13 +126,6 @@ impl Guard {
 /// Whether the frame's message goes on in the next frame.
 pub(crate) fn continues(frame: &[u8]) -> bool {
     frame.first_chunk().is_some_and(|&header| u32::from_le_bytes(header) & CONTINUES != 0)
-}
-
-fn nonce(frames: &mut u64) -> Nonce {
-    *frames += 1;
-    let mut nonce = [0; 12];
-    nonce[..8].copy_from_slice(&frames.to_le_bytes());
-    Nonce::assume_unique_for_key(nonce)
 }
 
 #[cfg(test)]

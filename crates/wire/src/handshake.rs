@@ -2,8 +2,9 @@
 //! first the dialer, so that a stranger who connects learns nothing to guess the secret from.
 //!
 //! A hello is `baton` and the protocol's name (16 bytes, padded with zeros), the protocol's version
-//! (4, little-endian), flags (1), and a nonce (32). The keys come from the secret and both hellos,
-//! so each direction of each connection has its own.
+//! (4, little-endian), flags (1), the oldest and the newest level that its sender can work at (4 each),
+//! and a nonce (24). Its length and its first two fields never change, so that any two releases can
+//! tell each other apart. [`crate::noise`] makes the proofs and the keys.
 //!
 //! A dialer may ask for an echo instead of a conversation. After the proofs it sends more bytes than
 //! one packet holds, the listener sends them back, and the connection ends.
@@ -13,10 +14,11 @@ use std::pin::pin;
 use std::time::Duration;
 
 use baton_host::TcpStream;
+use baton_model::{Level, Levels};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::frame::Guard;
-use crate::secret::PROOF;
+use crate::noise::{Exchange, PROOF};
 use crate::{Receiver, Secret, Sender, WireError};
 
 /// The longest that connecting or accepting may take.
@@ -24,34 +26,28 @@ pub const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 
 const NAME: usize = 16;
 const FLAGS: usize = NAME + 4;
-const HELLO: usize = FLAGS + 1 + 32;
+const LEVELS: [usize; 2] = [FLAGS + 1, FLAGS + 5];
+const NONCE: usize = FLAGS + 9;
+const HELLO: usize = NONCE + 24;
 const WANTS_ENCRYPTION: u8 = 1;
 const WANTS_ECHO: u8 = 2;
 /// More than a jumbo frame holds, and little enough for TCP to send without waiting for an answer.
 const ECHO: usize = 12 << 10;
 
-/// What a connection is for. Both sides must agree on it exactly.
+/// What a connection is for. Both sides must have the same name and version, and a level in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Protocol {
     /// At most 11 bytes.
     pub name: &'static str,
+    /// It rises only with a change that no level can bridge, so that all processes must stop for it.
     pub version: u32,
+    pub levels: Levels,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Side {
     Dialer,
     Listener,
-}
-
-impl Side {
-    /// Its own name, and the other side's.
-    fn names(self) -> (&'static str, &'static str) {
-        match self {
-            Self::Dialer => ("dialer", "listener"),
-            Self::Listener => ("listener", "dialer"),
-        }
-    }
 }
 
 /// What a new connection has shown of the path to a server.
@@ -128,8 +124,7 @@ async fn shake(
 ) -> Result<(Sender, Receiver), WireError> {
     let is_local = stream.peer_addr().ip().to_canonical().is_loopback();
     let flags = if secret.encrypt_loopback || !is_local { WANTS_ENCRYPTION } else { 0 };
-    let hellos = prove(&mut stream, secret, protocol, side, flags).await?;
-    let flags = hellos[FLAGS] | hellos[HELLO + FLAGS];
+    let (flags, [sending, receiving]) = prove(&mut stream, secret, protocol, side, flags).await?;
     if flags & WANTS_ECHO != 0 {
         let mut bytes = vec![0; ECHO];
         stream.read_exact(&mut bytes).await?;
@@ -137,39 +132,42 @@ async fn shake(
         return Err(WireError::Closed);
     }
 
-    let guard = |side: &str| match flags & WANTS_ENCRYPTION {
+    let guard = |key| match flags & WANTS_ENCRYPTION {
         0 => Guard::Checksum,
-        _ => Guard::cipher(&secret.derive(&format!("{side}'s key"), &hellos)),
+        _ => Guard::cipher(key),
     };
-    let (us, them) = side.names();
-    let sender = Sender::new(stream.clone(), guard(us));
-    Ok((sender.clone(), Receiver::new(stream, guard(them), sender)))
+    let sender = Sender::new(stream.clone(), guard(&sending));
+    Ok((sender.clone(), Receiver::new(stream, guard(&receiving), sender)))
 }
 
-/// Exchanges hellos and proofs. Returns both hellos, the dialer's first.
+/// Exchanges hellos and proofs. Returns the flags that either side has set, and the keys for sending and
+/// for receiving.
 async fn prove(
     stream: &mut TcpStream,
     secret: &Secret,
     protocol: Protocol,
     side: Side,
     flags: u8,
-) -> Result<Vec<u8>, WireError> {
+) -> Result<(u8, [[u8; 32]; 2]), WireError> {
     let ours = hello(protocol, flags);
     stream.write_all(&ours).await?;
     let theirs = read_hello(stream, &ours, protocol).await?;
 
     let hellos = if side == Side::Dialer { [ours, theirs] } else { [theirs, ours] }.concat();
-    let (us, them) = side.names();
-    let proof = secret.derive(us, &hellos);
+    let mut exchange = Exchange::new(secret, &hellos, side == Side::Dialer);
     if side == Side::Dialer {
-        stream.write_all(&proof).await?;
+        stream.write_all(&exchange.prove()).await?;
     }
-    let is_proved = secret.is_proof(them, &hellos, &read(stream).await?);
+    let verdict = exchange.verify(&read(stream).await?);
     if side == Side::Listener {
         // A false proof tells the dialer what is wrong, where closing would look like an outage.
-        stream.write_all(&if is_proved { proof } else { [0; PROOF] }).await?;
+        stream.write_all(&if verdict.is_ok() { exchange.prove() } else { [0; PROOF] }).await?;
     }
-    if is_proved { Ok(hellos) } else { Err(WireError::WrongSecret) }
+    verdict?;
+    // A process may exit for this, so it is believed only of one that has proved the secret.
+    let [oldest, newest] = LEVELS.map(|at| Level(number_at(&theirs, at)));
+    protocol.levels.require_any(Levels { oldest, newest }, "the other side")?;
+    Ok((flags | theirs[FLAGS], exchange.keys()))
 }
 
 fn hello(protocol: Protocol, flags: u8) -> [u8; HELLO] {
@@ -178,7 +176,10 @@ fn hello(protocol: Protocol, flags: u8) -> [u8; HELLO] {
     hello[..NAME][..name.len()].copy_from_slice(name.as_bytes());
     hello[NAME..FLAGS].copy_from_slice(&protocol.version.to_le_bytes());
     hello[FLAGS] = flags;
-    baton_host::fill_random(&mut hello[FLAGS + 1..]);
+    for (at, level) in LEVELS.into_iter().zip([protocol.levels.oldest, protocol.levels.newest]) {
+        hello[at..][..4].copy_from_slice(&level.0.to_le_bytes());
+    }
+    baton_host::fill_random(&mut hello[NONCE..]);
     hello
 }
 
@@ -188,7 +189,7 @@ async fn read_hello(
     protocol: Protocol,
 ) -> Result<[u8; HELLO], WireError> {
     let theirs: [u8; HELLO] = read(stream).await?;
-    let version = u32::from_le_bytes(*theirs[NAME..].first_chunk().expect("a hello has a version"));
+    let version = number_at(&theirs, NAME);
     if theirs[..NAME] != ours[..NAME] {
         return Err(WireError::WrongProtocol { expected: protocol.name });
     }
@@ -197,6 +198,10 @@ async fn read_hello(
         return Err(WireError::WrongVersion { protocol, ours, theirs: version });
     }
     Ok(theirs)
+}
+
+fn number_at(hello: &[u8; HELLO], at: usize) -> u32 {
+    u32::from_le_bytes(*hello[at..].first_chunk().expect("it lies before the nonce"))
 }
 
 async fn read<const N: usize>(stream: &mut TcpStream) -> Result<[u8; N], WireError> {

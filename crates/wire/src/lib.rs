@@ -4,10 +4,12 @@
 //! postcard messages travel in frames, which are checksummed on loopback and encrypted elsewhere.
 //! A connection has a [`Sender`] that any worker may use without waiting, and one [`Receiver`].
 
+mod cipher;
 mod error;
 mod frame;
 mod handshake;
 mod lobby;
+mod noise;
 mod receiver;
 mod secret;
 mod sender;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::frame::{decode, encode};
 
-pub(crate) const PROOF: usize = 32;
+const PROOF: usize = 32;
 
 #[derive(Clone)]
 pub struct Secret {
@@ -72,7 +72,7 @@ impl Secret {
     }
 
     /// Compares in constant time.
-    pub(crate) fn is_proof(&self, purpose: &str, input: &[u8], proof: &[u8; PROOF]) -> bool {
+    fn is_proof(&self, purpose: &str, input: &[u8], proof: &[u8; PROOF]) -> bool {
         hmac::verify(&self.key, &labelled(purpose, input), proof).is_ok()
     }
 }

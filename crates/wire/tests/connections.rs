@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use baton_model::{Level, Levels};
 use baton_simhost::{Delay, Machine};
 use baton_wire::{
     MAX_FRAME, Path, Protocol, Receiver, Secret, Sender, WireError, accept, connect, test_path,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-const TEST: Protocol = Protocol { name: "test", version: 1 };
+const TEST: Protocol = Protocol { name: "test", version: 1, levels: Levels::SUPPORTED };
 
 type End = Result<(Sender, Receiver), WireError>;
 
@@ -92,6 +93,24 @@ fn both_sides_learn_what_does_not_match() {
                 assert!(error.is_permanent() && error.to_string().contains(advice), "{error}");
             }
         }
+    });
+}
+
+#[test]
+fn two_programs_connect_only_if_they_have_a_level_in_common() {
+    baton_host::run(1, async {
+        let newest = Levels::SUPPORTED.newest;
+        let from =
+            |oldest: Level| Protocol { levels: Levels { oldest, newest: oldest.next() }, ..TEST };
+        let (near, far) = pair((secret(), from(newest)), secret()).await;
+        assert!(near.is_ok() && far.is_ok());
+        let (near, far) = pair((secret(), from(newest.next())), secret()).await;
+        for (error, cause) in [(near.err().unwrap(), "too new"), (far.err().unwrap(), "too old")] {
+            assert!(error.is_permanent() && error.to_string().contains(cause), "{error}");
+        }
+        // A stranger can't make a process believe that it is too old.
+        let (_, far) = pair((Secret::new("other"), from(newest.next())), secret()).await;
+        assert!(matches!(far, Err(WireError::WrongSecret)));
     });
 }
 

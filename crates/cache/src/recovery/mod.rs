@@ -172,7 +172,7 @@ impl Cache {
     }
 
     pub(crate) fn receive_recovery(&self, from: LifeId, bytes: &[u8]) {
-        let (view, message) = baton_wire::decode(bytes).expect("a member sends valid messages");
+        let Some((view, message)) = self.0.life.decode(from, bytes) else { return };
         self.deliver(from, view, message);
     }
 

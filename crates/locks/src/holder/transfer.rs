@@ -269,7 +269,16 @@ mod tests {
         let ([me, master, peer], epoch, block) = ([1, 2, 3].map(LifeId), ViewNumber(1), BlockId(0));
         let member = |life: LifeId| {
             let (node, slot, (sql, peer)) = (NodeId(0), Slot(life.0 as u8), Default::default());
-            Member { life, node, slot, admitted: epoch, token: 0, sql, peer }
+            Member {
+                life,
+                node,
+                slot,
+                admitted: epoch,
+                token: 0,
+                sql,
+                peer,
+                levels: baton_model::Levels::SUPPORTED,
+            }
         };
         let (members, buckets) = ([me, master, peer].map(member), [Assignment { master, epoch }]);
         let (number, members, buckets) = (epoch.next(), members.into(), buckets.into());

@@ -86,7 +86,16 @@ fn admit(view: &mut View, takes_bucket: bool) -> LifeId {
     let life = view.last_life.next();
     let slot = (0..).map(Slot).find(|&slot| view.members.iter().all(|m| m.slot != slot)).unwrap();
     let (node, sql, peer) = (NodeId(slot.0.into()), String::new(), String::new());
-    view.members.push(Member { life, node, slot, admitted: view.number, token: 0, sql, peer });
+    view.members.push(Member {
+        life,
+        node,
+        slot,
+        admitted: view.number,
+        token: 0,
+        sql,
+        peer,
+        levels: baton_model::Levels::SUPPORTED,
+    });
     if takes_bucket {
         view.buckets = vec![Assignment { master: life, epoch: view.number }];
     }

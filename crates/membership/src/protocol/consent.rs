@@ -87,7 +87,7 @@ impl<'a> Poll<'a> {
         })
     }
 
-    /// The joiners that reach storage and, both ways, all who will be members beside them.
+    /// The joiners that support the view's level, and reach storage and, both ways, all who will be members beside them.
     fn admissible(&self, mut seated: Vec<(NodeId, u64)>) -> Vec<Joiner> {
         let voice = |token| self.voices.iter().find(|voice| voice.opinion.token == token);
         let reaches = |from, to| voice(from).is_some_and(|v| v.opinion.reaches.contains(&to));
@@ -97,6 +97,7 @@ impl<'a> Poll<'a> {
                 node != joiner.node && reaches(token, joiner.token) && reaches(joiner.token, token)
             };
             if seated.len() < MAX_MEMBERS
+                && joiner.levels.supports(self.roster.view.level)
                 && voice(joiner.token).is_some_and(|voice| voice.storage_for.is_some())
                 && seated.iter().all(fits)
             {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{Assignment, LifeId, Member, Slot, View};
+use baton_model::{Assignment, Level, LifeId, Member, Slot, View};
 use baton_storage::Joiner;
 
 /// A transaction ID has 24 bits for its life.
@@ -22,7 +22,8 @@ pub(crate) struct Change {
 }
 
 impl Change {
-    /// The view after `last`. The first view of a database gets `buckets` buckets.
+    /// The view after `last`. The first view of a database gets `buckets` buckets, and the newest level
+    /// that its members share.
     pub fn apply(&self, last: &View, buckets: usize) -> View {
         let mut next = last.clone();
         next.number = last.number.next();
@@ -46,7 +47,12 @@ impl Change {
                 token: joiner.token,
                 sql: joiner.sql.clone(),
                 peer: joiner.peer.clone(),
+                levels: joiner.levels,
             });
+        }
+        if next.level == Level::UNSET {
+            let newest = next.members.iter().map(|member| member.levels.newest);
+            next.level = newest.min().unwrap_or(Level::UNSET);
         }
         if next.buckets.is_empty() {
             next.buckets = vec![Assignment { master: LifeId(0), epoch: next.number }; buckets];
@@ -112,13 +118,19 @@ fn deal_buckets(view: &mut View, hand_over: usize) {
 
 #[cfg(test)]
 mod tests {
-    use baton_model::NodeId;
+    use baton_model::{Levels, NodeId};
     use proptest::prelude::*;
 
     use super::*;
 
     fn joiner(node: u16) -> Joiner {
-        Joiner { node: NodeId(node), token: node.into(), sql: String::new(), peer: String::new() }
+        Joiner {
+            node: NodeId(node),
+            token: node.into(),
+            sql: String::new(),
+            peer: String::new(),
+            levels: Levels::SUPPORTED,
+        }
     }
 
     #[test]

@@ -5,3 +5,4 @@ mod crashes;
 mod cuts;
 mod harness;
 mod joins;
+mod levels;

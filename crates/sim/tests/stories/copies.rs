@@ -69,6 +69,7 @@ fn a_life_of_a_copy_gets_no_link_in_place_of_the_originals_life_of_that_number()
             token: joiner.token,
             sql: joiner.sql,
             peer: joiner.peer,
+            levels: baton_model::Levels::SUPPORTED,
         });
         let life = next.last_life;
         assert_eq!(storage.swap_view(next, &roster.joiners).await, Ok(Swap::Installed));

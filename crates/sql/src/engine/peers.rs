@@ -106,9 +106,10 @@ impl Peers {
             asked,
         });
         let handler = peers.clone();
-        life.on_message(Channel::Sql, move |from, bytes| match baton_wire::decode(bytes) {
-            Ok(message) => handler.receive(from, message),
-            Err(error) => tracing::warn!(%from, %error, "ignoring a malformed SQL message"),
+        life.on_message(Channel::Sql, move |from, bytes| {
+            if let Some(message) = handler.life.decode(from, bytes) {
+                handler.receive(from, message);
+            }
         });
         peers
     }

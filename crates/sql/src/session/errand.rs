@@ -251,13 +251,9 @@ impl Conversation<'_> {
         match env.connection.send_errand(home, order, writes).await {
             Ok(Delivery::Committed(reply)) => {
                 self.link.note_commit(Commit::Stored);
-                self.answer_from(pipeline, &reply);
-                Ok(())
+                self.answer_from(pipeline, &reply)
             }
-            Ok(Delivery::Read(reply)) => {
-                self.answer_from(pipeline, &reply);
-                Ok(())
-            }
+            Ok(Delivery::Read(reply)) => self.answer_from(pipeline, &reply),
             Ok(Delivery::Declined(reason)) => {
                 baton_host::rare!("errand: it is declined");
                 if let &[step] = &reason[..] {
@@ -284,9 +280,14 @@ impl Conversation<'_> {
         }
     }
 
-    /// Replies to the pipeline's requests, but for its `Sync`. Nothing here may fail or wait.
-    fn answer_from(&mut self, pipeline: Pipeline, reply: &[u8]) {
-        let mut outputs = baton_wire::decode_each(reply).map(|it| it.expect("a member's reply"));
+    /// Replies to the pipeline's requests, but for its `Sync`. Nothing here may wait. A reply that can't
+    /// be read closes the connection, since the client would take an error for an abort.
+    fn answer_from(&mut self, pipeline: Pipeline, reply: &[u8]) -> Outcome {
+        let mut outputs = baton_wire::decode_each(reply);
+        let unreadable = || {
+            tracing::warn!("the reply to a forwarded transaction could not be read");
+            Err(Stop::Close)
+        };
         let mut steps = pipeline.iter().peekable();
         let mut formats = Formats::new();
         while let Some(request) = self.link.requests.pop_front_if(|it| !matches!(it, Request::Sync))
@@ -308,18 +309,23 @@ impl Conversation<'_> {
                 _ => {
                     steps.next();
                     let tag = loop {
-                        match outputs.next().expect("a reply ends with what was drawn") {
-                            Output::Row(row) => self.link.reply(Reply::DataRow(row.0)),
-                            Output::Tag(tag) => break tag,
-                            Output::Drawn(_) => unreachable!("each statement has its tag"),
+                        match outputs.next() {
+                            Some(Ok(Output::Row(row))) => self.link.reply(Reply::DataRow(row.0)),
+                            Some(Ok(Output::Tag(tag))) => break tag,
+                            _ => return unreadable(),
                         }
                     };
                     self.link.reply(Reply::CommandComplete(tag));
                 }
             }
         }
-        if let Some(Output::Drawn(drawn)) = outputs.next() {
-            self.runner.env.session.drawn.borrow_mut().absorb(drawn);
+        match outputs.next() {
+            Some(Ok(Output::Drawn(drawn))) => {
+                self.runner.env.session.drawn.borrow_mut().absorb(drawn)
+            }
+            None => {}
+            Some(_) => return unreadable(),
         }
+        Ok(())
     }
 }

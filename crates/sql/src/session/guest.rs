@@ -86,7 +86,11 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
 /// Says whether the guest can be used again.
 async fn run(env: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand) -> bool {
     let request = errand.request.clone();
-    let order: Order = baton_wire::decode(&request).expect("a member sends valid errands");
+    let Ok(order) = baton_wire::decode::<Order>(&request) else {
+        tracing::warn!("a forwarded transaction could not be read, so its own node runs it");
+        errand.decline(Bytes::new());
+        return true;
+    };
     let settings = {
         let known = &mut lodge.borrow_mut().settings;
         if !known.contains_key(order.settings) {

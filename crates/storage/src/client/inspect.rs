@@ -33,6 +33,7 @@ impl Storage {
             address,
             state: report.as_ref().map_or(MirrorState::Unreachable, |report| report.state),
             uptime: report.as_ref().map(|report| report.uptime),
+            levels: report.as_ref().map(|report| report.levels),
             disk_use: report.map(|report| report.disk_use),
         }
     }

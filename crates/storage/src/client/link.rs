@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use baton_model::LifeId;
+use baton_model::{Levels, LifeId, WrongLevel};
 use baton_wire::{Path, Receiver, Secret, Sender, WireError, test_path};
 use futures::StreamExt;
 use futures::future::ready;
@@ -18,7 +18,7 @@ use crate::epoch::Epoch;
 use crate::history::{Run, Witness, Witnesses};
 use crate::origin::Origin;
 use crate::protocol::{
-    Greeting, Hello, Opening, PROTOCOL, Purpose, Refusal, Report, Request, Voucher,
+    Greeting, Hello, Opening, Purpose, Refusal, Report, Request, Voucher, protocol,
 };
 use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats, quorum};
@@ -41,6 +41,8 @@ pub enum ConnectError {
         "the servers at {0} and {1} hold different databases; give --storage only one's addresses"
     )]
     Mixture(String, String),
+    #[error(transparent)]
+    WrongLevel(#[from] WrongLevel),
 }
 
 impl ConnectError {
@@ -51,7 +53,9 @@ impl ConnectError {
             Self::TimedOut
             | Self::Empty
             | Self::Refused(Refusal::NotSeated | Refusal::Grown(_)) => false,
-            Self::Refused(Refusal::WrongFolder(_)) | Self::Mixture(..) => true,
+            Self::Refused(Refusal::WrongFolder(_)) | Self::Mixture(..) | Self::WrongLevel(_) => {
+                true
+            }
         }
     }
 }
@@ -67,6 +71,8 @@ pub struct Link {
     /// The addresses that the operator gave.
     pub seeds: Vec<String>,
     secret: Secret,
+    /// What this process supports.
+    pub levels: Levels,
     known: Mutex<Known>,
     /// Copies of what every operation needs, so that it takes no lock. Zero is a missing seat.
     incarnations: [AtomicU64; MAX_MIRRORS],
@@ -133,10 +139,11 @@ pub struct KnownMirror {
 }
 
 impl Link {
-    pub fn new(seeds: Vec<String>, secret: &Secret) -> Self {
+    pub fn new(seeds: Vec<String>, secret: &Secret, levels: Levels) -> Self {
         Self {
             seeds,
             secret: secret.clone(),
+            levels,
             known: Mutex::default(),
             incarnations: Default::default(),
             disks_full: Default::default(),
@@ -224,7 +231,7 @@ impl Link {
     async fn ask_once(&self, address: &str, hello: &Hello) -> Result<Report, ConnectError> {
         in_time(async {
             let (sender, mut receiver) =
-                baton_wire::connect(address, &self.secret, PROTOCOL).await?;
+                baton_wire::connect(address, &self.secret, protocol(self.levels)).await?;
             sender.send(hello);
             Ok(receiver.recv().await?)
         })
@@ -234,7 +241,9 @@ impl Link {
     /// Whether new connections carry full packets to and from a majority of the mirrors.
     pub async fn paths_work(&self, patience: Duration) -> bool {
         let works = async |seat| match self.addresses(seat).first() {
-            Some(to) => test_path(to, &self.secret, PROTOCOL, patience).await == Path::Works,
+            Some(to) => {
+                test_path(to, &self.secret, protocol(self.levels), patience).await == Path::Works
+            }
             None => false,
         };
         let (tests, needed) = ((0..self.mirrors()).map(works), quorum(self.mirrors()));
@@ -250,7 +259,7 @@ impl Link {
     ) -> Result<Connection, ConnectError> {
         in_time(async {
             let (sender, mut receiver) =
-                baton_wire::connect(address, &self.secret, PROTOCOL).await?;
+                baton_wire::connect(address, &self.secret, protocol(self.levels)).await?;
             let opening = {
                 let known = self.known();
                 let (&Known { database, epochs, .. }, mirror) = (&*known, &known.mirrors[seat]);

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::until;
-use baton_model::{LifeId, View};
+use baton_model::{Levels, LifeId, View};
 use baton_wire::Secret;
 
 use crate::protocol::{Answer, Purpose, Request, ToServer};
@@ -49,8 +49,19 @@ impl Storage {
     /// mirrors from those that answer. From then on the client accepts only this database, at this
     /// point in its history or a later one.
     pub async fn connect(addresses: &str, secret: &Secret) -> Result<Self, ConnectError> {
-        let link = Arc::new(Link::new(addresses.split(',').map(str::to_owned).collect(), secret));
+        Self::connect_supporting(addresses, secret, Levels::SUPPORTED).await
+    }
+
+    /// Like [`Self::connect`], as a program that supports these levels. Tests play other releases so.
+    pub async fn connect_supporting(
+        addresses: &str,
+        secret: &Secret,
+        levels: Levels,
+    ) -> Result<Self, ConnectError> {
+        let seeds = addresses.split(',').map(str::to_owned).collect();
+        let link = Arc::new(Link::new(seeds, secret, levels));
         discovery::find_database(&link).await?;
+        levels.require(link.known().roster.view.level, "the cluster")?;
         Ok(Self { fan: Fan::open(None, &link, Purpose::Membership), link })
     }
 
@@ -58,6 +69,11 @@ impl Storage {
     #[expect(clippy::misnamed_getters, reason = "only storage goes by the ID that a set takes")]
     pub fn database(&self) -> u64 {
         self.link.known().first_database
+    }
+
+    /// What this process supports.
+    pub fn levels(&self) -> Levels {
+        self.link.levels
     }
 
     pub fn block_size(&self) -> usize {

@@ -10,7 +10,7 @@ use super::clients::Client;
 use super::connection::Connection;
 use super::service::Service;
 use crate::history::WrongFolder;
-use crate::protocol::{BEAT, Greeting, Hello, Opening, PROTOCOL, Purpose, Refusal, ToServer};
+use crate::protocol::{BEAT, Greeting, Hello, Opening, Purpose, Refusal, ToServer, protocol};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -18,7 +18,9 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, Stranger), id: u64) {
     let (stream, stranger) = caller;
     let handshake = async {
-        let (sender, mut receiver) = baton_wire::accept(stream, &secret, PROTOCOL).await?;
+        // A program that is too old for the view could not be relied on to read what follows.
+        let protocol = protocol(service.link.levels.since(service.decree().view.level));
+        let (sender, mut receiver) = baton_wire::accept(stream, &secret, protocol).await?;
         let hello = receiver.recv::<Hello>().await?;
         Ok::<_, WireError>((sender, receiver, hello))
     };

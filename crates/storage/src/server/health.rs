@@ -63,6 +63,8 @@ pub enum ServerError {
     )]
     Unchecked,
     #[error(transparent)]
+    WrongLevel(#[from] baton_model::WrongLevel),
+    #[error(transparent)]
     Log(crate::Error),
     #[error("{} is not empty; choose another --dir", .0.display())]
     NotEmpty(PathBuf),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use baton_host::blocking;
 use baton_host::disk::{self, ALIGNMENT};
-use baton_model::{BlockId, LifeId, Page, Timestamp, Version, View};
+use baton_model::{BlockId, Level, Levels, LifeId, Page, Timestamp, Version, View};
 use futures::future::LocalBoxFuture;
 use parking_lot::Mutex;
 
@@ -67,14 +67,20 @@ impl Seed {
     }
 
     /// Makes the database, in which all lives up to `last_life` are fenced and retired, and all
-    /// timestamps below `clock` have been issued. Returns the number of blocks.
-    pub async fn finish(mut self, last_life: LifeId, clock: Timestamp) -> Result<u64, ServerError> {
+    /// timestamps below `clock` have been issued. Its blocks were written at `level` or below. Returns
+    /// their number.
+    pub async fn finish(
+        mut self,
+        last_life: LifeId,
+        clock: Timestamp,
+        level: Level,
+    ) -> Result<u64, ServerError> {
         if let Err(error) = self.wait_for_all_but(0).await {
             self.discard().await;
             return Err(error);
         }
         let folder = self.folder;
-        blocking(move || folder.finish(last_life, clock)).await.map(|()| self.blocks)
+        blocking(move || folder.finish(last_life, clock, level)).await.map(|()| self.blocks)
     }
 
     pub(super) fn refuse_unfinished(dir: &Path) -> Result<(), ServerError> {
@@ -133,16 +139,16 @@ impl Folder {
         Ok(pages.iter().map(|page| (page.id, page.version)).collect())
     }
 
-    fn finish(&self, last_life: LifeId, clock: Timestamp) -> Result<(), ServerError> {
+    fn finish(&self, last_life: LifeId, clock: Timestamp, level: Level) -> Result<(), ServerError> {
         let mut record = Record::new(self.files.block_size, super::SEGMENT_SIZE);
         let database = Some(baton_host::random_u64());
         record.place = Place { database, seat: Some(0), is_whole: true, ..Place::default() };
-        let view = Arc::new(View { last_life, ..View::default() });
+        let view = Arc::new(View { last_life, level, ..View::default() });
         record.acceptor.decree = Arc::new(Decree { number: 1, view, ..Decree::default() });
         record.ceiling = clock.0.div_ceil(MAX_MIRRORS as u64);
         record.block_files = self.files.count();
         record.versions = Some(self.table.lock().finish()?);
-        ControlFiles::open(&self.dir)?.0.overwrite(&record.seal(0))?;
+        ControlFiles::open(&self.dir, Levels::SUPPORTED)?.0.overwrite(&record.seal(0))?;
         let mark = self.dir.join(UNFINISHED);
         disk::remove(&mark).map_err(ServerError::io(&mark))?;
         sync_folder(&self.dir)

@@ -81,7 +81,7 @@ impl Service {
         let lock = lock_folder(folder)?;
         Seed::refuse_unfinished(folder)?;
 
-        let (files, saved) = ControlFiles::open(folder)?;
+        let (files, saved) = ControlFiles::open(folder, config.levels)?;
         let is_new = saved.is_none();
         let mut record =
             saved.unwrap_or_else(|| Record::new(config.block_size, config.segment_size));
@@ -108,7 +108,7 @@ impl Service {
         if !is_displaced {
             record.lineage.listed.clone_from(&seeds);
         }
-        let link = Arc::new(Link::new(seeds, &config.secret));
+        let link = Arc::new(Link::new(seeds, &config.secret, config.levels));
         link.known().epochs = Epoch::digest(&record.lineage.epochs);
         link.known().identify(record.place.database, record.origin.as_ref());
         link.known().is_muted = config.is_mirrored() && record.place.needs_others();
@@ -186,6 +186,10 @@ impl Service {
         let (result, after) = (change(&mut acceptor), acceptor.clone());
         self.holds.lock().learn(&after.decree);
         drop(acceptor);
+        // The program was put back to an older release while `baton finalize` ran.
+        if let Err(error) = self.link.levels.require(after.newest().view.level, "the cluster") {
+            self.health.fail(error.into());
+        }
         self.logs.drop_fenced();
         self.blocks.drop_fenced();
         if after.decree.number > before.decree.number {

@@ -217,11 +217,17 @@ async fn poll(round: &mut Round) -> Option<Objection> {
     outcome.await.expect("a vote is never refused")
 }
 
-/// Refuses a view that would bring back a fenced life or a deleted log.
+/// Refuses a view that would bring back a fenced life, a deleted log or an earlier level.
 fn check_succession(current: &View, next: &View) -> Result<(), &'static str> {
     let is_new = |life| current.last_life < life && life <= next.last_life;
     if next.last_life < current.last_life {
         return Err("a view may not forget lives");
+    }
+    if next.level < current.level {
+        return Err("a view may not lower the level");
+    }
+    if !next.members.iter().all(|member| member.levels.supports(next.level)) {
+        return Err("a view may have only members that support its level");
     }
     if !next.lives().all(|life| current.has(life) || is_new(life)) {
         return Err("a view may admit only new lives");

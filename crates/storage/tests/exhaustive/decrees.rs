@@ -42,7 +42,16 @@ impl Set {
     pub fn new(wishes: &[bool], loses_a_disk: bool) -> Self {
         let (node, slot, admitted) = (NodeId(1), Slot(0), ViewNumber(1));
         let (sql, peer) = Default::default();
-        let members = vec![Member { life: LIFE, node, slot, admitted, token: 0, sql, peer }];
+        let members = vec![Member {
+            life: LIFE,
+            node,
+            slot,
+            admitted,
+            token: 0,
+            sql,
+            peer,
+            levels: baton_model::Levels::SUPPORTED,
+        }];
         let with = Arc::new(View { number: admitted, members, last_life: LIFE, ..View::default() });
         let (number, unretired) = (admitted.next(), vec![LIFE]);
         let without = Arc::new(View { number, members: Vec::new(), unretired, ..(*with).clone() });

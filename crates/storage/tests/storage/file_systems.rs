@@ -105,7 +105,10 @@ fn a_restore_keeps_few_files_open_though_each_block_has_its_own() {
     baton_simhost::run(6, async {
         let mut seed = Seed::create("/restored".into(), BLOCK_SIZE, 1).await.unwrap();
         seed.write(|| Vec::from_iter((0..1024).map(|life| page(life << 17, 1)))).await.unwrap();
-        assert_eq!(seed.finish(<_>::default(), <_>::default()).await.unwrap(), 1024);
+        assert_eq!(
+            seed.finish(<_>::default(), <_>::default(), <_>::default()).await.unwrap(),
+            1024
+        );
         let most = Machine::current().disk().most_open();
         assert!(most < 300, "{most} files were open");
     });

@@ -179,6 +179,7 @@ pub fn add_member(view: &mut View, token: u64) {
         token,
         sql: String::new(),
         peer: String::new(),
+        levels: baton_model::Levels::SUPPORTED,
     });
 }
 

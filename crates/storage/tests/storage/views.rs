@@ -9,7 +9,13 @@ use baton_storage::{Error, Joiner, Swap};
 use crate::rig::{Rig, add_member, admit, evict, next_view, page, pause};
 
 fn joiner(token: u64) -> Joiner {
-    Joiner { node: NodeId(1), token, sql: String::new(), peer: String::new() }
+    Joiner {
+        node: NodeId(1),
+        token,
+        sql: String::new(),
+        peer: String::new(),
+        levels: baton_model::Levels::SUPPORTED,
+    }
 }
 
 #[test]

@@ -111,6 +111,7 @@ fn a_survivor_finishes_a_dead_nodes_drop_and_uses_its_reserve() {
             token: 0,
             sql: String::new(),
             peer: String::new(),
+            levels: baton_model::Levels::SUPPORTED,
         };
         survivor.view_changed(&Arc::new(View { members: vec![member], ..View::default() }));
         baton_host::sleep(std::time::Duration::from_secs(1)).await;

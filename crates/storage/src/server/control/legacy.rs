@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use baton_format::legacy::{Positional, Reader, Result};
 use baton_format::{Stores, positions};
+use baton_model::{Level, Levels};
 
 use super::Record;
 use super::messages::*;
@@ -34,7 +35,6 @@ positions! {
     StoredBallot { round, nonce }
     StoredVote { ballot, decree }
     StoredDecree { number, view, ended }
-    StoredView { number, members, buckets, unretired, last_life }
     // A slot was one byte, which reads like any other number since it is below 128.
     StoredMember { life, node, slot, admitted, token, sql, peer }
     StoredLogStarts { journal, limit, lives }
@@ -43,6 +43,18 @@ positions! {
     StoredWanted { from, last_life }
     StoredPosition { life, lsn }
     StoredExtent { life, start, end }
+}
+
+impl Positional for StoredView {
+    fn read(old: &mut Reader<'_>) -> Result<Self> {
+        let mut new = Self::default();
+        (new.number, new.members, new.buckets) = (old.take()?, old.take()?, old.take()?);
+        (new.unretired, new.last_life, new.level) = (old.take()?, old.take()?, Level::FIRST.0);
+        // Its members are dead, but stay in the views that follow until they are evicted.
+        let levels = Levels::only(Level::FIRST);
+        new.members.iter_mut().for_each(|member| member.levels = Stores::store(&levels));
+        Ok(new)
+    }
 }
 
 impl Positional for StoredBuckets {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use baton_format::{Malformed, Stores, message};
-use baton_model::{Assignment, LifeId, Lsn, Member, View, ViewNumber};
+use baton_model::{Assignment, Level, Levels, LifeId, Lsn, Member, View, ViewNumber};
 
 use super::{LogStarts, Record};
 use crate::agreement::{Acceptor, Ballot, Decree};
@@ -69,6 +69,14 @@ impl Stores<(u64, Hold)> for StoredHold {
 
     fn load(self) -> Result<(u64, Hold), Malformed> {
         Ok((self.id, Hold::new(self.wanted.load()?)))
+    }
+}
+
+impl StoredRecord {
+    /// The highest that the folder may have been written at.
+    pub fn level(&self) -> Level {
+        let StoredAcceptor { decree, accepted, .. } = &self.acceptor;
+        Level(accepted.as_ref().map_or(decree, |vote| &vote.decree).view.level)
     }
 }
 
@@ -202,6 +210,11 @@ message! {
         #[prost(message, required, tag = 3)] buckets: StoredBuckets,
         #[prost(uint32, repeated, tag = 4)] unretired: Vec<u32>,
         #[prost(uint32, tag = 5)] last_life: u32,
+        #[prost(uint32, tag = 6)] level: u32,
+    }
+    StoredLevels for Levels {
+        #[prost(uint32, tag = 1)] oldest: u32,
+        #[prost(uint32, tag = 2)] newest: u32,
     }
     StoredMember for Member {
         #[prost(uint32, tag = 1)] life: u32,
@@ -211,6 +224,7 @@ message! {
         #[prost(uint64, tag = 5)] token: u64,
         #[prost(string, tag = 6)] sql: String,
         #[prost(string, tag = 7)] peer: String,
+        #[prost(message, required, tag = 8)] levels: StoredLevels,
     }
 
     StoredLogStarts for LogStarts {

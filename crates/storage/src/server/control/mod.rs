@@ -13,10 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
+use baton_format::{Malformed, Stores};
 use baton_host::disk::{ALIGNMENT, AlignedBuffer};
 use baton_host::planted;
-use baton_model::{BlockId, LifeId, Lsn};
+use baton_model::{BlockId, Level, Levels, LifeId, Lsn};
 use futures::future::join;
+use prost::Message;
 
 use super::ServerError;
 use super::blocks::Root;
@@ -149,7 +151,7 @@ pub struct ControlFiles {
 
 impl ControlFiles {
     /// Returns the newest record, or none if no record was ever saved. Blocks.
-    pub fn open(folder: &Path) -> Result<(Self, Option<Record>), ServerError> {
+    pub fn open(folder: &Path, levels: Levels) -> Result<(Self, Option<Record>), ServerError> {
         let open = |name| {
             let file = File::open(folder.join(name), ALIGNMENT)?;
             file.fill_to(RESERVED)?;
@@ -167,7 +169,7 @@ impl ControlFiles {
         copies.sort_by_key(|(_, copy)| copy.as_ref().ok().map(|(stamp, _)| stamp.place));
         let [(spare, worst), (file, best)] = copies;
         let record = match (best, worst) {
-            (Ok((_, payload)), _) => Some(decode(file.path(), &payload)?),
+            (Ok((_, payload)), _) => Some(decode(file.path(), &payload, levels)?),
             (Err(Flaw::Torn), Err(Flaw::Torn)) => None,
             _ => return Err(ServerError::damaged(folder, "neither control file can be read")),
         };
@@ -202,13 +204,23 @@ impl ControlFiles {
     }
 }
 
-fn decode(path: &Path, payload: &[u8]) -> Result<Record, ServerError> {
+fn decode(path: &Path, payload: &[u8], levels: Levels) -> Result<Record, ServerError> {
+    let damaged = |error| ServerError::damaged(path, error);
     let record = match payload.split_first().expect("no frame is empty") {
-        (&FORMAT, record) => baton_format::decode::<StoredRecord, _>(record),
-        (&format, record) if legacy::FORMATS.contains(&format) => legacy::read(format, record),
+        (&FORMAT, record) => {
+            let stored =
+                StoredRecord::decode(record).map_err(|error| damaged(Malformed::new(error)))?;
+            // This comes first, since a later level may have variants that would pass for damage.
+            levels.require(stored.level(), "the folder")?;
+            stored.load()
+        }
+        (&format, record) if legacy::FORMATS.contains(&format) => {
+            levels.require(Level::FIRST, "the folder")?;
+            legacy::read(format, record)
+        }
         (&found, _) => return Err(ServerError::Format { found, known: FORMAT }),
     };
-    record.map_err(|error| ServerError::damaged(path, error))
+    record.map_err(damaged)
 }
 
 #[cfg(test)]

@@ -36,6 +36,7 @@ fn full_record() -> Record {
             token: u64::MAX - u64::from(n),
             sql: "sql:1".into(),
             peer: "peer:2".into(),
+            levels: Levels::only(Level::FIRST),
         };
         let view = View {
             number: ViewNumber(n + 3),
@@ -43,6 +44,7 @@ fn full_record() -> Record {
             buckets: vec![Assignment { master: LifeId(n + 4), epoch: ViewNumber(n + 5) }; 2],
             unretired: vec![LifeId(n + 6)],
             last_life: LifeId(n + 7),
+            level: Level::FIRST,
         };
         let ended = [(LifeId(n + 8), Lsn(9)..Lsn(10))].into();
         Arc::new(Decree { number: n.into(), view: Arc::new(view), ended })
@@ -109,7 +111,7 @@ fn full_record() -> Record {
 
 fn assert_reads_as(payload: impl FnOnce() -> Vec<u8> + 'static, expected: fn() -> Record) {
     baton_simhost::run(1, async move {
-        let read = decode(Path::new("control.0"), &payload()).unwrap();
+        let read = decode(Path::new("control.0"), &payload(), Levels::SUPPORTED).unwrap();
         assert_eq!(format!("{read:#?}"), format!("{:#?}", expected()));
     });
 }
@@ -139,7 +141,10 @@ fn a_record_of_format_5_is_read() {
 fn an_old_record_that_is_cut_short_is_refused() {
     baton_simhost::run(1, async {
         for length in 1..FORMAT_6.len() {
-            assert!(decode(Path::new("control.0"), &FORMAT_6[..length]).is_err(), "{length}");
+            assert!(
+                decode(Path::new("control.0"), &FORMAT_6[..length], Levels::SUPPORTED).is_err(),
+                "{length}"
+            );
         }
     });
 }

@@ -270,6 +270,7 @@ impl Service {
                 log_bytes: self.logs.disk_use(),
             },
             uptime: self.started.elapsed(),
+            levels: self.link.levels,
         }
     }
 

@@ -84,7 +84,8 @@ impl Service {
         }
         let (number, buckets) = (view.number.next(), view.buckets.clone());
         let unretired = logs.keys().copied().collect();
-        Some((Arc::new(View { number, members: Vec::new(), buckets, unretired, last_life }), logs))
+        let (members, level) = (Vec::new(), view.level);
+        Some((Arc::new(View { number, members, buckets, unretired, last_life, level }), logs))
     }
 
     /// Reads a log from the mirror in `seat`, or else from this folder, for what its appends depend on.

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::random_u64;
+use baton_wire::WireError;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::seating::Obstacle;
+use crate::ConnectError;
 use crate::MirrorState;
 use crate::epoch::Epoch;
 use crate::protocol::Report;
@@ -94,6 +96,12 @@ impl Service {
             let report = baton_host::timeout(SURVEY_TIME, self.link.survey(&address)).await.ok()?;
             match report {
                 Ok(report) => return Some((address, report)),
+                // A mirror that holds data must outlast a stray server at another's address.
+                Err(ConnectError::Wire(WireError::WrongLevel(error)))
+                    if self.record.lock().place.database.is_none() =>
+                {
+                    self.health.fail(error.into())
+                }
                 Err(error) if error.is_permanent() => self.link.report(0, &address, Some(&error)),
                 Err(_) => {}
             }

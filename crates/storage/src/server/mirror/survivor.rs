@@ -35,6 +35,7 @@ impl Service {
         let view = Arc::new(View {
             number: last.view.number.next(),
             members: Vec::new(),
+            level: last.view.level,
             buckets: last.view.buckets.clone(),
             unretired: ended.keys().copied().collect(),
             last_life: skipped.unwrap_or(last.view.last_life),

@@ -1,0 +1,70 @@
+//! Raises the view's level, once every process supports a newer one. See [`baton_model::Levels`].
+
+use baton_model::{Level, Levels, View};
+use baton_storage::{Storage, Swap};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Finalized {
+    Raised(Level),
+    /// No process supports a newer level than this one.
+    Already(Level),
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FinalizeError {
+    #[error("no node is a member, so nothing shows which release the nodes run; start them first")]
+    NoMembers,
+    #[error(
+        "the mirror at {0} does not answer, so its release is unknown; start it or replace it first"
+    )]
+    Unreachable(String),
+    #[error("level {level} is not yet supported by {}; run the new release there first", .behind.join(", "))]
+    Behind { level: Level, behind: Vec<String> },
+    #[error(transparent)]
+    Storage(#[from] baton_storage::Error),
+}
+
+/// It fails if some processes support a newer level and others don't. A node that is neither a member nor
+/// asking to join is not counted, and can come back only with the new release.
+pub async fn finalize(storage: &Storage) -> Result<Finalized, FinalizeError> {
+    // The mirrors say who is asking to join ahead of any answer.
+    storage.view().await;
+    loop {
+        let mut processes = vec![("this program".to_owned(), storage.levels())];
+        for mirror in storage.mirrors().await {
+            let levels = mirror.levels.ok_or(FinalizeError::Unreachable(mirror.address.clone()))?;
+            processes.push((format!("the mirror at {}", mirror.address), levels));
+        }
+        let roster = storage.roster();
+        let view = &roster.view;
+        if view.members.is_empty() {
+            return Err(FinalizeError::NoMembers);
+        }
+        let members = view.members.iter().map(|member| (member.node, member.levels));
+        let nodes = members.chain(roster.joiners.iter().map(|joiner| (joiner.node, joiner.levels)));
+        processes.extend(nodes.map(|(node, levels)| (format!("node {node}"), levels)));
+        let Some(level) = next_level(view.level, processes)? else {
+            return Ok(Finalized::Already(view.level));
+        };
+        // The swap fails if a member or a joiner has come or gone since the roster was read.
+        let next = View { number: view.number.next(), level, ..View::clone(view) };
+        if storage.swap_view(next, &roster.joiners).await? == Swap::Installed {
+            return Ok(Finalized::Raised(level));
+        }
+    }
+}
+
+fn next_level(
+    now: Level,
+    processes: Vec<(String, Levels)>,
+) -> Result<Option<Level>, FinalizeError> {
+    let (level, count) = (now.next(), processes.len());
+    let behind = processes.into_iter().filter(|(_, levels)| !levels.supports(level));
+    match Vec::from_iter(behind.map(|(name, _)| name)) {
+        behind if behind.is_empty() || baton_host::planted!("finalize-leaves-a-process-behind") => {
+            Ok(Some(level))
+        }
+        behind if behind.len() == count => Ok(None),
+        behind => Err(FinalizeError::Behind { level, behind }),
+    }
+}

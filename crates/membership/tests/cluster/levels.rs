@@ -1,0 +1,222 @@
+//! Programs of two releases in one cluster, and the step from one level to the next.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use baton_host::sleep;
+use baton_membership::{Config, FinalizeError, Finalized, Membership, finalize};
+use baton_model::{Level, Levels, NodeId};
+use baton_simhost::Machine;
+use baton_storage::{ConnectError, MirrorState, Server, ServerConfig, Storage};
+use futures::future::{Either, select};
+
+use crate::harness::{for_seeds, ms, secret};
+
+const OLD: Levels = Levels::only(Level(1));
+const NEW: Levels = Levels { oldest: Level(1), newest: Level(2) };
+const NEWER: Levels = Levels { oldest: Level(2), newest: Level(3) };
+
+/// Three mirrors and two nodes.
+struct Mixture {
+    mirrors: [Machine; 3],
+    nodes: [Machine; 2],
+    /// What each process that has stopped by itself has said.
+    last_words: Rc<RefCell<BTreeMap<Machine, String>>>,
+}
+
+impl Mixture {
+    async fn start(levels: Levels) -> Self {
+        let (mirrors, nodes) = (["a", "b", "c"].map(Machine::new), ["x", "y"].map(Machine::new));
+        let cluster = Self { mirrors, nodes, last_words: Rc::default() };
+        cluster.all().for_each(|machine| cluster.run(machine, levels));
+        cluster.settle().await;
+        cluster
+    }
+
+    fn all(&self) -> impl Iterator<Item = Machine> {
+        self.mirrors.into_iter().chain(self.nodes)
+    }
+
+    fn addresses(&self) -> Vec<String> {
+        self.mirrors.iter().map(|mirror| mirror.address(1).to_string()).collect()
+    }
+
+    /// Kills what runs on the machine, and starts a program with these levels.
+    fn run(&self, machine: Machine, levels: Levels) {
+        if machine.is_running() {
+            machine.kill();
+        }
+        let (mirrors, last_words) = (self.addresses(), self.last_words.clone());
+        let node = self.nodes.iter().position(|node| *node == machine);
+        last_words.borrow_mut().remove(&machine);
+        machine.start(2, async move {
+            let address = machine.address(1).to_string();
+            let words = match node {
+                Some(node) => {
+                    let config =
+                        Config::new(NodeId(node as u16), &mirrors.join(","), &address, secret());
+                    run_node(Config { levels, buckets: 8, ..config }).await
+                }
+                None => {
+                    let config = ServerConfig::tiny("/data", address, secret(), 512);
+                    match Server::start(ServerConfig { levels, mirrors, ..config }).await {
+                        Ok(server) => server.run().await.to_string(),
+                        Err(error) => error.to_string(),
+                    }
+                }
+            };
+            last_words.borrow_mut().insert(machine, words);
+        });
+    }
+
+    async fn roll(&self, machines: impl IntoIterator<Item = Machine>, levels: Levels) {
+        for machine in machines {
+            self.run(machine, levels);
+            self.settle().await;
+        }
+    }
+
+    async fn operator(&self, levels: Levels) -> Result<Storage, ConnectError> {
+        Storage::connect_supporting(&self.addresses().join(","), &secret(), levels).await
+    }
+
+    /// Gives the processes time to find each other, and returns the level at which they all run.
+    async fn settle(&self) -> Level {
+        sleep(ms(3000)).await;
+        assert_eq!(*self.last_words.borrow(), BTreeMap::new());
+        let storage = self.operator(NEW).await.unwrap();
+        assert!(storage.mirrors().await.iter().all(|mirror| mirror.state == MirrorState::InSync));
+        let view = storage.view().await;
+        assert_eq!((view.members.len(), storage.roster().joiners.len()), (2, 0));
+        view.level
+    }
+
+    async fn finalize(&self) -> Result<Finalized, FinalizeError> {
+        finalize(&self.operator(NEW).await.unwrap()).await
+    }
+
+    async fn assert_refused(&self, machine: Machine, cause: &str) {
+        sleep(ms(3000)).await;
+        let words = self.last_words.borrow()[&machine].clone();
+        assert!(words.starts_with(cause) && !words.contains('\n'), "{words}");
+    }
+}
+
+async fn run_node(config: Config) -> String {
+    let membership = match Membership::start(config).await {
+        Ok(membership) => membership,
+        Err(error) => return error.to_string(),
+    };
+    loop {
+        match select(Box::pin(membership.join()), Box::pin(membership.outdated())).await {
+            Either::Left((life, _)) => {
+                life.start();
+                life.ended().await;
+            }
+            Either::Right((error, _)) => return error.to_string(),
+        }
+    }
+}
+
+#[test]
+fn a_new_database_starts_at_the_newest_level() {
+    baton_simhost::run(1, async {
+        let cluster = Mixture::start(NEW).await;
+        assert_eq!(cluster.finalize().await, Ok(Finalized::Already(Level(2))));
+    });
+}
+
+async fn go_forward_back_and_forward() {
+    let cluster = Mixture::start(OLD).await;
+    let ([a, b, c], [x, y]) = (cluster.mirrors, cluster.nodes);
+    cluster.roll([a, b, c, x, y], NEW).await;
+    cluster.roll([y, c], OLD).await;
+    let behind = vec![format!("the mirror at {}", c.address(1)), "node 1".to_owned()];
+    let refusal = FinalizeError::Behind { level: Level(2), behind };
+    assert_eq!(cluster.finalize().await, Err(refusal), "a process was left behind");
+    assert_eq!(cluster.settle().await, Level(1));
+
+    cluster.roll([y], NEW).await;
+    c.kill();
+    assert_eq!(cluster.finalize().await, Err(FinalizeError::Unreachable(c.address(1).to_string())));
+    cluster.roll([c], NEW).await;
+    let members = async || cluster.operator(NEW).await.unwrap().view().await.members.clone();
+    let before = members().await;
+    assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(2))));
+    assert_eq!((cluster.settle().await, members().await), (Level(2), before));
+    cluster.all().for_each(|machine| cluster.run(machine, NEWER));
+    assert_eq!(cluster.settle().await, Level(2));
+}
+
+#[test]
+fn any_process_can_go_back_until_the_level_is_raised_which_needs_them_all() {
+    baton_simhost::run(1, go_forward_back_and_forward());
+}
+
+#[test]
+#[should_panic(expected = "a process was left behind")]
+fn a_finalize_that_leaves_a_process_behind_is_noticed() {
+    let planted = Some("finalize-leaves-a-process-behind".to_owned());
+    let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
+    baton_simhost::run_with(config, go_forward_back_and_forward());
+}
+
+#[test]
+fn a_program_that_is_too_old_or_too_new_says_so_and_leaves_its_folder_alone() {
+    for (running, refused, cause) in
+        [(NEW, OLD, "this program is too old"), (OLD, NEWER, "this program is too new")]
+    {
+        baton_simhost::run(1, async move {
+            let cluster = Mixture::start(running).await;
+            let (mirror, node) = (cluster.mirrors[0], cluster.nodes[0]);
+            assert!(
+                cluster.operator(refused).await.is_err_and(|it| it.to_string().starts_with(cause))
+            );
+            cluster.run(node, refused);
+            cluster.assert_refused(node, cause).await;
+
+            mirror.kill();
+            let disk = mirror.disk();
+            let contents = || Vec::from_iter(disk.files().iter().map(|(path, _)| disk.read(path)));
+            let before = contents();
+            cluster.run(mirror, refused);
+            cluster.assert_refused(mirror, cause).await;
+            assert!(contents() == before, "the folder was changed");
+
+            disk.restore(Machine::new("blank").disk().image());
+            cluster.run(mirror, refused);
+            cluster.assert_refused(mirror, cause).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_that_has_dropped_a_level_is_refused_by_mirrors_that_still_have_it() {
+    baton_simhost::run(1, async {
+        let cluster = Mixture::start(OLD).await;
+        cluster.roll(cluster.mirrors, NEW).await;
+        cluster.run(cluster.nodes[0], NEWER);
+        cluster.assert_refused(cluster.nodes[0], "this program is too new for the cluster").await;
+    });
+}
+
+/// Either the level stays, or the old program stops. It never runs on at a level that it lacks.
+#[test]
+fn a_process_that_goes_back_while_the_level_is_raised_never_runs_above_its_own() {
+    for_seeds(|| async {
+        let cluster = Mixture::start(OLD).await;
+        cluster.all().for_each(|machine| cluster.run(machine, NEW));
+        cluster.settle().await;
+        let victim = cluster.all().nth(baton_host::random_u64() as usize % 5).unwrap();
+        let operator = cluster.operator(NEW).await.unwrap();
+        let go_back = async {
+            sleep(ms(baton_host::random_u64() % 8)).await;
+            cluster.run(victim, OLD);
+        };
+        match futures::join!(finalize(&operator), go_back).0 {
+            Ok(_) => cluster.assert_refused(victim, "this program is too old").await,
+            Err(_) => assert_eq!(cluster.settle().await, Level(1)),
+        }
+    });
+}

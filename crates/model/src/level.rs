@@ -1,0 +1,93 @@
+//! Levels, which let programs of two releases share one cluster.
+//!
+//! 1. The view has one level, which only `baton finalize` raises, and which never falls.
+//! 2. A program reads every level that it supports, and writes at the view's, on the wire and on disk.
+//! 3. A program that doesn't support the view's level is refused before it touches any data.
+//! 4. A released type is frozen. A change is a new last variant or a new numbered field, which is
+//!    written only from its level on.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Level;
+
+impl Level {
+    /// That of a new database, until its first members give it their newest. It suits every program.
+    pub const UNSET: Self = Self(0);
+    /// Also that of all that releases up to 0.6 stored.
+    pub const FIRST: Self = Self(1);
+}
+
+/// The levels that a program supports. Both ends are included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Levels {
+    pub oldest: Level,
+    pub newest: Level,
+}
+
+impl Levels {
+    /// This program's. A release supports its own level and the one before it.
+    pub const SUPPORTED: Self = Self::only(Level::FIRST);
+
+    pub const fn only(level: Level) -> Self {
+        Self { oldest: level, newest: level }
+    }
+
+    pub fn supports(self, level: Level) -> bool {
+        level == Level::UNSET || self.meet(Self::only(level))
+    }
+
+    /// Whether they have a level in common.
+    pub fn meet(self, other: Self) -> bool {
+        self.oldest <= other.newest && other.oldest <= self.newest
+    }
+
+    /// Those that are still of use once the view has reached `level`.
+    #[must_use]
+    pub fn since(self, level: Level) -> Self {
+        Self { oldest: level.clamp(self.oldest, self.newest), ..self }
+    }
+
+    /// Fails unless this program, whose levels these are, supports the `level` of `what`.
+    pub fn require(self, level: Level, what: &'static str) -> Result<(), WrongLevel> {
+        match level {
+            Level::UNSET => Ok(()),
+            _ => self.require_any(Self::only(level), what),
+        }
+    }
+
+    /// Likewise, where any of several levels would do.
+    pub fn require_any(self, theirs: Self, what: &'static str) -> Result<(), WrongLevel> {
+        if self.newest < theirs.oldest {
+            Err(WrongLevel::TooOld { what, needed: theirs.oldest, ours: self })
+        } else if theirs.newest < self.oldest {
+            Err(WrongLevel::TooNew { what, reached: theirs.newest, ours: self })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl fmt::Display for Levels {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self { oldest, newest } if oldest == newest => write!(f, "level {newest}"),
+            Self { oldest, newest } => write!(f, "levels {oldest} to {newest}"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WrongLevel {
+    #[error(
+        "this program is too old for {what}, which needs level {needed}, while it supports {ours}: run \
+         a newer release of Baton"
+    )]
+    TooOld { what: &'static str, needed: Level, ours: Levels },
+    #[error(
+        "this program is too new for {what}, which has only reached level {reached}, while it needs \
+         {ours}: upgrade one release at a time, and run `baton finalize` after each"
+    )]
+    TooNew { what: &'static str, reached: Level, ours: Levels },
+}

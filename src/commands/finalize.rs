@@ -1,0 +1,20 @@
+//! `baton finalize`: ends a rolling upgrade by raising the view's level.
+
+use anyhow::Result;
+use baton_membership::{Finalized, finalize};
+use baton_storage::Storage;
+
+use super::say;
+use crate::options::Target;
+
+pub fn run(target: &Target) -> Result<()> {
+    let raise = async |storage: &Storage| Ok(finalize(storage).await?);
+    match baton_host::run(1, target.with_storage(raise))? {
+        Finalized::Raised(level) => say(format_args!(
+            "the cluster is now at level {level}, and no release without that level can join it"
+        )),
+        Finalized::Already(level) => say(format_args!(
+            "the cluster is at level {level} already, the newest that its programs support"
+        )),
+    }
+}

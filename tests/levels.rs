@@ -1,0 +1,182 @@
+//! Fails when a type that is sent or stored changes without a new level. See `docs/formats.md`.
+//!
+//! The source is boiled down to *facts*: one for each struct and each variant that serde encodes, and one
+//! for each numbered field or code. A release records them in `tests/levels/`, by running this test with
+//! `RECORD_LEVEL=1`. From then on none may change, and new ones need a new level.
+
+#![allow(clippy::disallowed_methods, reason = "it reads the repository")]
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use baton_model::{Level, Levels};
+use proc_macro2::{Delimiter, TokenStream, TokenTree};
+use quote::ToTokens;
+use syn::{Attribute, Fields, Item};
+
+const ROOT: &str = env!("CARGO_MANIFEST_DIR");
+/// What these encode never reaches a cluster's processes or its folders.
+const TOOLS: [&str; 5] = ["bench", "compare", "sim", "simhost", "testbed"];
+
+type Facts = BTreeSet<String>;
+
+fn text(tokens: impl ToTokens) -> String {
+    tokens.to_token_stream().to_string().replace(' ', "")
+}
+
+fn attributes(all: &[Attribute], name: &str) -> String {
+    all.iter().filter(|it| it.path().is_ident(name)).map(text).collect()
+}
+
+/// Postcard sends no names, so only the fields' types count, in their order.
+fn layout(fields: &Fields) -> String {
+    let types = fields.iter().map(|field| attributes(&field.attrs, "serde") + &text(&field.ty));
+    types.collect::<Vec<_>>().join(", ")
+}
+
+fn add_items(place: &str, items: &[Item], facts: &mut Facts) {
+    let is_encoded = |attrs| attributes(attrs, "derive").contains("erialize");
+    for item in items {
+        match item {
+            Item::Struct(it) if is_encoded(&it.attrs) => {
+                let options = attributes(&it.attrs, "serde");
+                facts.insert(format!("{place} {}{options} ({})", it.ident, layout(&it.fields)));
+            }
+            Item::Struct(it) => {
+                let numbered = it.fields.iter().map(|it| (attributes(&it.attrs, "prost"), &it.ty));
+                let numbered = numbered.filter(|(number, _)| !number.is_empty());
+                facts.extend(
+                    numbered
+                        .map(|(number, ty)| format!("{place} {} {number}{}", it.ident, text(ty))),
+                );
+            }
+            Item::Enum(it) if is_encoded(&it.attrs) => {
+                for (number, variant) in it.variants.iter().enumerate() {
+                    let (name, fields) = (&variant.ident, layout(&variant.fields));
+                    facts.insert(format!("{place} {} {number} {name} ({fields})", it.ident));
+                }
+            }
+            Item::Macro(it) if it.ident.is_none() => {
+                let name = text(it.mac.path.segments.last());
+                if ["message", "oneof", "codes", "number"].contains(&&*name) {
+                    add_declarations(place, it.mac.tokens.clone(), facts);
+                }
+            }
+            Item::Mod(it) if it.ident != "tests" => {
+                it.content.iter().for_each(|(_, items)| add_items(place, items, facts));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Each pair of braces belongs to the first name or number before it, and commas part what it holds.
+fn add_declarations(place: &str, tokens: TokenStream, facts: &mut Facts) {
+    let mut words = Vec::<String>::new();
+    for token in tokens.into_iter().map(Some).chain([None]) {
+        match token {
+            Some(TokenTree::Group(it)) if it.delimiter() == Delimiter::Brace => {
+                let place = format!("{place} {}", std::mem::take(&mut words)[0]);
+                add_declarations(&place, it.stream(), facts);
+                facts.insert(place);
+            }
+            Some(TokenTree::Group(it)) if text(it.stream()).starts_with("doc=") => {
+                drop(words.pop())
+            }
+            Some(token) if text(&token) != "," => words.push(text(token)),
+            _ if words.is_empty() => {}
+            _ => drop(facts.insert(format!("{place} {}", std::mem::take(&mut words).concat()))),
+        }
+    }
+}
+
+fn facts_of(place: &str, source: &str) -> Facts {
+    let mut facts = Facts::new();
+    add_items(place, &syn::parse_file(source).unwrap().items, &mut facts);
+    facts
+}
+
+fn entries(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
+}
+
+/// A type is named with its crate alone, so that it can move to another file.
+fn facts_of_the_program() -> Facts {
+    let mut facts = Facts::new();
+    for folder in entries(&Path::new(ROOT).join("crates")) {
+        let name = folder.file_name().unwrap().to_str().unwrap();
+        let mut unvisited = Vec::from_iter((!TOOLS.contains(&name)).then(|| folder.join("src")));
+        while let Some(path) = unvisited.pop() {
+            unvisited.extend(entries(&path));
+            if path.extension().is_some_and(|it| it == "rs") {
+                facts.extend(facts_of(name, &fs::read_to_string(path).unwrap()));
+            }
+        }
+    }
+    facts
+}
+
+fn faults(released: &Facts, now: &Facts, has_new_level: bool) -> Vec<String> {
+    let changed =
+        released.difference(now).map(|it| format!("it is released, and has changed: {it}"));
+    let added = now.difference(released).filter(|_| !has_new_level);
+    changed.chain(added.map(|it| format!("it needs a new level: {it}"))).collect()
+}
+
+#[test]
+fn released_types_change_only_by_growing_at_a_new_level() {
+    let path = |level: Level| Path::new(ROOT).join(format!("tests/levels/{level}.txt"));
+    let (Levels { oldest, newest }, now) = (Levels::SUPPORTED, facts_of_the_program());
+    for sample in
+        ["model View (", "model LifeId(u32)", "storage StoredRecord #", "catalog IndexKind"]
+    {
+        assert!(now.iter().any(|fact| fact.starts_with(sample)), "{sample} was not found");
+    }
+    if std::env::var_os("RECORD_LEVEL").is_some() {
+        fs::create_dir_all(path(newest).parent().unwrap()).unwrap();
+        fs::write(path(newest), String::from_iter(now.iter().map(|fact| format!("{fact}\n"))))
+            .unwrap();
+    }
+    let changelog = fs::read_to_string(Path::new(ROOT).join("CHANGELOG.md")).unwrap();
+    for level in (oldest.0..=newest.0).map(Level) {
+        let Ok(record) = fs::read_to_string(path(level)) else {
+            let is_unreleased = level == newest && changelog.contains("\n## Unreleased\n");
+            assert!(is_unreleased, "record level {level} for its release, with RECORD_LEVEL=1");
+            continue;
+        };
+        let faults = faults(&record.lines().map(str::to_owned).collect(), &now, level < newest);
+        assert!(faults.is_empty(), "level {level}: {faults:#?}");
+    }
+}
+
+#[test]
+fn each_kind_of_change_is_told_apart() {
+    const RELEASED: &str = "
+        #[derive(Serialize)] struct Edge { from: u32, to: u64 }
+        #[derive(Serialize)] enum Question { Ping, Cancel(u8) }
+        message! { StoredEdge for Edge { #[prost(uint32, tag = 1)] from: u32, } }
+        oneof! { StoredQuestion in question for Question { 1 => Ping [Question::Ping] {} } }
+        codes! { Kind { Plain = 0, Unique = 1 } }";
+    let [harmless, growth, breakage] = [[true, true], [false, true], [false, false]];
+    for (from, to, passes) in [
+        ("struct Edge { from", "/** A wait. */ struct Edge { waiter", harmless),
+        ("StoredEdge for", "/** A wait. */ StoredEdge for", harmless),
+        ("Cancel(u8)", "Cancel(u8), Release", growth),
+        ("from: u32, }", "from: u32, #[prost(uint64, tag = 2)] to: u64, }", growth),
+        ("{} }", "{} 2 => Pong [Question::Pong] {} }", growth),
+        ("Unique = 1", "Unique = 1, Primary = 2", growth),
+        ("to: u64 }", "to: u64, since: u64 }", breakage),
+        ("from: u32, to: u64", "to: u64, from: u32", breakage),
+        ("Ping, Cancel", "Ping, Release, Cancel", breakage),
+        ("tag = 1", "tag = 2", breakage),
+        ("1 => Ping", "2 => Ping", breakage),
+        ("Unique = 1", "Unique = 2", breakage),
+    ] {
+        assert!(RELEASED.contains(from), "{from}");
+        let (released, now) =
+            (facts_of("", RELEASED), facts_of("", &RELEASED.replacen(from, to, 1)));
+        let verdicts = [false, true].map(|is_new| faults(&released, &now, is_new).is_empty());
+        assert_eq!(verdicts, passes, "{to}");
+    }
+}
