@@ -1,9 +1,11 @@
 //! Asking the other servers about themselves, and finding a database and a seat among them.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::random_u64;
+use baton_model::WrongLevel;
 use baton_wire::WireError;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -92,17 +94,18 @@ impl Service {
         addresses.sort();
         addresses.dedup();
         addresses.retain(|address| *address != self.mirroring.address);
+        let wrong_levels = Cell::new(0);
         let ask = async |address: String| {
             let report = baton_host::timeout(SURVEY_TIME, self.link.survey(&address)).await.ok()?;
             match report {
                 Ok(report) => return Some((address, report)),
-                // A mirror that holds data must outlast a stray server at another's address.
-                Err(ConnectError::Wire(WireError::WrongLevel(error)))
-                    if self.record.lock().place.database.is_none() =>
-                {
-                    self.health.fail(error.into())
+                Err(error) if error.is_permanent() => {
+                    self.link.report(0, &address, Some(&error));
+                    if let ConnectError::Wire(WireError::WrongLevel(error)) = error {
+                        wrong_levels.update(|count| count + 1);
+                        self.stop_if_outvoted(error, wrong_levels.get());
+                    }
                 }
-                Err(error) if error.is_permanent() => self.link.report(0, &address, Some(&error)),
                 Err(_) => {}
             }
             None
@@ -116,6 +119,15 @@ impl Service {
             }
         }
         survey
+    }
+
+    /// `count` servers have no level in common with this program. A mirror with data must outlast one stray
+    /// server at another's address.
+    fn stop_if_outvoted(&self, error: WrongLevel, count: usize) {
+        let has_missed_a_level = matches!(error, WrongLevel::TooOld { .. }) && count > 1;
+        if has_missed_a_level || self.record.lock().place.database.is_none() {
+            self.health.fail(error.into());
+        }
     }
 
     /// Gives an empty folder the others' database, or a new one if they are all empty. Leaves in the
