@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use baton_host::{TcpListener, UdpSocket};
-use baton_model::{Levels, Member, NodeId, View, WrongLevel};
+use baton_model::{Levels, Member, NodeId, View};
 use baton_storage::{ConnectError, Storage};
 use baton_wire::{Receiver, Secret, Sender};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
@@ -145,18 +145,6 @@ impl Membership {
                 Some(_) => {}
             }
             lives.changed().await.expect("`self` holds the sender");
-        }
-    }
-
-    /// Waits until the view has a level that this process lacks, so that it will never be admitted again.
-    pub async fn outdated(&self) -> WrongLevel {
-        let mut views = self.shared.view.subscribe();
-        loop {
-            let level = views.borrow_and_update().level;
-            if let Err(error) = self.shared.config.levels.require(level, "the cluster") {
-                return error;
-            }
-            views.changed().await.expect("`self` holds the sender");
         }
     }
 

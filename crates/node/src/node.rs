@@ -204,10 +204,11 @@ async fn live(
 ) -> StartError {
     let membership = state.membership();
     loop {
-        let life = match select(pin!(membership.join()), pin!(membership.outdated())).await {
-            Either::Left((life, _)) => life,
-            Either::Right((error, _)) => return error.into(),
-        };
+        let life =
+            match select(pin!(membership.join()), pin!(membership.storage().outdated())).await {
+                Either::Left((life, _)) => life,
+                Either::Right((error, _)) => return error.into(),
+            };
         let cache = Cache::start(&life, cache.clone());
         let database = Database::start(&life, &cache, transactions.clone());
         let attachment = state.engine.attach(&life, &cache, &database);

@@ -109,7 +109,7 @@ async fn run_node(config: Config) -> String {
         Err(error) => return error.to_string(),
     };
     loop {
-        match select(Box::pin(membership.join()), Box::pin(membership.outdated())).await {
+        match select(Box::pin(membership.join()), Box::pin(membership.storage().outdated())).await {
             Either::Left((life, _)) => {
                 life.start();
                 life.ended().await;

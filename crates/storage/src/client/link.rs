@@ -136,6 +136,8 @@ pub struct KnownMirror {
     pub trouble: Option<String>,
     /// Whether `trouble` is one that an operator must see to.
     is_refused: bool,
+    /// Set while it refuses this program as too old.
+    pub outdated: Option<WrongLevel>,
 }
 
 impl Link {
@@ -386,7 +388,14 @@ impl Link {
             return;
         }
         (mirror.trouble, mirror.is_refused) = (trouble, is_refused);
+        mirror.outdated = match failure {
+            Some(ConnectError::Wire(WireError::WrongLevel(error @ WrongLevel::TooOld { .. }))) => {
+                Some(*error)
+            }
+            _ => None,
+        };
         drop(known);
+        self.roster_changed.notify_waiters();
         match failure {
             None => tracing::info!(address, "storage is back"),
             Some(error) if is_refused => tracing::error!(address, %error, "refusing storage"),

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::until;
-use baton_model::{Levels, LifeId, View};
+use baton_model::{Levels, LifeId, View, WrongLevel};
 use baton_wire::Secret;
 
 use crate::protocol::{Answer, Purpose, Request, ToServer};
@@ -98,6 +98,18 @@ impl Storage {
             let roster = &self.link.known().roster;
             let same = roster.view.number == known.view.number && roster.joiners == known.joiners;
             (!same).then(|| roster.clone())
+        })
+        .await
+    }
+
+    /// Waits until the view has a level that this program lacks. If it was not connected when the level
+    /// rose, it learns that from a majority of the mirrors refusing it.
+    pub async fn outdated(&self) -> WrongLevel {
+        until(&self.link.roster_changed, || {
+            let Known { roster, mirrors, seats, .. } = &*self.link.known();
+            let mut refusals = mirrors.iter().filter_map(|mirror| mirror.outdated);
+            let seen = self.link.levels.require(roster.view.level, "the cluster").err();
+            seen.or_else(|| refusals.nth(quorum(seats.len()) - 1))
         })
         .await
     }
