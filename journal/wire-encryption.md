@@ -14,3 +14,15 @@ nonces. An ephemeral key exchange would fit in the greeting, under a new protoco
 
 Heartbeats are datagrams, with no connection to count frames on, and every process has the same key. Their
 nonce is a keyed hash of the message, which needs no state and no randomness.
+
+## Forward secrecy, and keys that change
+
+The handshake is now `Noise_NNpsk0_25519_AESGCM_SHA256`, from `snow`, with both greetings as its prologue. The objection above was to Noise's messages, so only its two keys are taken, and the frames stay as
+they were. Its two messages take the places of the two HMAC proofs, so a connection needs no further round trip. The dialer still proves first, which lets a listener try a second secret one day. `snow` takes its randomness
+from the host, so simulated runs repeat.
+
+Each side computes two X25519 multiplications for each connection. That is 3.2% of the simulator's processor time, by `perf record` over six random seeds of the debug build. Skipping the exchange on loopback was set aside,
+since most tests of real processes would then run another handshake than a cluster does.
+
+A connection never changed its key, and a busy link passes AES-GCM's limit of 2^24 records of 16 KiB within an hour. Each direction now replaces its key with a hash of it after 65,536 frames or 1 GiB. Both ends count, so no message is needed.
+A change by the clock would have needed one. Heartbeats keep their fixed key.
