@@ -33,3 +33,11 @@ tells it not to. A forwarded transaction that can't be read is declined. A reply
 their declarations with `syn` instead. Level 1 is recorded when it is released, and until then the test of the real tree only checks that it finds the types.
 
 **Not done.** No message or record differs between two levels yet, so nothing has been tested that writes by the level. The random simulator runs one level. The upgrade of definitions still runs before the nodes serve.
+
+**Tests that had passed by luck.** The handshake draws more random bytes, which changes every simulated run. Three tests then failed, and each failed as well without the change once only its seed was varied.
+
+| Test | Without the change | What was done |
+| --- | --- | --- |
+| `a_load_that_one_node_serves_does_not_crawl_on_eight` | 13 of 60 seeds had a wait of over 5 s (25 of 60 with it) | Nothing. It is a real collapse of hot rows. The test passed again after other work on holds |
+| `a_backup_that_waits_for_an_epoch_holds_only_what_its_cut_leaves` | 1 of 60 even seeds never came to an epoch (4 of 60 with it), and the test needs three particular ones to | Nothing, since later commits moved the seeds again |
+| `whatever_three_mirrors_reported_survives` | Seed 333, and no other of 360 | The test was wrong. A mirror that restarts while another's disk is empty can lead to an epoch, which ends every life by design, and its load stopped at that. It now goes on, and checks the logs that the epoch ended. An epoch in any other round still fails it |

@@ -1,17 +1,17 @@
 //! Random work, checked against a record of everything that storage has reported.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::catch_unwind;
 use std::rc::Rc;
 use std::time::Duration;
 
 use baton_host::Task;
-use baton_model::{BlockId, Lsn};
+use baton_model::{BlockId, LifeId, Lsn, View};
 use baton_simhost::Config;
-use baton_storage::{Error, Found, Session, Storage};
+use baton_storage::{Error, Found, Session, Storage, Swap};
 
-use crate::rig::{admit, evict, page, pattern, pause, retire};
+use crate::rig::{add_member, admit, next_view, page, pattern, pause};
 
 const BLOCKS: u64 = 60;
 
@@ -81,11 +81,11 @@ impl Life {
         Self { session, log, work }
     }
 
-    /// Checks the log of this evicted life, and that it is final.
-    async fn check_log(self, storage: &Storage, reader: &Session) {
+    /// Checks the log of this evicted life, and that it is final. Fails if the reader does.
+    async fn check_log(&mut self, storage: &Storage, reader: &Session) -> Result<(), Error> {
         let life = self.session.life();
-        let extent = reader.log_extent(life).await.unwrap();
-        for task in self.work {
+        let extent = reader.log_extent(life).await?;
+        for task in self.work.drain(..) {
             let ended = baton_host::timeout(Duration::from_secs(20), task).await;
             assert_eq!(ended, Ok(Err(Error::Fenced)));
         }
@@ -95,13 +95,19 @@ impl Life {
         let is_needed = |&&(at, len): &&(u64, usize)| at + len as u64 > trimmed;
         let first = self.log.borrow().sent.iter().find(is_needed).map_or(trimmed, |&(at, _)| at);
         let needed = extent.start.max(Lsn(first))..extent.end;
-        let found = reader.read_log(life, needed.clone()).await.unwrap();
-        assert_eq!(reader.log_extent(life).await, Ok(extent.clone()), "a dead log changed");
+        let found = reader.read_log(life, needed.clone()).await?;
+        assert_eq!(reader.log_extent(life).await?, extent, "a dead log changed");
         let log = self.log.borrow();
         assert!(extent.start.0 <= log.trimmed && log.durable <= extent.end.0, "a log lost appends");
         let kept = log.sent.iter().filter(|(at, _)| needed.contains(&Lsn(*at)));
         assert!(found == kept.map(|&(at, len)| pattern(at, len)).collect::<Vec<_>>());
+        Ok(())
     }
+}
+
+/// Only an epoch skips lives.
+pub fn has_epoch_between(earlier: &View, later: &View) -> bool {
+    later.last_life.0 >= earlier.last_life.0 + (1 << 16)
 }
 
 async fn ticks(session: Session, reported: Rc<RefCell<Reported>>) -> Result<(), Error> {
@@ -192,12 +198,18 @@ pub struct Load {
     storage: Storage,
     reported: Rc<RefCell<Reported>>,
     lives: Vec<Life>,
+    /// An epoch ends every life, and must lose nothing. Unless this is set, it fails the test.
+    pub expects_epochs: bool,
 }
 
 impl Load {
     pub async fn begin(storage: &Storage) -> Self {
-        let mut load =
-            Self { storage: storage.clone(), reported: Rc::default(), lives: Vec::new() };
+        let mut load = Self {
+            storage: storage.clone(),
+            reported: Rc::default(),
+            lives: Vec::new(),
+            expects_epochs: false,
+        };
         for _ in 0..2 {
             load.lives.push(Life::begin(admit(storage).await, &load.reported));
         }
@@ -207,12 +219,52 @@ impl Load {
     /// Evicts one life after a while, checks its log, and admits another.
     pub async fn replace_a_life(&mut self) {
         pause(below(1000)).await;
-        let victim = self.lives.swap_remove(below(2) as usize);
-        let life = victim.session.life();
-        evict(&self.storage, life).await;
-        victim.check_log(&self.storage, &self.lives[0].session).await;
-        retire(&self.storage, life).await;
-        self.lives.push(Life::begin(admit(&self.storage).await, &self.reported));
+        let mut ended = vec![self.lives.swap_remove(below(2) as usize)];
+        self.evict(ended[0].session.life()).await;
+        while let Some(mut victim) = ended.pop() {
+            let life = victim.session.life();
+            match victim.check_log(&self.storage, &self.lives[0].session).await {
+                Ok(()) => self.change_view(|view| view.unretired.retain(|&it| it != life)).await,
+                Err(Error::Fenced) if self.expects_epochs => {
+                    let view = self.storage.view().await;
+                    assert!(view.members.is_empty(), "a life was fenced without an epoch");
+                    ended.extend([self.lives.remove(0), victim]);
+                    self.admit().await;
+                }
+                Err(error) => panic!("the log of life {life} can't be read: {error}"),
+            }
+        }
+        self.admit().await;
+    }
+
+    async fn admit(&mut self) {
+        let admitted = Cell::new(LifeId(0));
+        self.change_view(|view| {
+            add_member(view, 0);
+            admitted.set(view.last_life);
+        })
+        .await;
+        self.lives.push(Life::begin(self.storage.session(admitted.get()), &self.reported));
+    }
+
+    async fn evict(&self, life: LifeId) {
+        self.change_view(|view| {
+            assert!(view.has(life) || self.expects_epochs);
+            let evicted = view.members.extract_if(.., |member| member.life == life);
+            view.unretired.extend(evicted.map(|member| member.life));
+        })
+        .await;
+    }
+
+    async fn change_view(&self, change: impl Fn(&mut View)) {
+        loop {
+            let view = self.storage.view().await;
+            match self.storage.swap_view(next_view(&view, &change), &[]).await {
+                Ok(Swap::Outdated(roster))
+                    if self.expects_epochs && has_epoch_between(&view, &roster.view) => {}
+                outcome => return assert_eq!(outcome, Ok(Swap::Installed)),
+            }
+        }
     }
 
     /// How many appends, ticks, reads and writes have ended.
@@ -226,11 +278,11 @@ impl Load {
     }
 
     /// Checks that storage still has all that it reported.
-    pub async fn finish(self) {
+    pub async fn finish(mut self) {
         let reader = admit(&self.storage).await;
-        for life in self.lives {
-            evict(&self.storage, life.session.life()).await;
-            life.check_log(&self.storage, &reader).await;
+        for mut life in std::mem::take(&mut self.lives) {
+            self.evict(life.session.life()).await;
+            life.check_log(&self.storage, &reader).await.unwrap();
         }
         let ids: Vec<_> = self.reported.borrow().versions.keys().copied().collect();
         for id in ids {

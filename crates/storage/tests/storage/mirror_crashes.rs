@@ -6,7 +6,7 @@ use std::rc::Rc;
 use baton_simhost::{Delay, DiskImage, Machine};
 use baton_storage::Storage;
 
-use crate::load::{Load, below, passes, seeds};
+use crate::load::{Load, below, has_epoch_between, passes, seeds};
 use crate::rig::{Rig, Set, in_sync, pause};
 
 /// A fault that loses nothing durable, and its end.
@@ -56,7 +56,7 @@ async fn faults(set: Set, storage: Storage, is_over: Rc<Cell<bool>>) {
     };
     while !is_over.get() {
         let (victim, bystander) = (&set.0[below(3) as usize], set.0[below(3) as usize].machine);
-        let older = victim.machine.disk().image();
+        let (older, view) = (victim.machine.disk().image(), storage.roster().view);
         storm().await;
         settle(&set, &storage).await;
         // What a mirror misses now is on just two disks when one of them is lost.
@@ -64,7 +64,11 @@ async fn faults(set: Set, storage: Storage, is_over: Rc<Cell<bool>>) {
         let link = links[below(2) as usize];
         link.hold();
         pause(below(200)).await;
-        if below(2) == 0 {
+        let others = || set.0.iter().filter(|rig| rig.machine != victim.machine);
+        let others_starts = || others().map(|rig| rig.starts.get()).sum::<u32>();
+        let starts = others_starts();
+        let is_emptied = below(2) == 0;
+        if is_emptied {
             victim.restart_on(DiskImage::default());
             pause(below(200)).await;
             link.reset_connections();
@@ -76,6 +80,9 @@ async fn faults(set: Set, storage: Storage, is_over: Rc<Cell<bool>>) {
             link.heal();
         }
         settle(&set, &storage).await;
+        // A mirror that restarts while another's disk is empty may have nobody to prove its folder.
+        let may_need_epoch = is_emptied && others_starts() > starts;
+        assert!(may_need_epoch || !has_epoch_between(&view, &storage.roster().view));
     }
 }
 
@@ -84,6 +91,7 @@ async fn scenario() {
     let is_over = Rc::new(Cell::new(false));
     let faults = baton_host::spawn_task(faults(set.clone(), storage.clone(), is_over.clone()));
     let mut load = Load::begin(&storage).await;
+    load.expects_epochs = true;
     for _ in 0..8 {
         load.replace_a_life().await;
     }

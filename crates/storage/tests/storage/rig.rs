@@ -1,6 +1,6 @@
 //! A server on a machine of its own, and helpers that stand in for membership.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
@@ -30,6 +30,8 @@ pub struct Rig {
     pub create: bool,
     pub sole_survivor: bool,
     pub hold_bytes: u64,
+    /// How often the server has been started.
+    pub starts: Rc<Cell<u32>>,
     stopped_by: Rc<RefCell<Option<String>>>,
 }
 
@@ -41,6 +43,7 @@ impl Rig {
             create: true,
             sole_survivor: false,
             hold_bytes: u64::MAX,
+            starts: Rc::default(),
             stopped_by: Rc::default(),
         }
     }
@@ -61,6 +64,7 @@ impl Rig {
         if self.machine.is_running() {
             self.machine.kill();
         }
+        self.starts.update(|starts| starts + 1);
         let config = ServerConfig {
             mirrors: self.mirrors.clone(),
             create: self.create,
