@@ -1,0 +1,9 @@
+# What held storage back
+
+## The questions
+
+Four cores are full at 3,200 a second, so they can't tell a stall from a lack of processor time. On 32 cores, with 3 ms on every link between servers:
+what do transactions wait for when the caches hold a seventh of the data, and why does the rate slump half a minute into a run?
+
+The 32 cores showed neither: 13,400 and 17,000 a second with small caches, and no slump in 55 s of uniform keys. The relay that adds the delay was the limit.
+So the question for separate machines is: which queue is full there, in storage's server, on its link, or in the nodes?
