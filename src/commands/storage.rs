@@ -8,6 +8,9 @@ use baton_storage::{Server, ServerConfig};
 
 use crate::{machine, memory, options};
 
+/// What block files leave of the limit on open files: enough for the connections of 64 nodes.
+const OTHER_FILES: usize = 3072;
+
 #[derive(clap::Args)]
 pub struct Options {
     /// Where the data is kept. An empty folder becomes a copy of its mirrors
@@ -62,6 +65,7 @@ pub fn run(options: Options) -> Result<()> {
         accept_older: options.accept_older,
         cache_bytes: bytes / 3 * 2,
         log_memory: bytes / 3,
+        open_files: usual.open_files.max(machine::most_files().saturating_sub(OTHER_FILES)),
         queued_append_bytes: usual.queued_append_bytes.min(bytes / 4),
         ..usual
     };

@@ -73,6 +73,8 @@ pub struct ServerConfig {
     pub log_memory: usize,
     /// While this many bytes of appends wait for the disk, no more are read.
     pub queued_append_bytes: usize,
+    /// How many block files are kept open. A round of writes may open up to 512 more.
+    pub open_files: usize,
     /// How many timestamps each save of the clock allows.
     pub clock_reserve: u64,
     /// The pause after each few blocks that a mirror reads back to find damage.
@@ -98,6 +100,7 @@ impl ServerConfig {
             cache_bytes: 4 << 30,
             log_memory: 2 << 30,
             queued_append_bytes: 64 << 20,
+            open_files: blocks::FEW_OPEN_FILES,
             clock_reserve: 1 << 24,
             scrub_pause: Duration::from_millis(50),
             hold_bytes: 4 << 30,

@@ -1,7 +1,6 @@
 //! Blocks in their places: sparse files, each of which covers one run of block IDs.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
 
@@ -16,7 +15,8 @@ use crate::server::file::{File, list_numbered, numbered, sync_folder};
 
 /// 1 GiB of 8 KiB blocks.
 const BLOCKS_PER_FILE: u64 = 1 << 17;
-const MAX_OPEN_FILES: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+/// How many are kept open, unless the process is known to have room for more.
+pub const FEW_OPEN_FILES: usize = 256;
 
 /// Calls that touch the disk block.
 pub struct BlockFiles {
@@ -25,6 +25,7 @@ pub struct BlockFiles {
     /// The files whose creation is durable, and how many places each covers.
     existing: Mutex<BTreeMap<u64, u64>>,
     open: Mutex<LruCache<u64, File, FixedState>>,
+    most_open: usize,
     /// Shared by the writes of blocks, which a reservation may have to lock out.
     writers: RwLock<()>,
 }
@@ -47,14 +48,18 @@ impl BlockFiles {
             let cause = format!("it holds {} of its {expected} files", existing.len());
             return Err(ServerError::damaged(&folder, cause));
         }
-        let open = LruCache::with_hasher(MAX_OPEN_FILES, FixedState::default());
         Ok(Self {
             folder,
             block_size,
             existing: Mutex::new(existing),
-            open: Mutex::new(open),
+            open: Mutex::new(LruCache::unbounded_with_hasher(FixedState::default())),
+            most_open: FEW_OPEN_FILES,
             writers: RwLock::default(),
         })
+    }
+
+    pub fn keeping_open(self, most_open: usize) -> Self {
+        Self { most_open, ..self }
     }
 
     pub fn count(&self) -> usize {
@@ -86,7 +91,11 @@ impl BlockFiles {
             sync_folder(&self.folder)?;
             self.existing.lock().entry(number).or_default();
         }
-        self.open.lock().put(number, file.clone());
+        let mut open = self.open.lock();
+        open.put(number, file.clone());
+        if open.len() > self.most_open {
+            open.pop_lru();
+        }
         Ok((file, offset))
     }
 

@@ -10,6 +10,7 @@ mod memory;
 mod ranges;
 mod reader;
 mod restart;
+mod side_by_side;
 mod staging;
 mod table;
 mod writer;
@@ -31,7 +32,7 @@ use super::{ServerConfig, ServerError};
 use crate::Error;
 use changes::{Change, Written};
 use damage::Damage;
-pub use files::{BlockFiles, end_of_file};
+pub use files::{BlockFiles, FEW_OPEN_FILES, end_of_file};
 use memory::Memory;
 use reader::Reader;
 use staging::{Batch, SLOTS, Staging};
@@ -96,7 +97,8 @@ impl Blocks {
         health: &Arc<Health>,
     ) -> Result<Self, ServerError> {
         let files =
-            BlockFiles::open(config.dir.join("blocks"), record.block_size, record.block_files)?;
+            BlockFiles::open(config.dir.join("blocks"), record.block_size, record.block_files)?
+                .keeping_open(config.open_files);
         let (staging, found) = Staging::open(config.dir.join("staging"), record)?;
         // A block would otherwise show part of a transaction whose log is gone.
         let is_ahead = |batch: &Batch| batch.follows > health.journal.load(SeqCst);

@@ -1,9 +1,9 @@
 //! Writes blocks in batches, each first to the staging file and then to its places (rule 3).
 //!
-//! One thread stages. Another meanwhile takes all the batches that are staged, and places them with
-//! one sync. A batch counts as stored once it is staged, and is confirmed once it is in place, so a
-//! confirmed block never has the staging file as its only copy. The table of versions is written
-//! out in the background, twice in each lap of the list of writes.
+//! One thread stages. Another meanwhile takes all the batches that are staged, and places them in one
+//! round of writes and one of syncs. A batch counts as stored once it is staged, and is confirmed once
+//! it is in place, so a confirmed block never has the staging file as its only copy. The table of
+//! versions is written out in the background, twice in each lap of the list of writes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,16 +11,14 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use baton_host::{observe, planted, rare, until_true};
 use baton_model::{BlockId, Page};
-use futures::future::join_all;
 
+use super::side_by_side::side_by_side;
 use super::staging::{Batch, MAX_BATCH, SLOTS, Staging};
 use super::{Author, Blocks, Write};
 use crate::Error;
 use crate::protocol::Answer;
 use crate::server::ServerError;
 use crate::server::clients::Replier;
-
-const WRITING_THREADS: usize = 8;
 
 /// What waits for the thread that places blocks.
 #[derive(Default)]
@@ -218,18 +216,16 @@ impl Blocks {
     }
 
     async fn place(&self, pages: &[Page]) -> Result<(), ServerError> {
-        let extents = Arc::new(self.files.extents(pages)?);
-        let share = |thread: usize| {
-            let (files, extents) = (self.files.clone(), extents.clone());
-            baton_host::blocking(move || {
-                let mut share = extents.iter().skip(thread).step_by(WRITING_THREADS);
-                share.try_for_each(|extent| files.write(extent))
-            })
-        };
-        let shares = join_all((0..WRITING_THREADS.min(extents.len())).map(share)).await;
-        shares.into_iter().collect::<Result<(), _>>()?;
-        let mut by_file = extents.chunk_by(|a, b| a.file.path() == b.file.path());
-        by_file.try_for_each(|extents| extents[0].file.sync())
+        let (extents, files) = (self.files.extents(pages)?, self.files.clone());
+        let by_file = extents.chunk_by(|a, b| a.file.path() == b.file.path());
+        let mut written = Vec::from_iter(by_file.map(|extents| extents[0].file.clone()));
+        side_by_side(extents, move |extent| files.write(&extent)).await?;
+        // In a large database nearly every block is in a file of its own. The kernel serves all the
+        // syncs that are waiting with one flush of the disk.
+        let last = written.pop();
+        let others = side_by_side(written, |file| file.sync());
+        let last = last.map_or(Ok(()), |file| file.sync());
+        others.await.and(last)
     }
 
     /// Tells these senders, and all who queue behind them, that the disk is full.
