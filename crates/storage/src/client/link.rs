@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
+use super::hedging::Hedging;
 use crate::agreement::Decree;
 use crate::epoch::Epoch;
 use crate::history::{Run, Witness, Witnesses};
@@ -79,6 +80,7 @@ pub struct Link {
     disks_full: [AtomicBool; MAX_MIRRORS],
     /// The seat that was last the first to answer.
     fastest: AtomicUsize,
+    pub hedging: Hedging,
     pub vector_clock: VectorClock,
     pub seats_changed: Notify,
     pub roster_changed: Notify,
@@ -150,6 +152,7 @@ impl Link {
             incarnations: Default::default(),
             disks_full: Default::default(),
             fastest: AtomicUsize::new(0),
+            hedging: Hedging::default(),
             vector_clock: VectorClock::default(),
             seats_changed: Notify::new(),
             roster_changed: Notify::new(),

@@ -4,6 +4,7 @@ mod abandon;
 mod clock;
 mod discovery;
 mod follower;
+mod hedging;
 mod inspect;
 mod lane;
 mod link;

@@ -15,8 +15,6 @@ use crate::protocol::{Answer, Request};
 use crate::seats::MAX_MIRRORS;
 use crate::ticks::Reading;
 
-/// How long the mirror that was asked for a page may lag the others before they are asked for it.
-const PATIENCE: Duration = Duration::from_millis(2);
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 
 /// A block as a read found it.
@@ -30,7 +28,13 @@ pub struct Found {
 
 /// Never waits for a write.
 pub async fn newest(fan: &Fan, id: BlockId, block_size: usize) -> Result<Found, Error> {
-    begin(fan, id).until_read(|round| find(round, id, block_size).map(|(found, _)| found)).await
+    let mut round = begin(fan, id);
+    let found = round.until_read(|round| find(round, id, block_size)).await?.0;
+    let mut reads = round.sent().filter(|(_, request)| is_read(request));
+    if let Some((seat, _)) = reads.next() {
+        fan.link().hedging.note_read(seat, reads.next().is_some());
+    }
+    Ok(found)
 }
 
 /// Returns a page only once it is durable, so that no later read goes back.
@@ -120,11 +124,15 @@ fn settle(round: &mut Round, id: BlockId, block_size: usize) -> Option<Page> {
 /// Asks for the page where it is known to be, giving each mirror that was asked before some time.
 fn fetch(round: &mut Round, id: BlockId, holds: [bool; MAX_MIRRORS]) {
     for seat in (0..MAX_MIRRORS).filter(|&seat| holds[seat]) {
-        let is_read = |request: &Request| matches!(request, Request::ReadBlock(_));
         let asked = round.requests().filter(|(_, request)| is_read(request)).count();
         let answered = round.exchanges().filter(|(_, request, _)| is_read(request)).count();
         if !round.requests().any(|(of, request)| of == seat && is_read(request)) {
-            round.ask_after(PATIENCE * (asked - answered) as u32, seat, Request::ReadBlock(id));
+            let wait = round.fan().link().hedging.patience() * (asked - answered) as u32;
+            round.ask_after(wait, seat, Request::ReadBlock(id));
         }
     }
+}
+
+fn is_read(request: &Request) -> bool {
+    matches!(request, Request::ReadBlock(_))
 }

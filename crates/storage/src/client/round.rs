@@ -168,6 +168,12 @@ impl Round {
         self.questions.iter().map(|question| (question.seat, &*question.request))
     }
 
+    /// Like [`Self::requests`], but for those that are put off.
+    pub fn sent(&self) -> impl Iterator<Item = (usize, &Request)> {
+        let sent = self.questions.iter().filter(|it| !matches!(it.state, State::Resting(_)));
+        sent.map(|question| (question.seat, &*question.request))
+    }
+
     /// The answers that count, in the order of asking.
     pub fn answers(&self) -> impl Iterator<Item = (usize, &Answer)> {
         self.exchanges().map(|(seat, _, answer)| (seat, answer))
