@@ -305,6 +305,9 @@ pub enum Answer {
     /// The mirror's seat, and the blocks that have been written. A damaged one is `None`.
     Range(usize, Vec<(BlockId, Option<Page>)>),
     RangeVersions(Vec<(BlockId, Option<Version>)>),
+
+    /// Stands for the zeros of a block that was never written.
+    Blank,
 }
 
 impl Answer {

@@ -66,6 +66,7 @@ fn find(round: &mut Round, id: BlockId, block_size: usize) -> Option<(Found, Hel
         let version = match (request, answer) {
             (Request::WriteBlocks(pages, _), Answer::Done) => pages[0].version,
             (_, Answer::Block(page)) if page.id == id => page.version,
+            (_, Answer::Blank) => Version(0),
             (_, Answer::Versions(versions)) => versions[0],
             (_, other) => other.mismatched(),
         };

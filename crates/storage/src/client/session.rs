@@ -249,6 +249,7 @@ impl Session {
             let Answer::Versions(versions) = versions else { versions.mismatched() };
             match recovery.ask(seat, Request::ReadBlock(id)).await {
                 Ok(Answer::Block(page)) => Some((page.version, true)),
+                Ok(Answer::Blank) => Some((Version(0), true)),
                 Err(Error::DamagedBlock(_)) => Some((versions[0], false)),
                 _ => None,
             }

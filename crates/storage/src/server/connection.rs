@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use baton_model::LifeId;
+use baton_model::{LifeId, Version};
 use baton_wire::Receiver;
 use futures::future::join_all;
 
@@ -190,6 +190,7 @@ impl Connection {
                 });
             }
             Request::ReadBlock(id) => match blocks.remembered(id) {
+                Some(page) if page.version == Version(0) => self.answer(replier, Ok(Answer::Blank)),
                 Some(page) => self.answer(replier, Ok(Answer::Block(page))),
                 None => {
                     blocks.room_to_read().await;
