@@ -44,7 +44,7 @@ use parking_lot::Mutex;
 use recovery::Recovery;
 use statistics::Counters;
 pub use statistics::{RecoveryReport, Statistics};
-use write_back::WriteQueue;
+use write_back::WriteBack;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CacheError {
@@ -133,7 +133,7 @@ struct Shared {
     full_since: Mutex<Option<Instant>>,
     buckets: Buckets,
     occupancy: Occupancy,
-    writes: WriteQueue,
+    writes: WriteBack,
     recovery: Recovery,
     counters: Counters,
     renewals: hints::Renewals,
@@ -153,7 +153,7 @@ impl Cache {
             full_since: Mutex::default(),
             buckets: Buckets::new(&Arc::new(Roster::new(life.id(), life.view()))),
             occupancy: Occupancy::new(&config, life.storage().block_size()),
-            writes: WriteQueue::default(),
+            writes: WriteBack::default(),
             recovery: Recovery::new(&config),
             counters: Counters::default(),
             renewals: Default::default(),

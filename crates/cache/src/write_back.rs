@@ -1,42 +1,73 @@
 //! Writing pages to storage, in batches, each after the log that it depends on (rule 8).
+//!
+//! A full batch leaves at once, without waiting for earlier ones, so a node's rate of writes doesn't
+//! depend on how long each takes. Storage serves batches in their order of arrival. So when it is the
+//! limit, a node that needs more of its writes than the others do, as the hub does, also gets more.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_host::rare;
 use baton_model::{Lsn, Page};
-use baton_storage::Error;
+use baton_storage::{Error, MAX_WRITE, WRITES_IN_FLIGHT};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::Cache;
 
-const BATCH: usize = 128;
-const WRITERS: usize = 3;
+/// How many pages may be unconfirmed before background work waits. It is far below what may be in flight,
+/// since a page that eviction waits for queues at the server behind every node's background work.
+const BACKGROUND: usize = 768;
 const RETRY: Duration = Duration::from_millis(200);
 
+/// The pages on their way to one set of servers. It does no I/O: each *writer* is a task of the
+/// caller's, which has one batch in flight at a time.
 #[derive(Default)]
-pub(crate) struct WriteQueue {
-    state: Mutex<State>,
-    shorter: Notify,
+struct WriteQueue {
+    waiting: VecDeque<(Page, Lsn)>,
+    in_flight: usize,
+    writers: usize,
+    /// How many of those have yet to take their first batch.
+    starting: usize,
 }
 
-#[derive(Default)]
-struct State {
-    pages: VecDeque<(Page, Lsn)>,
-    writers: usize,
-}
+/// Pages, and how far the log must be durable before they leave.
+type Batch = (Vec<Page>, Lsn);
 
 impl WriteQueue {
-    /// `None` tells the writer to stop.
-    fn next_batch(&self) -> Option<(Vec<Page>, Lsn)> {
-        let mut state = self.state.lock();
-        let count = state.pages.len().min(BATCH);
-        let (pages, lsns): (Vec<_>, Vec<_>) = state.pages.drain(..count).unzip();
-        state.writers -= usize::from(count == 0);
-        self.shorter.notify_waiters();
+    /// Returns whether the caller must start a writer. Less than a full batch waits for a writer that is
+    /// under way, and grows meanwhile.
+    fn push(&mut self, page: Page, lsn: Lsn) -> bool {
+        self.waiting.push_back((page, lsn));
+        let has_full_batch = self.waiting.len() >= (self.starting + 1) * MAX_WRITE;
+        let starts = self.writers == 0 || has_full_batch && self.writers < WRITES_IN_FLIGHT;
+        self.writers += usize::from(starts);
+        self.starting += usize::from(starts);
+        starts
+    }
+
+    /// A writer's next batch, once its last is `confirmed`. `None` tells it to stop.
+    fn next_batch(&mut self, confirmed: Option<usize>) -> Option<Batch> {
+        match confirmed {
+            Some(pages) => self.in_flight -= pages,
+            None => self.starting -= 1,
+        }
+        let count = self.waiting.len().min(MAX_WRITE);
+        let (pages, lsns): (Vec<_>, Vec<_>) = self.waiting.drain(..count).unzip();
+        self.in_flight += count;
+        self.writers -= usize::from(count == 0);
         Some((pages, lsns.into_iter().max()?))
     }
+
+    fn unconfirmed(&self) -> usize {
+        self.waiting.len() + self.in_flight
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct WriteBack {
+    queue: Mutex<WriteQueue>,
+    shorter: Notify,
 }
 
 impl Cache {
@@ -46,22 +77,23 @@ impl Cache {
     /// background work gets as much of the queue again. Otherwise checkpoints would starve,
     /// and the log would never be trimmed.
     pub(crate) async fn room_to_write(&self) {
-        let queue = &self.0.writes;
-        let limit = || BATCH * WRITERS + 2 * self.0.occupancy.doomed();
-        baton_host::until_true(&queue.shorter, || queue.state.lock().pages.len() < limit()).await;
+        let WriteBack { queue, shorter } = &self.0.writes;
+        let limit = || BACKGROUND + 2 * self.0.occupancy.doomed();
+        baton_host::until_true(shorter, || queue.lock().unconfirmed() < limit()).await;
     }
 
     pub(crate) fn write_back(&self, page: Page, lsn: Lsn) {
-        let mut state = self.0.writes.state.lock();
-        state.pages.push_back((page, lsn));
-        if state.writers < WRITERS && state.pages.len() > state.writers * BATCH / 2 {
-            state.writers += 1;
+        if self.0.writes.queue.lock().push(page, lsn) {
             self.spawn(Self::write_batches);
         }
     }
 
     async fn write_batches(self) {
-        while let Some((pages, lsn)) = self.0.writes.next_batch() {
+        let (WriteBack { queue, shorter }, mut confirmed) = (&self.0.writes, None);
+        loop {
+            let batch = queue.lock().next_batch(confirmed);
+            shorter.notify_waiters();
+            let Some((pages, lsn)) = batch else { return };
             if self.durable(lsn).await.is_err() {
                 return;
             }
@@ -73,10 +105,45 @@ impl Cache {
                 tracing::debug!(%error, "blocks could not be written");
                 baton_host::sleep(RETRY).await;
             }
+            confirmed = Some(pages.len());
             self.0.counters.blocks_written.add(pages.len() as u64);
             for Page { id, version, .. } in pages {
                 self.latch_block(id, |shard| shard.bucket.stored(id, version));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_model::BlockId;
+
+    use super::*;
+
+    /// Queues pages while storage confirms none, and returns the sizes of the batches that leave.
+    fn push(queue: &mut WriteQueue, count: u64) -> Vec<usize> {
+        let leaving = |id| {
+            let starts = queue.push(Page::blank(BlockId(id), 512), Lsn(id));
+            starts.then(|| queue.next_batch(None).unwrap().0.len())
+        };
+        (0..count).filter_map(leaving).collect()
+    }
+
+    #[test]
+    fn full_batches_wait_for_no_answer_until_the_window_is_full() {
+        let queue = &mut WriteQueue::default();
+        assert_eq!(push(queue, 150), [1, 64, 64]);
+        assert_eq!(push(queue, 20_000), [64; 125]);
+        assert_eq!(queue.unconfirmed(), 20_150);
+    }
+
+    #[test]
+    fn a_batch_waits_for_the_log_of_its_last_change_and_no_page_is_left_behind() {
+        let queue = &mut WriteQueue::default();
+        assert_eq!(push(queue, 10), [1]);
+        let (pages, lsn) = queue.next_batch(Some(1)).unwrap();
+        assert_eq!((pages.len(), lsn), (9, Lsn(9)));
+        assert_eq!(queue.next_batch(Some(9)), None);
+        assert_eq!((queue.unconfirmed(), push(queue, 1)), (0, vec![1]));
     }
 }

@@ -28,11 +28,14 @@ mod server;
 mod status;
 pub mod ticks;
 
-pub use client::{AbandonError, ConnectError, Cut, Fingerprint, Follower, Found, Session, Storage};
+pub use client::{
+    AbandonError, ConnectError, Cut, Fingerprint, Follower, Found, Session, Storage,
+    WRITES_IN_FLIGHT,
+};
 pub use error::Error;
 pub use frontier::{Frontier, VectorClock};
 pub use hold::{End, Wanted};
-pub use protocol::{MAX_APPEND, MAX_LOG_READ, MAX_TICKS, Verification};
+pub use protocol::{MAX_APPEND, MAX_LOG_READ, MAX_TICKS, MAX_WRITE, Verification};
 pub use roster::{Contact, Joiner, Roster, Swap};
 pub use server::{Seed, Server, ServerConfig, ServerError};
 pub use status::{DiskUse, Mirror, MirrorState};

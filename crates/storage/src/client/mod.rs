@@ -30,7 +30,7 @@ pub use link::ConnectError;
 pub(crate) use link::{Known, Link};
 pub use reading::Found;
 pub(crate) use round::{Fan, Round};
-pub use session::Session;
+pub use session::{Session, WRITES_IN_FLIGHT};
 
 /// How long one mirror may take to get a view decided before another is asked to.
 const SWAP_PATIENCE: Duration = Duration::from_millis(40);

@@ -25,7 +25,9 @@ use crate::protocol::{Answer, BEAT, MAX_APPEND, MAX_VERSIONS, MAX_WRITE, Purpose
 use crate::seats::quorum;
 use crate::{Error, Ticks, VectorClock};
 
-/// How many parts of big reads and writes are under way at a time.
+/// How many requests of [`MAX_WRITE`] blocks a life may have under way, which makes 8,192 blocks.
+pub const WRITES_IN_FLIGHT: usize = 128;
+/// How many parts of a log are read at a time.
 const WINDOW: usize = 8;
 /// A log is read in parts of this size.
 const LOG_PART: u64 = 64 << 10;
@@ -64,7 +66,7 @@ impl Session {
             reads: on_each(Purpose::Bulk(life)).collect(),
             appends: on(0, Purpose::Commits(life)),
             writes: on(last_worker, Purpose::Bulk(life)),
-            write_window: Semaphore::new(WINDOW),
+            write_window: Semaphore::new(WRITES_IN_FLIGHT),
             recovery: on(last_worker, Purpose::Bulk(life)),
         }))
     }
@@ -148,12 +150,13 @@ impl Session {
 
     /// Drops the durable appends that end at or before `before`.
     pub async fn trim(&self, before: Lsn) -> Result<(), Error> {
-        let Fans { link, life, writes, .. } = &*self.0;
+        // Writers may be waiting for the trim, so it must not queue behind blocks.
+        let Fans { link, life, recovery, .. } = &*self.0;
         if link.mirrors() > 1 {
             // Other nodes may have stored the blocks, so it takes fresh answers to witness those writes.
-            writes.on_majority(Request::LogExtent(*life)).await?;
+            recovery.on_majority(Request::LogExtent(*life)).await?;
         }
-        writes.on_majority(link.witnessed(Request::Trim(before))).await.map(drop)
+        recovery.on_majority(link.witnessed(Request::Trim(before))).await.map(drop)
     }
 
     /// The durable part of a log. Once its life is fenced, this never changes. Until then it holds

@@ -40,8 +40,9 @@ use table::UNKNOWN;
 pub use table::{FirstTable, Root, Table, Tally};
 use writer::Staged;
 
-/// Past this many queued requests, the server stops reading writes.
+/// Past this many queued requests or pages, the server stops reading writes.
 const MAX_QUEUED_WRITES: usize = 256;
+const MAX_QUEUED_PAGES: usize = 4096;
 
 pub struct Blocks {
     files: Arc<BlockFiles>,
@@ -70,6 +71,13 @@ struct Writes {
     queue: VecDeque<Write>,
     /// The lives with blocks in the batch that is being staged.
     staging: Vec<LifeId>,
+}
+
+impl Writes {
+    fn has_room(&self) -> bool {
+        let pages = || self.queue.iter().map(|write| write.pages.len()).sum::<usize>();
+        self.queue.len() < MAX_QUEUED_WRITES && pages() < MAX_QUEUED_PAGES
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -253,7 +261,7 @@ impl Blocks {
     /// Queues a write, and has it answered once it is durable.
     pub async fn write(&self, author: Author, pages: Vec<Page>, replier: Replier) {
         let mut writes = baton_host::until(&self.changed, || {
-            Some(self.writes.lock()).filter(|writes| writes.queue.len() < MAX_QUEUED_WRITES)
+            Some(self.writes.lock()).filter(|writes| writes.has_room())
         })
         .await;
         if self.allows(author) {
