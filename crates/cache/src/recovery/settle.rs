@@ -1,36 +1,50 @@
 //! Pass two in the background: getting the dead logs' changes into storage.
 //!
 //! Nobody waits for this, so it keeps storage's queues short. The blocks that users ask for, and
-//! their commits, then never queue behind it.
+//! their commits, then never queue long behind it.
 
 use std::sync::Arc;
 
 use baton_host::until_true;
 use baton_model::{BlockId, BucketId, Version, View};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
 use crate::Cache;
 
-/// About how many blocks all masters together work on at a time.
-const WINDOW: usize = 192;
+/// About how many blocks all masters together work on at a time. Each block takes several round trips,
+/// so it needs this many to keep a disk busy.
+const WINDOW: usize = 1024;
 
 impl Cache {
+    /// The window slides, so a bucket with a slow block holds up no other.
     pub(super) async fn settle(&self, view: &Arc<View>) {
-        let mut buckets = self.mastered(view).into_iter().peekable();
         let share = WINDOW.div_ceil(view.members.len());
-        while buckets.peek().is_some() {
-            let (mut window, mut blocks) = (Vec::new(), Vec::new());
-            while let Some(id) = buckets.next_if(|_| blocks.len() < share) {
-                self.latch(id, |shard| {
-                    blocks.extend(shard.bucket.unsettled().into_iter().flatten())
-                });
-                window.push(id);
+        let (mut under_way, mut blocks_under_way) = (FuturesUnordered::new(), 0);
+        for id in self.mastered(view) {
+            while blocks_under_way >= share {
+                blocks_under_way -= under_way.next().await.expect("those blocks have a bucket");
             }
-            self.start_settling(blocks).await;
-            for id in window {
-                until_true(&self.0.recovery.progress, || self.is_settled(id)).await;
-                self.0.recovery.settled.lock().insert(id, view.clone());
-            }
+            let blocks = self
+                .latch(id, |shard| Vec::from_iter(shard.bucket.unsettled().into_iter().flatten()));
+            blocks_under_way += blocks.len();
+            under_way.push(self.settle_bucket(view, id, blocks));
         }
+        under_way.count().await;
+    }
+
+    /// Returns how many `blocks` there were.
+    async fn settle_bucket(
+        &self,
+        view: &Arc<View>,
+        id: BucketId,
+        blocks: Vec<(BlockId, Version)>,
+    ) -> usize {
+        let count = blocks.len();
+        self.start_settling(blocks).await;
+        until_true(&self.0.recovery.progress, || self.is_settled(id)).await;
+        self.0.recovery.settled.lock().insert(id, view.clone());
+        count
     }
 
     /// Asks storage first, since it may hold much of the log already.
