@@ -63,7 +63,8 @@ pub(super) enum Content {
 pub(super) enum Usage {
     #[default]
     Recent,
-    Idle,
+    /// Not used since the hand last passed, which will pass it over this many more times.
+    Idle(u8),
     /// Chosen for eviction, and dropped as soon as it is stored.
     Doomed,
 }

@@ -9,6 +9,10 @@ use crate::Census;
 use crate::effect::{Context, Effect};
 use crate::message::ToMaster;
 
+/// Hints are the inner blocks of trees. To miss one costs two more exchanges with its master and a read,
+/// before the leaf can even be asked for, and the transaction can't be sent to its home meanwhile.
+const HINT_LAPS: u8 = 7;
+
 /// Which dirty blocks a checkpoint sweep has stored.
 #[derive(Clone, Copy, Debug)]
 pub struct CheckpointPolicy {
@@ -114,10 +118,11 @@ impl Holder {
                 continue;
             }
             match frame.usage {
-                Usage::Recent => frame.usage = Usage::Idle,
+                Usage::Recent => frame.usage = Usage::Idle(if frame.hint { HINT_LAPS } else { 0 }),
+                Usage::Idle(laps @ 1..) => frame.usage = Usage::Idle(laps - 1),
                 _ if !frame.is_dirty() => victims.push(block),
                 usage => {
-                    self.doomed += usize::from(usage == Usage::Idle);
+                    self.doomed += usize::from(usage != Usage::Doomed);
                     frame.usage = Usage::Doomed;
                     frame.flush(cx, block);
                 }
