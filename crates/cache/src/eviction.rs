@@ -43,6 +43,15 @@ impl Occupancy {
         Self { capacity, ceiling: capacity.max(config.working_set), frames, doomed, crowded, room }
     }
 
+    pub(crate) fn capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// Whether the cache is well short of the point at which the hand starts to move.
+    pub(crate) fn has_spare_room(&self) -> bool {
+        self.frames() < self.capacity / 4 * 3
+    }
+
     pub(crate) fn frames(&self) -> usize {
         self.frames.load(SeqCst)
     }
@@ -117,10 +126,14 @@ impl Cache {
         Ok(())
     }
 
+    pub(crate) fn bare_locks_per_bucket(&self) -> usize {
+        self.0.config.uncached_locks / self.0.buckets.ids().len()
+    }
+
     pub(crate) async fn evict_continuously(self) {
         let (occupancy, ids) = (&self.0.occupancy, self.0.buckets.ids());
         let (buckets, mut fruitless, mut rests) = (ids.len(), 0, 0);
-        let bare_locks = self.0.config.uncached_locks / buckets;
+        let bare_locks = self.bare_locks_per_bucket();
         for (step, id) in ids.cycle().enumerate() {
             occupancy.until_it_crowds(occupancy.capacity).await;
             if !occupancy.crowds(occupancy.ceiling) {

@@ -259,6 +259,12 @@ impl Bucket {
         self.holder.release_beyond(&mut self.cx, bare_locks);
     }
 
+    /// Drops one block now, unless it is dirty or in use. `bare_locks` is as in [`Self::evict`].
+    pub fn discard(&mut self, block: BlockId, bare_locks: usize) {
+        self.holder.discard(block);
+        self.holder.release_beyond(&mut self.cx, bare_locks);
+    }
+
     /// Lets eviction take the blocks that are lingering while their users fetch others.
     pub fn stop_sparing(&mut self) {
         self.holder.stop_sparing();

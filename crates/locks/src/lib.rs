@@ -23,6 +23,6 @@ mod roster;
 
 pub use bucket::{Bucket, Census};
 pub use effect::{Effect, Event, Replay};
-pub use holder::{CheckpointPolicy, Copy, Miss, Seniority, Stay, Terms, Ticket, Want};
+pub use holder::{CheckpointPolicy, Copy, HINT_LAPS, Miss, Seniority, Stay, Terms, Ticket, Want};
 pub use message::{Envelope, Mode};
 pub use roster::Roster;

@@ -5,7 +5,7 @@
 
 use std::ops::{Bound, Range, RangeBounds};
 
-use baton_cache::Mode;
+use baton_cache::{Mode, ScanRing};
 use baton_model::BlockId;
 
 use crate::descent::Guess;
@@ -45,6 +45,7 @@ pub struct Scan {
     leaves_read: usize,
     /// How many of the coming leaves have been asked for.
     ahead: usize,
+    ring: ScanRing,
 }
 
 impl Forest {
@@ -75,6 +76,7 @@ impl Forest {
             sibling: None,
             leaves_read: 0,
             ahead: 0,
+            ring: ScanRing::default(),
         }
     }
 }
@@ -87,6 +89,9 @@ impl Scan {
             return Ok(None);
         }
         self.read_ahead();
+        if let Some(sibling) = self.sibling.filter(|_| self.ahead == 0) {
+            self.ring.admit(self.forest.cache(), sibling, 0);
+        }
         let leaf = self.read().await?;
         if self.leaves_read > 0 {
             // Touching every cache line at once is far quicker than missing each in its turn.
@@ -166,7 +171,10 @@ impl Scan {
             Direction::Forward => wanted.start + self.ahead..wanted.end,
             Direction::Backward => wanted.start..wanted.end.saturating_sub(self.ahead),
         };
-        new.for_each(|index| cache.prefetch(parent.child(index), Mode::Shared));
+        for leaf in new.map(|index| parent.child(index)) {
+            self.ring.admit(cache, leaf, wanted.len());
+            cache.prefetch(leaf, Mode::Shared);
+        }
         self.ahead = wanted.len();
     }
 }

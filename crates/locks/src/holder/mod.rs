@@ -12,7 +12,7 @@ use self::frame::{Content, Frame, Usage};
 pub use self::frame::{Copy, Miss};
 use self::lingering::Keepers;
 pub use self::lingering::{Seniority, Stay, Terms};
-pub use self::upkeep::CheckpointPolicy;
+pub use self::upkeep::{CheckpointPolicy, HINT_LAPS};
 pub use self::waiters::{Ticket, Want};
 use crate::effect::Context;
 use crate::message::{Message, Mode, Report};

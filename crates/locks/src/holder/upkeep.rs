@@ -11,7 +11,7 @@ use crate::message::ToMaster;
 
 /// Hints are the inner blocks of trees. To miss one costs two more exchanges with its master and a read,
 /// before the leaf can even be asked for, and the transaction can't be sent to its home meanwhile.
-const HINT_LAPS: u8 = 7;
+pub const HINT_LAPS: u8 = 7;
 
 /// Which dirty blocks a checkpoint sweep has stored.
 #[derive(Clone, Copy, Debug)]
@@ -129,6 +129,12 @@ impl Holder {
             }
         }
         victims.into_iter().for_each(|block| self.drop_frame(block));
+    }
+
+    pub(crate) fn discard(&mut self, block: BlockId) {
+        if self.frames.get(&block).is_some_and(Frame::is_droppable) {
+            self.drop_frame(block);
+        }
     }
 
     pub(crate) fn stop_sparing(&mut self) {

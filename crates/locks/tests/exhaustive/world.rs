@@ -233,7 +233,9 @@ impl World {
             }
             Action::Evict(life) => {
                 self.budget.evictions -= 1;
-                self.on(life, |node| (0..2).for_each(|_| node.bucket.evict(0)));
+                self.on(life, |node| {
+                    (0..2 + baton_locks::HINT_LAPS).for_each(|_| node.bucket.evict(0))
+                });
             }
             Action::Crash(life, heir) => self.crash(life, heir),
             Action::Join { takes_bucket } => {

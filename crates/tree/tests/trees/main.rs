@@ -1,6 +1,7 @@
 //! Trees through their public interface, grouped by behaviour.
 
 mod against_a_map;
+mod caching;
 mod checker;
 mod concurrent;
 mod crashes;
