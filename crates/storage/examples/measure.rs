@@ -1,6 +1,6 @@
 //! Measures the storage service alone, in one process, over loopback and a temporary folder.
 //!
-//! `cargo run --release -p baton-storage --example measure [MIRRORS]`
+//! `cargo run --release -p baton-storage --example measure [MIRRORS]`, with `ulimit -n` at 8192 or more
 
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const NODES: u32 = 16;
 const PERIOD: Duration = Duration::from_secs(2);
 const BLOCKS: u64 = 1 << 17;
+const FILES: u64 = 1024;
 
 fn main() {
     let folder = tempfile::tempdir().expect("a temporary folder");
@@ -34,6 +35,7 @@ fn main() {
             let config = ServerConfig {
                 create: true,
                 mirrors: addresses.clone(),
+                open_files: FILES as usize,
                 cache_bytes: BLOCKS as usize * 8192 / 8,
                 ..ServerConfig::new(folder.path().join(index.to_string()), address, secret.clone())
             };
@@ -64,6 +66,19 @@ fn main() {
             futures::join!(nodes.run(1..=NODES, appends), nodes.run(1..=4, writes));
         report("1 KiB appends, 16 nodes, beside", commits);
         report("  random writes of 64 blocks", blocks);
+
+        // As in a database of 1 TB, where nearly every block of a batch is in a file of its own.
+        let spread =
+            async |session| writes_at(session, |id| ((id % FILES) << 17) + id / FILES).await;
+        for file in 1..FILES {
+            let pages = (0..BLOCKS / FILES).map(|at| page((file << 17) + at));
+            fill.write_blocks(pages.collect()).await.expect("a write");
+        }
+        report("random writes in 1,024 files", nodes.run(1..=NODES, spread).await);
+        let (commits, blocks) =
+            futures::join!(nodes.run(1..=NODES, appends), nodes.run(1..=4, spread));
+        report("1 KiB appends, 16 nodes, beside", commits);
+        report("  writes in 1,024 files", blocks);
 
         let victim = storage.session(LifeId(NODES));
         let start = victim.log_extent(victim.life()).await.expect("an extent").end.0;
@@ -195,8 +210,12 @@ async fn many_reads(session: Session) -> Vec<Duration> {
 }
 
 async fn writes(session: Session) -> Vec<Duration> {
+    writes_at(session, |id| id).await
+}
+
+async fn writes_at(session: Session, place: fn(u64) -> u64) -> Vec<Duration> {
     repeat(async |at| {
-        let pages = (0..64).map(|index| page(scatter(at.as_nanos() + index))).collect();
+        let pages = (0..64).map(|index| page(place(scatter(at.as_nanos() + index)))).collect();
         session.write_blocks(pages).await.expect("a write");
     })
     .await

@@ -114,6 +114,21 @@ fn a_restore_keeps_few_files_open_though_each_block_has_its_own() {
     });
 }
 
+#[test]
+fn blocks_in_more_files_than_stay_open_survive_a_power_loss() {
+    baton_simhost::run(8, async {
+        let (rig, _storage, session) = Rig::with_session().await;
+        let pages = Vec::from_iter((1..=600).map(|file| page(file << 17, 1)));
+        session.write_blocks(pages.clone()).await.unwrap();
+        flush_staging(&session, 3).await;
+        rig.machine.cut_power();
+        rig.restart();
+        for page in pages {
+            assert_eq!(session.read_block(page.id).await, Ok(page));
+        }
+    });
+}
+
 /// Expected to fail. A view must be saved, and such a disk takes no write at all.
 #[test]
 #[should_panic(expected = "the view waits for room")]
