@@ -16,7 +16,9 @@ use crate::Cache;
 
 /// A scan may keep this fraction of the cache.
 const KEPT_ONE_IN: usize = 8;
-/// How far behind it drops. A statement that changes the rows that it has scanned finds them here.
+/// How far behind it drops, as a fraction of the cache and at most. A statement that changes the rows
+/// that it has just scanned still finds them.
+const RING_ONE_IN: usize = 64;
 const LONGEST_RING: usize = 256;
 
 /// The blocks that one scan has brought into the cache.
@@ -34,13 +36,13 @@ impl ScanRing {
             return;
         }
         let occupancy = &cache.0.occupancy;
-        let share = occupancy.capacity() / KEPT_ONE_IN;
-        if self.kept < share || occupancy.has_spare_room() {
+        if self.kept < occupancy.capacity() / KEPT_ONE_IN || occupancy.has_spare_room() {
             self.kept += 1;
             return;
         }
         self.droppable.push_back(id);
-        while self.droppable.len() > ahead + share.clamp(1, LONGEST_RING) {
+        let behind = (occupancy.capacity() / RING_ONE_IN).clamp(1, LONGEST_RING);
+        while self.droppable.len() > ahead + behind {
             rare!("a scan drops a block that it has read");
             let passed = self.droppable.pop_front().expect("the ring is not empty");
             let bare_locks = cache.bare_locks_per_bucket();

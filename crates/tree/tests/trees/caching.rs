@@ -6,12 +6,12 @@ use baton_tree::{Direction, Forest, Tree};
 use crate::{Dice, open, scan};
 
 const BLOCK_SIZE: usize = 1024;
-const CACHED: usize = 800;
-/// Each leaf holds about five entries.
+const CACHED: usize = 3200;
+/// Each leaf holds four entries.
 const VALUE: [u8; 170] = [7; 170];
-/// Three times the cache, and a fifth of it.
-const BIG: u32 = 12_000;
-const SMALL: u32 = 800;
+/// Two and a half times the cache, and a fifth of it.
+const BIG: u32 = 32_000;
+const SMALL: u32 = 2400;
 
 fn with_small_cache(test: impl AsyncFnOnce(Forest) + 'static) {
     baton_simhost::run(1, async move {
