@@ -42,6 +42,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Sequences in time order](sequences.md)
 - [How the cluster is simulated](simulator.md)
 - [How storage lays out logs and blocks](storage-layout.md)
+- [What held storage back](storage-pace.md)
 - [How views and expressions are stored](stored-sql.md)
 - [Connections that have not proved themselves](strangers.md)
 - [Throughput with many connections](throughput.md)

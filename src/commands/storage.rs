@@ -65,6 +65,7 @@ pub fn run(options: Options) -> Result<()> {
         accept_older: options.accept_older,
         cache_bytes: bytes / 3 * 2,
         log_memory: bytes / 3,
+        queued_block_bytes: usual.queued_block_bytes.min(bytes / 8),
         open_files: usual.open_files.max(machine::most_files().saturating_sub(OTHER_FILES)),
         queued_append_bytes: usual.queued_append_bytes.min(bytes / 4),
         ..usual

@@ -73,6 +73,8 @@ pub struct ServerConfig {
     pub log_memory: usize,
     /// While this many bytes of appends wait for the disk, no more are read.
     pub queued_append_bytes: usize,
+    /// The same for block writes.
+    pub queued_block_bytes: usize,
     /// How many block files are kept open. A round of writes may open up to 512 more.
     pub open_files: usize,
     /// How many timestamps each save of the clock allows.
@@ -100,6 +102,7 @@ impl ServerConfig {
             cache_bytes: 4 << 30,
             log_memory: 2 << 30,
             queued_append_bytes: 64 << 20,
+            queued_block_bytes: 32 << 20,
             open_files: blocks::FEW_OPEN_FILES,
             clock_reserve: 1 << 24,
             scrub_pause: Duration::from_millis(50),
@@ -120,6 +123,7 @@ impl ServerConfig {
             segment_size: 32 * ALIGNMENT as u64,
             cache_bytes: 16 * block_size,
             log_memory: 8 << 10,
+            queued_block_bytes: 0,
             clock_reserve: 512,
             scrub_pause: Duration::from_millis(5),
             ..Self::new(dir, listen, secret)

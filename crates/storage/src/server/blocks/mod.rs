@@ -5,12 +5,11 @@
 
 mod changes;
 mod damage;
+mod disk_threads;
 mod files;
 mod memory;
 mod ranges;
-mod reader;
 mod restart;
-mod side_by_side;
 mod staging;
 mod table;
 mod writer;
@@ -32,17 +31,16 @@ use super::{ServerConfig, ServerError};
 use crate::Error;
 use changes::{Change, Written};
 use damage::Damage;
+use disk_threads::DiskThreads;
 pub use files::{BlockFiles, FEW_OPEN_FILES, end_of_file};
 use memory::Memory;
-use reader::Reader;
-use staging::{Batch, SLOTS, Staging};
+use staging::{Batch, MAX_BATCH, SLOTS, Staging};
 use table::UNKNOWN;
 pub use table::{FirstTable, Root, Table, Tally};
 use writer::Staged;
 
-/// Past this many queued requests or pages, the server stops reading writes.
+/// Past this many queued requests, the server stops reading writes.
 const MAX_QUEUED_WRITES: usize = 256;
-const MAX_QUEUED_PAGES: usize = 4096;
 
 pub struct Blocks {
     files: Arc<BlockFiles>,
@@ -57,7 +55,10 @@ pub struct Blocks {
     fence: Fence,
     health: Arc<Health>,
     memory: Mutex<Memory>,
-    reader: Arc<Reader>,
+    readers: DiskThreads,
+    placers: DiskThreads,
+    /// Past this many queued pages, the server stops reading writes.
+    most_queued: usize,
     writes: Mutex<Writes>,
     /// Wake the thread that stages, and the one that places.
     work: Notify,
@@ -74,9 +75,9 @@ struct Writes {
 }
 
 impl Writes {
-    fn has_room(&self) -> bool {
+    fn has_room(&self, most_pages: usize) -> bool {
         let pages = || self.queue.iter().map(|write| write.pages.len()).sum::<usize>();
-        self.queue.len() < MAX_QUEUED_WRITES && pages() < MAX_QUEUED_PAGES
+        self.queue.len() < MAX_QUEUED_WRITES && pages() < most_pages
     }
 }
 
@@ -131,10 +132,11 @@ impl Blocks {
         memory.make_room_for(table.size());
         memory.staged(&pages);
         let batches = vec![Batch { number, pages, digest: None, follows: 0 }];
-        let files = Arc::new(files);
         Ok(Self {
-            reader: Reader::new(files.clone()),
-            files,
+            readers: DiskThreads::default(),
+            placers: DiskThreads::default(),
+            most_queued: (config.queued_block_bytes / record.block_size).max(2 * MAX_BATCH),
+            files: Arc::new(files),
             staging,
             staged: Mutex::new(Staged { batches, repliers: Vec::new() }),
             table: Arc::new(table),
@@ -196,7 +198,7 @@ impl Blocks {
     }
 
     pub async fn room_to_read(&self) {
-        self.reader.room().await;
+        self.readers.room().await;
     }
 
     pub async fn read(&self, id: BlockId) -> Result<Page, Error> {
@@ -209,7 +211,8 @@ impl Blocks {
     /// Reads a block from disk, unless a write of it gets in the way.
     async fn read_place(&self, id: BlockId) -> Result<Page, Error> {
         self.memory.lock().begin_read(id);
-        let read = self.reader.read(id).await;
+        let files = self.files.clone();
+        let read = self.readers.run(move || read_one(&files, id)).await;
         let unrecorded = {
             // Batches reach the table under this lock, so none can come between the two checks.
             let mut memory = self.memory.lock();
@@ -261,7 +264,7 @@ impl Blocks {
     /// Queues a write, and has it answered once it is durable.
     pub async fn write(&self, author: Author, pages: Vec<Page>, replier: Replier) {
         let mut writes = baton_host::until(&self.changed, || {
-            Some(self.writes.lock()).filter(|writes| writes.has_room())
+            Some(self.writes.lock()).filter(|writes| writes.has_room(self.most_queued))
         })
         .await;
         if self.allows(author) {
@@ -327,6 +330,11 @@ impl Blocks {
         let changes = self.staging.changes.clone();
         baton_host::blocking(move || changes.after(known, newest)).await
     }
+}
+
+fn read_one(files: &BlockFiles, id: BlockId) -> Result<Page, Error> {
+    let mut read = files.read(id, 1).map_err(|error| Error::ReadFailed(error.to_string()))?;
+    Ok(read.remove(0)?.unwrap_or_else(|| Page::blank(id, files.block_size)))
 }
 
 fn refuse_older(page: Page, recorded: Version) -> Result<Page, Error> {

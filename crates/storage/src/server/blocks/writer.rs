@@ -12,7 +12,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use baton_host::{observe, planted, rare, until_true};
 use baton_model::{BlockId, Page};
 
-use super::side_by_side::side_by_side;
 use super::staging::{Batch, MAX_BATCH, SLOTS, Staging};
 use super::{Author, Blocks, Write};
 use crate::Error;
@@ -216,14 +215,19 @@ impl Blocks {
     }
 
     async fn place(&self, pages: &[Page]) -> Result<(), ServerError> {
-        let (extents, files) = (self.files.extents(pages)?, self.files.clone());
+        let extents = self.files.extents(pages)?;
         let by_file = extents.chunk_by(|a, b| a.file.path() == b.file.path());
         let mut written = Vec::from_iter(by_file.map(|extents| extents[0].file.clone()));
-        side_by_side(extents, move |extent| files.write(&extent)).await?;
+        let write = |extent| {
+            let files = self.files.clone();
+            move || files.write(&extent)
+        };
+        self.placers.run_all(extents.into_iter().map(write).collect()).await?;
         // In a large database nearly every block is in a file of its own. The kernel serves all the
         // syncs that are waiting with one flush of the disk.
         let last = written.pop();
-        let others = side_by_side(written, |file| file.sync());
+        let others =
+            self.placers.run_all(written.into_iter().map(|it| move || it.sync()).collect());
         let last = last.map_or(Ok(()), |file| file.sync());
         others.await.and(last)
     }
