@@ -79,6 +79,9 @@ pub struct Config {
     pub vacuum_delay: Duration,
     /// The writes a second that make a leaf contended, if they come from several nodes.
     pub contended_rate: f32,
+    /// How many inserts or key-share locks must be waiting at one place on average, from several nodes,
+    /// before they are posted.
+    pub queue_for_posts: f32,
     /// How often the homes of contended leaves are reconsidered.
     pub placement_period: Duration,
 }
@@ -99,6 +102,7 @@ impl Default for Config {
             keys_before_portions: 64,
             vacuum_delay: Duration::from_secs(120),
             contended_rate: 10.0,
+            queue_for_posts: 1.0,
             placement_period: Duration::from_millis(250),
         }
     }
@@ -118,6 +122,7 @@ impl Config {
             draws_before_loan: 2,
             keys_before_portions: 2,
             vacuum_delay: Duration::from_millis(500),
+            queue_for_posts: 0.001,
             placement_period: Duration::from_millis(10),
             ..Self::default()
         }

@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
+use crate::errands::spots::Usage;
 use crate::row::cell;
 use crate::spans::Key;
 use crate::{Connection, Result, Statement, Xid};
@@ -71,6 +72,10 @@ impl Wanted {
 impl Gathering {
     fn goes_on(&self) -> bool {
         !self.has_locked && !self.has_given_up && self.obstacles < MAX_OBSTACLES
+    }
+
+    pub fn has_locked(&self) -> bool {
+        self.has_locked
     }
 
     pub fn leaf_of(&self, tree: Tree, key: &[u8]) -> Option<BlockId> {
@@ -265,8 +270,13 @@ impl Statement {
             connection.0.leaves.borrow_mut().keep_unless_wanted(*tree, &leaf);
             Ok::<_, crate::Error>(())
         };
+        let is_fetched = |(tree, key): &&(Tree, Vec<u8>)| {
+            self.transaction().post_target(Usage::Insert, *tree, key).is_none()
+        };
         // Whatever goes wrong will go wrong again for the real write.
-        drop(connection.interruptible(try_join_all(keys.iter().map(fetch))).await);
+        drop(
+            connection.interruptible(try_join_all(keys.iter().filter(is_fetched).map(fetch))).await,
+        );
     }
 
     /// Brings the key's leaf to this node. Join several, before the first row lock is taken.

@@ -129,6 +129,13 @@ impl Leaves {
         self.gathering.is_some()
     }
 
+    /// Whether a change at this key may wait for another node to make it. A pipeline has gathered its
+    /// leaves so as to hold its rows for microseconds. If it must fetch one after all, the pipelines behind
+    /// it find that here, whereas each of them would wait for a post of its own.
+    pub fn may_wait_for_a_post(&self, tree: Tree, key: &[u8]) -> bool {
+        self.gathering.as_ref().is_none_or(|it| !it.has_locked() && it.leaf_of(tree, key).is_none())
+    }
+
     pub fn note_write(&mut self, tree: Tree, key: &[u8], leaf: &LeafMut<'_>, is_insert: bool) {
         self.keep(tree, leaf);
         if let Some(gathering) = &mut self.gathering {

@@ -11,6 +11,7 @@
 //! - `commit`: timestamps, commit records, and how anyone learns a transaction's outcome.
 //! - `locks`: lock modes, queues, waits and deadlocks, for rows, tables and advisory locks.
 //! - `errands`: transactions that run on another node, where their hot leaf is.
+//! - `posts`: single changes that are made there, for a transaction that stays where it is.
 
 mod commit;
 mod connection;
@@ -23,6 +24,7 @@ mod locks;
 mod mend;
 mod observe;
 mod peers;
+mod posts;
 mod purge;
 mod replies;
 mod row;

@@ -19,6 +19,7 @@ use crate::errands::{Delivery, Dispatch};
 use crate::locks::deadlock::{Edge, Party};
 use crate::locks::mode::Mode;
 use crate::locks::tables::User;
+use crate::posts::{Applied, Ending, Post};
 use crate::sequences::ordered;
 use crate::session::SessionId;
 use crate::{Error, Result, Sequence, Xid};
@@ -53,6 +54,7 @@ pub enum Answer {
     Behind(Option<SessionId>),
     Users(Vec<User>),
     Errand(Delivery),
+    Post(Applied),
     Sequence(ordered::Reply),
     Places(Vec<u32>),
     Done,
@@ -64,6 +66,8 @@ pub enum Message {
     Errand(u64, Dispatch),
     /// Cancels the errand with this number.
     Cancel(u64),
+    Post(u64, Post),
+    Ending(Ending),
     Answer(u64, Result<Answer>),
     Samples(Samples),
     Plan(Plan),
@@ -175,6 +179,14 @@ impl NodeState {
                     node.tell(from, &Message::Answer(id, node.answer(from, question).await));
                 });
             }
+            Ok(Message::Post(id, post)) => {
+                let node = self.clone();
+                self.life.spawn(async move {
+                    let answer = node.take_post(post).await.map(Answer::Post);
+                    node.tell(from, &Message::Answer(id, answer));
+                });
+            }
+            Ok(Message::Ending(ending)) => self.clean_up_posts(ending),
             Ok(Message::Errand(id, dispatch)) => self.receive_errand(from, id, dispatch),
             Ok(Message::Answer(id, answer)) => {
                 if let Some((_, asker)) = self.asked.0.lock().remove(&id) {

@@ -10,6 +10,7 @@ use baton_tree::Tree;
 
 use crate::commit::pipeline::Snapshot;
 use crate::database::system;
+use crate::errands::spots::Usage;
 use crate::row::cell::{Kind, Step};
 use crate::row::identity::Hold;
 use crate::row::read::{Reader, Viewpoint};
@@ -192,11 +193,20 @@ impl Statement {
             snapshot: snapshot.or(self.fresh_snapshot()).filter(|_| is_checked),
             ..Request::new(tree, key, Expects::NoRow, RowLock::Update)
         };
-        while transaction.write(request, &mut decide).await? == Found::Absent {
+        let (node, mut is_posted) = (transaction.node(), false);
+        let visit = node.begin_visit(Usage::Insert, tree, key);
+        if let Some(value) = value
+            && let Some(target) = transaction.post_target(Usage::Insert, tree, key)
+        {
+            is_posted =
+                Box::pin(transaction.post_inserts(target, tree, &[(key, value)])).await? == 1;
+        }
+        while !is_posted && transaction.write(request, &mut decide).await? == Found::Absent {
             self.0.has_met_newer.set(true);
             request.snapshot = None;
         }
         let Some(duplicate) = duplicate else {
+            value.inspect(|_| node.end_visit(visit));
             transaction.note_fresh_read(|| Span::point(tree, key));
             if value.is_some() && !transaction.0.moves.borrow().is_empty() {
                 Box::pin(transaction.note_arrival(tree, key)).await?;
@@ -348,6 +358,25 @@ impl Statement {
             Found::AlreadyWritten => Found::AlreadyWritten,
             Found::Skipped => Found::Skipped,
         })
+    }
+
+    /// Locks a row by its key as a foreign key does, and says whether it has. It does not show the row, so
+    /// the lock can be taken on another node.
+    pub async fn share_key(&self, tree: Tree, key: &[u8], wait: Wait) -> Result<bool> {
+        let (transaction, node) = (self.transaction(), self.transaction().node());
+        let visit = node.begin_visit(Usage::Row, tree, key);
+        // A holder would not compare the row with the one that a snapshot shows.
+        let is_locked = transaction.isolation() == Isolation::ReadCommitted
+            && !self.has_snapshot()
+            && transaction.post_key_share(tree, key).await?;
+        let approach = Approach { sight: Sight::ByKey, lock: RowLock::KeyShare, wait };
+        let lock = |_: Current<'_>| Ok::<_, Error>(Change::Lock);
+        let is_locked =
+            is_locked || self.change(tree, key, approach, lock).await? == Found::Row(());
+        if is_locked {
+            node.end_visit(visit);
+        }
+        Ok(is_locked)
     }
 
     /// Inserts or overwrites the latest version.

@@ -18,6 +18,9 @@ pub struct Statistics<Count = u64> {
     pub refetches: Count,
     /// Transactions sent to the home of a hot leaf.
     pub errands: Count,
+    /// Inserts and key-share locks sent there, and those of them that were refused.
+    pub posts: Count,
+    pub refused_posts: Count,
 }
 
 #[derive(Default)]
@@ -35,11 +38,16 @@ impl Counter {
 
 impl crate::Database {
     pub fn statistics(&self) -> Statistics {
-        let Statistics { ticks, questions, lock_waits, deadlocks, refetches, errands } =
-            &self.0.counters;
-        let [ticks, questions, lock_waits, deadlocks, refetches, errands] =
-            [ticks, questions, lock_waits, deadlocks, refetches, errands]
-                .map(|counter| counter.0.load(Ordering::Relaxed));
-        Statistics { ticks, questions, lock_waits, deadlocks, refetches, errands }
+        let (counters, read) = (&self.0.counters, |it: &Counter| it.0.load(Ordering::Relaxed));
+        Statistics {
+            ticks: read(&counters.ticks),
+            questions: read(&counters.questions),
+            lock_waits: read(&counters.lock_waits),
+            deadlocks: read(&counters.deadlocks),
+            refetches: read(&counters.refetches),
+            errands: read(&counters.errands),
+            posts: read(&counters.posts),
+            refused_posts: read(&counters.refused_posts),
+        }
     }
 }

@@ -14,6 +14,7 @@ use crate::commit::writers::{Phase, Writer};
 use crate::database::{NodeState, system};
 use crate::locks::advisory::{AdvisoryKey, AdvisoryMode, Held};
 use crate::locks::groups::Group;
+use crate::posts::sender::Posts;
 use crate::row::cell::{self, Step};
 use crate::row::moves::Moves;
 use crate::row::own::{Boundaries, Shelf};
@@ -46,7 +47,8 @@ pub struct State {
     pub shelf: RefCell<Shelf>,
     pub moves: RefCell<Moves>,
     pub skipping: RefCell<Skipping>,
-    writes: RefCell<Writes>,
+    pub writes: RefCell<Writes>,
+    pub posts: RefCell<Posts>,
     logged: Tally,
     /// Kept at serializable only.
     reads: RefCell<Spans>,
@@ -91,6 +93,7 @@ impl State {
         let (node, connection) = (self.connection.node(), &self.connection.0);
         if let Some(writer) = self.writer.get() {
             node.writers.abort(writer);
+            self.posts.take().end(node, writer);
             connection.leaves.borrow_mut().finish();
             let spans = self.writes.take().spans.0;
             if !spans.is_empty() {
@@ -139,6 +142,7 @@ impl Transaction {
             moves: RefCell::default(),
             skipping: RefCell::default(),
             writes: RefCell::default(),
+            posts: RefCell::default(),
             logged: Tally::default(),
             reads: RefCell::default(),
             fresh_reads: RefCell::default(),
@@ -364,6 +368,7 @@ impl Transaction {
         let unfinished = Unfinished(&self.0);
         // What failed the statement must not fail its rollback.
         if !baton_host::planted!("rule-22-savepoint-keeps-intents") {
+            Box::pin(self.recall_posts_since(step)).await?;
             Box::pin(self.connection().shielded(self.restore_from_shelf(step))).await?;
             self.node().life.until_ended(Box::pin(self.remove_intents(writer.xid, step))).await??;
         }
@@ -448,6 +453,11 @@ impl Transaction {
         let Some(writer) = self.0.writer.get() else {
             return Ok(connection.interruptible(connection.confirm()).await??);
         };
+        if self.0.posts.borrow().are_any_under_way()
+            && !baton_host::planted!("rule-24-commit-before-a-posts-answer")
+        {
+            Box::pin(self.await_posts()).await?;
+        }
         let reads = self.0.reads.take().0;
         if !reads.is_empty()
             && self.0.has_changed_rows.get()

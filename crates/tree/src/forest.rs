@@ -14,7 +14,7 @@ use crate::edit::Frame;
 use crate::layout::{FORMAT, Kind, Limits, POOL};
 use crate::node::{Node, Place, Target};
 use crate::space::{Pool, Space};
-use crate::{Leaf, LeafMut, Result, Tree, TreeError, TreeId};
+use crate::{Bounds, Leaf, LeafMut, Result, Tree, TreeError, TreeId};
 
 /// The trees of one database, as one life uses them. Clones share it.
 #[derive(Clone)]
@@ -138,6 +138,31 @@ impl Forest {
             Guess::Try(leaf) => Some(leaf),
             Guess::Missing(_) | Guess::Stale => None,
         }
+    }
+
+    /// Shows `look` the leaf that covers `key` with its fences, as the parent at hand has them.
+    pub fn guess_bounds<T>(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        look: impl FnOnce(Bounds<'_>) -> T,
+    ) -> Option<T> {
+        let target = Target::At(key);
+        let Guess::Try(id) = self.guess(tree, 1, target) else { return None };
+        let mut parent = Node(self.cache().try_read_hint(id)?);
+        // The grandparent at hand may be older than the parent's last split.
+        if let Place::Right(right) = parent.place(tree.id, 1, target) {
+            parent = Node(self.cache().try_read_hint(right)?);
+        }
+        let at =
+            (parent.place(tree.id, 1, target) == Place::Here).then(|| parent.entry_for(target))?;
+        let high = if at + 1 < parent.len() { Some(parent.key(at + 1)) } else { parent.high() };
+        Some(look(Bounds { leaf: parent.child(at), low: parent.full_key(at), high }))
+    }
+
+    /// Gets a newer copy of the parent of the key's leaf, without taking a lock.
+    pub async fn renew_parent(&self, tree: Tree, key: &[u8]) -> Result<()> {
+        self.guess_anew(tree, 0, Target::At(key)).await.map(drop)
     }
 
     /// Starts to fetch the parent of the key's leaf, unless the copy at hand is known to be current.

@@ -39,7 +39,7 @@ impl Tree {
         Self { id: TreeId(2 * number as u64), root: BlockId(96 + 2 * number as u64) }
     }
 
-    pub(crate) fn is_fixed(self) -> bool {
+    pub fn is_fixed(self) -> bool {
         self.root.0 < FIRST_ALLOCATED
     }
 

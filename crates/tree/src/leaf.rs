@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use baton_cache::{Block, BlockMut};
-use baton_model::{Lsn, Timestamp};
+use baton_model::{BlockId, Lsn, Timestamp};
 
 use crate::node::{FENCES, Node};
 use crate::{Forest, Full, Tree};
@@ -19,7 +19,20 @@ pub struct LeafMut<'f> {
     pub(crate) node: Node<BlockMut>,
 }
 
+/// A leaf, and the fences between which its keys lie.
+#[derive(Clone, Copy)]
+pub struct Bounds<'a> {
+    pub leaf: BlockId,
+    pub low: &'a [u8],
+    /// `None` for a tree's last leaf.
+    pub high: Option<&'a [u8]>,
+}
+
 impl LeafMut<'_> {
+    pub fn bounds(&self) -> Bounds<'_> {
+        Bounds { leaf: self.block().id(), low: self.low(), high: self.high() }
+    }
+
     /// Adds an entry at the index that [`Node::search`] gave. The leaf must cover the key.
     ///
     /// On [`Full`], free some room and try again, or unpin and call [`Forest::make_room`]. That

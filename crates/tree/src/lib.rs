@@ -41,7 +41,7 @@ pub use check::{Problem, Report};
 pub use edit::Full;
 pub use forest::Forest;
 pub use layout::{Limits, SYSTEM_TREES};
-pub use leaf::{Leaf, LeafMut};
+pub use leaf::{Bounds, Leaf, LeafMut};
 pub use node::Node;
 pub use overflow::OverflowId;
 pub use packed::{Arrival, PackedTree, SortedEntries};

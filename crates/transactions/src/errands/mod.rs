@@ -8,7 +8,8 @@
 //!
 //! - `placement`: which leaves are contended, and where their homes are.
 //! - `hub_share`: how many of them one home takes.
-//! - `routing`: where each transaction runs.
+//! - `post_homes`, `spots`: which places take posts, and what they are called.
+//! - `routing`, `sampling`: where each transaction runs and each post goes, and what the planner is told.
 //! - `origin`: sending an errand, and learning what became of it.
 //! - `home`: receiving one, and answering.
 //! - `receipts`: the rows that tell of an errand's commit once either party is dead.
@@ -17,8 +18,11 @@ pub mod home;
 pub mod hub_share;
 pub mod origin;
 pub mod placement;
+pub mod post_homes;
 pub mod receipts;
 pub mod routing;
+mod sampling;
+pub mod spots;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

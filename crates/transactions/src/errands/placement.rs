@@ -12,10 +12,12 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::hub_share::{HubShare, Load};
+use super::post_homes::{PostPlanner, Visit};
+use crate::Config;
 
 /// Rates are averaged over about this many periods.
-const MEMORY: f32 = 16.0;
-const MAX_PLACED: usize = 1024;
+pub const MEMORY: f32 = 16.0;
+pub const MAX_PLACED: usize = 1024;
 /// The hub takes leaves that are in company for this share of their writes. It is a share and not a
 /// rate, so that a cluster that slows down keeps the plan that will speed it up again.
 const SOCIABLE: f32 = 0.05;
@@ -37,6 +39,9 @@ pub type LeafUses = SmallVec<[LeafUse; 4]>;
 pub struct Samples {
     pub weight: u32,
     pub transactions: Vec<LeafUses>,
+    /// The same for its inserts and key-share locks, in transactions of any kind.
+    pub visit_weight: u32,
+    pub visits: Vec<Visit>,
     /// That of all its transactions.
     pub load: Load,
 }
@@ -46,7 +51,15 @@ pub struct Samples {
 pub struct Plan {
     /// The contended leaves, from the hottest down.
     pub leaves: Vec<Placed>,
+    /// The spots that take posts.
+    pub posts: Vec<Placed>,
     hub_share: HubShare,
+}
+
+impl Plan {
+    pub fn is_empty(&self) -> bool {
+        self.leaves.is_empty() && self.posts.is_empty()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,6 +85,30 @@ impl Placed {
     }
 }
 
+/// The member that uses something more than all others together, if any does, and by how much. This is
+/// Boyer and Moore's majority vote.
+#[derive(Clone, Copy, Default)]
+pub struct Lead(LifeId, f32);
+
+impl Lead {
+    pub fn vote(&mut self, member: LifeId, rate: f32) {
+        *self = match *self {
+            Self(leader, by) if leader == member => Self(leader, by + rate),
+            Self(leader, by) if by >= rate => Self(leader, by - rate),
+            Self(_, by) => Self(member, rate - by),
+        };
+    }
+
+    /// The member that leads by at least this rate.
+    pub fn by(self, rate: f32) -> Option<LifeId> {
+        (self.1 >= rate).then_some(self.0)
+    }
+
+    pub fn fade(&mut self, factor: f32) {
+        self.1 *= factor;
+    }
+}
+
 /// Each figure is a rate a second.
 #[derive(Clone, Copy, Default)]
 struct Heat {
@@ -79,8 +116,7 @@ struct Heat {
     reads: f32,
     /// Its writes by transactions that also wrote another contended leaf.
     in_company: f32,
-    /// The member that uses it more than all others together, if any does, and by how much.
-    lead: (LifeId, f32),
+    lead: Lead,
 }
 
 impl Heat {
@@ -89,7 +125,7 @@ impl Heat {
     }
 
     fn leader_by(&self, share: f32) -> Option<LifeId> {
-        (self.lead.1 >= self.uses() * share).then_some(self.lead.0)
+        self.lead.by(self.uses() * share)
     }
 }
 
@@ -103,11 +139,13 @@ pub struct Planner {
     hub_share: HubShare,
     /// Those of this period.
     loads: Vec<(LifeId, Load)>,
+    posts: PostPlanner,
 }
 
 impl Planner {
     /// `inherited` is the last plan of the planner before it.
-    pub fn new(threshold: f32, period: Duration, inherited: &Plan) -> Self {
+    pub fn new(config: &Config, inherited: &Plan) -> Self {
+        let (threshold, period) = (config.contended_rate, config.placement_period);
         let heat = |it: &Placed| {
             let in_company = if it.is_at_hub { it.rate } else { 0.0 };
             (it.leaf, Heat { writes: it.rate, in_company, ..Heat::default() })
@@ -120,15 +158,17 @@ impl Planner {
             placed: inherited.leaves.iter().map(|it| (it.leaf, *it)).collect(),
             hub_share: inherited.hub_share,
             loads: Vec::new(),
+            posts: PostPlanner::new(config.queue_for_posts, period, &inherited.posts),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.heat.is_empty()
+        self.heat.is_empty() && self.posts.is_idle()
     }
 
     pub fn count(&mut self, member: LifeId, samples: &Samples) {
         self.loads.push((member, samples.load));
+        self.posts.count(member, &samples.visits, samples.visit_weight);
         let rate = samples.weight as f32 / (MEMORY * self.period.as_secs_f32());
         for uses in &samples.transactions {
             let contended =
@@ -139,12 +179,7 @@ impl Planner {
                 let heat = self.heat.entry(leaf).or_default();
                 *(if writes { &mut heat.writes } else { &mut heat.reads }) += rate;
                 heat.in_company += if writes && is_in_company { rate } else { 0.0 };
-                // This is Boyer and Moore's majority vote.
-                heat.lead = match heat.lead {
-                    (leader, by) if leader == member => (leader, by + rate),
-                    (leader, by) if by >= rate => (leader, by - rate),
-                    (_, by) => (member, rate - by),
-                };
+                heat.lead.vote(member, rate);
             }
         }
     }
@@ -160,12 +195,11 @@ impl Planner {
         let (fade, forgotten) = (1.0 - 1.0 / MEMORY, self.threshold / MEMORY);
         self.all_uses *= fade;
         self.heat.retain(|_, Heat { writes, reads, in_company, lead }| {
-            [&mut *writes, &mut *reads, in_company, &mut lead.1]
-                .into_iter()
-                .for_each(|it| *it *= fade);
+            [&mut *writes, &mut *reads, in_company].into_iter().for_each(|it| *it *= fade);
+            lead.fade(fade);
             *writes + *reads > forgotten
         });
-        Plan { leaves: plan, hub_share: self.hub_share }
+        Plan { posts: self.posts.plan(members, &plan), leaves: plan, hub_share: self.hub_share }
     }
 
     fn hub(&self, members: &[LifeId]) -> Option<LifeId> {
@@ -234,7 +268,6 @@ mod tests {
     use super::*;
 
     const MEMBERS: [LifeId; 4] = [LifeId(1), LifeId(2), LifeId(3), LifeId(4)];
-    const PERIOD: Duration = Duration::from_millis(250);
 
     /// Has each of `writers` send each transaction 80 times a second, until the rates have settled.
     fn settle(planner: &mut Planner, writers: &[LifeId], transactions: &[&[u64]]) -> Plan {
@@ -249,7 +282,7 @@ mod tests {
     }
 
     fn planner() -> Planner {
-        Planner::new(10.0, PERIOD, &Plan::default())
+        Planner::new(&Config::default(), &Plan::default())
     }
 
     fn homes(plan: &Plan) -> Vec<LifeId> {
@@ -283,7 +316,7 @@ mod tests {
     fn a_new_planner_keeps_the_homes_and_a_dead_hub_has_one_successor() {
         let work: &[&[u64]] = &[&[1, 2], &[2, 3], &[4], &[5]];
         let plan = settle(&mut planner(), &MEMBERS, work);
-        assert_eq!(homes(&Planner::new(10.0, PERIOD, &plan).plan(&MEMBERS)), homes(&plan));
+        assert_eq!(homes(&Planner::new(&Config::default(), &plan).plan(&MEMBERS)), homes(&plan));
 
         let hub = Vec::from_iter(plan.leaves.iter().filter(|it| it.is_at_hub));
         let survivors = Vec::from_iter(MEMBERS.into_iter().filter(|&it| it != hub[0].home));

@@ -1,32 +1,31 @@
-//! Chooses the node for each transaction, by the plan that the oldest member makes (see `placement`).
+//! Chooses the node for each transaction and each post, by the plan that the oldest member makes (see
+//! `placement` and `post_homes`).
 //!
 //! Every period, each member sends that planner a bounded sample of its transactions' leaves, and
 //! the planner sends back the plan if it has changed. An idle cluster falls silent.
-//!
-//! An index on the time has all inserts meet in its last leaf, which is a new one every moment. So
-//! that *edge* counts as one leaf, under the address of its tree's root.
 
 use std::sync::{Arc, OnceLock};
 
+use baton_host::Instant;
 use baton_model::{BlockId, HashMap, LifeId};
 use baton_tree::Tree;
 use parking_lot::Mutex;
 
 use super::hub_share::Load;
 use super::placement::{LeafUse, LeafUses, Placed, Plan, Planner, Samples};
+use super::post_homes::Visit;
+use super::sampling::Sampler;
+use super::spots::{self, Usage};
 use crate::database::NodeState;
 use crate::peers::Message;
 use crate::{Database, Result};
 
-/// About how many transactions a member samples in a period.
-const SAMPLES: usize = 256;
-
-/// The contended leaves, each with its rank from the hottest.
+/// Spots by their names, each with its rank from the hottest.
 type Ranks = HashMap<BlockId, (usize, Placed)>;
 
 pub struct Routing {
     /// One for each worker, so that they share no mutex.
-    samplers: Box<[Mutex<Sampler>]>,
+    routers: Box<[Mutex<Router>]>,
     /// The last plan, and the samples that have come for the next.
     plan: Mutex<Plan>,
     arrivals: Mutex<Vec<(LifeId, Samples)>>,
@@ -36,32 +35,34 @@ pub struct Routing {
 
 #[derive(Default)]
 #[repr(align(128))]
-struct Sampler {
+struct Router {
     ranks: Arc<Ranks>,
-    /// Transactions in this period, and how many of them go by between two samples.
-    seen: u32,
-    skipped: u32,
-    to_skip: u32,
-    samples: Vec<LeafUses>,
+    post_homes: Arc<Ranks>,
+    transactions: Sampler<LeafUses>,
+    visits: Sampler<Visit>,
 }
 
 impl Default for Routing {
     fn default() -> Self {
-        let samplers = (0..baton_host::workers()).map(|_| Mutex::default()).collect();
+        let routers = (0..baton_host::workers()).map(|_| Mutex::default()).collect();
         let (plan, arrivals, load_meter) = Default::default();
-        Self { samplers, plan, arrivals, load_meter }
+        Self { routers, plan, arrivals, load_meter }
     }
 }
 
 impl Routing {
-    fn sampler(&self) -> parking_lot::MutexGuard<'_, Sampler> {
-        self.samplers[baton_host::worker()].lock()
+    fn router(&self) -> parking_lot::MutexGuard<'_, Router> {
+        self.routers[baton_host::worker()].lock()
     }
 
     pub fn adopt(&self, plan: Plan) {
-        let ranks: Arc<Ranks> =
-            Arc::new(plan.leaves.iter().enumerate().map(|it| (it.1.leaf, (it.0, *it.1))).collect());
-        self.samplers.iter().for_each(|sampler| sampler.lock().ranks = ranks.clone());
+        let [ranks, post_homes] = [&plan.leaves, &plan.posts].map(|spots| -> Arc<Ranks> {
+            Arc::new(spots.iter().enumerate().map(|(rank, it)| (it.leaf, (rank, *it))).collect())
+        });
+        for router in &self.routers {
+            let router = &mut *router.lock();
+            (router.ranks, router.post_homes) = (ranks.clone(), post_homes.clone());
+        }
         *self.plan.lock() = plan;
     }
 
@@ -69,17 +70,16 @@ impl Routing {
         self.arrivals.lock().push((from, samples));
     }
 
-    /// Takes this period's samples, and sets the next period's share by how many there were.
     fn take_samples(&self, load: Load) -> Samples {
-        let (mut transactions, mut seen) = (Vec::new(), 0);
-        for sampler in &self.samplers {
-            let sampler = &mut *sampler.lock();
-            transactions.append(&mut sampler.samples);
-            seen += std::mem::take(&mut sampler.seen);
-        }
-        self.samplers.iter().for_each(|sampler| sampler.lock().to_skip = seen / SAMPLES as u32);
-        let weight = (seen as f32 / transactions.len().max(1) as f32).round() as u32;
-        Samples { weight, transactions, load }
+        let mut routers = Vec::from_iter(self.routers.iter().map(Mutex::lock));
+        let (mut transactions, mut visits): (Vec<_>, Vec<_>) = routers
+            .iter_mut()
+            .map(|it| &mut **it)
+            .map(|it| (&mut it.transactions, &mut it.visits))
+            .unzip();
+        let (transactions, weight) = Sampler::take_all(&mut transactions);
+        let (visits, visit_weight) = Sampler::take_all(&mut visits);
+        Samples { weight, transactions, visit_weight, visits, load }
     }
 
     fn load_so_far(&self) -> Load {
@@ -103,12 +103,10 @@ impl Database {
 
     /// `None` if the next transaction is to run here whatever its leaves are.
     pub fn route(&self) -> Option<Route<'_>> {
-        let sampler = &mut *self.0.errands.routing.sampler();
-        let is_sampled = sampler.skipped >= sampler.to_skip && sampler.samples.len() < SAMPLES;
-        sampler.seen += 1;
-        sampler.skipped = if is_sampled { 0 } else { sampler.skipped + 1 };
+        let router = &mut *self.0.errands.routing.router();
+        let is_sampled = router.transactions.chooses_next();
         let route = Route { node: &self.0, is_sampled, uses: LeafUses::new() };
-        (is_sampled || !sampler.ranks.is_empty()).then_some(route)
+        (is_sampled || !router.ranks.is_empty()).then_some(route)
     }
 }
 
@@ -132,7 +130,7 @@ impl Route<'_> {
     }
 
     pub fn add_edge(&mut self, tree: Tree) {
-        self.add(LeafUse { leaf: tree.root, writes: true });
+        self.add(LeafUse { leaf: spots::edge(tree), writes: true });
     }
 
     fn add(&mut self, new: LeafUse) {
@@ -144,24 +142,71 @@ impl Route<'_> {
 
     /// The home of the hottest leaf, unless that is this node or no leaf is contended.
     pub fn home(self) -> Option<LifeId> {
-        let sampler = &mut *self.node.errands.routing.sampler();
+        let router = &mut *self.node.errands.routing.router();
         let rank = |used: &LeafUse| {
-            sampler.ranks.get(&used.leaf).filter(|(_, it)| used.writes || it.attracts_readers)
+            router.ranks.get(&used.leaf).filter(|(_, it)| used.writes || it.attracts_readers)
         };
         let hottest = self.uses.iter().filter_map(rank).min_by_key(|(rank, _)| rank).copied();
         if self.is_sampled {
-            sampler.samples.push(self.uses);
+            router.transactions.add(self.uses);
         }
-        let ((_, placed), view) = (hottest?, self.node.life.view());
+        self.node.other_home_of(&hottest?.1)
+    }
+}
+
+/// Where a post is to go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Target {
+    pub home: LifeId,
+    pub spot: BlockId,
+}
+
+/// Times an insert or a key-share lock that has been chosen for the sample.
+#[derive(Clone, Copy)]
+pub struct Stopwatch(Option<(BlockId, Instant)>);
+
+impl NodeState {
+    /// `None` if that is this node.
+    fn other_home_of(&self, placed: &Placed) -> Option<LifeId> {
+        let view = self.life.view();
         let home = match view.has(placed.home) {
             true => placed.home,
             false => placed.living_home(&Vec::from_iter(view.lives())),
         };
-        (home != self.node.id).then_some(home)
+        (home != self.id).then_some(home)
     }
-}
 
-impl NodeState {
+    /// `None` unless the key's spot takes posts on another node, and its leaf is not here anyway.
+    pub(crate) fn post_target(&self, usage: Usage, tree: Tree, key: &[u8]) -> Option<Target> {
+        if self.errands.routing.router().post_homes.is_empty() {
+            return None;
+        }
+        let (leaf, spot) = self.guess_spot(usage, tree, key)?;
+        let (_, placed) = *self.errands.routing.router().post_homes.get(&spot)?;
+        let home = self.other_home_of(&placed)?;
+        self.forest().try_write(tree, leaf, key).is_none().then_some(Target { home, spot })
+    }
+
+    /// The key's leaf, and its spot. The system's own trees have none.
+    fn guess_spot(&self, usage: Usage, tree: Tree, key: &[u8]) -> Option<(BlockId, BlockId)> {
+        let name =
+            |bounds: baton_tree::Bounds<'_>| (bounds.leaf, spots::of(usage, tree, key, bounds));
+        self.forest().guess_bounds(tree, key, name).filter(|_| !tree.is_fixed())
+    }
+
+    /// Call it before a change that could be posted, and [`Self::end_visit`] if that was made.
+    pub(crate) fn begin_visit(&self, usage: Usage, tree: Tree, key: &[u8]) -> Stopwatch {
+        let is_sampled = self.errands.routing.router().visits.chooses_next();
+        let spot = is_sampled.then(|| self.guess_spot(usage, tree, key)).flatten();
+        Stopwatch(spot.map(|(_, spot)| (spot, baton_host::now())))
+    }
+
+    pub(crate) fn end_visit(&self, Stopwatch(sampled): Stopwatch) {
+        if let Some((spot, began)) = sampled {
+            self.errands.routing.router().visits.add(Visit { spot, took: began.elapsed() });
+        }
+    }
+
     /// Sends samples, and plans while this is the oldest member, until the life ends.
     pub async fn place_leaves(&self) -> Result<()> {
         let (routing, config) = (&self.errands.routing, &self.config);
@@ -172,25 +217,24 @@ impl NodeState {
             let (view, samples) = (self.life.view(), routing.take_samples(reported.since(earlier)));
             let members = Vec::from_iter(view.lives());
             if members[0] != self.id {
-                if !samples.transactions.is_empty() {
+                if !samples.transactions.is_empty() || !samples.visits.is_empty() {
                     self.tell(members[0], &Message::Samples(samples));
                 }
                 continue;
             }
-            let planner = planner.get_or_insert_with(|| {
-                Planner::new(config.contended_rate, config.placement_period, &routing.plan.lock())
-            });
+            let planner = planner.get_or_insert_with(|| Planner::new(config, &routing.plan.lock()));
             let arrivals = std::mem::take(&mut *routing.arrivals.lock());
             for (from, samples) in arrivals.into_iter().chain([(self.id, samples)]) {
                 planner.count(from, &samples);
                 baton_host::yield_now().await;
             }
             let (was_idle, plan) = (planner.is_idle(), planner.plan(&members));
-            if was_idle && routing.plan.lock().leaves.is_empty() {
+            if was_idle && routing.plan.lock().is_empty() {
                 continue;
             }
-            let homes = plan.leaves.iter().map(|it| (it.leaf, it.home, it.attracts_readers));
-            let news = Some((view.number, Vec::from_iter(homes)));
+            let home = |it: &Placed| (it.leaf, it.home, it.attracts_readers);
+            let homes = [&plan.leaves, &plan.posts].map(|it| Vec::from_iter(it.iter().map(home)));
+            let news = Some((view.number, homes));
             if std::mem::replace(&mut told, news) != told {
                 let message = Message::Plan(plan.clone());
                 members[1..].iter().for_each(|&member| self.tell(member, &message));

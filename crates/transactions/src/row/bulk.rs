@@ -5,6 +5,7 @@
 
 use baton_tree::{Run, Tree};
 
+use crate::errands::spots::Usage;
 use crate::row::cell::{Author, Body, Kind, Version};
 use crate::row::fit::max_inline;
 use crate::spans::{Span, successor};
@@ -42,20 +43,26 @@ impl Statement {
                 }
             }
             let mut count = 0;
-            if run.first().is_some() {
+            let visit = transaction.node().begin_visit(Usage::Insert, tree, key);
+            if let Some(target) = transaction.post_target(Usage::Insert, tree, key) {
+                count = Box::pin(transaction.post_inserts(target, tree, rows)).await?;
+                run = Run::default();
+            } else if run.first().is_some() {
                 let mut leaf = connection.interruptible(forest.write(tree, key)).await??;
                 transaction.check_running()?;
                 count = leaf.search(key).err().map_or(0, |index| leaf.insert_run(index, &run));
                 if let Some((last, _)) = rows[..count].last() {
                     let keys = Span::new(tree, key, Some(successor(last)));
-                    for (key, _) in &rows[..count] {
-                        transaction.note_fresh_read(|| Span::point(tree, key));
-                    }
                     transaction.note_writes(keys, count as u64, &leaf);
                     connection.0.leaves.borrow_mut().keep(tree, &leaf);
                 }
             }
-            if count == 0 {
+            for (key, _) in &rows[..count] {
+                transaction.note_fresh_read(|| Span::point(tree, key));
+            }
+            if count > 0 {
+                transaction.node().end_visit(visit);
+            } else {
                 if let duplicate @ Inserted::Duplicate(_) = self.insert(tree, key, value).await? {
                     return Ok(duplicate);
                 }

@@ -78,9 +78,12 @@ pub struct Cluster {
 impl Cluster {
     /// Its table has the rows 1 → 10 and 2 → 20.
     pub async fn start(nodes: u16) -> Self {
+        Self::start_with(nodes, baton_cache::Config::default(), Self::usual_config()).await
+    }
+
+    fn usual_config() -> Config {
         // The vacuum is not to cover for a sweeper that loses track.
-        let config = Config { max_values_to_free: usize::MAX, ..Config::tiny() };
-        Self::start_with(nodes, baton_cache::Config::default(), config).await
+        Config { max_values_to_free: usize::MAX, ..Config::tiny() }
     }
 
     pub async fn start_with(count: u16, cache: baton_cache::Config, config: Config) -> Self {
@@ -319,11 +322,20 @@ pub fn near_and_far_ungrouped(story: impl AsyncFn(Cluster) + Copy + 'static) {
 
 /// Tells a story on three nodes, and then checks that it fails with each of these bugs planted.
 pub fn catches(bugs: &[&str], story: impl AsyncFn(Cluster) + Copy + 'static) {
+    catches_with(Cluster::usual_config, bugs, story);
+}
+
+pub fn catches_with(
+    settings: fn() -> Config,
+    bugs: &[&str],
+    story: impl AsyncFn(Cluster) + Copy + 'static,
+) {
     let tell = |seed, bug: Option<&str>| {
         let (planted, time_limit) = (bug.map(String::from), Duration::from_secs(120));
         let config =
             baton_simhost::Config { planted, time_limit, ..baton_simhost::Config::new(seed) };
-        baton_simhost::run_with(config, async move { story(Cluster::start(3).await).await });
+        let start = Cluster::start_with(3, baton_cache::Config::default(), settings());
+        baton_simhost::run_with(config, async move { story(start.await).await });
     };
     (1..=3).for_each(|seed| tell(seed, None));
     for bug in bugs {

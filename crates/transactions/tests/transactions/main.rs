@@ -7,6 +7,7 @@ mod harness;
 mod isolation;
 mod lock_groups;
 mod model;
+mod posts;
 mod row_locks;
 mod sequences;
 mod skipping;

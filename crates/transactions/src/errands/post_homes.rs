@@ -1,0 +1,142 @@
+//! Decides which spots take posts, and where. It does no I/O, and no answer depends on it.
+//!
+//! A post takes a little longer than it takes to fetch a leaf that nobody else wants. So it pays only
+//! where transactions *queue*, and how often a leaf is used does not show that: the index entries of a
+//! hot row are made one at a time, under that row's lock. The measure is therefore how many
+//! transactions are waiting at the spot on average. That means the same on any network, and stays high
+//! once the spot takes posts.
+
+use std::time::Duration;
+
+use baton_model::{BlockId, HashMap, LifeId};
+use serde::{Deserialize, Serialize};
+
+use super::placement::{Lead, MAX_PLACED, MEMORY, Placed};
+
+/// A longer wait was for a fault or for a row, and one such must not count as a queue.
+const LONGEST_WAIT: Duration = Duration::from_millis(50);
+
+/// An insert or a key-share lock, with how long it took. It may have been posted or not.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Visit {
+    pub spot: BlockId,
+    pub took: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Demand {
+    /// Visits a second.
+    rate: f32,
+    /// How many visits are under way on average.
+    queue: f32,
+    lead: Lead,
+}
+
+pub struct PostPlanner {
+    /// The queue at which a spot begins to take posts. It stops at half of that.
+    threshold: f32,
+    period: Duration,
+    demand: HashMap<BlockId, Demand>,
+    placed: HashMap<BlockId, Placed>,
+}
+
+impl PostPlanner {
+    pub fn new(threshold: f32, period: Duration, inherited: &[Placed]) -> Self {
+        let demand = |it: &Placed| {
+            (it.leaf, Demand { rate: it.rate, queue: threshold, ..Demand::default() })
+        };
+        let placed = inherited.iter().map(|it| (it.leaf, *it)).collect();
+        Self { threshold, period, demand: inherited.iter().map(demand).collect(), placed }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.demand.is_empty()
+    }
+
+    /// Each visit stands for `weight`.
+    pub fn count(&mut self, member: LifeId, visits: &[Visit], weight: u32) {
+        let rate = weight as f32 / (MEMORY * self.period.as_secs_f32());
+        for visit in visits {
+            let demand = self.demand.entry(visit.spot).or_default();
+            demand.rate += rate;
+            demand.queue += rate * visit.took.min(LONGEST_WAIT).as_secs_f32();
+            demand.lead.vote(member, rate);
+        }
+    }
+
+    /// Ends a period. A spot that is among the `contended` leaves takes its posts where its errands go.
+    pub fn plan(&mut self, members: &[LifeId], contended: &[Placed]) -> Vec<Placed> {
+        let has_queue = |&(spot, demand): &(&BlockId, &Demand)| {
+            let margin = if self.placed.contains_key(spot) { 0.5 } else { 1.0 };
+            demand.queue >= margin * self.threshold && demand.lead.by(0.95 * demand.rate).is_none()
+        };
+        let mut spots = Vec::from_iter(self.demand.iter().filter(has_queue));
+        spots.sort_unstable_by(|a, b| b.1.rate.total_cmp(&a.1.rate).then(a.0.cmp(b.0)));
+        spots.truncate(MAX_PLACED);
+
+        let (mut loads, mut plan) = (HashMap::<LifeId, f32>::default(), Vec::new());
+        for placed in contended.iter().chain(self.placed.values()) {
+            *loads.entry(placed.home).or_default() += placed.rate;
+        }
+        let contended = HashMap::from_iter(contended.iter().map(|it| (it.leaf, it)));
+        for (&spot, &Demand { rate, lead, .. }) in spots {
+            let leader = lead.by(0.5 * rate).filter(|it| members.contains(it));
+            let before = self.placed.get(&spot).map(|it| it.living_home(members));
+            let home = leader.or(before).unwrap_or_else(|| {
+                let load = |member: &LifeId| loads.get(member).copied().unwrap_or_default();
+                let idlest = members.iter().min_by(|a, b| load(a).total_cmp(&load(b)));
+                let idlest = *idlest.expect("a member");
+                *loads.entry(idlest).or_default() += rate;
+                idlest
+            });
+            let own = Placed { leaf: spot, home, is_at_hub: false, attracts_readers: false, rate };
+            plan.push(Placed { rate, ..**contended.get(&spot).unwrap_or(&&own) });
+        }
+        self.placed = plan.iter().map(|it| (it.leaf, *it)).collect();
+
+        let (fade, forgotten) = (1.0 - 1.0 / MEMORY, self.threshold / MEMORY / MEMORY);
+        self.demand.retain(|_, Demand { rate, queue, lead }| {
+            (*rate, *queue) = (*rate * fade, *queue * fade);
+            lead.fade(fade);
+            *queue > forgotten
+        });
+        plan
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MEMBERS: [LifeId; 3] = [LifeId(1), LifeId(2), LifeId(3)];
+    const PERIOD: Duration = Duration::from_millis(250);
+
+    /// Has each of `visitors` visit each spot 100 times a second, and take so many milliseconds there.
+    fn settle(visitors: &[LifeId], spots: &[(u64, u64)], contended: &[Placed]) -> Vec<Placed> {
+        let visit =
+            |&(spot, millis)| Visit { spot: BlockId(spot), took: Duration::from_millis(millis) };
+        let visits = Vec::from_iter(spots.iter().map(visit));
+        let mut planner = PostPlanner::new(1.0, PERIOD, &[]);
+        let period = |_| {
+            visitors.iter().for_each(|&visitor| planner.count(visitor, &visits, 25));
+            planner.plan(&MEMBERS, contended)
+        };
+        Vec::from_iter((0..100).map(period)).pop().unwrap()
+    }
+
+    #[test]
+    fn only_a_spot_at_which_several_members_queue_takes_posts() {
+        let plan = settle(&MEMBERS, &[(1, 1), (2, 10), (3, 10)], &[]);
+        assert_eq!(Vec::from_iter(plan.iter().map(|it| it.leaf.0)), [2, 3]);
+        assert_ne!(plan[0].home, plan[1].home);
+        assert_eq!(settle(&MEMBERS[..1], &[(2, 40)], &[]), []);
+    }
+
+    #[test]
+    fn posts_go_where_the_errands_for_their_leaf_go() {
+        let (leaf, home) = (BlockId(1), MEMBERS[2]);
+        let contended = Placed { leaf, home, is_at_hub: true, attracts_readers: true, rate: 900.0 };
+        let plan = settle(&MEMBERS, &[(1, 10)], &[contended]);
+        assert_eq!((plan[0].home, plan[0].is_at_hub), (home, true));
+    }
+}

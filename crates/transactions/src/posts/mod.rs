@@ -1,0 +1,87 @@
+//! Posts: changes that a transaction has another node make, because the leaf is hot and stays there.
+//!
+//! A leaf that every node inserts into would go round them all, at the cost of a flush for each
+//! visit. An insert of a key that has no cell waits for nobody, and neither does a key-share lock on
+//! a row whose key nobody is changing. So the *sender* asks the leaf's home to make such a change, and
+//! the home, as its *holder*, makes those of all nodes durable in one flush.
+//!
+//! Rule 24 has four parts:
+//!
+//! - A post leaves a cell exactly as its sender could have left it: with an intent or a lock under the
+//!   sender's ID and step. So readers, waiters and recovery need to know nothing of posts, and the
+//!   sender's commit record decides as ever (rule 19).
+//! - The holder makes a change or refuses it, and never waits for a row. After a refusal the sender
+//!   goes the ordinary way, which raises every error and does every wait.
+//! - The holder answers once the changes are durable. They are in its log and not in the sender's, so
+//!   the sender's commit would not make them so.
+//! - The sender neither commits nor undoes a post before it has the answer, or the holder is fenced.
+//!
+//! `sender` and `holder` have the two sides. `errands::post_homes` decides which leaves take posts.
+
+pub mod holder;
+pub mod sender;
+
+use baton_model::BlockId;
+use baton_tree::Tree;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Xid;
+use crate::commit::outcomes::Verdict;
+use crate::errands::spots::Usage;
+use crate::row::cell::VERSION_OVERHEAD;
+
+/// Changes to one tree. The holder makes them in order, and stops at the first that it refuses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Post {
+    tree: Tree,
+    xid: Xid,
+    step: u64,
+    /// The sender holds a row that others may be waiting for.
+    blocks_others: bool,
+    changes: Vec<(Bytes, Posted)>,
+}
+
+/// What a post does to one key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Posted {
+    /// Inserts this value, if the key has no cell.
+    Insert(Bytes),
+    /// Locks the row `FOR KEY SHARE`, if it is committed and nobody holds or wants its key.
+    KeyShare,
+}
+
+impl Posted {
+    /// About how much it logs beside its key.
+    fn size(&self) -> usize {
+        VERSION_OVERHEAD + if let Self::Insert(value) = self { value.len() } else { 0 }
+    }
+
+    fn usage(&self) -> Usage {
+        match self {
+            Self::Insert(_) => Usage::Insert,
+            Self::KeyShare => Usage::Row,
+        }
+    }
+}
+
+/// The holder's answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Applied {
+    /// The leaf of each change that it has made. It has refused the next, and has not tried the rest.
+    leaves: Vec<BlockId>,
+    /// The name that the plan would have for the first key's leaf, by that leaf's true fences.
+    spot: Option<BlockId>,
+}
+
+/// Tells a holder how a sender's transaction has ended, so that the holder cleans up after its posts.
+/// If the sender did that, it would take the leaf away. No answer depends on this message.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ending {
+    xid: Xid,
+    /// A commit is told only once it is durable (rule 18).
+    verdict: Verdict,
+    tree: Tree,
+    /// Each key, with the leaf that it was in if the sender has heard.
+    keys: Vec<(Bytes, Option<BlockId>)>,
+}

@@ -1,0 +1,273 @@
+//! Posting a transaction's changes, and seeing to them when it rolls back or ends.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_host::{planted, rare};
+use baton_model::LifeId;
+use baton_tree::Tree;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{LocalBoxFuture, Shared};
+
+use super::{Applied, Ending, Post, Posted};
+use crate::commit::outcomes::Verdict;
+use crate::commit::writers::{Phase, Progress, Writer};
+use crate::database::NodeState;
+use crate::errands::routing::Target;
+use crate::errands::spots::Usage;
+use crate::peers::{Answer, Message};
+use crate::row::cell::{Cell, Step};
+use crate::row::fit::max_inline;
+use crate::spans::Span;
+use crate::{Result, Transaction, Xid};
+
+/// Each post takes two round trips, and a leaf that has been fetched takes none. So a transaction that
+/// has posted to one tree this often, or been refused there, fetches its leaves from then on.
+const MOST_POSTS_TO_A_TREE: usize = 4;
+const MOST_CHANGES_IN_A_POST: usize = 32;
+
+/// All that one transaction has posted and not undone, whatever the answers were.
+#[derive(Default)]
+pub struct Posts(Vec<Sent>);
+
+struct Sent {
+    holder: LifeId,
+    post: Rc<Post>,
+    /// It outlives a statement that is cancelled. It gives `None` if the holder has been fenced.
+    answer: Shared<LocalBoxFuture<'static, Result<Option<Applied>>>>,
+}
+
+impl Sent {
+    fn applied(&self) -> Option<&Applied> {
+        self.answer.peek()?.as_ref().ok()?.as_ref()
+    }
+
+    fn is_refused(&self) -> bool {
+        self.applied().is_some_and(|applied| applied.leaves.len() < self.post.changes.len())
+    }
+
+    /// The keys whose cells it has changed, or may have.
+    fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        let count = self.applied().map_or(usize::MAX, |applied| applied.leaves.len());
+        self.post.changes.iter().take(count).map(|(key, _)| key)
+    }
+}
+
+impl Posts {
+    pub fn are_any_under_way(&self) -> bool {
+        self.0.iter().any(|sent| sent.answer.peek().is_none())
+    }
+
+    fn to(&self, tree: Tree) -> impl Iterator<Item = &Sent> {
+        self.0.iter().filter(move |sent| sent.post.tree == tree)
+    }
+
+    /// Has each holder clean up, once the transaction's outcome is durable.
+    #[inline]
+    pub fn end(self, node: &Arc<NodeState>, writer: &Arc<Writer>) {
+        if self.0.is_empty() || node.life.is_ended() {
+            return;
+        }
+        let verdict = |progress: &mut Progress| match progress.phase {
+            Phase::Ended(verdict) => Some(verdict),
+            _ => None,
+        };
+        let known = verdict(&mut writer.progress.lock());
+        match known {
+            Some(verdict) => self.tell_holders(node, writer.xid, verdict),
+            // Its commit is under way, and nobody waits for that any more.
+            None => {
+                let (sender, writer) = (node.clone(), writer.clone());
+                node.life.spawn(async move {
+                    self.tell_holders(&sender, writer.xid, writer.progress.until(verdict).await);
+                });
+            }
+        }
+    }
+
+    fn tell_holders(&self, node: &NodeState, xid: Xid, verdict: Verdict) {
+        for sent in self.0.iter().filter(|sent| sent.keys().next().is_some()) {
+            let tree = sent.post.tree;
+            if node.life.view().fences(sent.holder) {
+                node.sweeper.sweep_soon(sent.keys().map(|key| Span::point(tree, key)));
+                continue;
+            }
+            let leaf = |at: usize| sent.applied().map(|applied| applied.leaves[at]);
+            let keys = sent.keys().enumerate().map(|(at, key)| (key.clone(), leaf(at))).collect();
+            node.tell(sent.holder, &Message::Ending(Ending { xid, verdict, tree, keys }));
+        }
+    }
+}
+
+impl Transaction {
+    /// Where a change at this key is to be posted, if anywhere.
+    pub(crate) fn post_target(&self, usage: Usage, tree: Tree, key: &[u8]) -> Option<Target> {
+        let target = self.node().post_target(usage, tree, key)?;
+        let posts = self.0.posts.borrow();
+        let is_worthwhile = self.connection().0.leaves.borrow().may_wait_for_a_post(tree, key)
+            && posts.to(tree).count() < MOST_POSTS_TO_A_TREE
+            && !posts.to(tree).any(Sent::is_refused);
+        (is_worthwhile && self.is_new_to(tree, key)).then_some(target)
+    }
+
+    /// Whether the key's cell surely has nothing of this transaction's. Only such a key is posted. If
+    /// the holder dies, what the sender then finds there under its ID is the post, and not an earlier row
+    /// of the same statement, of which this one would be a duplicate.
+    fn is_new_to(&self, tree: Tree, key: &[u8]) -> bool {
+        let (writes, posts) = (self.0.writes.borrow(), self.0.posts.borrow());
+        let is_new = writes.is_small()
+            && !writes.spans.0.iter().any(|span| span.has(tree, key))
+            && !posts.to(tree).flat_map(Sent::keys).any(|posted| posted == key);
+        is_new || planted!("rule-24-own-key-posted-again")
+    }
+
+    /// Posts the first of these rows, and those after it that go to the same leaf. Returns how many are
+    /// now inserted. The rest must go the ordinary way.
+    pub(crate) async fn post_inserts(
+        &self,
+        target: Target,
+        tree: Tree,
+        rows: &[(&[u8], &[u8])],
+    ) -> Result<usize> {
+        let (limits, mut changes) = (self.node().forest().limits(), Vec::<(Bytes, _)>::new());
+        for &(key, value) in rows.iter().take(MOST_CHANGES_IN_A_POST) {
+            let goes_along = changes.last().is_none_or(|(last, _)| {
+                **last < *key && self.post_target(Usage::Insert, tree, key) == Some(target)
+            });
+            if !goes_along || value.len() > max_inline(limits) || limits.check(key, 0).is_err() {
+                break;
+            }
+            changes
+                .push((Bytes::copy_from_slice(key), Posted::Insert(Bytes::copy_from_slice(value))));
+        }
+        if changes.is_empty() {
+            return Ok(0);
+        }
+        self.0.has_changed_rows.set(true);
+        self.post(target, tree, changes).await
+    }
+
+    /// Says whether a post has locked the row, now or earlier. If not, it must go the ordinary way.
+    pub(crate) async fn post_key_share(&self, tree: Tree, key: &[u8]) -> Result<bool> {
+        if self.has_posted_key_share(tree, key) {
+            self.connection().note_data();
+            return self.check_running().map(|()| true);
+        }
+        let Some(target) = self.post_target(Usage::Row, tree, key) else { return Ok(false) };
+        let change = (Bytes::copy_from_slice(key), Posted::KeyShare);
+        Ok(Box::pin(self.post(target, tree, vec![change])).await? == 1)
+    }
+
+    /// Whether a post has locked the row, and the transaction has done nothing else to it.
+    fn has_posted_key_share(&self, tree: Tree, key: &[u8]) -> bool {
+        let is_lock = |sent: &Sent| {
+            matches!(&sent.post.changes[..], [(locked, Posted::KeyShare)] if locked == key)
+                && sent.applied().is_some_and(|applied| !applied.leaves.is_empty())
+        };
+        self.0.posts.borrow().to(tree).any(is_lock)
+            && !self.0.writes.borrow().spans.0.iter().any(|span| span.has(tree, key))
+    }
+
+    /// Returns how many of the changes have been made.
+    async fn post(
+        &self,
+        target: Target,
+        tree: Tree,
+        changes: Vec<(Bytes, Posted)>,
+    ) -> Result<usize> {
+        let (node, connection) = (self.node(), self.connection());
+        self.pace_writes(changes.iter().map(|(key, change)| key.len() + change.size()).sum())
+            .await?;
+        self.check_running()?;
+        self.sample_lock(tree, &changes[0].0);
+        let (xid, step) = (self.xid()?, self.0.boundaries.borrow().current().0);
+        let post =
+            Rc::new(Post { tree, xid, step, blocks_others: self.0.has_locked.get(), changes });
+        let answer = node.clone().deliver_post(target.home, post.clone()).boxed_local().shared();
+        let sent = Sent { holder: target.home, post: post.clone(), answer: answer.clone() };
+        self.0.posts.borrow_mut().0.push(sent);
+        connection.note_data();
+
+        let count = match connection.interruptible(answer).await?? {
+            Some(Applied { leaves, spot }) => {
+                if spot.is_some_and(|spot| spot != target.spot) {
+                    node.renew_way_to(tree, post.changes[0].0.clone());
+                }
+                leaves.len()
+            }
+            None if planted!("rule-24-unanswered-post-called-refused") => 0,
+            None => connection.interruptible(node.find_unanswered(&post)).await??,
+        };
+        if count < post.changes.len() {
+            rare!("post: it is refused");
+            node.counters.refused_posts.add_one();
+        }
+        self.check_running().map(|()| count)
+    }
+
+    /// Waits until no post can still be made. Only a statement that was stopped leaves one under way.
+    pub(crate) async fn await_posts(&self) -> Result<()> {
+        let answers =
+            Vec::from_iter(self.0.posts.borrow().0.iter().map(|sent| sent.answer.clone()));
+        for answer in answers.into_iter().filter(|answer| answer.peek().is_none()) {
+            rare!("post: it outlasts its statement");
+            self.node().life.until_ended(answer).await??;
+        }
+        Ok(())
+    }
+
+    /// Makes ordinary writes of the posts from `step` on, for a rollback to undo.
+    pub(crate) async fn recall_posts_since(&self, step: Step) -> Result<()> {
+        if !planted!("rule-24-post-undone-before-its-answer") {
+            self.await_posts().await?;
+        }
+        let (mut posts, mut writes) = (self.0.posts.borrow_mut(), self.0.writes.borrow_mut());
+        for sent in posts.0.extract_if(.., |sent| sent.post.step >= step.0) {
+            rare!("post: it is rolled back to a savepoint");
+            let steps = (Step(sent.post.step), Step(sent.post.step));
+            for key in sent.keys().filter(|_| !planted!("rule-24-savepoint-keeps-posts")) {
+                let span = Span { steps, ..Span::point(sent.post.tree, key) };
+                writes.spans.add(span, self.node().config.max_spans);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl NodeState {
+    async fn deliver_post(
+        self: Arc<Self>,
+        holder: LifeId,
+        post: Rc<Post>,
+    ) -> Result<Option<Applied>> {
+        let number = self.unique_number();
+        self.counters.posts.add_one();
+        let message = Message::Post(number, Post::clone(&post));
+        Ok(self.call(holder, number, &message).await?.map(|answer| match answer {
+            Answer::Post(applied) => applied,
+            other => unreachable!("sent a post, and got {other:?}"),
+        }))
+    }
+
+    /// How many changes a holder had made durable when it was fenced. It made them in order, and can
+    /// make no more, so they are the first ones whose cells name the sender.
+    async fn find_unanswered(&self, post: &Post) -> Result<usize> {
+        rare!("post: its holder dies");
+        for (count, (key, _)) in post.changes.iter().enumerate() {
+            let leaf = self.forest().read(post.tree, key).await?;
+            if !Cell::parse(leaf.get(key).unwrap_or_default())?.parties().any(|xid| xid == post.xid)
+            {
+                return Ok(count);
+            }
+            rare!("post: it is found in a dead holder's leaf");
+        }
+        Ok(post.changes.len())
+    }
+
+    /// A node that posts all its changes never visits the leaf, and so would not see it split.
+    fn renew_way_to(self: &Arc<Self>, tree: Tree, key: Bytes) {
+        let node = self.clone();
+        self.life.spawn(async move { drop(node.forest().renew_parent(tree, &key).await) });
+    }
+}

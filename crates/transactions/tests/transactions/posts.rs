@@ -1,0 +1,298 @@
+//! Inserts and key-share locks that are made on another node (rule 24), and what may befall them.
+
+use baton_host::{sleep, timeout};
+use baton_simhost::{Machine, times_reached};
+use baton_transactions::*;
+
+use crate::harness::*;
+
+/// A key above all that are used to warm up, and so in the table's last leaf.
+const NEW: u32 = 1_000_000;
+const DONE: Result<Inserted> = Ok(Inserted::Done);
+
+/// A client of each node. The first node takes the posts of the other two.
+struct Parties {
+    holder: Client,
+    sender: Client,
+    third: Client,
+}
+
+impl Client {
+    fn share_key(&self, at: u32) -> Step<Result<bool>> {
+        self.run(async move |statement, tree| {
+            statement.share_key(tree, &key(at), Wait::Block).await
+        })
+    }
+
+    fn statistics(&self) -> Statistics {
+        self.connection.database().statistics()
+    }
+
+    /// Holds up all that this client's node sends to a machine.
+    fn hold_link_to(&self, other: Machine) {
+        self.machine.link_to(other).hold();
+    }
+}
+
+/// Has all nodes do `work` in turn, until two of them post it to the third.
+async fn warm_up(cluster: &Cluster, work: impl AsyncFn(&Client, u32)) -> Parties {
+    let mut clients: [Client; 3] = cluster.clients(Isolation::ReadCommitted).await;
+    for round in 1..1000 {
+        let before = clients.each_ref().map(|client| client.statistics().posts);
+        for (node, client) in clients.iter().enumerate() {
+            work(client, 3 * round + node as u32).await;
+            client.commit().await.unwrap();
+        }
+        let has_posted = |node: usize| clients[node].statistics().posts > before[node];
+        // By then the plan has long settled, and will outlast any of these stories.
+        if let ([holder], 200..) =
+            (&Vec::from_iter((0..3).filter(|&it| !has_posted(it)))[..], round)
+        {
+            clients.rotate_left(*holder);
+            let [holder, sender, third] = clients;
+            return Parties { holder, sender, third };
+        }
+    }
+    panic!("nothing is posted");
+}
+
+async fn hot_edge(cluster: &Cluster) -> Parties {
+    warm_up(cluster, async |client, at| assert_eq!(client.insert(at, 0).await, DONE)).await
+}
+
+async fn hot_parent(cluster: &Cluster) -> Parties {
+    warm_up(cluster, async |client, _| assert_eq!(client.share_key(1).await, Ok(true))).await
+}
+
+fn catches(bugs: &[&str], story: impl AsyncFn(Cluster) + Copy + 'static) {
+    let config =
+        || Config { queue_for_posts: 1e-6, placement_period: millis(100), ..Config::tiny() };
+    catches_with(config, bugs, story);
+}
+
+#[test]
+fn a_right_edge_stays_with_its_holder_which_also_stamps_it() {
+    catches(&[], async |cluster| {
+        let Parties { holder, sender, third } = hot_edge(&cluster).await;
+        let (before, splits) =
+            (sender.statistics(), times_reached("post: the holder splits a leaf"));
+        for at in NEW..NEW + 100 {
+            let client = if at % 2 == 0 { &sender } else { &third };
+            assert_eq!(client.insert(at, 7).await, DONE);
+            client.commit().await.unwrap();
+        }
+        assert!(times_reached("post: the holder splits a leaf") > splits + 5);
+        assert_eq!(sender.statistics().posts, before.posts + 50);
+        assert_eq!(sender.statistics().refused_posts, before.refused_posts);
+
+        sleep(millis(5)).await;
+        let questions = third.statistics().questions;
+        for reader in [&third, &holder] {
+            assert_eq!(reader.scan().await.unwrap().iter().filter(|it| it.1 == 7).count(), 100);
+        }
+        assert_eq!(third.statistics().questions, questions);
+    });
+}
+
+#[test]
+fn a_posted_insert_is_seen_by_its_sender_alone_and_keeps_its_key() {
+    catches(&["rule-24-insert-posted-over-a-cell"], async |cluster| {
+        let Parties { holder, sender, third } = hot_edge(&cluster).await;
+        assert_eq!(sender.insert(NEW, 1).await, DONE);
+        assert_eq!((sender.get(NEW).await, holder.get(NEW).await), (Ok(Some(1)), Ok(None)));
+        let rival = third.insert(NEW, 2).blocks().await;
+        sender.commit().await.unwrap();
+        assert!(matches!(rival.await, Ok(Inserted::Duplicate(_))));
+        assert!(times_reached("post: it is refused") > 0);
+    });
+}
+
+#[test]
+fn a_run_of_rows_is_posted_up_to_its_first_duplicate() {
+    catches(&[], async |cluster| {
+        let Parties { holder, sender, .. } = hot_edge(&cluster).await;
+        assert_eq!(holder.insert(NEW + 2, 0).await, DONE);
+        holder.commit().await.unwrap();
+        let posts = sender.statistics().posts;
+        let left = sender.run(async |statement, tree| {
+            let (keys, value) = ([0, 1, 2, 3].map(|it| key(NEW + it)), row(1));
+            let mut rows = &keys.each_ref().map(|key| (&key[..], &value[..]))[..];
+            let inserted = statement.insert_all(tree, &mut rows).await?;
+            Ok((inserted == Inserted::Done, rows.len()))
+        });
+        assert_eq!((left.await, sender.statistics().posts), (Ok((false, 2)), posts + 1));
+        sender.commit().await.unwrap();
+        assert!(holder.scan().await.unwrap().ends_with(&[(NEW, 1), (NEW + 1, 1), (NEW + 2, 0)]));
+    });
+}
+
+#[test]
+fn a_posted_lock_keeps_a_row_from_being_deleted_but_not_from_being_updated() {
+    catches(&[], async |cluster| {
+        let Parties { holder, sender, .. } = hot_parent(&cluster).await;
+        let before = sender.statistics();
+        assert_eq!(holder.set(1, 11).await, WRITTEN);
+        assert_eq!((sender.share_key(1).await, sender.share_key(1).await), (Ok(true), Ok(true)));
+        assert_eq!(sender.statistics().posts, before.posts + 1);
+        assert_eq!(sender.statistics().refused_posts, before.refused_posts);
+        let deleting = holder.delete(1).blocks().await;
+        sender.commit().await.unwrap();
+        assert_eq!(deleting.await, WRITTEN);
+    });
+}
+
+#[test]
+fn a_lock_on_a_row_that_is_losing_its_key_waits_in_the_ordinary_way() {
+    catches(&["rule-24-lock-posted-past-a-rival"], async |cluster| {
+        let Parties { holder, sender, third } = hot_parent(&cluster).await;
+        assert!(matches!(holder.lock(1, RowLock::Update, Wait::Block).await, Ok(Found::Row(_))));
+        let behind_lock = sender.share_key(1).blocks().await;
+        assert_eq!(holder.delete(2).await, WRITTEN);
+        let behind_delete = third.share_key(2).blocks().await;
+        holder.commit().await.unwrap();
+        assert_eq!((behind_lock.await, behind_delete.await), (Ok(true), Ok(false)));
+        assert_eq!(third.share_key(3).await, Ok(false));
+    });
+}
+
+#[test]
+fn a_commit_does_not_outlive_a_post_that_its_holder_never_stored() {
+    catches(&["rule-24-post-answered-before-durable"], async |cluster| {
+        let Parties { holder, sender, third } = hot_edge(&cluster).await;
+        holder.hold_link_to(cluster.bed.storage);
+        let paying = async {
+            assert_eq!(sender.insert(NEW, 1).await, DONE);
+            sender.commit().await.unwrap();
+        };
+        let dying = async {
+            sleep(millis(20)).await;
+            holder.machine.kill();
+            holder.machine.link_to(cluster.bed.storage).reset_connections();
+        };
+        futures::join!(paying, dying);
+        assert_eq!(third.get(NEW).await, Ok(Some(1)));
+    });
+}
+
+/// Runs a statement of the sender's while the holder's answers are held up, and kills the holder.
+async fn with_no_answer<T>(
+    Parties { holder, sender, .. }: &Parties,
+    step: impl FnOnce() -> Step<T>,
+) -> T {
+    holder.hold_link_to(sender.machine);
+    let running = step();
+    sleep(millis(20)).await;
+    holder.machine.kill();
+    holder.machine.link_to(sender.machine).reset_connections();
+    running.await
+}
+
+#[test]
+fn a_post_that_a_dead_holder_stored_is_not_taken_for_a_duplicate() {
+    catches(&["rule-24-unanswered-post-called-refused"], async |cluster| {
+        let parties = hot_edge(&cluster).await;
+        assert_eq!(with_no_answer(&parties, || parties.sender.insert(NEW, 1)).await, DONE);
+        assert_eq!(times_reached("post: it is found in a dead holder's leaf"), 1);
+        parties.sender.commit().await.unwrap();
+        assert_eq!(parties.third.get(NEW).await, Ok(Some(1)));
+    });
+}
+
+#[test]
+fn a_duplicate_is_not_taken_for_a_post_that_a_dead_holder_stored() {
+    catches(&["rule-24-own-key-posted-again"], async |cluster| {
+        let parties = hot_edge(&cluster).await;
+        assert_eq!(parties.sender.insert(NEW, 1).await, DONE);
+        let again = with_no_answer(&parties, || parties.sender.insert(NEW, 2)).await;
+        assert!(matches!(again, Ok(Inserted::Duplicate(_))));
+    });
+}
+
+#[test]
+fn a_dead_senders_posts_are_void() {
+    catches(&[], async |cluster| {
+        let Parties { holder, sender, third } = hot_edge(&cluster).await;
+        assert_eq!(sender.insert(NEW, 1).await, DONE);
+        let rival = third.insert(NEW, 2).blocks().await;
+        sender.machine.kill();
+        assert_eq!(rival.await, DONE);
+        third.commit().await.unwrap();
+        assert_eq!(holder.get(NEW).await, Ok(Some(2)));
+    });
+}
+
+#[test]
+fn a_rollback_to_a_savepoint_undoes_the_posts_since() {
+    catches(&["rule-24-savepoint-keeps-posts"], async |cluster| {
+        let Parties { sender, third, .. } = hot_edge(&cluster).await;
+        assert_eq!(sender.insert(NEW, 1).await, DONE);
+        let savepoint = sender.transaction().savepoint();
+        assert_eq!(sender.insert(NEW + 1, 1).await, DONE);
+        sender.rollback_to(savepoint).await.unwrap();
+        sender.commit().await.unwrap();
+        assert_eq!((third.get(NEW).await, third.get(NEW + 1).await), (Ok(Some(1)), Ok(None)));
+    });
+}
+
+/// Leaves the sender's insert on its way to the holder, while the sender can read the leaf without asking.
+async fn abandon_a_post(Parties { holder, sender, .. }: &Parties) {
+    for _ in 0..3 {
+        sleep(millis(50)).await;
+        assert_eq!(sender.get(NEW).await, Ok(None));
+    }
+    sender.hold_link_to(holder.machine);
+    let inserting = sender.run(async |statement, tree| {
+        Ok(timeout(millis(5), statement.insert(tree, &key(NEW), &row(1))).await.is_err())
+    });
+    assert_eq!(inserting.await, Ok(true));
+}
+
+/// Runs `work`, and lets the abandoned post arrive a little later.
+async fn before_it_arrives<T>(work: impl Future<Output = T>) -> T {
+    let arriving = async {
+        sleep(millis(30)).await;
+        baton_simhost::heal_network();
+        sleep(millis(30)).await;
+    };
+    futures::join!(work, arriving).0
+}
+
+#[test]
+fn a_rollback_to_a_savepoint_waits_for_a_post_that_is_under_way() {
+    catches(&["rule-24-post-undone-before-its-answer"], async |cluster| {
+        let parties @ Parties { sender, third, .. } = &hot_edge(&cluster).await;
+        let savepoint = sender.transaction().savepoint();
+        abandon_a_post(parties).await;
+        before_it_arrives(sender.rollback_to(savepoint)).await.unwrap();
+        sender.commit().await.unwrap();
+        assert_eq!(third.get(NEW).await, Ok(None));
+    });
+}
+
+#[test]
+fn a_commit_waits_for_a_post_that_is_under_way() {
+    catches(&["rule-24-commit-before-a-posts-answer"], async |cluster| {
+        let parties @ Parties { sender, .. } = &hot_edge(&cluster).await;
+        abandon_a_post(parties).await;
+        let committing = async {
+            sender.commit().await.unwrap();
+            sender.get(NEW).await
+        };
+        assert_eq!(before_it_arrives(committing).await, Ok(Some(1)));
+    });
+}
+
+#[test]
+fn a_late_post_to_a_dropped_tree_does_no_harm() {
+    catches(&[], async |cluster| {
+        let parties @ Parties { holder, sender, third } = &hot_edge(&cluster).await;
+        abandon_a_post(parties).await;
+        let tree = cluster.tree;
+        let dropping = third.call(async move |it| it.database().forest().drop_tree(tree).await);
+        before_it_arrives(dropping).await.unwrap();
+        sender.rollback();
+        sleep(millis(500)).await;
+        assert_eq!(holder.get(NEW).await, Err(Error::TreeDropped));
+        assert!(cluster.nodes.iter().all(|node| !node.life.is_ended()));
+    });
+}
