@@ -79,8 +79,8 @@ pub struct Config {
     pub vacuum_delay: Duration,
     /// The writes a second that make a leaf contended, if they come from several nodes.
     pub contended_rate: f32,
-    /// How many inserts or key-share locks must be waiting at one place on average, from several nodes,
-    /// before they are posted.
+    /// How many inserts must be waiting at one place on average, from several nodes, before they
+    /// are posted.
     pub queue_for_posts: f32,
     /// How often the homes of contended leaves are reconsidered.
     pub placement_period: Duration,

@@ -21,7 +21,6 @@ use smallvec::SmallVec;
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
-use crate::errands::spots::Usage;
 use crate::row::cell;
 use crate::spans::Key;
 use crate::{Connection, Result, Statement, Xid};
@@ -270,9 +269,8 @@ impl Statement {
             connection.0.leaves.borrow_mut().keep_unless_wanted(*tree, &leaf);
             Ok::<_, crate::Error>(())
         };
-        let is_fetched = |(tree, key): &&(Tree, Vec<u8>)| {
-            self.transaction().post_target(Usage::Insert, *tree, key).is_none()
-        };
+        let is_fetched =
+            |(tree, key): &&(Tree, Vec<u8>)| self.transaction().post_target(*tree, key).is_none();
         // Whatever goes wrong will go wrong again for the real write.
         drop(
             connection.interruptible(try_join_all(keys.iter().filter(is_fetched).map(fetch))).await,

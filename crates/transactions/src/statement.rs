@@ -10,7 +10,6 @@ use baton_tree::Tree;
 
 use crate::commit::pipeline::Snapshot;
 use crate::database::system;
-use crate::errands::spots::Usage;
 use crate::row::cell::{Kind, Step};
 use crate::row::identity::Hold;
 use crate::row::read::{Reader, Viewpoint};
@@ -194,9 +193,9 @@ impl Statement {
             ..Request::new(tree, key, Expects::NoRow, RowLock::Update)
         };
         let (node, mut is_posted) = (transaction.node(), false);
-        let visit = node.begin_visit(Usage::Insert, tree, key);
+        let visit = node.begin_visit(tree, key);
         if let Some(value) = value
-            && let Some(target) = transaction.post_target(Usage::Insert, tree, key)
+            && let Some(target) = transaction.post_target(tree, key)
         {
             is_posted =
                 Box::pin(transaction.post_inserts(target, tree, &[(key, value)])).await? == 1;
@@ -358,25 +357,6 @@ impl Statement {
             Found::AlreadyWritten => Found::AlreadyWritten,
             Found::Skipped => Found::Skipped,
         })
-    }
-
-    /// Locks a row by its key as a foreign key does, and says whether it has. It does not show the row, so
-    /// the lock can be taken on another node.
-    pub async fn share_key(&self, tree: Tree, key: &[u8], wait: Wait) -> Result<bool> {
-        let (transaction, node) = (self.transaction(), self.transaction().node());
-        let visit = node.begin_visit(Usage::Row, tree, key);
-        // A holder would not compare the row with the one that a snapshot shows.
-        let is_locked = transaction.isolation() == Isolation::ReadCommitted
-            && !self.has_snapshot()
-            && transaction.post_key_share(tree, key).await?;
-        let approach = Approach { sight: Sight::ByKey, lock: RowLock::KeyShare, wait };
-        let lock = |_: Current<'_>| Ok::<_, Error>(Change::Lock);
-        let is_locked =
-            is_locked || self.change(tree, key, approach, lock).await? == Found::Row(());
-        if is_locked {
-            node.end_visit(visit);
-        }
-        Ok(is_locked)
     }
 
     /// Inserts or overwrites the latest version.

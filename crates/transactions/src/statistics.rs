@@ -18,7 +18,7 @@ pub struct Statistics<Count = u64> {
     pub refetches: Count,
     /// Transactions sent to the home of a hot leaf.
     pub errands: Count,
-    /// Inserts and key-share locks sent there, and those of them that were refused.
+    /// Inserts sent there, and those of them that were refused.
     pub posts: Count,
     pub refused_posts: Count,
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, ForeignKey, KeyRange, OrSqlError, RowKey, Rows, Scan, Table, Wanted};
+use baton_catalog::{Column, ForeignKey, KeyRange, RowKey, Rows, Scan, Table, Wanted};
 use baton_transactions::{
     Approach, Direction, Isolation, RowLock, Sight, Statement, TableLock, Wait,
 };
@@ -225,10 +225,6 @@ impl<'a> Link<'a> {
         let rows = Rows::new(&self.parent, statement);
         if baton_host::planted!("rule-22-parent-not-locked") {
             return Ok(rows.get(key, Sight::Latest, Wanted::NONE).await?.is_some());
-        }
-        // A row that is stored under these values has them, so nobody need look at it.
-        if self.parent.indexes[range.index].tree == self.parent.tree {
-            return statement.share_key(self.parent.tree, key, approach.wait).await.or_sql();
         }
         let locked = rows.lock(key, approach).await?;
         let columns = self.parent.indexes[range.index].parts.iter().filter_map(|it| it.column());

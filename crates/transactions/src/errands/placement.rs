@@ -39,7 +39,7 @@ pub type LeafUses = SmallVec<[LeafUse; 4]>;
 pub struct Samples {
     pub weight: u32,
     pub transactions: Vec<LeafUses>,
-    /// The same for its inserts and key-share locks, in transactions of any kind.
+    /// The same for its inserts, in transactions of any kind.
     pub visit_weight: u32,
     pub visits: Vec<Visit>,
     /// That of all its transactions.

@@ -16,7 +16,7 @@ use super::placement::{Lead, MAX_PLACED, MEMORY, Placed};
 /// A longer wait was for a fault or for a row, and one such must not count as a queue.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
-/// An insert or a key-share lock, with how long it took. It may have been posted or not.
+/// An insert, with how long it took. It may have been posted or not.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Visit {
     pub spot: BlockId,

@@ -15,7 +15,7 @@ use super::hub_share::Load;
 use super::placement::{LeafUse, LeafUses, Placed, Plan, Planner, Samples};
 use super::post_homes::Visit;
 use super::sampling::Sampler;
-use super::spots::{self, Usage};
+use super::spots;
 use crate::database::NodeState;
 use crate::peers::Message;
 use crate::{Database, Result};
@@ -161,7 +161,7 @@ pub struct Target {
     pub spot: BlockId,
 }
 
-/// Times an insert or a key-share lock that has been chosen for the sample.
+/// Times an insert that has been chosen for the sample.
 #[derive(Clone, Copy)]
 pub struct Stopwatch(Option<(BlockId, Instant)>);
 
@@ -177,27 +177,26 @@ impl NodeState {
     }
 
     /// `None` unless the key's spot takes posts on another node, and its leaf is not here anyway.
-    pub(crate) fn post_target(&self, usage: Usage, tree: Tree, key: &[u8]) -> Option<Target> {
+    pub(crate) fn post_target(&self, tree: Tree, key: &[u8]) -> Option<Target> {
         if self.errands.routing.router().post_homes.is_empty() {
             return None;
         }
-        let (leaf, spot) = self.guess_spot(usage, tree, key)?;
+        let (leaf, spot) = self.guess_spot(tree, key)?;
         let (_, placed) = *self.errands.routing.router().post_homes.get(&spot)?;
         let home = self.other_home_of(&placed)?;
         self.forest().try_write(tree, leaf, key).is_none().then_some(Target { home, spot })
     }
 
     /// The key's leaf, and its spot. The system's own trees have none.
-    fn guess_spot(&self, usage: Usage, tree: Tree, key: &[u8]) -> Option<(BlockId, BlockId)> {
-        let name =
-            |bounds: baton_tree::Bounds<'_>| (bounds.leaf, spots::of(usage, tree, key, bounds));
+    fn guess_spot(&self, tree: Tree, key: &[u8]) -> Option<(BlockId, BlockId)> {
+        let name = |bounds: baton_tree::Bounds<'_>| (bounds.leaf, spots::of(tree, key, bounds));
         self.forest().guess_bounds(tree, key, name).filter(|_| !tree.is_fixed())
     }
 
     /// Call it before a change that could be posted, and [`Self::end_visit`] if that was made.
-    pub(crate) fn begin_visit(&self, usage: Usage, tree: Tree, key: &[u8]) -> Stopwatch {
+    pub(crate) fn begin_visit(&self, tree: Tree, key: &[u8]) -> Stopwatch {
         let is_sampled = self.errands.routing.router().visits.chooses_next();
-        let spot = is_sampled.then(|| self.guess_spot(usage, tree, key)).flatten();
+        let spot = is_sampled.then(|| self.guess_spot(tree, key)).flatten();
         Stopwatch(spot.map(|(_, spot)| (spot, baton_host::now())))
     }
 

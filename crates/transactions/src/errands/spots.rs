@@ -16,29 +16,18 @@ use crate::row::cell::shared;
 /// No block has an address with this bit.
 const FENCE: u64 = 1 << 63;
 
-/// What a transaction does at a key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Usage {
-    Insert,
-    Row,
-}
-
 /// A tree's last leaf, or *edge*, has no high fence, and goes by the address of the tree's root.
 pub fn edge(tree: Tree) -> BlockId {
     tree.root
 }
 
-pub fn of(usage: Usage, tree: Tree, key: &[u8], Bounds { leaf, low, high }: Bounds<'_>) -> BlockId {
-    match (usage, high) {
-        (Usage::Row, _) => leaf,
-        (Usage::Insert, None) => edge(tree),
-        (Usage::Insert, Some(high)) => {
-            // The fence that a run has left behind is one of its own keys, and so is more like the next.
-            let likeness = |fence: &[u8]| shared(fence.iter(), key.iter());
-            let ahead = if likeness(low) < likeness(high) { low } else { high };
-            BlockId(HashSet::<()>::default().hasher().hash_one((tree.id, ahead)) | FENCE)
-        }
-    }
+/// The name of the run that an insert of `key` belongs to.
+pub fn of(tree: Tree, key: &[u8], Bounds { low, high, .. }: Bounds<'_>) -> BlockId {
+    let Some(high) = high else { return edge(tree) };
+    // The fence that a run has left behind is one of its own keys, and so is more like the next.
+    let likeness = |fence: &[u8]| shared(fence.iter(), key.iter());
+    let ahead = if likeness(low) < likeness(high) { low } else { high };
+    BlockId(HashSet::<()>::default().hasher().hash_one((tree.id, ahead)) | FENCE)
 }
 
 #[cfg(test)]
@@ -47,7 +36,7 @@ mod tests {
 
     fn name(leaf: u64, [low, key, high]: [&str; 3]) -> BlockId {
         let (leaf, low, high) = (BlockId(leaf), low.as_bytes(), Some(high.as_bytes()));
-        of(Usage::Insert, Tree::system(0), key.as_bytes(), Bounds { leaf, low, high })
+        of(Tree::system(0), key.as_bytes(), Bounds { leaf, low, high })
     }
 
     #[test]

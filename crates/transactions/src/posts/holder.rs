@@ -9,38 +9,10 @@ use super::{Applied, Ending, Post, Posted};
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::database::NodeState;
 use crate::errands::spots;
-use crate::row::cell::{Author, Body, Cell, Kind, Locker, Step, Version};
-use crate::row::fit::max_len;
+use crate::row::cell::{Author, Body, Kind, Step, Version};
 use crate::row::tidy::Litter;
 use crate::spans::Span;
-use crate::{Error, Result, RowLock};
-
-impl Posted {
-    /// Edits a tidied cell, or returns false to refuse. `sender` has the ID and the step to use.
-    fn apply<'c>(&'c self, cell: &mut Cell<'c>, sender: Locker) -> bool {
-        match self {
-            Self::Insert(value) => {
-                let (author, body) = (Author::Intent(sender.xid), Body::Whole(value[..].into()));
-                cell.push(Version { kind: Kind::Insert, author, step: sender.step, body });
-                true
-            }
-            Self::KeyShare => {
-                let is_free = has_settled_key(cell)
-                    && !cell.lockers.iter().any(|other| other.mode.conflicts_with(sender.mode));
-                cell.lockers.push(sender);
-                is_free || planted!("rule-24-lock-posted-past-a-rival")
-            }
-        }
-    }
-}
-
-/// Whether the row exists under its key, whatever becomes of the writers that are not stamped. So the
-/// holder need not ask about any of them.
-fn has_settled_key(cell: &Cell<'_>) -> bool {
-    let is_open_update = |it: &&Version<'_>| it.intent().is_some() && it.kind == Kind::Update;
-    let below = cell.versions.iter().find(|version| !is_open_update(version));
-    below.is_some_and(|version| version.stamp().is_some() && version.kind.is_live())
-}
+use crate::{Error, Result};
 
 impl NodeState {
     /// It fails only if this life has ended, since the sender must learn of every change that is made.
@@ -83,11 +55,11 @@ impl NodeState {
             // dropped since, this fails or finds a leaf that is yet to be freed, and either does no harm.
             let mut leaf = forest.write_as(tree, key, seniority).await?;
             let id = leaf.block().id();
-            spot.get_or_insert_with(|| spots::of(change.usage(), tree, key, leaf.bounds()));
-            let Some((cell, litter)) = self.changed_cell(post, key, change, &leaf)? else {
+            spot.get_or_insert_with(|| spots::of(tree, key, leaf.bounds()));
+            let Some(cell) = self.changed_cell(post, key, change, &leaf) else {
                 return Ok(None);
             };
-            if self.store(tree, &mut leaf, key, &cell, &litter) {
+            if self.store(tree, &mut leaf, key, &cell, &Litter::default()) {
                 // The leaf's position in the log is only now past this change.
                 return Ok(Some((id, leaf.finish())));
             }
@@ -107,25 +79,22 @@ impl NodeState {
         key: &[u8],
         change: &Posted,
         leaf: &LeafMut<'_>,
-    ) -> Result<Option<(Vec<u8>, Litter)>> {
-        let stored = leaf.get(key);
-        let is_taken = matches!(change, Posted::Insert(_)) && stored.is_some();
+    ) -> Option<Vec<u8>> {
         // Its ending has overtaken it, so nobody would clean up.
-        let is_late = self.standing(post.xid, LATEST) == Standing::Aborted;
-        if is_late || is_taken && !planted!("rule-24-insert-posted-over-a-cell") {
-            return Ok(None);
+        if self.standing(post.xid, LATEST) == Standing::Aborted {
+            return None;
         }
-        let (mut cell, mut encoded) = (Cell::parse(stored.unwrap_or_default())?, Vec::new());
-        let litter = cell.tidy(|xid| self.standing(xid, LATEST), self.horizon.get());
-        let sender = Locker::holder(post.xid, Step(post.step), RowLock::KeyShare.into());
-        if !change.apply(&mut cell, sender) {
-            return Ok(None);
+        let (author, step, mut encoded) = (Author::Intent(post.xid), Step(post.step), Vec::new());
+        match change {
+            Posted::Insert(value) => {
+                if leaf.get(key).is_some() && !planted!("rule-24-insert-posted-over-a-cell") {
+                    return None;
+                }
+                let body = Body::Whole(value[..].into());
+                Version { kind: Kind::Insert, author, step, body }.encode(&mut encoded);
+            }
         }
-        cell.encode(&mut encoded);
-        // Only the ordinary way can make room in a cell.
-        let is_lock = matches!(change, Posted::KeyShare);
-        let fits = encoded.len() <= max_len(self.forest().limits(), key, is_lock);
-        Ok(fits.then_some((encoded, litter)))
+        Some(encoded)
     }
 
     /// Tidies some cells of a pinned leaf, by what this node knows without asking.

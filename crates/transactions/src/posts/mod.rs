@@ -1,14 +1,13 @@
 //! Posts: changes that a transaction has another node make, because the leaf is hot and stays there.
 //!
 //! A leaf that every node inserts into would go round them all, at the cost of a flush for each
-//! visit. An insert of a key that has no cell waits for nobody, and neither does a key-share lock on
-//! a row whose key nobody is changing. So the *sender* asks the leaf's home to make such a change, and
-//! the home, as its *holder*, makes those of all nodes durable in one flush.
+//! visit. An insert of a key that has no cell waits for nobody. So the *sender* asks the leaf's home
+//! to make such a change, and the home, as its *holder*, makes those of all nodes durable in one flush.
 //!
 //! Rule 24 has four parts:
 //!
-//! - A post leaves a cell exactly as its sender could have left it: with an intent or a lock under the
-//!   sender's ID and step. So readers, waiters and recovery need to know nothing of posts, and the
+//! - A post leaves a cell exactly as its sender could have left it: with an intent under the sender's ID
+//!   and step. So readers, waiters and recovery need to know nothing of posts, and the
 //!   sender's commit record decides as ever (rule 19).
 //! - The holder makes a change or refuses it, and never waits for a row. After a refusal the sender
 //!   goes the ordinary way, which raises every error and does every wait.
@@ -28,7 +27,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Xid;
 use crate::commit::outcomes::Verdict;
-use crate::errands::spots::Usage;
 use crate::row::cell::VERSION_OVERHEAD;
 
 /// Changes to one tree. The holder makes them in order, and stops at the first that it refuses.
@@ -47,20 +45,13 @@ pub struct Post {
 pub enum Posted {
     /// Inserts this value, if the key has no cell.
     Insert(Bytes),
-    /// Locks the row `FOR KEY SHARE`, if it is committed and nobody holds or wants its key.
-    KeyShare,
 }
 
 impl Posted {
     /// About how much it logs beside its key.
     fn size(&self) -> usize {
-        VERSION_OVERHEAD + if let Self::Insert(value) = self { value.len() } else { 0 }
-    }
-
-    fn usage(&self) -> Usage {
         match self {
-            Self::Insert(_) => Usage::Insert,
-            Self::KeyShare => Usage::Row,
+            Self::Insert(value) => VERSION_OVERHEAD + value.len(),
         }
     }
 }

@@ -15,7 +15,6 @@ use crate::commit::outcomes::Verdict;
 use crate::commit::writers::{Phase, Progress, Writer};
 use crate::database::NodeState;
 use crate::errands::routing::Target;
-use crate::errands::spots::Usage;
 use crate::peers::{Answer, Message};
 use crate::row::cell::{Cell, Step};
 use crate::row::fit::max_inline;
@@ -102,8 +101,8 @@ impl Posts {
 
 impl Transaction {
     /// Where a change at this key is to be posted, if anywhere.
-    pub(crate) fn post_target(&self, usage: Usage, tree: Tree, key: &[u8]) -> Option<Target> {
-        let target = self.node().post_target(usage, tree, key)?;
+    pub(crate) fn post_target(&self, tree: Tree, key: &[u8]) -> Option<Target> {
+        let target = self.node().post_target(tree, key)?;
         let posts = self.0.posts.borrow();
         let is_worthwhile = self.connection().0.leaves.borrow().may_wait_for_a_post(tree, key)
             && posts.to(tree).count() < MOST_POSTS_TO_A_TREE
@@ -133,7 +132,7 @@ impl Transaction {
         let (limits, mut changes) = (self.node().forest().limits(), Vec::<(Bytes, _)>::new());
         for &(key, value) in rows.iter().take(MOST_CHANGES_IN_A_POST) {
             let goes_along = changes.last().is_none_or(|(last, _)| {
-                **last < *key && self.post_target(Usage::Insert, tree, key) == Some(target)
+                **last < *key && self.post_target(tree, key) == Some(target)
             });
             if !goes_along || value.len() > max_inline(limits) || limits.check(key, 0).is_err() {
                 break;
@@ -146,27 +145,6 @@ impl Transaction {
         }
         self.0.has_changed_rows.set(true);
         self.post(target, tree, changes).await
-    }
-
-    /// Says whether a post has locked the row, now or earlier. If not, it must go the ordinary way.
-    pub(crate) async fn post_key_share(&self, tree: Tree, key: &[u8]) -> Result<bool> {
-        if self.has_posted_key_share(tree, key) {
-            self.connection().note_data();
-            return self.check_running().map(|()| true);
-        }
-        let Some(target) = self.post_target(Usage::Row, tree, key) else { return Ok(false) };
-        let change = (Bytes::copy_from_slice(key), Posted::KeyShare);
-        Ok(Box::pin(self.post(target, tree, vec![change])).await? == 1)
-    }
-
-    /// Whether a post has locked the row, and the transaction has done nothing else to it.
-    fn has_posted_key_share(&self, tree: Tree, key: &[u8]) -> bool {
-        let is_lock = |sent: &Sent| {
-            matches!(&sent.post.changes[..], [(locked, Posted::KeyShare)] if locked == key)
-                && sent.applied().is_some_and(|applied| !applied.leaves.is_empty())
-        };
-        self.0.posts.borrow().to(tree).any(is_lock)
-            && !self.0.writes.borrow().spans.0.iter().any(|span| span.has(tree, key))
     }
 
     /// Returns how many of the changes have been made.

@@ -5,7 +5,6 @@
 
 use baton_tree::{Run, Tree};
 
-use crate::errands::spots::Usage;
 use crate::row::cell::{Author, Body, Kind, Version};
 use crate::row::fit::max_inline;
 use crate::spans::{Span, successor};
@@ -43,8 +42,8 @@ impl Statement {
                 }
             }
             let mut count = 0;
-            let visit = transaction.node().begin_visit(Usage::Insert, tree, key);
-            if let Some(target) = transaction.post_target(Usage::Insert, tree, key) {
+            let visit = transaction.node().begin_visit(tree, key);
+            if let Some(target) = transaction.post_target(tree, key) {
                 count = Box::pin(transaction.post_inserts(target, tree, rows)).await?;
                 run = Run::default();
             } else if run.first().is_some() {

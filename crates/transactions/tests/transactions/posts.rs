@@ -1,4 +1,4 @@
-//! Inserts and key-share locks that are made on another node (rule 24), and what may befall them.
+//! Inserts that are made on another node (rule 24), and what may befall them.
 
 use baton_host::{sleep, timeout};
 use baton_simhost::{Machine, times_reached};
@@ -18,12 +18,6 @@ struct Parties {
 }
 
 impl Client {
-    fn share_key(&self, at: u32) -> Step<Result<bool>> {
-        self.run(async move |statement, tree| {
-            statement.share_key(tree, &key(at), Wait::Block).await
-        })
-    }
-
     fn statistics(&self) -> Statistics {
         self.connection.database().statistics()
     }
@@ -34,13 +28,13 @@ impl Client {
     }
 }
 
-/// Has all nodes do `work` in turn, until two of them post it to the third.
-async fn warm_up(cluster: &Cluster, work: impl AsyncFn(&Client, u32)) -> Parties {
+/// Has all nodes insert rising keys in turn, until two of them post those to the third.
+async fn hot_edge(cluster: &Cluster) -> Parties {
     let mut clients: [Client; 3] = cluster.clients(Isolation::ReadCommitted).await;
     for round in 1..1000 {
         let before = clients.each_ref().map(|client| client.statistics().posts);
         for (node, client) in clients.iter().enumerate() {
-            work(client, 3 * round + node as u32).await;
+            assert_eq!(client.insert(3 * round + node as u32, 0).await, DONE);
             client.commit().await.unwrap();
         }
         let has_posted = |node: usize| clients[node].statistics().posts > before[node];
@@ -54,14 +48,6 @@ async fn warm_up(cluster: &Cluster, work: impl AsyncFn(&Client, u32)) -> Parties
         }
     }
     panic!("nothing is posted");
-}
-
-async fn hot_edge(cluster: &Cluster) -> Parties {
-    warm_up(cluster, async |client, at| assert_eq!(client.insert(at, 0).await, DONE)).await
-}
-
-async fn hot_parent(cluster: &Cluster) -> Parties {
-    warm_up(cluster, async |client, _| assert_eq!(client.share_key(1).await, Ok(true))).await
 }
 
 fn catches(bugs: &[&str], story: impl AsyncFn(Cluster) + Copy + 'static) {
@@ -123,35 +109,6 @@ fn a_run_of_rows_is_posted_up_to_its_first_duplicate() {
         assert_eq!((left.await, sender.statistics().posts), (Ok((false, 2)), posts + 1));
         sender.commit().await.unwrap();
         assert!(holder.scan().await.unwrap().ends_with(&[(NEW, 1), (NEW + 1, 1), (NEW + 2, 0)]));
-    });
-}
-
-#[test]
-fn a_posted_lock_keeps_a_row_from_being_deleted_but_not_from_being_updated() {
-    catches(&[], async |cluster| {
-        let Parties { holder, sender, .. } = hot_parent(&cluster).await;
-        let before = sender.statistics();
-        assert_eq!(holder.set(1, 11).await, WRITTEN);
-        assert_eq!((sender.share_key(1).await, sender.share_key(1).await), (Ok(true), Ok(true)));
-        assert_eq!(sender.statistics().posts, before.posts + 1);
-        assert_eq!(sender.statistics().refused_posts, before.refused_posts);
-        let deleting = holder.delete(1).blocks().await;
-        sender.commit().await.unwrap();
-        assert_eq!(deleting.await, WRITTEN);
-    });
-}
-
-#[test]
-fn a_lock_on_a_row_that_is_losing_its_key_waits_in_the_ordinary_way() {
-    catches(&["rule-24-lock-posted-past-a-rival"], async |cluster| {
-        let Parties { holder, sender, third } = hot_parent(&cluster).await;
-        assert!(matches!(holder.lock(1, RowLock::Update, Wait::Block).await, Ok(Found::Row(_))));
-        let behind_lock = sender.share_key(1).blocks().await;
-        assert_eq!(holder.delete(2).await, WRITTEN);
-        let behind_delete = third.share_key(2).blocks().await;
-        holder.commit().await.unwrap();
-        assert_eq!((behind_lock.await, behind_delete.await), (Ok(true), Ok(false)));
-        assert_eq!(third.share_key(3).await, Ok(false));
     });
 }
 
