@@ -28,6 +28,8 @@ pub(super) struct AutoIndexes(RefCell<BTreeMap<*const Node, Rc<State>>>);
 struct State {
     /// If the input reads a CTE, the value of `Run::starts` for which all this holds.
     starts: Option<i64>,
+    /// The same for the `Materialize::run` slots that the input reads.
+    runs: Vec<(Slot, Value)>,
     rows_read: Cell<usize>,
     rows_at_last_try: Cell<usize>,
     /// A run has reached the input's end, so hashing costs no more than that run did.
@@ -76,10 +78,21 @@ impl<'a> Cx<'a> {
         let (mut states, starts) = (self.run.auto_indexes.0.borrow_mut(), self.run.starts.get());
         let fresh = || {
             let reads_cte = input.any(&mut |node| matches!(node.operator, Operator::CteScan(_)));
-            Rc::new(State { starts: reads_cte.then_some(starts), ..State::default() })
+            let mut runs = Vec::new();
+            input.any(&mut |node| {
+                if let Operator::Materialize(materialize) = &node.operator {
+                    runs.extend(materialize.run.as_ref().and_then(Expr::as_slot));
+                }
+                false
+            });
+            runs.retain(|slot| !input.defines(*slot));
+            let runs = runs.into_iter().map(|slot| (slot, self.get(slot))).collect();
+            Rc::new(State { starts: reads_cte.then_some(starts), runs, ..State::default() })
         };
         let state = states.entry(input).or_insert_with(fresh);
-        if state.starts.is_some_and(|then| then != starts) {
+        if state.starts.is_some_and(|then| then != starts)
+            || state.runs.iter().any(|(slot, then)| self.get(*slot) != *then)
+        {
             *state = fresh();
         }
         state.clone()

@@ -37,10 +37,16 @@ fn own_side(condition: &Expr, node: &Node) -> Option<usize> {
     })
 }
 
-/// Whether it gives the same rows each time, as long as the CTEs that it scans do.
+/// Whether it gives the same rows each time, as long as the CTEs and the materialized rows that it scans do.
 fn is_constant(node: &mut Node) -> bool {
+    fn note_reads(node: &mut Node, read: &mut Vec<Slot>) {
+        if !matches!(node.operator, Operator::Materialize(_)) {
+            node.operator.each_expr(&mut |expr| expr.each_slot(|slot| read.push(slot)));
+            node.inputs.iter_mut().for_each(|input| note_reads(input, read));
+        }
+    }
     let mut read = Vec::new();
-    node.each_expr(&mut |expr| expr.each_slot(|slot| read.push(slot)));
+    note_reads(node, &mut read);
     node.any(&mut |node| {
         if let Operator::CteScan(scan) = &node.operator {
             read.retain(|slot| scan.generation.as_slot() != Some(*slot));

@@ -98,6 +98,11 @@ fn of_other(node: &Node, conditions: Vec<Expr>, goal: &Goal) -> Estimate {
     sum.rows = match &node.operator {
         Operator::Aggregate { keys, .. } if keys.is_empty() => 1.0,
         Operator::Aggregate { .. } | Operator::Distinct { .. } => sum.filtered(1).rows,
+        // Every plan reads its input just once, so only giving the rows again makes a difference.
+        Operator::Materialize(_) => {
+            sum.cost = sum.rows;
+            sum.rows
+        }
         Operator::Limit(limit) if limit.count.is_some() => sum.rows.min(10.0),
         Operator::Expand { .. }
         | Operator::Combine(Combine { kind: CombineKind::Recursive(_), .. }) => {

@@ -119,3 +119,7 @@ SELECT id FROM queues WHERE EXISTS (SELECT FROM (SELECT repeat('x', 1000000) || 
 -- => 0
 -- => 1
 -- => 2
+-- The hash over kept rows is made anew when they are.
+SELECT count(*), count(DISTINCT d) FROM queues o, LATERAL (SELECT d FROM users u,
+  LATERAL (SELECT u.id + s.id, d FROM (SELECT id + 0 * o.id AS id, nextval('invoice') d FROM users) s WHERE s.id = u.id) l OFFSET 0) x;
+-- => 600|600

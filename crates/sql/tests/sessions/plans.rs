@@ -141,8 +141,20 @@ fn the_shorter_of_two_indexes_ends_their_race() {
 }
 
 #[test]
+fn a_batch_that_is_taken_once_leads_to_its_rows() {
+    check(&[(
+        "DELETE FROM ledger l WHERE EXISTS (SELECT FROM (SELECT id FROM ledger LIMIT 3 FOR UPDATE) b WHERE b.id = l.id)",
+        "Delete on ledger, Nested Loop, Unique, Materialize, Limit, LockRows, Seq Scan on ledger, ledger_pkey",
+    )]);
+}
+
+#[test]
 fn an_equality_without_an_index_is_hashed() {
     check(&[
+        (
+            "SELECT (SELECT sum(n) FROM account a, LATERAL (SELECT a.id + o.id n FROM (SELECT id, random() FROM ledger) l WHERE l.id = a.id) s) FROM account o",
+            "Seq Scan on account o, SubPlan 1, Aggregate, Nested Loop, Seq Scan on account a, Automatic Index, Materialize, Seq Scan on ledger",
+        ),
         (
             "SELECT EXISTS (SELECT FROM ledger WHERE amount = a.id) FROM account a",
             "Seq Scan on account a, SubPlan 1, Automatic Index, Seq Scan on ledger",
